@@ -5,9 +5,12 @@
   and the order rested.
 - **Cause:** The gateway had refused the order, so that the cancel could pass. A refusal records nothing, so the resent order
   executed, and the resent cancel got its first result.
-- **Fix:** Python remembers which cancel followed each unanswered order of a stream. If the order rests and its ack is not the
-  earlier one, the client cancels it by its ID before it returns the last ack. The gateway's manual gives other clients that rule.
-- **Rejected:** Not resending the order loses its ack, and the first copy may still execute after the resent cancel. A record of
-  refusals in the gateway does not reach the next gateway.
-- **Cost:** The order can trade until the new cancel executes, for which its stream's other answers wait.
-- **Test:** `test_resent_order_is_cancelled_if_its_cancel_executed_first`.
+- **Fix:** Python looks up the acks of an ended stream's requests with expired copies, which released gateways also answer. It resends no
+  request that precedes an executed or resent one. The gateway's manual gives other clients that rule.
+- **Failed attempt:** [Cancelling the order afterwards](resend-cancels-newer-order.md).
+- **Cost:** With several unanswered requests, the first resend waits 1 s and for the lookups. Resending 1,000 took 3.7 s (one run).
+  Without a `Trader` for the key, only an account's last request is resent.
+- **Test:** `test_resent_request_does_not_execute_after_a_later_one`, `test_resend_waits_for_a_cancel_that_the_old_gateway_delays`.
+- **What remains:** An old gateway that still runs can refuse a request, and have a later one execute between the lookup and the resend's execution
+  (`test_resend_keeps_the_order_if_the_old_gateway_relays_after_the_lookup`, expected to fail). Resending nothing lets the old copies execute after
+  the program's new requests, and holding those until the expiry blocks cancels for 10 s at each failover. A fix needs a signed sequence number that execution checks.

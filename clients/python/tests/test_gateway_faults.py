@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import json
+import time
 from dataclasses import replace
 
 import pytest
@@ -12,7 +13,7 @@ from websockets.exceptions import ConnectionClosed
 
 import bexley
 from bexley import Client, GatewayError, RequestOutcomeUnknownError, SigningKey, Trader
-from bexley.codec import decode_borsh
+from bexley.codec import decode_borsh, encode_borsh
 
 KEY = SigningKey(bytes(32))
 PLACE = bexley.Place(9, 0, bexley.Side.BUY, bexley.Gtc(), bexley.SelfTradeMode.CANCEL_MAKER, 1, 1)
@@ -232,47 +233,95 @@ def test_order_stream_ends_if_the_log_grows_without_an_answer_to_a_cancel(
     assert not gateway.list_calls("/requests")
 
 
-@pytest.mark.parametrize(
-    ("later_actions", "cancel_height", "is_cancelled"),
-    [
-        ([bexley.CancelAll()], 3, True),
-        ([bexley.CancelAll(0)], 5, True),
-        ([bexley.Cancel(9, 0)], 3, True),
-        ([bexley.CancelAll()], 6, False),
-        ([bexley.CancelAll(1)], 3, False),
-        ([bexley.Cancel(8, 0)], 3, False),
-        ([bexley.CancelAll(), PLACE], 5, False),
-    ],
-)
-@pytest.mark.parametrize("uses_stream", [False, True])
-def test_resent_order_is_cancelled_if_its_cancel_executed_first(
-    gateway, client, trader, monkeypatch, later_actions, cancel_height, is_cancelled, uses_stream
-):
-    requests = [trader.sign_actions(actions) for actions in ([PLACE], later_actions)]
-    acks = [
-        {"log_height": "5", "results": [{"type": "placed", "resting_lots": "1"}]},
-        {"log_height": str(cancel_height), "results": [{"type": "error"}] * len(later_actions)},
-    ]
+class MockOrderLog:
+    """Executes each `request_id` at most once, and no expired copy of a request."""
 
-    def send_acks(connection):
-        for text, ack in zip(connection, acks, strict=False):
-            connection.send(json.dumps({"type": "ack", "id": json.loads(text)["id"], "data": ack}))
+    def __init__(self, requests):
+        self.requests, self.executed_indexes = [signed.request for signed in requests], []
 
+    def answer_request(self, body):
+        request = decode_borsh(bexley.actions.SignedRequest, bytes.fromhex(body["borsh"])).request
+        index = [it.request_id for it in self.requests].index(request.request_id)
+        if index not in self.executed_indexes:
+            if request != self.requests[index] and request.expires_at < bexley.UnixTime.now():
+                return create_error("request_rejected", "expired")
+            self.executed_indexes.append(index)
+        log_height = str(self.executed_indexes.index(index) + 1)
+        return {"log_height": log_height, "results": [{"type": "order", "resting_lots": "1"}]}
+
+    def send_acks(self, connection):
+        for message in map(json.loads, connection):
+            answer = {"type": "ack", "id": message["id"], "data": self.answer_request(message)}
+            connection.send(json.dumps(answer))
+
+
+def lose_answers(gateway, client, trader, monkeypatch):
+    """Returns three requests whose stream ended, and the order log behind `gateway`."""
+    actions = [PLACE, bexley.AmendTotal(9, 0, 2, 2), bexley.CancelAll()]
+    requests = [trader.sign_actions([action]) for action in actions]
     with run_mock_stream(monkeypatch, list), client.open_order_stream() as stream:
         futures = [stream.submit_request(signed) for signed in requests]
     assert all(future.exception(TIMEOUT_S) for future in futures)
-    if uses_stream:
-        with run_mock_stream(monkeypatch, send_acks), client.open_order_stream() as stream:
-            for future in [stream.submit_request(signed) for signed in requests]:
-                future.result(TIMEOUT_S)
-    else:
-        gateway.set_answers("/requests", *acks, ACK)
-        for signed in requests:
-            client.submit_request(signed)
-    bodies = [bytes.fromhex(call["borsh"]) for call in gateway.list_calls("/requests")]
-    sent = [decode_borsh(bexley.actions.SignedRequest, body) for body in bodies]
-    new_actions = [signed.request.actions for signed in sent if signed not in requests]
-    assert new_actions == [[bexley.Cancel(9, 0)]] * is_cancelled
+    log = MockOrderLog(requests)
+    gateway.routes["/requests"] = log.answer_request
+    return requests, log
+
+
+@pytest.mark.parametrize(
+    ("executed_indexes", "expected_indexes"),
+    [([], [0, 1, 2]), ([0], [0, 1, 2]), ([1], [1, 2]), ([2], [2]), ([0, 2], [0, 2])],
+)
+@pytest.mark.parametrize("uses_stream", [False, True])
+def test_resent_request_does_not_execute_after_a_later_one(
+    gateway, client, trader, monkeypatch, executed_indexes, expected_indexes, uses_stream
+):
+    requests, log = lose_answers(gateway, client, trader, monkeypatch)
+    log.executed_indexes += executed_indexes
+    acked_indexes = []
+    with run_mock_stream(monkeypatch, log.send_acks), client.open_order_stream() as stream:
+        for index, signed in enumerate(requests):
+            with contextlib.suppress(RequestOutcomeUnknownError):
+                if uses_stream:
+                    stream.submit_request(signed).result(TIMEOUT_S)
+                else:
+                    client.submit_request(signed)
+                acked_indexes.append(index)
+    assert log.executed_indexes == acked_indexes == expected_indexes
+
+
+def test_resend_waits_for_a_cancel_that_the_old_gateway_delays(
+    gateway, client, trader, monkeypatch
+):
+    cancel_at = time.monotonic() + 0.9
+    requests, log = lose_answers(gateway, client, trader, monkeypatch)
+
+    def answer_request(body):
+        if time.monotonic() >= cancel_at:
+            log.executed_indexes = [2]
+        return log.answer_request(body)
+
+    gateway.routes["/requests"] = answer_request
+    with pytest.raises(RequestOutcomeUnknownError, match="not resent"):
+        client.submit_request(requests[0])
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a lookup cannot stop the old gateway"
+)
+def test_resend_keeps_the_order_if_the_old_gateway_relays_after_the_lookup(
+    gateway, client, trader, monkeypatch
+):
+    requests, log = lose_answers(gateway, client, trader, monkeypatch)
+
+    def answer_request(body):
+        if body["borsh"] == encode_borsh(requests[0]).hex():
+            log.executed_indexes.append(2)
+        return log.answer_request(body)
+
+    gateway.routes["/requests"] = answer_request
+    with contextlib.suppress(RequestOutcomeUnknownError):
+        client.submit_request(requests[0])
+    assert log.executed_indexes == sorted(log.executed_indexes)
 
 
 def create_stream_handler(get_messages):

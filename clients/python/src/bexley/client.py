@@ -6,6 +6,7 @@ import threading
 import time
 import urllib.parse
 from collections.abc import Callable, Collection, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from pathlib import Path
 from typing import Any, TypeVar
@@ -53,13 +54,14 @@ from .verifier import VerifiedFill, VerifiedTransaction, Verifier
 # The gateway can learn of a failure before it has indexed the block.
 _FAILURE_PROOF_TIMEOUT_S = 5
 _AMBIGUOUS_ERROR_CODES = frozenset({"connection_failed", "internal", "outcome_unknown"})
+_DEFINITE_ERROR_CODES = frozenset({"request_refused", "request_rejected"})
 # After these, the book generation or the log's time may have changed.
 _REFRESH_ERROR_CODES = frozenset({"outcome_unknown", "request_refused", "request_rejected"})
 # A request's last attempt ends within `result_retention_us`, so that a lookup can follow.
 _LAST_ATTEMPT_TIMEOUT_S = 10
 # An index that is further behind its gateway has an old ledger clock.
 _MAX_INDEX_LAG_BLOCKS = 100
-_MAX_ACTION_COUNT = 256
+_LOOKUP_THREAD_COUNT = 64
 
 _Result = TypeVar("_Result")
 
@@ -103,8 +105,8 @@ class Client:
         self.unresolved_requests = UnresolvedRequests()
         self._resent_orders = ResentOrders()
         self._schedules = CancelSchedules()
-        # By account and public key, each trader's `sign_actions`.
-        self.request_signers: dict[tuple[int, bytes], Callable[[list[Action]], SignedRequest]] = {}
+        # By public key. They sign only the expired copies that look up a request's ack.
+        self.trader_keys: dict[bytes, SigningKey] = {}
         self.chain_id = self._verifier.chain_id
         directory = anchor_directory or genesis.directory
         self._anchor = AnchorFile(Path(directory), self.chain_id) if directory else None
@@ -270,6 +272,7 @@ class Client:
             return OrderStream(
                 url,
                 timeout_s,
+                self._check_resend,
                 self._record_ack,
                 record_error,
                 self._resent_orders.add_requests,
@@ -310,6 +313,8 @@ class Client:
     def submit_request(self, signed: SignedRequest) -> views.RequestAck:
         """Sends the same bytes until they get an answer or expire, so they execute at most once."""
         request = signed.request
+        if first_ack := self._check_resend(signed):
+            return first_ack
         while True:
             is_last = (
                 self._clock.get_log_time() + FAILOVER_TIMEOUT_S * 1_000_000 > request.expires_at
@@ -458,23 +463,52 @@ class Client:
             generation = request.book_generation
             expiries[generation] = max(expiries.get(generation, 0), request.expires_at)
         self.unresolved_requests.remove_request(request)
-        self._cancel_reordered_orders(request, ack)
+        self._resent_orders.record_ack(request, ack)
 
-    def _cancel_reordered_orders(self, request: Request, ack: views.RequestAck) -> None:
-        """Signs new cancels for the resent orders that executed after theirs."""
-        cancels = self._resent_orders.record_ack(request, ack)
-        sign_actions = self.request_signers.get((request.account, request.public_key))
+    def _check_resend(self, signed: SignedRequest) -> views.RequestAck | None:
+        """Like `ResentOrders.check_resend`, but retries the lookups until `signed` expires."""
+
+        def fetch_acks(requests: list[Request]) -> None:
+            lifetime_s = (signed.request.expires_at - self._clock.get_log_time()) / 1e6
+            timeout_s = max(lifetime_s, RETRY_INTERVAL_S)
+            self._retry_call(lambda: self._fetch_acks(requests), _AMBIGUOUS_ERROR_CODES, timeout_s)
+
         try:
-            for start in range(0, len(cancels), _MAX_ACTION_COUNT):
-                if not sign_actions:
-                    raise GatewayError("request_refused", "no Trader of this Client has the key")
-                self.submit_request(sign_actions([*cancels[start : start + _MAX_ACTION_COUNT]]))
+            return self._resent_orders.check_resend(signed.request, fetch_acks)
         except GatewayError as error:
-            message = f"these orders may rest after their cancel, and a new cancel failed: {error}"
-            order_ids = [cancel.client_order_id for cancel in cancels]
-            raise RequestOutcomeUnknownError(
-                order_ids, GatewayError(error.code, message)
-            ) from error
+            raise self._record_request_error(signed, error) from None
+
+    def _fetch_acks(self, requests: list[Request]) -> None:
+        """Records the acks of those that have executed. After a failure, `requests` holds only
+        those whose lookup failed."""
+        status = self._read_status(FAILOVER_TIMEOUT_S)
+        if status.is_log_stale:
+            raise GatewayError("unavailable", "no gateway has a current order log", "stale")
+        with ThreadPoolExecutor(_LOOKUP_THREAD_COUNT) as pool:
+            lookups = [(it, pool.submit(self._fetch_ack, it, status)) for it in requests]
+        requests[:] = [request for request, future in lookups if future.exception()]
+        for _, future in lookups:
+            future.result()
+
+    def _fetch_ack(self, request: Request, status: views.Status) -> None:
+        """Sends an expired copy, which cannot execute, but gets the ack of its `request_id`."""
+        min_expiry = status.log_time_us - self._genesis.parameters.result_retention_us
+        if request.book_generation < status.book_generation or request.expires_at <= min_expiry:
+            return  # The matchers retain no ack.
+        if not (key := self.trader_keys.get(request.public_key)):
+            message = "it was not resent, since no Trader of this Client has the key for a lookup"
+            raise GatewayError("request_refused", message)
+        copy = replace(
+            request, expires_at=UnixTime(min(request.expires_at, status.log_time_us - 1))
+        )
+        signature = key.sign_value(SigningDomain.REQUEST, self.chain_id, copy)
+        try:
+            ack = self._post_request(SignedRequest(copy, signature), FAILOVER_TIMEOUT_S)
+        except GatewayError as error:
+            if error.code not in _DEFINITE_ERROR_CODES:
+                raise
+        else:
+            self._record_ack(request, ack)
 
     def _record_request_error(self, signed: SignedRequest, error: GatewayError) -> GatewayError:
         """Returns the exception for the caller. A refusal describes only one attempt."""
@@ -522,7 +556,7 @@ class Client:
         try:
             self._retry_call(lambda: self._post_request(expired, _LAST_ATTEMPT_TIMEOUT_S))
         except GatewayError as error:
-            if error.code in {"request_refused", "request_rejected"}:
+            if error.code in _DEFINITE_ERROR_CODES:
                 return False
             order_ids = expired.request.list_client_order_ids()
             raise RequestOutcomeUnknownError(order_ids, error) from error

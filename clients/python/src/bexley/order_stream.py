@@ -30,13 +30,15 @@ class OrderStream:
         self,
         url: str,
         timeout_s: float,
+        check_resend: Callable[[SignedRequest], RequestAck | None],
         on_ack: Callable[[Request, RequestAck], None],
         on_error: Callable[[SignedRequest, GatewayError], GatewayError],
         on_end: Callable[[list[SentRequest]], None],
         should_fail_over: Callable[[set[int] | None], bool],
     ) -> None:
-        """`on_error` returns the exception for the request's future, and `on_ack` may raise one.
+        """`on_error` returns the exception for the request's future.
 
+        A request is not sent if `check_resend` returns its ack or raises its exception.
         `on_end` gets the requests from the first unanswered one, before their futures fail.
         """
         try:
@@ -44,6 +46,7 @@ class OrderStream:
         except (OSError, WebSocketException) as error:
             raise GatewayError("connection_failed", f"{url}: {error}") from error
         self._on_ack, self._on_error, self._on_end = on_ack, on_error, on_end
+        self._check_resend = check_resend
         self._ids = itertools.count()
         self._pending: dict[int, tuple[SignedRequest, Future[RequestAck]]] = {}
         # The requests from the oldest pending one.
@@ -59,6 +62,13 @@ class OrderStream:
         """The future raises `GatewayError`, with `outcome_unknown` if the connection ends first."""
         borsh, future = encode_borsh(signed).hex(), Future[RequestAck]()
         future.set_running_or_notify_cancel()  # A request that is sent cannot be withdrawn.
+        try:
+            if not self._has_ended.is_set() and (ack := self._check_resend(signed)):
+                future.set_result(ack)
+        except GatewayError as error:
+            future.set_exception(error)
+        if future.done():
+            return future
         with self._lock:
             if self._has_ended.is_set():
                 raise GatewayError("connection_failed", "the order stream is closed")
@@ -111,12 +121,8 @@ class OrderStream:
             self._sent[message["id"]].ack = ack
             self._unanswered_heights = None
             signed, future = self._remove_pending(message["id"])
-            try:
-                self._on_ack(signed.request, ack)
-            except Exception as failure:
-                future.set_exception(failure)
-            else:
-                future.set_result(ack)
+            self._on_ack(signed.request, ack)
+            future.set_result(ack)
         else:
             error = decode_error(message["data"])
             if error.code == "request_refused" and error.reason is None:  # No matcher answered.

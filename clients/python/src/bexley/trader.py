@@ -72,7 +72,7 @@ class Trader:
         client.refresh_log_clock(client.get_status())
         self._pending_commands: dict[OwnerOperation, list[SignedOwnerCommand]] = {}
         self._operation_lock = threading.Lock()
-        client.request_signers[account, key.public_key] = self.sign_actions
+        client.trader_keys[key.public_key] = key
 
     def sign_actions(self, actions: list[Action]) -> SignedRequest:
         """Signs 1 to 256 actions, with a random `request_id` and an expiry in 10 s."""
