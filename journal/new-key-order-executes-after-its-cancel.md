@@ -5,7 +5,7 @@
 - **Cause:** Admission read the settlement chain's keys, which are a block or two ahead of the engine's. The order failed in the log, which records
   nothing, and the cancel executed. The resent order then succeeded.
 - **Fix:** The key directory records the height of each account's last key change. Until the engine has that block, the engine decides the account's requests.
-  An order that it rejects enters no batch, so its successors do not either.
+  An order that it rejects enters no batch, so its successors do not either. A new account counts as a key change.
 - **Cost:** A new key is rejected for up to one order log block longer.
 - **Test:** `admits_a_new_key_only_once_the_engine_has_it`.
 - **Untested lead:** An `expires_at` within the matchers' clock skew of the 60 s limit could also pass admission, fail in the log, and pass later.
