@@ -151,6 +151,34 @@ def test_unknown_outcome_names_the_generated_order_id(client, monkeypatch):
     assert wait_until(lambda: client.get_order(market, order_id).order).quantity_lots == 7
 
 
+@pytest.mark.parametrize(
+    "is_id_reused",
+    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=AssertionError))],
+)
+def test_lookup_reports_the_order_of_an_earlier_unanswered_attempt(
+    client, monkeypatch, is_id_reused
+):
+    market, order_id = 9, 15 + is_id_reused
+    trader = Trader(client, market, SigningKey.derive_test_key(ACCOUNT_SEED, market))
+    terms = {"price_ticks": 1, "time_in_force": bexley.Ioc(), "client_order_id": order_id}
+    if is_id_reused:
+        trader.place_order(market, bexley.Side.BUY, quantity_lots=3, **terms)
+    post_request, deliveries = client._post_request, [not is_id_reused, False]
+
+    def lose_answer(signed, _):
+        if deliveries.pop(0):
+            post_request(signed, None)
+        raise GatewayError("connection_failed", "the answer is lost", retry_after_s=60)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(client, "_post_request", lose_answer)
+        while deliveries:
+            with pytest.raises(bexley.RequestOutcomeUnknownError):
+                trader.place_order(market, bexley.Side.BUY, quantity_lots=7, **terms)
+    order = client.get_order(market, order_id).order
+    assert (order and order.quantity_lots) == (None if is_id_reused else 7)
+
+
 @pytest.mark.parametrize("is_delivered", [False, True])
 def test_lookup_of_a_reused_order_id_describes_the_new_request(client, monkeypatch, is_delivered):
     market, order_id = 9, 5 + is_delivered

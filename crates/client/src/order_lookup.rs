@@ -24,6 +24,8 @@ struct RequestValidity {
     public_key: Ed25519PublicKey,
     book_generation: BookGeneration,
     expires_at: Timestamp,
+    /// Whether another unresolved request, or a later acked one, may have placed the order.
+    has_other_attempt: bool,
 }
 
 /// What the matchers' retained results show about a request.
@@ -53,9 +55,29 @@ impl OrderLookups {
         }
         for action in &request.actions {
             if let Action::Place(order) = action {
-                let validity =
-                    RequestValidity { request_id, public_key, book_generation, expires_at };
-                unresolved.insert((account, order.client_order_id), validity);
+                let key = (account, order.client_order_id);
+                let has_other_attempt = (unresolved.get(&key))
+                    .is_some_and(|it| it.has_other_attempt || it.request_id != request_id);
+                let validity = RequestValidity {
+                    request_id,
+                    public_key,
+                    book_generation,
+                    expires_at,
+                    has_other_attempt,
+                };
+                unresolved.insert(key, validity);
+            }
+        }
+    }
+
+    pub fn record_ack(&self, request: &Request) {
+        let mut unresolved = self.unresolved.lock();
+        for action in &request.actions {
+            if let Action::Place(order) = action
+                && let Some(validity) =
+                    unresolved.get_mut(&(request.account, order.client_order_id))
+            {
+                validity.has_other_attempt = true;
             }
         }
     }
@@ -114,7 +136,10 @@ impl Client {
                             self.directory.log_height.raise_to(log_height);
                         }
                         Execution::Absent if !is_final => {}
-                        Execution::Absent if view.status != OrderStatus::Resting => {
+                        Execution::Absent
+                            if view.status != OrderStatus::Resting
+                                && !request.has_other_attempt =>
+                        {
                             return Ok((position, None));
                         }
                         _ => return Ok((position, order)),
@@ -140,7 +165,7 @@ impl Client {
         min_log_height: BlockHeight,
         request: RequestValidity,
     ) -> Result<Execution, ClientError> {
-        let RequestValidity { request_id, public_key, book_generation, expires_at } = request;
+        let RequestValidity { request_id, public_key, book_generation, expires_at, .. } = request;
         let retention_end = expires_at.add_us(self.get_genesis().parameters.result_retention_us);
         let parse = |response| {
             let (position, ack) = match_response!(response, Response::RequestAck { position, ack } => (position, ack))?;

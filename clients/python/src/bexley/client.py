@@ -542,6 +542,8 @@ class Client:
             message = f"result_retention_us ended at {retention_end}"
         elif generation < request.book_generation or lookup.time_us <= request.expires_at:
             return None
+        elif self.unresolved_requests.has_other_attempt(request):
+            return lookup
         elif lookup.order and lookup.order.status != "resting" and not self._has_executed(signed):
             return replace(lookup, order=None)
         else:

@@ -27,6 +27,8 @@ class UnresolvedRequests:
     def add_request(self, signed: SignedRequest) -> None:
         with self._lock:
             for key in _list_keys(signed.request):
+                if self._requests.get(key, signed) != signed:
+                    self._requests["other_attempt", key[1], signed.request.request_id] = signed
                 self._requests[key] = signed
                 self._requests.move_to_end(key)
             while len(self._requests) > _MAX_ENTRY_COUNT:
@@ -49,6 +51,10 @@ class UnresolvedRequests:
 
     def has_unique_id(self, request: Request) -> bool:
         return ("unique_id", request.account, request.request_id) in self._requests
+
+    def has_other_attempt(self, request: Request) -> bool:
+        """Returns whether another unresolved request may have placed one of its orders."""
+        return ("other_attempt", request.account, request.request_id) in self._requests
 
     def remove_order(self, account: int, client_order_id: int) -> None:
         with self._lock:

@@ -654,6 +654,8 @@ impl<'a> Dispatcher<'a> {
         }
         if let Err(SubmitError::Timeout | SubmitError::OutcomeUnknown { .. }) = outcome {
             directory.order_lookups.record_unknown_outcome(&pending.request.request);
+        } else if outcome.is_ok() {
+            directory.order_lookups.record_ack(&pending.request.request);
         }
         self.router.release_route(&pending);
         self.free_slot_count.fetch_add(1, Relaxed);

@@ -160,6 +160,33 @@ async fn reports_no_earlier_order_for_a_request_that_reused_its_id() {
 }
 
 #[tokio::test]
+async fn reports_the_order_of_another_attempt_with_the_same_id() {
+    let cluster = MockCluster::start().await;
+    let client = cluster.connect().await;
+    let order = create_order(0);
+    let view = OrderView { order, status: OrderStatus::Filled, filled_lots: 1, resting_lots: 0 };
+    cluster.update(|state| state.order = Some(view));
+    for attempts in [[(1, false), (2, false)], [(3, false), (4, true)]] {
+        for (request_id, is_acked) in attempts {
+            cluster
+                .set_fault(MATCHERS, if is_acked { Fault::None } else { Fault::AbandonsRequests });
+            let mut signed = create_request(0, request_id);
+            signed.request.actions = vec![Action::Place(order)];
+            if !is_acked {
+                signed.request.expires_at = get_wall_time();
+            }
+            let expected_error = (!is_acked).then_some(SubmitError::Timeout);
+            limit_time(async {
+                while client.submit_request(signed.clone()).await.err() != expected_error {}
+            })
+            .await;
+        }
+        cluster.update(|state| state.acked_requests = vec![(0, AccountId(0), 1)]);
+        assert_eq!(client.find_order(AccountId(0), ClientOrderId(0)).await, Ok(Some(view)));
+    }
+}
+
+#[tokio::test]
 async fn reports_the_absence_of_an_order_long_after_a_forced_closure() {
     let cluster = MockCluster::start().await;
     close_epoch_by_force(&cluster);
