@@ -9,5 +9,5 @@
   copy is then refused unsent, and no order has to be kept for its key. A lookup of the copy in the gateway's log would not do, because
   the sender can read the log sooner.
 - **Test:** `replayed-request-blocks-owner-key`, `a_request_waits_only_for_other_keys_of_its_source_and_account`.
-- **Cost:** A WebSocket that alternates between two keys of one account takes one round trip for each change, and a request that waits
-  over 10 s is refused.
+- **Later bug:** [The wait made a cancel expire](second-key-cancel-expires-in-backlog.md), so it no longer applies between valid keys.
+- **Cost:** A request that waits over 10 s is refused.

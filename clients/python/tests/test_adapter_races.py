@@ -7,7 +7,7 @@ import pytest
 from cluster_support import TIMEOUT_S, run_cluster, wait_until
 from websockets.sync.client import connect
 
-from bexley import Side
+from bexley import CancelAll, Gtc, Place, SelfTradeMode, Side, SigningKey, Trader, TradingKey
 
 BUY = "side=BUY&type=LIMIT&timeInForce=GTC&price=10&quantity=5&newClientOrderId="
 
@@ -20,6 +20,11 @@ def cluster(tmp_path, request):
 
 def call_json(adapter, method, path, query=""):
     return adapter.call_signed(method, path, query).json()
+
+
+def has_backlog(cluster):
+    status = cluster.client.get_json("/status")
+    return int(status["log_time_us"]) - int(status["settlement_time_us"]) > 12_000_000
 
 
 def test_pending_amend_holds_its_name(cluster, adapter):
@@ -70,10 +75,6 @@ def test_order_that_was_raised_unobserved_shows_its_quantity(cluster, adapter):
 
 @pytest.mark.parametrize("cluster", ["--receipt-ttl-ms 20000"], indirect=True)
 def test_quote_order_does_not_block_a_cancel_in_a_backlog(cluster, adapter):
-    def has_backlog():
-        status = cluster.client.get_json("/status")
-        return int(status["log_time_us"]) - int(status["settlement_time_us"]) > 12_000_000
-
     def is_unanswered():
         return call_json(adapter, "GET", "order", "origClientOrderId=refused")["code"] == -1007
 
@@ -81,7 +82,7 @@ def test_quote_order_does_not_block_a_cancel_in_a_backlog(cluster, adapter):
     adapter.restart()
     adapter.place_native_order(Side.SELL, 10.1, 100)
     with cluster.pause_nodes("validator"), ThreadPoolExecutor() as executor:
-        wait_until(has_backlog)
+        wait_until(lambda: has_backlog(cluster))
         refused = executor.submit(call_json, adapter, "POST", "order", f"{BUY}refused")
         wait_until(is_unanswered)
         query = "side=BUY&type=MARKET&quoteOrderQty=20"
@@ -90,6 +91,21 @@ def test_quote_order_does_not_block_a_cancel_in_a_backlog(cluster, adapter):
             call_json(adapter, "DELETE", "order", "origClientOrderId=absent")
         assert "a cancel waits" in market_order.result()["msg"]
         assert refused.result()["code"] == -1008
+
+
+@pytest.mark.parametrize("cluster", ["--receipt-ttl-ms 20000"], indirect=True)
+def test_order_of_another_key_does_not_block_a_cancel_in_a_backlog(cluster):
+    client, owner, key = cluster.client, cluster.create_trader(10), SigningKey.generate()
+    owner.execute_operation(TradingKey(key.public_key))
+    client.wait_for_matchers()
+    trader = Trader(client, 10, key)
+    trader.place_order(10, Side.BUY, price_ticks=10000, quantity_lots=5000)
+    with cluster.pause_nodes("validator"), client.open_order_stream() as stream:
+        wait_until(lambda: has_backlog(cluster))
+        order = Place(2, 10, Side.BUY, Gtc(), SelfTradeMode.CANCEL_MAKER, 10000, 5000)
+        stream.submit_request(trader.sign_actions([order]))
+        stream.submit_request(owner.sign_actions([CancelAll()])).result()
+        assert client.list_orders(10) == []
 
 
 def test_trade_ids_ascend_after_a_market_is_reopened(cluster, adapter):

@@ -12,9 +12,9 @@ use bexley_client::{
 };
 use bexley_node::{NodeHandle, Staleness};
 use bexley_types::{
-    BlockHeight, ChainId, Epoch, GenesisHeader, Member, RequestAck, SettlementBlock,
-    SignedAddressRecord, SignedRequest, Tier, Timestamp, Transaction, ValidatorHandover,
-    ValidatorSet,
+    AccountId, BlockHeight, ChainId, Epoch, GenesisHeader, MAX_REQUEST_LIFETIME_US, Member,
+    RequestAck, SettlementBlock, SignedAddressRecord, SignedRequest, Tier, Timestamp, Transaction,
+    ValidatorHandover, ValidatorSet,
     client_protocol::{CallError, NodeStatus, Query, Response},
     decode_value,
 };
@@ -27,7 +27,8 @@ use tokio::sync::{SetOnce, oneshot};
 
 use crate::{
     account_shares::AccountShares,
-    key_queues::KeyQueues,
+    key_queues::{KeyChange, KeyQueues},
+    limits::are_keys_listed,
     signatures::{verify_request, verify_transaction},
 };
 
@@ -171,10 +172,11 @@ impl NodeBackend {
         &self,
         signed: SignedRequest,
         source_id: u64,
-    ) -> Result<oneshot::Receiver<Result<RequestAck, SubmitError>>, ClientError> {
+    ) -> Result<impl Future<Output = Result<RequestAck, SubmitError>>, ClientError> {
         verify_request(&self.chain_id, &signed)?;
         let (client, shares) = (self.get_client()?.clone(), self.account_shares.clone());
         let (queue_id, key) = ((source_id, signed.request.account), signed.request.public_key);
+        let expires_at = signed.request.expires_at;
         let ((sender, receiver), queued_at) = (oneshot::channel(), Instant::now());
         let relay = move |key_permit| {
             let share_permit = shares.acquire_permit(&signed.request);
@@ -187,8 +189,31 @@ impl NodeBackend {
                 _ = sender.send(outcome);
             });
         };
-        self.key_queues.enqueue_relay(queue_id, key, Box::new(relay));
-        Ok(receiver)
+        let change = self.key_queues.enqueue_relay(queue_id, key, expires_at, Box::new(relay));
+        Ok(async move {
+            let check_keys = async {
+                if let Some(change) = change {
+                    self.check_key_change(queue_id.1, change).boxed().await;
+                }
+                std::future::pending().await
+            };
+            tokio::select! {
+                outcome = receiver => outcome.unwrap_or(Err(SubmitError::Timeout)),
+                outcome = check_keys => outcome,
+            }
+        })
+    }
+
+    /// Ends the wait between two valid keys. The SDK retries a refused order until it sees a cancel
+    /// behind it, so that cancel must not wait for the order's outcome.
+    async fn check_key_change(&self, account: AccountId, change: KeyChange) {
+        let log_time = self.get_status().log_position.map(|position| position.log_time);
+        let now = get_wall_time().max(log_time.unwrap_or_default());
+        if change.max_expires_at <= now.add_us(MAX_REQUEST_LIFETIME_US)
+            && are_keys_listed(self, account, &change.keys).await == Some(true)
+        {
+            self.key_queues.allow_overlap(change);
+        }
     }
 
     fn get_client(&self) -> Result<&Client, CallError> {
@@ -256,7 +281,7 @@ impl Backend for NodeBackend {
         source_id: u64,
     ) -> BoxFuture<'_, Result<RequestAck, ClientError>> {
         let outcome = self.enqueue_request(request, source_id);
-        async { Ok(outcome?.await.unwrap_or(Err(SubmitError::Timeout))?) }.boxed()
+        async { Ok(outcome?.await?) }.boxed()
     }
 
     fn submit_transaction(

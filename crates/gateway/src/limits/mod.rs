@@ -12,8 +12,8 @@ pub use bytes::{ByteReservation, MAX_UNCOUNTED_BYTES};
 use parking_lot::Mutex;
 pub use rate::RateLimit;
 use tokio::{runtime::Handle, sync::Semaphore};
-pub use unlisted_keys::RelayPermit;
 use unlisted_keys::UnlistedKeyLimit;
+pub use unlisted_keys::{RelayPermit, are_keys_listed};
 
 use crate::Backend;
 

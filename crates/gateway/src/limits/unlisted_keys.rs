@@ -62,7 +62,9 @@ impl UnlistedKeyLimit {
         }
         let key = (request.account, request.public_key);
         if !self.access_cache(|keys| keys.contains(&key)) {
-            if !may_be_listed(backend, request).await {
+            // A follower that cannot tell must not stop the relay.
+            if are_keys_listed(backend, request.account, &[request.public_key]).await == Some(false)
+            {
                 let message = "the gateway's ledger does not list public_key for the account, \
                     and this address has too many unanswered requests";
                 return Err(ApiError::new(ErrorCode::RateLimited, message));
@@ -85,20 +87,24 @@ impl UnlistedKeyLimit {
     }
 }
 
-/// A follower that is syncing or blocked cannot tell, and must not stop the relay.
-async fn may_be_listed(backend: &dyn Backend, request: &Request) -> bool {
-    let selector = AccountSelector::Id(request.account);
+/// Returns `None` if the follower is syncing or blocked.
+pub async fn are_keys_listed(
+    backend: &dyn Backend,
+    account: AccountId,
+    keys: &[Ed25519PublicKey],
+) -> Option<bool> {
+    let selector = AccountSelector::Id(account);
     let query = Query::GetAccount { selector, min_height: Default::default() };
     match timeout(LOOKUP_TIMEOUT, backend.query(query)).await {
-        Ok(Response::Account { account: Some(view), .. }) => {
-            view.owner_key == request.public_key
+        Ok(Response::Account { account: Some(view), .. }) => Some(keys.iter().all(|public_key| {
+            view.owner_key == *public_key
                 || view.trading_keys.iter().any(|key| {
-                    key.public_key == request.public_key
+                    key.public_key == *public_key
                         && key.expires_at.is_none_or(|time| time >= get_wall_time())
                 })
-        }
-        Ok(Response::Error(CallError::Syncing)) | Err(_) => true,
-        Ok(_) => false,
+        })),
+        Ok(Response::Error(CallError::Syncing)) | Err(_) => None,
+        Ok(_) => Some(false),
     }
 }
 
