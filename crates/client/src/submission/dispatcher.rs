@@ -358,7 +358,11 @@ impl<'a> Dispatcher<'a> {
             let pending = self.requests.get_mut(call_id).expect("the request is pending");
             let account = pending.get_account();
             let has_cancel = pending.request.request.actions.iter().any(Action::is_cancel);
-            pending.blocks_cancel = blocked_accounts.contains(&account)
+            let passes_backlog = has_cancel
+                && !pending.has_waivable_refusal
+                && self.sequencer.get_refusal(account)
+                    == Some(&RefusalReason::Request(RequestError::SettlementBacklog));
+            pending.blocks_cancel = (!passes_backlog && blocked_accounts.contains(&account))
                 || (!has_cancel && requoting_accounts.contains(&account));
             let Some(reason) = self.sequencer.get_refusal(account).or(overload.as_ref()) else {
                 continue;

@@ -246,6 +246,27 @@ async fn requotes_end_an_order_that_a_settlement_backlog_refuses() {
     assert_eq!(order.await, Err(SubmitError::Refused(RefusalReason::Request(error))));
 }
 
+#[tokio::test]
+async fn cancel_does_not_end_a_requote_in_a_settlement_backlog() {
+    let cluster = MockCluster::start().await;
+    let client = connect_without_refusals(&cluster).await;
+    cluster.set_fault(MATCHERS, Fault::RefusesOrders(RequestError::SettlementBacklog));
+    let [order, requote, cancel] = [
+        (0, vec![create_place(0)]),
+        (1, vec![create_cancel(10), create_place(1)]),
+        (2, vec![create_cancel(0)]),
+    ]
+    .map(|(request_id, actions)| {
+        let mut signed = create_request(0, request_id);
+        signed.request.expires_at = get_wall_time().add_us(30 * SECOND_US);
+        signed.request.actions = actions;
+        client.submit_request(signed)
+    });
+    limit_time(cancel).await.unwrap();
+    limit_time(requote).await.unwrap();
+    assert!(matches!(order.await, Err(SubmitError::Refused(_))));
+}
+
 /// A known issue: see `journal/missed-cancels.md`.
 #[tokio::test]
 #[should_panic(expected = "the cancel waited for the refusal of every order")]
