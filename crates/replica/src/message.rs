@@ -153,7 +153,7 @@ pub struct BatchDelivery {
     pub sent_at: Timestamp,
 }
 
-/// A matcher ignores further entries of `GetBatches`.
+/// A matcher ignores further entries of `GetBatches`, and the whole request if it holds the next one.
 pub(crate) const MAX_PULLED_BATCH_COUNT: usize = 32;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -104,6 +104,13 @@ impl Disseminator {
         validator: NodeKey,
         sequences: &[u64],
     ) {
+        // Settling part of a long backlog would restart the timeout of its resend, which is faster.
+        if sequences
+            .get(MAX_PULLED_BATCH_COUNT)
+            .is_some_and(|it| certifier.find_certified(*it).is_some())
+        {
+            return;
+        }
         let sequences = sequences.iter().take(MAX_PULLED_BATCH_COUNT);
         for certified in sequences.filter_map(|sequence| certifier.find_certified(*sequence)) {
             if !self.pulled_bytes.has_allowance(context.now, &validator) {

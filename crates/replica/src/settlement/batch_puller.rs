@@ -5,7 +5,7 @@
 
 use bexley_types::{MILLISECOND_US, MonotonicTime, NodeKey};
 
-use crate::{MatcherMessage, PeerMessage, context::Context};
+use crate::{MAX_PULLED_BATCH_COUNT, MatcherMessage, PeerMessage, context::Context};
 
 /// Consecutive batches come from different matchers, so they often arrive out of order.
 const REORDERING_DELAY_US: u64 = 5 * MILLISECOND_US;
@@ -34,7 +34,8 @@ impl BatchPuller {
         let (delay_us, interval_us) = if has_gap {
             (REORDERING_DELAY_US, RETRY_INTERVAL_US)
         } else {
-            batch_sequences.extend(awaited_sequence);
+            let sequences = awaited_sequence.into_iter().flat_map(|first| first..);
+            batch_sequences.extend(sequences.take(MAX_PULLED_BATCH_COUNT + 1));
             (NEXT_BATCH_INTERVAL_US, NEXT_BATCH_INTERVAL_US)
         };
         let Some(request) = batch_sequences.first().map(|first| (*first, has_gap)) else { return };

@@ -1,5 +1,7 @@
 //! A wrong clock or a slow period must cost no more time than it lasts.
 
+use std::collections::BTreeSet;
+
 use bexley_replica::Role;
 use bexley_types::{
     AccountId, Action, MarketId, SECOND_US, Side, Tier, client_protocol::Query, compute_fault_limit,
@@ -220,6 +222,31 @@ fn the_leader_pulls_a_withheld_batch_that_has_no_successor() {
             let resend_count = simulation.coverage.get_count("batch_resends_total");
             assert_eq!(resend_count, 0, "batch {sequence} waited for its resend");
         }
+    });
+}
+
+#[test]
+fn a_backlog_without_a_successor_settles_in_a_few_blocks() {
+    run_script(false, |simulation| {
+        simulation.clients.is_stopped = true;
+        simulation.advance_time(2 * SECOND_US);
+        simulation.conditions.receipts_held_until_us = u64::MAX;
+        simulation.wait_until(|it| {
+            for (account, side) in [(AccountId(1), Side::Sell), (AccountId(2), Side::Buy)] {
+                let order = it.create_order(MarketId(0), side, 1_000);
+                let signed = it.sign_request(account, vec![Action::Place(order)]);
+                (0..4).for_each(|_| it.send_query(Query::SubmitRequest(signed.clone())));
+            }
+            it.checkers.certificate_holders.len() >= 8
+        });
+        simulation.advance_time(SECOND_US);
+        simulation.conditions.receipts_held_until_us = 0;
+        let mut positions = BTreeSet::new();
+        simulation.wait_until(|it| {
+            positions.insert(it.checkers.ledger.get_replay_position().next_batch_sequence);
+            positions.last() >= Some(&8)
+        });
+        assert!(positions.len() <= 4, "the ledger passed {positions:?}");
     });
 }
 
