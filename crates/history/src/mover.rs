@@ -216,6 +216,7 @@ impl Worker {
             let returned: HashSet<_> =
                 names.iter().filter_map(|name| self.absent_objects.take(name)).collect();
             self.shared.catalog.lock().damaged_objects.retain(|name| !returned.contains(name));
+            returned.into_iter().for_each(|name| self.shared.catalog.lock().mark_suspected(name));
             names.retain(|name| {
                 let catalog = self.shared.catalog.lock();
                 catalog.lacks_blocks_of(name)

@@ -131,6 +131,28 @@ impl Fixture {
         wait_until("every segment has moved", || list_ranges(&*archive.store.local).is_empty());
     }
 
+    fn with_twenty_objects() -> Self {
+        let fixture = Self::new();
+        drop(fixture.move_first_segment());
+        fixture.move_second_segment();
+        for height in 13..31 {
+            let writer = fixture.open_directory().start_writer(Box::new(|_| {}));
+            writer.append_block(TIER, BlockHeight(height), create_block(height));
+            drop(writer);
+            fixture.move_segment(height..height + 1);
+        }
+        fixture
+    }
+
+    fn start_before_mount(&self) -> Archive {
+        fs::rename(self.get_path("a store"), self.get_path("unmounted")).unwrap();
+        let archive = self.start_scrubbing_archive(SEED, Duration::from_secs(3_600));
+        let count_damaged = || archive.statistics.damaged_object_count.load(Relaxed);
+        wait_until("every object counts", || count_damaged() == 20);
+        fs::rename(self.get_path("unmounted"), self.get_path("a store")).unwrap();
+        archive
+    }
+
     fn open_for_command(&self, data_directory: &str) -> History {
         let settings = HistorySettings { directory: Some(self.get_path("a store")), s3: None };
         History::open(&settings, &self.get_path(data_directory), (CHAIN_ID, NODE_KEY), None)
@@ -355,20 +377,9 @@ fn counts_a_write_that_never_returns_as_a_failure() {
 
 #[test]
 fn one_listing_restores_the_objects_of_a_remounted_store() {
-    let fixture = Fixture::new();
-    drop(fixture.move_first_segment());
-    fixture.move_second_segment();
-    for height in 13..31 {
-        let writer = fixture.open_directory().start_writer(Box::new(|_| {}));
-        writer.append_block(TIER, BlockHeight(height), create_block(height));
-        drop(writer);
-        fixture.move_segment(height..height + 1);
-    }
-    fs::rename(fixture.get_path("a store"), fixture.get_path("unmounted")).unwrap();
-    let archive = fixture.start_scrubbing_archive(SEED, Duration::from_secs(3_600));
+    let fixture = Fixture::with_twenty_objects();
+    let archive = fixture.start_before_mount();
     let count_damaged = || archive.statistics.damaged_object_count.load(Relaxed);
-    wait_until("every object counts", || count_damaged() == 20);
-    fs::rename(fixture.get_path("unmounted"), fixture.get_path("a store")).unwrap();
     let mut counts = BTreeSet::new();
     wait_until("no object counts", || {
         counts.insert(count_damaged());
@@ -376,4 +387,18 @@ fn one_listing_restores_the_objects_of_a_remounted_store() {
     });
     assert!(counts.len() <= 3, "the objects return one at a time: {counts:?}");
     archive.assert_blocks(1..31);
+}
+
+#[test]
+fn reads_each_object_that_a_listing_restores() {
+    let fixture = Fixture::with_twenty_objects();
+    let mut paths = fixture.list_objects();
+    paths.sort();
+    for path in paths.iter().skip(1).step_by(2) {
+        let bytes = fs::read(path).unwrap();
+        fs::write(path, &bytes[..bytes.len() - 1]).unwrap();
+    }
+    let archive = fixture.start_before_mount();
+    let expected_heights = (13..31).step_by(2).map(|height| (height, height + 1));
+    archive.wait_for_ranges(&Vec::from_iter([(1, 11)].into_iter().chain(expected_heights)));
 }
