@@ -289,6 +289,16 @@ def test_resent_request_does_not_execute_after_a_later_one(
     assert log.executed_indexes == acked_indexes == expected_indexes
 
 
+def test_requests_are_resent_after_a_second_lost_stream(gateway, client, trader, monkeypatch):
+    requests, log = lose_answers(gateway, client, trader, monkeypatch)
+    with run_mock_stream(monkeypatch, list), client.open_order_stream() as stream:
+        futures = [stream.submit_request(signed) for signed in requests]
+    assert all(future.exception(TIMEOUT_S) for future in futures)
+    for signed in requests:
+        client.submit_request(signed)
+    assert log.executed_indexes == [0, 1, 2]
+
+
 def test_resend_waits_for_a_cancel_that_the_old_gateway_delays(
     gateway, client, trader, monkeypatch
 ):

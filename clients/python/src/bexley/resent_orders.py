@@ -55,6 +55,13 @@ class ResentOrders:
         """`requests` are those of an ended stream, in order, from its first unanswered one."""
         groups: dict[int, _AccountRequests] = defaultdict(_AccountRequests)
         with self._lock:
+            # The resends on this stream are no longer pending, so lookups decide them again.
+            entries = (
+                it for sent in requests for it in self._entries.get(_get_key(sent.request), [])
+            )
+            for group in {id(group): group for group, _ in entries}.values():
+                acked_indexes = (index for index, sent in enumerate(group.requests) if sent.ack)
+                group.min_resend_index, group.lookup_expires_at = max(acked_indexes, default=0), 0
             for sent in requests:
                 group = groups[sent.request.account]
                 index = len(group.requests)
