@@ -239,6 +239,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [forged-proposed-block-outlives-catch-up](forged-proposed-block-outlives-catch-up.md) | A matcher kept a forged settlement block after it had the true one |
 | [full-disk-leaves-empty-key-file](full-disk-leaves-empty-key-file.md) | A full disk left empty files that blocked a repetition |
 | [future-batch-time-freezes-candles](future-batch-time-freezes-candles.md) | A batch with a future time stopped the candles |
+| [future-generation-timeout-reorders-requests](future-generation-timeout-reorders-requests.md) | A request of a future generation could execute after later ones |
 | [gateway-full-index-disk-exits-1](gateway-full-index-disk-exits-1.md) | A full disk was reported as a damaged index |
 | [gateway-health-ok-while-syncing](gateway-health-ok-while-syncing.md) | A rebuilding gateway reported itself healthy |
 | [gateway-memory-grows-for-hours](gateway-memory-grows-for-hours.md) | A gateway's memory kept growing under a light load |
@@ -266,6 +267,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [log-write-failure-aborts-node](log-write-failure-aborts-node.md) | A failed log write aborted the node |
 | [long-running-command-keeps-no-anchor](long-running-command-keeps-no-anchor.md) | A long-running command stored no anchor |
 | [lookup-forgets-fills-after-repeated-ioc](lookup-forgets-fills-after-repeated-ioc.md) | A repeated `ioc` hid a filled order |
+| [lookup-hides-filled-order-after-retry](lookup-hides-filled-order-after-retry.md) | A lookup reported no order for one that had filled |
 | [lookup-returns-earlier-order-with-reused-id](lookup-returns-earlier-order-with-reused-id.md) | After an unknown outcome, a lookup returned an earlier order with the same ID |
 | [lookup-trusts-retired-block](lookup-trusts-retired-block.md) | A lookup by digest trusted a block of retired validators |
 | [lost-disk-raises-rollback-alert](lost-disk-raises-rollback-alert.md) | The lost-disk runbook raised a permanent critical alert |
@@ -300,6 +302,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [pipelined-cancel-refused-for-allowance](pipelined-cancel-refused-for-allowance.md) | In a burst past the allowance, an order executed and its cancel was refused |
 | [power-loss-empties-finished-export](power-loss-empties-finished-export.md) | A power loss emptied a finished export |
 | [power-loss-forgets-acked-order](power-loss-forgets-acked-order.md) | After a power loss, the adapter denied an acked order |
+| [proof-fill-needs-two-nodes](proof-fill-needs-two-nodes.md) | Old fills needed more than one archive |
 | [proof-json-numbers-break-jq](proof-json-numbers-break-jq.md) | jq and JavaScript made a valid proof fail |
 | [proposal-expires-by-local-clock](proposal-expires-by-local-clock.md) | A proposal's expiry came from the local clock |
 | [proposal-typo-changes-operation](proposal-typo-changes-operation.md) | A misspelled field changed a proposal's operation |
@@ -309,6 +312,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [python-false-rules-version-across-clients](python-false-rules-version-across-clients.md) | A new Python `Client` believed a false rules version |
 | [python-find-transaction-reuses-deposit-sequence](python-find-transaction-reuses-deposit-sequence.md) | Python reused a `deposit_sequence` that a lookup had shown as used |
 | [python-gateway-faults](python-gateway-faults.md) | The Python client trusted one answer of one gateway |
+| [python-key-addition-fails-forever](python-key-addition-fails-forever.md) | Python could not add a key whose pending command had lost its nonce |
 | [python-next-nonce-merges-equal-payments](python-next-nonce-merges-equal-payments.md) | Python took another payment for its own |
 | [python-nonce-repeat-gets-expiry](python-nonce-repeat-gets-expiry.md) | Python confused a payment by nonce with an equal pending one |
 | [python-unverified-time-and-validators](python-unverified-time-and-validators.md) | The Python client verified less than the SDK |
@@ -324,14 +328,19 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [rematch-trusts-embedded-settlement](rematch-trusts-embedded-settlement.md) | `audit --rematch` passed fills that no trader signed |
 | [renew-fires-when-one-matcher-is-partitioned](renew-fires-when-one-matcher-is-partitioned.md) | One partitioned matcher fired a short dead-man's switch |
 | [renew-lost-at-forced-closure](renew-lost-at-forced-closure.md) | `--renew` left a new generation without a schedule |
-| [reopened-market-reverses-trade-ids](reopened-market-reverses-trade-ids.md) | After a tick change is undone, the adapter's trade IDs go back |
+| [renewal-ends-requote-in-backlog](renewal-ends-requote-in-backlog.md) | In a settlement backlog, a later cancel ended a requote |
+| [reopened-market-reverses-trade-ids](reopened-market-reverses-trade-ids.md) | After a tick change is undone, the adapter's trade IDs went back |
 | [repeated-forced-rotation-discards-books](repeated-forced-rotation-discards-books.md) | Repeating an interrupted forced rotation discarded the books again |
 | [repeated-key-commands-report-failure](repeated-key-commands-report-failure.md) | A repeated key command denied a change that had succeeded |
 | [repeated-revocation-leaves-key-valid](repeated-revocation-leaves-key-valid.md) | A repeated revocation left the key valid |
 | [replayed-request-blocks-owner-key](replayed-request-blocks-owner-key.md) | A replayed request made a gateway refuse the owner's key |
+| [replays-stall-gateway](replays-stall-gateway.md) | Replays of many accounts' requests made other users' cancels through a gateway expire |
 | [reposted-request-refused-after-executing](reposted-request-refused-after-executing.md) | A gateway refused a request that had executed |
 | [reposted-transactions-time-out](reposted-transactions-time-out.md) | A burst of executed transactions got `outcome_unknown` |
 | [requote-cancel-expires-in-backlog](requote-cancel-expires-in-backlog.md) | In a settlement backlog, a requote's cancel expired |
+| [resend-cancels-newer-order](resend-cancels-newer-order.md) | The repair of a resent order cancelled a newer one |
+| [resend-lookups-expire-cancel](resend-lookups-expire-cancel.md) | Python's lookups let resent requests expire |
+| [resent-amend-overwrites-later-amend](resent-amend-overwrites-later-amend.md) | A resent amend overwrote a later one |
 | [resent-order-executes-after-its-cancel](resent-order-executes-after-its-cancel.md) | A resent order rested after its cancel |
 | [restart-in-a-retired-epoch](restart-in-a-retired-epoch.md) | The restart option also applied to retired epochs |
 | [restart-with-pending-change-halts-again](restart-with-pending-change-halts-again.md) | A restart with a pending validator change halted again |
@@ -353,6 +362,8 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [sdk-read-goes-back-after-get-order](sdk-read-goes-back-after-get-order.md) | The SDK read older state than it had seen |
 | [seal-and-schedule-exceed-limits](seal-and-schedule-exceed-limits.md) | A seal could exceed a block |
 | [sealed-set-keeps-its-backlog](sealed-set-keeps-its-backlog.md) | A sealed set did not deliver its backlog after its successor was closed |
+| [second-disconnect-drops-resent-cancels](second-disconnect-drops-resent-cancels.md) | After two lost streams, Python resent only the last request |
+| [second-key-cancel-expires-in-backlog](second-key-cancel-expires-in-backlog.md) | In a settlement backlog, a cancel expired behind another key's order |
 | [set-owner-key-repeat-says-failed](set-owner-key-repeat-says-failed.md) | A repeated `set-owner-key` reported a failure |
 | [settled-fill-announced-void](settled-fill-announced-void.md) | A restarted gateway could announce a settled fill as void |
 | [settled-fill-replayed-in-new-receipt](settled-fill-replayed-in-new-receipt.md) | A matcher quorum could settle one fill ID twice |

@@ -255,9 +255,9 @@ class MockOrderLog:
             connection.send(json.dumps(answer))
 
 
-def lose_answers(gateway, client, trader, monkeypatch):
-    """Returns three requests whose stream ended, and the order log behind `gateway`."""
-    actions = [PLACE, bexley.AmendTotal(9, 0, 2, 2), bexley.CancelAll()]
+def lose_answers(gateway, client, trader, monkeypatch, order_count=1):
+    """Returns the requests whose stream ended, and the order log behind `gateway`."""
+    actions = [PLACE] * order_count + [bexley.AmendTotal(9, 0, 2, 2), bexley.CancelAll()]
     requests = [trader.sign_actions([action]) for action in actions]
     with run_mock_stream(monkeypatch, list), client.open_order_stream() as stream:
         futures = [stream.submit_request(signed) for signed in requests]
@@ -297,6 +297,22 @@ def test_requests_are_resent_after_a_second_lost_stream(gateway, client, trader,
     for signed in requests:
         client.submit_request(signed)
     assert log.executed_indexes == [0, 1, 2]
+
+
+def test_resend_of_a_long_stream_needs_few_lookups(gateway, client, trader, monkeypatch):
+    monkeypatch.setattr("bexley.resent_orders._LOOKUP_BATCH_SIZE", 4)
+    requests, _ = lose_answers(gateway, client, trader, monkeypatch, order_count=20)
+    client.submit_request(requests[0])
+    assert len(gateway.list_calls("/requests")) < 10
+
+
+def test_resend_finds_a_cancel_after_many_refused_orders(gateway, client, trader, monkeypatch):
+    monkeypatch.setattr("bexley.resent_orders._LOOKUP_BATCH_SIZE", 4)
+    requests, log = lose_answers(gateway, client, trader, monkeypatch, order_count=20)
+    log.executed_indexes += [13, 21]
+    with pytest.raises(RequestOutcomeUnknownError, match="not resent"):
+        client.submit_request(requests[0])
+    assert client.submit_request(requests[13]).log_height == 1
 
 
 def test_resend_waits_for_a_cancel_that_the_old_gateway_delays(

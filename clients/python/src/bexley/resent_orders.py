@@ -10,7 +10,7 @@ from collections import OrderedDict, defaultdict
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
-from .actions import Request
+from .actions import Place, Request
 from .errors import GatewayError
 from .views import RequestAck
 
@@ -18,6 +18,7 @@ _MAX_ENTRY_COUNT = 1 << 16
 # A gateway keeps relaying after a stream ends, and refuses an order 250 ms after its cancel.
 _LOOKUP_DELAY_S = 1
 _LOOKUP_LIFETIME_S = 1
+_LOOKUP_BATCH_SIZE = 64
 
 
 @dataclass
@@ -36,6 +37,21 @@ class _AccountRequests:
     min_resend_index: int = 0
     lookup_at: float = field(default_factory=lambda: time.monotonic() + _LOOKUP_DELAY_S)
     lookup_expires_at: float = 0
+
+    def look_up_acks(self, fetch_acks: Callable[[list[Request]], None]) -> None:
+        """Stops at the first batch without an ack, so that the resends precede their expiry. A
+        batch also has the next requests other than orders, which may have passed refused ones."""
+        for start in range(0, len(self.requests), _LOOKUP_BATCH_SIZE):
+            end = start + _LOOKUP_BATCH_SIZE
+            others = [
+                sent
+                for sent in self.requests[end:]
+                if not all(isinstance(action, Place) for action in sent.request.actions)
+            ]
+            batch = self.requests[start:end] + others[:_LOOKUP_BATCH_SIZE]
+            fetch_acks([sent.request for sent in batch if not sent.ack])
+            if not any(sent.ack for sent in self.requests[start:]):
+                return
 
 
 def _get_key(request: Request) -> tuple[int, bytes, int]:
@@ -91,7 +107,7 @@ class ResentOrders:
             is_decided = group.requests[index].ack or index == len(group.requests) - 1
             if not is_decided and time.monotonic() >= group.lookup_expires_at:
                 time.sleep(max(group.lookup_at - time.monotonic(), 0))
-                fetch_acks([sent.request for sent in group.requests if not sent.ack])
+                group.look_up_acks(fetch_acks)
                 group.lookup_expires_at = time.monotonic() + _LOOKUP_LIFETIME_S
         with self._lock:
             for group, index in entries:
