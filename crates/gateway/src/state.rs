@@ -195,7 +195,9 @@ impl GatewayState {
         let is_halted = || {
             let status = self.backend.get_status();
             let is_reached = |log: LogPosition| log.settlement_height <= status.settlement.height;
-            !staleness.is_log_stale && status.log_position.is_some_and(is_reached)
+            !staleness.is_log_stale
+                && !staleness.is_settlement_indirect
+                && status.log_position.is_some_and(is_reached)
         };
         match !staleness.is_settlement_stale || is_halted() {
             true => Ok(()),

@@ -23,6 +23,9 @@ pub struct Staleness {
     pub is_settlement_stale: bool,
     /// Always false on a validator.
     pub is_log_stale: bool,
+    /// Settlement is stale but not halted: its recent blocks came only from matchers.
+    #[serde(skip)]
+    pub is_settlement_indirect: bool,
 }
 
 impl Staleness {
@@ -82,6 +85,8 @@ struct StatusReport {
     /// When the oldest unfinished sync of the vote log was requested.
     sync_requested_at: Option<Instant>,
     settlement: ChainProgress,
+    /// Like `settlement`, but without the blocks that came from matchers.
+    direct_settlement: ChainProgress,
     order_log: ChainProgress,
 }
 
@@ -117,6 +122,7 @@ impl SharedStatus {
             updated_at: Instant::now(),
             sync_requested_at: None,
             settlement: ChainProgress::new(&config.settlement),
+            direct_settlement: ChainProgress::new(&config.settlement),
             order_log: ChainProgress::new(&config.order_log),
         }))
     }
@@ -137,6 +143,9 @@ impl SharedStatus {
         (report.readiness, report.updated_at) = (readiness, now);
         if previous.settlement.height != status.settlement.height {
             report.settlement.record_change(now);
+            if !readiness.is_settlement_indirect {
+                report.direct_settlement.record_change(now);
+            }
         }
         if previous.log_position != status.log_position {
             report.order_log.record_change(now);
@@ -200,8 +209,12 @@ impl SharedStatus {
     pub fn get_staleness(&self) -> Staleness {
         let report = self.0.lock();
         let log_time = report.status.log_position.map(|position| position.log_time);
+        let block_time = report.status.settlement.timestamp;
+        // A node that reaches no validator cannot relay a transaction.
+        let is_settlement_stale = report.direct_settlement.is_stale(block_time);
         Staleness {
-            is_settlement_stale: report.settlement.is_stale(report.status.settlement.timestamp),
+            is_settlement_stale,
+            is_settlement_indirect: is_settlement_stale && !report.settlement.is_stale(block_time),
             is_log_stale: log_time.is_some_and(|time| report.order_log.is_stale(time)),
         }
     }

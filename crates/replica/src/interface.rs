@@ -186,11 +186,17 @@ pub struct Readiness {
     pub is_settlement_ready: bool,
     /// On a validator, it equals `is_settlement_ready`.
     pub is_log_ready: bool,
+    /// The last settlement block came from a matcher, so the validators may be unreachable.
+    pub is_settlement_indirect: bool,
 }
 
 impl From<NodeStatus> for Readiness {
     fn from(status: NodeStatus) -> Self {
-        Self { is_settlement_ready: status.is_ready, is_log_ready: status.is_ready }
+        Self {
+            is_settlement_ready: status.is_ready,
+            is_log_ready: status.is_ready,
+            is_settlement_indirect: false,
+        }
     }
 }
 

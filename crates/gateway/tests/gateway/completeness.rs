@@ -115,7 +115,8 @@ fn a_transaction_whose_key_the_follower_does_not_know_is_relayed() {
 fn a_fill_that_is_certified_during_a_rebuild_is_listed_after_it() {
     let mut gateway = TestGateway::start();
     gateway.cluster.lock().is_ready = false;
-    gateway.cluster.lock().staleness = Staleness { is_settlement_stale: true, is_log_stale: true };
+    gateway.cluster.lock().staleness =
+        Staleness { is_settlement_stale: true, is_log_stale: true, ..Default::default() };
     gateway.replace_gateway(true);
     gateway.make_trades(1);
     assert_eq!(gateway.call("/v1/fills/0-0-1", None, 503)["code"], "syncing");

@@ -35,7 +35,8 @@ fn assert_stale(gateway: &TestGateway, paths: &str, is_stale: bool) {
 fn only_the_reads_that_a_stale_chain_affects_are_refused() {
     let gateway = start_with_fills();
     for (is_log_stale, is_settlement_stale) in [(true, true), (true, false), (false, true)] {
-        gateway.cluster.lock().staleness = Staleness { is_log_stale, is_settlement_stale };
+        gateway.cluster.lock().staleness =
+            Staleness { is_log_stale, is_settlement_stale, ..Default::default() };
         let status = gateway.get_json("/v1/status");
         assert_eq!(
             json!([status["is_ready"], status["is_log_stale"], status["is_settlement_stale"]]),
@@ -48,11 +49,21 @@ fn only_the_reads_that_a_stale_chain_affects_are_refused() {
 }
 
 #[test]
+fn ledger_reads_are_refused_while_only_matchers_supply_settlement_blocks() {
+    let gateway = start_with_fills();
+    gateway.cluster.lock().staleness =
+        Staleness { is_log_stale: false, is_settlement_stale: true, is_settlement_indirect: true };
+    assert_stale(&gateway, LEDGER_PATHS, true);
+    assert_stale(&gateway, "markets/0/book accounts/1/orders", false);
+}
+
+#[test]
 fn a_cut_off_gateway_reports_nothing_as_missing_and_ends_its_subscriptions() {
     let gateway = start_with_fills();
     let topics = ["book:0", "orders:1", "trades:0", "fills:1", "blocks"];
     let mut sockets = topics.map(|topic| gateway.subscribe(topic, None));
-    gateway.cluster.lock().staleness = Staleness { is_log_stale: true, is_settlement_stale: true };
+    gateway.cluster.lock().staleness =
+        Staleness { is_log_stale: true, is_settlement_stale: true, ..Default::default() };
     let paths =
         format!("blocks/9 fills/0-0-9 receipts/0/9 accounts/99 transactions/{}", Digest::ZERO);
     assert_stale(&gateway, &paths, true);

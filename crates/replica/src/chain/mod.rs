@@ -411,6 +411,11 @@ impl<A: Application> Chain<A> {
         self.synchronizer.request_history(context, &self.state, from_height, final_height);
     }
 
+    /// Returns whether one of `ChainState::fallback_peers` supplied the committed block.
+    pub fn is_tip_from_fallback(&self) -> bool {
+        self.synchronizer.get_fallback_height() >= Some(self.state.get_height())
+    }
+
     /// See `CatchUp::require_tip_since`.
     pub fn require_tip_since(&mut self, min_time: MonotonicTime) -> bool {
         self.synchronizer.require_tip_since(min_time)

@@ -308,6 +308,7 @@ impl RoleLogic for Matcher {
                 || settlement.check_readable(ledger, BlockHeight(0)).is_ok(),
             is_log_ready: order_log.check_readable(books, BlockHeight(0)).is_ok()
                 || self.get_status().is_ready,
+            is_settlement_indirect: settlement.is_tip_from_fallback(),
         }
     }
 

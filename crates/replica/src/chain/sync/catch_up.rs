@@ -54,6 +54,8 @@ pub(super) struct CatchUp {
     tip_requested_at: Option<MonotonicTime>,
     /// The committed height at the last request, and the number of requests at that height.
     requests_at_height: (BlockHeight, u32),
+    /// The highest verified height that a fallback peer has supplied.
+    pub fallback_height: Option<BlockHeight>,
 }
 
 impl CatchUp {

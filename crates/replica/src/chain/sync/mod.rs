@@ -142,6 +142,10 @@ impl<A: Application> Synchronizer<A> {
         }
     }
 
+    pub fn get_fallback_height(&self) -> Option<BlockHeight> {
+        self.catch_up.fallback_height
+    }
+
     /// See `CatchUp::require_tip_since`.
     pub fn require_tip_since(&mut self, min_time: MonotonicTime) -> bool {
         self.catch_up.require_tip_since(min_time)
@@ -312,6 +316,10 @@ impl<A: Application> Synchronizer<A> {
                 is_old_history = from_height <= state.get_height();
                 let last_height = blocks.last().map(|(last, _)| get_height(last));
                 let tip_height = tip.as_ref().map(get_height);
+                if state.fallback_peers.contains(&sender) {
+                    let height = &mut self.catch_up.fallback_height;
+                    *height = last_height.max(tip_height).max(*height);
+                }
                 self.catch_up.finish_verification(
                     context.now,
                     sender,
