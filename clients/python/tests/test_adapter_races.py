@@ -4,7 +4,7 @@ import json
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from cluster_support import TIMEOUT_S, run_cluster, wait_until
+from cluster_support import ACCOUNT_SEED, TIMEOUT_S, run_cluster, wait_until
 from websockets.sync.client import connect
 
 from bexley import CancelAll, Gtc, Place, SelfTradeMode, Side, SigningKey, Trader, TradingKey
@@ -106,6 +106,26 @@ def test_order_of_another_key_does_not_block_a_cancel_in_a_backlog(cluster):
         stream.submit_request(trader.sign_actions([order]))
         stream.submit_request(owner.sign_actions([CancelAll()])).result()
         assert client.list_orders(10) == []
+
+
+def test_delayed_renewal_keeps_a_later_deadline_of_the_owner(cluster, adapter, tmp_path):
+    def wait_for_ledger_clock(duration_s):
+        end_us = cluster.client.get_status().ledger_clock_us + duration_s * 10**6
+        wait_until(lambda: cluster.client.get_status().ledger_clock_us >= end_us)
+
+    SigningKey.derive_test_key(ACCOUNT_SEED, adapter.market).write_file(tmp_path / "owner.key")
+    adapter.extra_arguments = f"--owner-key {tmp_path}/owner.key"
+    adapter.restart()
+    command = f"account set-lock-deadline --account {adapter.market} --duration-s"
+    with cluster.pause_nodes("matcher-0"), cluster.pause_nodes("matcher-1"):
+        # The log lags by more than the 5 s that a renewal accepts, and then a renewal starts.
+        wait_for_ledger_clock(6)
+        cluster.run_command(f"{command} 1000")
+        wait_for_ledger_clock(14)
+        cluster.run_command(f"{command} 1000000")
+    wait_for_ledger_clock(10)
+    deadline_us = cluster.client.get_ledger_account(adapter.market).lock_deadline_us
+    assert deadline_us - cluster.client.get_status().ledger_clock_us > 900_000 * 10**6
 
 
 def test_trade_ids_ascend_after_a_market_is_reopened(cluster, adapter):

@@ -72,7 +72,8 @@ async fn renew_lock(state: &AdapterState, owner: Option<&Trader>) -> Result<(), 
     let clock = header.as_settlement().expect("a verified block has this tier").ledger_clock;
     let lock_deadline = get_min_deadline(state, clock).add_us(RENEWED_TRADING_TIME_US);
     client.wait_for_log_time(Timestamp(header.timestamp.0.saturating_sub(MAX_LOG_LAG_US))).await?;
-    if lock_deadline > view.lock_deadline {
+    // The owner may have set a later deadline during that wait.
+    if !client.has_lock_deadline(account, lock_deadline).await? {
         owner.execute_operation(OwnerOperation::SetLockDeadline { lock_deadline }).await?;
         tracing::info!(%lock_deadline, "renewed the lock deadline");
     }
