@@ -37,7 +37,7 @@ pub enum Fault {
     RefusesRequests(RequestError),
     /// Rejects each request with the key of `create_request`.
     RejectsZeroKey,
-    /// Refuses every request without a cancel.
+    /// Refuses every request but a cancel. `SettlementBacklog` also spares one that includes a cancel.
     RefusesOrders(RequestError),
     /// Refuses the first attempt of each request whose ID is a multiple of 50.
     RefusesSomeOnce(RequestError),
@@ -348,9 +348,9 @@ impl ClusterState {
             Fault::RejectsZeroKey if request.public_key == bexley_types::Ed25519PublicKey::ZERO => {
                 return Err(RequestError::UnauthorizedKey { account });
             }
-            Fault::RefusesOrders(error) if !request.actions.iter().any(Action::is_cancel) => {
-                return Err(error);
-            }
+            Fault::RefusesOrders(RequestError::SettlementBacklog)
+                if request.actions.iter().any(Action::is_cancel) => {}
+            Fault::RefusesOrders(error) if !request.is_cancel_only() => return Err(error),
             Fault::RefusesSomeOnce(error)
                 if id % 50 == 0 && self.refused_request_ids.insert(id) =>
             {
