@@ -263,6 +263,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [lagging-gateway-refuses-executed-request](lagging-gateway-refuses-executed-request.md) | A lagging gateway refused a request that had executed |
 | [late-order-update-loses-native-fills](late-order-update-loses-native-fills.md) | A late order update lost another client's fill |
 | [lock-nonce-repeat-locks-twice](lock-nonce-repeat-locks-twice.md) | A lock that was repeated by its nonce locked twice |
+| [lock-renewal-lowers-owners-deadline](lock-renewal-lowers-owners-deadline.md) | The adapter's renewal lowered the owner's new lock deadline |
 | [lock-with-other-duration-reported-executed](lock-with-other-duration-reported-executed.md) | A lock with another duration was reported as applied |
 | [log-write-failure-aborts-node](log-write-failure-aborts-node.md) | A failed log write aborted the node |
 | [long-running-command-keeps-no-anchor](long-running-command-keeps-no-anchor.md) | A long-running command stored no anchor |
@@ -297,6 +298,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [order-test-skips-filters](order-test-skips-filters.md) | `order/test` passed orders that violate filters |
 | [outcome-unknown-after-validator-change](outcome-unknown-after-validator-change.md) | A payment's outcome stayed unknown after a validator change |
 | [page-faults](page-faults.md) | Faults of the trading page |
+| [partitioned-gateway-reports-healthy](partitioned-gateway-reports-healthy.md) | A gateway that was cut off from the validators reported itself healthy |
 | [partitioned-node-serves-old-reads](partitioned-node-serves-old-reads.md) | A node in a minority partition served old reads |
 | [phantom-open-orders-after-forced-rotation](phantom-open-orders-after-forced-rotation.md) | Orders of a closed generation stayed `NEW` in the adapter |
 | [pipelined-cancel-refused-for-allowance](pipelined-cancel-refused-for-allowance.md) | In a burst past the allowance, an order executed and its cancel was refused |
@@ -349,6 +351,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [retired-archive-cannot-move](retired-archive-cannot-move.md) | A default archive could not move once it had left its committee |
 | [retired-archive-refuses-start](retired-archive-refuses-start.md) | A retired archive did not start without its old key |
 | [retired-order-log-archive-never-resyncs](retired-order-log-archive-never-resyncs.md) | A wiped order log archive that was no member never caught up |
+| [retry-hides-fill-after-retention](retry-hides-fill-after-retention.md) | A retry made a forgotten fill read as no order |
 | [reused-native-id-rewrites-cancelled-order](reused-native-id-rewrites-cancelled-order.md) | An ID reused within one block rewrote the cancelled order |
 | [reused-request-id-executes-later](reused-request-id-executes-later.md) | A request that was answered as a retry could execute later |
 | [revoked-key-blocks-owner-cancels](revoked-key-blocks-owner-cancels.md) | A revoked key's requests blocked the owner's cancels |

@@ -179,6 +179,19 @@ def test_lookup_reports_the_order_of_an_earlier_unanswered_attempt(
     assert (order and order.quantity_lots) == (None if is_id_reused else 7)
 
 
+def test_absence_is_unknown_after_the_retention_of_an_earlier_attempt(client):
+    market, order_id = 9, 25
+    trader = Trader(client, market, SigningKey.derive_test_key(ACCOUNT_SEED, market))
+    mode = bexley.SelfTradeMode.CANCEL_MAKER
+    place = bexley.Place(order_id, market, bexley.Side.BUY, bexley.Ioc(), mode, 1, 1)
+    for age_us in (3_600_000_000, 0):
+        signed = trader.sign_actions([place])
+        request = replace(signed.request, expires_at=client.get_log_time() - age_us)
+        client.unresolved_requests.add_request(replace(signed, request=request))
+    with pytest.raises(bexley.RequestOutcomeUnknownError, match="result_retention_us"):
+        client.get_order(market, order_id)
+
+
 @pytest.mark.parametrize("is_delivered", [False, True])
 def test_lookup_of_a_reused_order_id_describes_the_new_request(client, monkeypatch, is_delivered):
     market, order_id = 9, 5 + is_delivered

@@ -26,6 +26,8 @@ struct RequestValidity {
     expires_at: Timestamp,
     /// Whether another unresolved request, or a later acked one, may have placed the order.
     has_other_attempt: bool,
+    /// The `book_generation` and `expires_at` of the earliest unresolved request for the order.
+    first_attempt: (BookGeneration, Timestamp),
 }
 
 /// What the matchers' retained results show about a request.
@@ -58,12 +60,16 @@ impl OrderLookups {
                 let key = (account, order.client_order_id);
                 let has_other_attempt = (unresolved.get(&key))
                     .is_some_and(|it| it.has_other_attempt || it.request_id != request_id);
+                let attempt = (book_generation, expires_at);
+                let first_attempt =
+                    unresolved.get(&key).map_or(attempt, |it| it.first_attempt.min(attempt));
                 let validity = RequestValidity {
                     request_id,
                     public_key,
                     book_generation,
                     expires_at,
                     has_other_attempt,
+                    first_attempt,
                 };
                 unresolved.insert(key, validity);
             }
@@ -197,10 +203,9 @@ impl Client {
         let retention_us = self.get_genesis().parameters.result_retention_us;
         let is_prompt = call_duration <= Duration::from_micros(retention_us / 3);
         let (is_retained, is_same_generation) = match request {
-            Some(request) => (
-                position.log_time.max(self.get_log_time())
-                    < request.expires_at.add_us(retention_us),
-                position.book_generation == request.book_generation,
+            Some(RequestValidity { first_attempt: (book_generation, expires_at), .. }) => (
+                position.log_time.max(self.get_log_time()) < expires_at.add_us(retention_us),
+                position.book_generation == book_generation,
             ),
             None if position.book_generation == BookGeneration(0) => (is_prompt, true),
             None => {

@@ -535,9 +535,10 @@ class Client:
     ) -> views.OrderLookup | None:
         """Returns `None` while `signed` can still execute."""
         request, generation = signed.request, lookup.book_generation
-        retention_end = request.expires_at + self._genesis.parameters.result_retention_us
-        if generation > request.book_generation:
-            message = f"book_generation {request.book_generation} has ended"
+        first = self.unresolved_requests.find_first_attempt(signed).request
+        retention_end = first.expires_at + self._genesis.parameters.result_retention_us
+        if generation > first.book_generation:
+            message = f"book_generation {first.book_generation} has ended"
         elif lookup.time_us >= retention_end:
             message = f"result_retention_us ended at {retention_end}"
         elif generation < request.book_generation or lookup.time_us <= request.expires_at:

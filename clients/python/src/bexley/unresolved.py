@@ -27,8 +27,10 @@ class UnresolvedRequests:
     def add_request(self, signed: SignedRequest) -> None:
         with self._lock:
             for key in _list_keys(signed.request):
-                if self._requests.get(key, signed) != signed:
-                    self._requests["other_attempt", key[1], signed.request.request_id] = signed
+                if (previous := self._requests.get(key, signed)) != signed:
+                    attempts = map(self.find_first_attempt, (previous, signed))
+                    first = min(attempts, key=lambda it: it.request.expires_at)
+                    self._requests["other_attempt", key[1], signed.request.request_id] = first
                 self._requests[key] = signed
                 self._requests.move_to_end(key)
             while len(self._requests) > _MAX_ENTRY_COUNT:
@@ -55,6 +57,11 @@ class UnresolvedRequests:
     def has_other_attempt(self, request: Request) -> bool:
         """Returns whether another unresolved request may have placed one of its orders."""
         return ("other_attempt", request.account, request.request_id) in self._requests
+
+    def find_first_attempt(self, signed: SignedRequest) -> SignedRequest:
+        """Returns the unresolved request for one of its orders that expires first."""
+        key = ("other_attempt", signed.request.account, signed.request.request_id)
+        return self._requests.get(key, signed)
 
     def remove_order(self, account: int, client_order_id: int) -> None:
         with self._lock:

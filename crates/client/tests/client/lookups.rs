@@ -187,6 +187,24 @@ async fn reports_the_order_of_another_attempt_with_the_same_id() {
 }
 
 #[tokio::test]
+async fn an_absence_is_unknown_after_the_retention_of_an_earlier_attempt() {
+    let cluster = MockCluster::start().await;
+    let client = cluster.connect().await;
+    cluster.set_fault(MATCHERS, Fault::AbandonsRequests);
+    for (request_id, age_us) in [(1, 3_600 * SECOND_US), (2, 0)] {
+        let mut signed = create_request(0, request_id);
+        signed.request.actions = vec![Action::Place(create_order(0))];
+        signed.request.expires_at.0 = get_wall_time().0 - age_us;
+        limit_time(async {
+            while client.submit_request(signed.clone()).await != Err(SubmitError::Timeout) {}
+        })
+        .await;
+    }
+    let result = client.find_order(AccountId(0), ClientOrderId(0)).await;
+    assert!(matches!(result, Err(ClientError::OrderOutcomeUnknown { .. })), "{result:?}");
+}
+
+#[tokio::test]
 async fn reports_the_absence_of_an_order_long_after_a_forced_closure() {
     let cluster = MockCluster::start().await;
     close_epoch_by_force(&cluster);

@@ -349,7 +349,10 @@ impl ClusterState {
                 return Err(RequestError::UnauthorizedKey { account });
             }
             Fault::RefusesOrders(RequestError::SettlementBacklog)
-                if request.actions.iter().any(Action::is_cancel) => {}
+                if request.actions.iter().any(Action::is_cancel) =>
+            {
+                ACK_LOG_HEIGHT
+            }
             Fault::RefusesOrders(error) if !request.is_cancel_only() => return Err(error),
             Fault::RefusesSomeOnce(error)
                 if id % 50 == 0 && self.refused_request_ids.insert(id) =>
