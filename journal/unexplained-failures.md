@@ -67,5 +67,11 @@ These ran once each on one 32-core machine beside other work, with 12 matchers, 
 | `rotation --size full --validators 250 --rate 5000` | **Failed one check.** 200,703 receipts were in flight at the seal, each settled once, and the audit passed. But 41,553 of 871,169 orders got no ack. |
 
 All of those orders got `Overloaded`, in the 10 s in which all 250 validators restarted after a `kill -9`. No rotation lost an ack, and no
-order exceeded its allowance. The restart may have starved the matchers of CPU time, or they may have held orders for a ledger that they
-took for stale; the run does not tell which. The same step at 100 fills a second lost no ack.
+order exceeded its allowance. The same step at 100 fills a second lost no ack.
+
+The cause is the shared machine. A second run, on 0.3.0 with extra logging, refused 136,676 orders in two periods. In one, 79% of the CPU time
+was I/O wait, as 274 nodes wrote the released backlog to one disk. In the other, the restarting validators left no core idle. The matchers
+stalled in both, and then held orders until their ledger was known to be current.
+
+A third run, on 0.3.1 before its last fixes, had its data on tmpfs, and the matchers and the load at a priority 15 higher. The scenario was
+unchanged, and **passed**: 200,582 receipts were in flight at the seal, and all 753,858 orders got an ack.

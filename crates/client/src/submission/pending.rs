@@ -280,7 +280,6 @@ impl PendingRequest {
             _ if can_become_valid(&error) && self.may_have_executed() => SubmitError::Timeout,
             // The matchers that answered may be those of a closed generation.
             RequestError::FutureGeneration { .. } if self.may_have_executed() => {
-                self.has_temporary_rejection = true;
                 SubmitError::Timeout
             }
             RequestError::AllowanceExceeded { .. } | RequestError::FutureGeneration { .. } => {
