@@ -1,4 +1,4 @@
-# What the fixes of 0.3.0 cost
+# What the fixes of 0.3.0 and 0.3.1 cost
 
 Each bug's entry has its own cost in availability or format. This one compares the whole release with `4b35992` on the order path.
 
@@ -19,3 +19,6 @@ capacity shows here. The capacity with a machine for each matcher was not measur
 The first comparison was repeated with `c49cac5`, which has the later fixes, on a contended host: each run waited 193 to 374 s for its
 virtual CPUs. Final p99 was a miss, 512 and 432 ms for `4b35992`, and 1,114, 496 and 639 ms for `c49cac5`. Host CPU time was 1,046 to 1,092 s,
 and 979 to 1,050 s. That noise is too large to show or exclude a cost in latency.
+
+The first method then compared 0.3.1 (`ce5aab1`) with 0.3.0 (`3bbe460`) on a quiet host. Final p99 was 161.8, 141.3 and 147.5 ms against
+148.5, 150.5 and 145.4 ms, and every audit passed. So no cost in latency shows. Capacity and memory were not measured again.

@@ -145,14 +145,19 @@ fn check_node_alone(test: &TestCluster, node: &NodeEntry, fill_count: u64) {
         wait_until("the gateway listens", || TcpStream::connect(&url["http://".len()..]).is_ok());
         assert_eq!(call_gateway(test, "status", None)["fill_count"], fill_count.to_string());
     }
+    let read_log = || fs::read_to_string(directory.join("node.log")).unwrap();
+    let chain_count = if node.role == NodeRole::Validator { 1 } else { 2 };
+    // A node answers before its replay has ended.
+    wait_until("each chain is replayed", || {
+        read_log().matches("snapshot_height=").count() >= chain_count
+    });
     test.call(&format!("cluster stop --node {}", node.name));
     // A damaged vote log, or an index of a new format, adds a directory.
     let mut names = list_names(&directory.join("data"));
     // An archive creates this file at its first check of an object.
     names.retain(|name| name != "history.scrub" || expected_names.contains(name));
     assert_eq!(names, expected_names, "{}", node.name);
-    let log = fs::read_to_string(directory.join("node.log")).unwrap();
-    let chain_count = if node.role == NodeRole::Validator { 1 } else { 2 };
+    let log = read_log();
     assert_eq!(log.matches("snapshot_height=").count(), chain_count, "{}", node.name);
     for text in ["snapshot_height=0 ", "damaged", "cannot read", "ERROR"] {
         assert!(!log.contains(text), "{} logged {text:?}", node.name);
