@@ -199,6 +199,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [closed-generation-denies-adapter-order](closed-generation-denies-adapter-order.md) | The adapter denied an order that rested in a new generation |
 | [closed-orders-awaiting-removal](closed-orders-awaiting-removal.md) | Orders that awaited removal changed their status, and moved the reference price |
 | [commands-trust-one-ledger](commands-trust-one-ledger.md) | One node could mislead `market` and `admin` commands |
+| [compact-batch-is-not-canonical](compact-batch-is-not-canonical.md) | A compact request batch had several encodings |
 | [concurrent-quote-buys-expire](concurrent-quote-buys-expire.md) | Concurrent buys by `quoteOrderQty` expired |
 | [countdown-calls-starve-adapter-switch](countdown-calls-starve-adapter-switch.md) | Overlapping countdown calls let the adapter's own switch fire |
 | [countdown-lost-in-forced-rotation](countdown-lost-in-forced-rotation.md) | A countdown never fired after a forced rotation |

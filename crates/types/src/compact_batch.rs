@@ -16,7 +16,7 @@ use crate::{
 /// A varint may be longer than its integer.
 const MAX_FIELD_BYTES: usize = 2 * MAX_REQUEST_BATCH_BYTES;
 
-#[derive(Default, BorshSerialize, BorshDeserialize)]
+#[derive(Default, PartialEq, BorshSerialize, BorshDeserialize)]
 struct CompactBatch {
     nonce: u128,
     keys: Vec<Ed25519PublicKey>,
@@ -38,6 +38,10 @@ struct RequestFields<A> {
 
 impl RequestBatch {
     pub fn serialize_compactly(&self, writer: &mut impl io::Write) -> io::Result<()> {
+        self.create_compact_form()?.serialize(writer)
+    }
+
+    fn create_compact_form(&self) -> io::Result<CompactBatch> {
         let mut compact = CompactBatch { nonce: self.get_nonce(), ..CompactBatch::default() };
         let (mut key_indexes, mut request_id, mut expires_at) = (BTreeMap::new(), 0, 0);
         for SignedRequest { request, signature } in self.get_requests() {
@@ -58,20 +62,20 @@ impl RequestBatch {
                 postcard::to_extend(&fields, compact.fields).map_err(io::Error::other)?;
             compact.signatures.push(*signature);
         }
-        compact.serialize(writer)
+        Ok(compact)
     }
 
     pub fn deserialize_compactly(reader: &mut impl io::Read) -> io::Result<Self> {
-        let CompactBatch { nonce, keys, signatures, fields } =
-            CompactBatch::deserialize_reader(reader)?;
+        let compact = CompactBatch::deserialize_reader(reader)?;
+        let CompactBatch { nonce, keys, signatures, fields } = &compact;
         if fields.len() > MAX_FIELD_BYTES || size_of_val(&signatures[..]) > MAX_REQUEST_BATCH_BYTES
         {
             return Err(io::Error::other("the compact batch exceeds the size of a request batch"));
         }
-        let mut decoder = postcard::Deserializer::from_bytes(&fields);
+        let mut decoder = postcard::Deserializer::from_bytes(fields);
         let (mut requests, mut request_id, mut expires_at) =
             (Vec::with_capacity(signatures.len()), 0_u64, 0_u64);
-        for signature in signatures {
+        for &signature in signatures {
             let fields = RequestFields::<Vec<Action>>::deserialize(&mut decoder)
                 .map_err(io::Error::other)?;
             let Some(&public_key) = keys.get(fields.key_index) else {
@@ -95,7 +99,11 @@ impl RequestBatch {
         if !decoder.finalize().map_err(io::Error::other)?.is_empty() {
             return Err(io::Error::other("the compact batch has more fields than signatures"));
         }
-        let batch = Self::new(nonce, requests);
-        check_batch_length(batch.count_bytes()).map(|()| batch)
+        let batch = Self::new(*nonce, requests);
+        check_batch_length(batch.count_bytes())?;
+        if batch.create_compact_form()? != compact {
+            return Err(io::Error::other("the compact batch has a padded varint or a spare key"));
+        }
+        Ok(batch)
     }
 }

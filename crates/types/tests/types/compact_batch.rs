@@ -91,3 +91,12 @@ fn refuses_inconsistent_lists() {
     assert!(decode(1, 2, 6).is_err());
     assert!(decode(1, 5_000, 30_000).unwrap_err().contains("exceeds"));
 }
+
+#[test]
+fn refuses_a_key_that_no_request_uses() {
+    for key_count in [0, 1] {
+        let bytes =
+            bexley_types::encode_value(&(0_u128, vec![[0_u8; 32]; key_count], 0_u32, 0_u32));
+        assert_eq!(RequestBatch::deserialize_compactly(&mut &bytes[..]).is_ok(), key_count == 0);
+    }
+}
