@@ -274,6 +274,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [lookup-trusts-retired-block](lookup-trusts-retired-block.md) | A lookup by digest trusted a block of retired validators |
 | [lost-disk-raises-rollback-alert](lost-disk-raises-rollback-alert.md) | The lost-disk runbook raised a permanent critical alert |
 | [lost-history-store-reports-refilled](lost-history-store-reports-refilled.md) | An archive that had lost its history store looked complete |
+| [lost-sealed-block-stops-refill](lost-sealed-block-stops-refill.md) | One lost sealed block kept an archive from fetching any earlier epoch |
 | [lying-matcher-withholds-fill-proof](lying-matcher-withholds-fill-proof.md) | One matcher could withhold the proof of a market's newest fill |
 | [lying-validator-denies-filled-order](lying-validator-denies-filled-order.md) | One validator could deny a filled order after a forced closure |
 | [lying-validator-hides-final-transaction](lying-validator-hides-final-transaction.md) | One validator could hide a final transaction |

@@ -83,7 +83,7 @@ impl ChainChecker {
     }
 
     /// Yields the headers of the final blocks, without the anchors.
-    pub fn iter_headers(&self, tier: Tier) -> impl Iterator<Item = &BlockHeader> {
+    pub fn iter_headers(&self, tier: Tier) -> impl DoubleEndedIterator<Item = &BlockHeader> {
         let blocks = self.blocks.range((tier, BlockHeight(0))..=(tier, BlockHeight(u64::MAX)));
         blocks.map(|(_, known)| known.block.get_header()).filter(|header| header.view.0 > 0)
     }

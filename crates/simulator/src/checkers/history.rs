@@ -1,11 +1,12 @@
 //! Archives hold every block, and nothing is pruned before the first archive durably holds it.
 //!
-//! The one exception is a block of a closed generation whose every honest copy is destroyed.
+//! The exceptions are a closed generation's blocks whose every honest copy is destroyed, and their
+//! ancestors in a sealed epoch, which an archive must refuse because nothing links them to the seal.
 
 use std::ops::Range;
 
 use bexley_replica::{MatcherMessage, PeerMessage};
-use bexley_types::{BlockHeight, BookGeneration, Store, Tier};
+use bexley_types::{BlockHeight, BookGeneration, Epoch, Store, Tier, client_protocol::EpochStart};
 
 use crate::{
     cluster::NodeId,
@@ -82,13 +83,25 @@ impl Simulation {
         max_height: BlockHeight,
     ) -> Option<BlockHeight> {
         let disk = &self.nodes[archive].disk;
-        (self.checkers.chains.iter_headers(tier).map(|header| header.height))
-            .filter(|it| *it <= max_height && !disk.lock_contents().has_intact_block(tier, *it))
-            .filter(|height| {
-                tier == Tier::Settlement
-                    || !self.is_in_closed_generation(*height)
-                    || !self.list_block_holders(tier, *height).is_empty()
-            })
-            .max()
+        let mut unlinked_epoch = None;
+        for header in self.checkers.chains.iter_headers(tier).rev() {
+            let height = header.height;
+            if disk.lock_contents().has_intact_block(tier, height) {
+                unlinked_epoch = None;
+            } else if tier == Tier::OrderLog
+                && self.is_in_closed_generation(height)
+                && self.list_block_holders(tier, height).is_empty()
+            {
+                unlinked_epoch = Some(header.epoch).filter(|epoch| self.is_handed_over(*epoch));
+            } else if height <= max_height && unlinked_epoch != Some(header.epoch) {
+                return Some(height);
+            }
+        }
+        None
+    }
+
+    fn is_handed_over(&self, epoch: Epoch) -> bool {
+        let next = self.checkers.ledger.get_epochs().get(epoch.next().0 as usize);
+        next.is_some_and(|view| matches!(view.start, EpochStart::Handover { .. }))
     }
 }

@@ -82,6 +82,40 @@ fn an_archive_obtains_a_closed_generation_from_a_holder_that_returns_late() {
 }
 
 #[test]
+fn an_archive_fetches_the_epochs_before_one_whose_sealed_block_is_lost() {
+    run_script(false, |simulation| {
+        let (holder, tier) = (simulation.add_matchers()[0], Tier::OrderLog);
+        simulation.deploy_node(holder);
+        simulation.archives.insert(tier, vec![ARCHIVE, holder]);
+        simulation.wait_for_pruning();
+        simulation.retire_node(ARCHIVE);
+        simulation.advance_time(3 * SECOND_US);
+        let linked_height = simulation.get_log_height();
+        let sets = [(); 3].map(|()| simulation.add_matchers());
+        simulation.activate_members(&sets[0]);
+        simulation.advance_time(5 * SECOND_US);
+        let unlinked_height = simulation.get_log_height();
+        simulation.wait_until(|it| it.has_block(holder, tier, unlinked_height));
+        simulation.advance_time(3 * SECOND_US);
+        simulation.retire_node(holder);
+        simulation.activate_members(&sets[1]);
+        for set in [&FIRST_SET[..], &sets[0], &sets[1]] {
+            simulation.destroy_nodes(set);
+        }
+        simulation.close_active_epoch();
+        simulation.activate_members(&sets[2]);
+        // The archive learns of the closure before it can replay the holder's blocks.
+        simulation.deploy_node(ARCHIVE);
+        simulation.pause_nodes(&[holder], simulation.get_now_us() + 10 * SECOND_US);
+        simulation.advance_time(10 * SECOND_US);
+        simulation.deploy_node(holder);
+        simulation.wait_until(|it| it.has_block(ARCHIVE, tier, linked_height));
+        assert!(simulation.has_block(holder, tier, unlinked_height));
+        assert!(!simulation.has_block(ARCHIVE, tier, unlinked_height));
+    });
+}
+
+#[test]
 fn an_archive_that_stops_between_a_closure_and_the_next_set_replays_the_book_start() {
     run_script(false, |simulation| {
         simulation.wait_for_pruning();

@@ -1,6 +1,6 @@
 //! What the ledger says about the order log's epochs, whose retired keys can finalize any block.
 
-use bexley_types::{BlockHeader, client_protocol::EpochStart};
+use bexley_types::{BlockHeader, BlockHeight, client_protocol::EpochStart};
 
 /// Where each epoch starts. It is empty for the settlement chain.
 #[derive(Clone, Default)]
@@ -22,6 +22,21 @@ impl EpochBounds {
         let mut starts = self.0.iter().skip(header.epoch.0 as usize);
         starts.next().is_none_or(is_after)
             && starts.next().is_none_or(|next| !is_after(next) && !contradicts_seal(next))
+    }
+
+    /// Returns the end of the verifiable part of a run of blocks that ends before `end_height` and has
+    /// no known child. A sealed epoch's blocks are verifiable only downward from the sealed one.
+    pub fn find_verifiable_end(&self, end_height: BlockHeight) -> BlockHeight {
+        let anchor_height = end_height.round_down_to_anchor();
+        let sealed_ends = self.0.iter().filter_map(|start| match *start {
+            EpochStart::Handover { final_log_height, .. } => Some(final_log_height.next()),
+            EpochStart::EmptyBooks { .. } => None,
+        });
+        let sealed_ends = sealed_ends.filter(|end| end.round_down_to_anchor() == anchor_height);
+        match sealed_ends.clone().any(|end| end > end_height) {
+            true => sealed_ends.filter(|end| *end <= end_height).max().unwrap_or(anchor_height),
+            false => end_height,
+        }
     }
 
     /// Returns whether a final block counts without a descendant: a seal names it, or its epoch was

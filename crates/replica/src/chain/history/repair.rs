@@ -180,7 +180,8 @@ impl Repairer {
                 if !heights.is_empty() && heights.end == gap.end {
                     linked.push((*peer, heights));
                 } else if !heights.is_empty() && heights.end <= closed_end {
-                    unlinked.push((*peer, heights));
+                    let heights = heights.start..self.epochs.find_verifiable_end(heights.end);
+                    unlinked.extend((!heights.is_empty()).then_some((*peer, heights)));
                 }
             }
         }
