@@ -192,9 +192,9 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [cancel-all-needs-validators](cancel-all-needs-validators.md) | A cancel needed the validators |
 | [cancel-blocked-without-validators](cancel-blocked-without-validators.md) | Matchers that restarted without validators answered no read |
 | [cancel-refused-for-allowance](cancel-refused-for-allowance.md) | Admission refused requests that protect an account |
-| [catch-up-without-fallback](catch-up-without-fallback.md) | Catch-up had no fallback between replay and snapshot |
 | [ccxt-user-stream-hangs-after-refusal](ccxt-user-stream-hangs-after-refusal.md) | ccxt's user stream hung after a refused subscription |
 | [certified-fill-absent-after-gateway-restart](certified-fill-absent-after-gateway-restart.md) | A restarted gateway denied a certified fill |
+| [changed-tests](changed-tests.md) | Independent checks of changed tests |
 | [chunked-order-weighs-161](chunked-order-weighs-161.md) | A chunked order had the weight of 161 |
 | [closed-generation-denies-adapter-order](closed-generation-denies-adapter-order.md) | The adapter denied an order that rested in a new generation |
 | [closed-orders-awaiting-removal](closed-orders-awaiting-removal.md) | Orders that awaited removal changed their status, and moved the reference price |
@@ -262,12 +262,14 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [lagging-fill-page-closes-adapter-order](lagging-fill-page-closes-adapter-order.md) | A lagging gateway's fill page closed an adapter's order early |
 | [lagging-gateway-blocks-adapter-without-validators](lagging-gateway-blocks-adapter-without-validators.md) | Without validators, a lagging gateway kept a restarted adapter from taking cancels |
 | [lagging-gateway-refuses-executed-request](lagging-gateway-refuses-executed-request.md) | A lagging gateway refused a request that had executed |
+| [last-ack-blocks-withdrawal-without-matchers](last-ack-blocks-withdrawal-without-matchers.md) | Python's last ack blocked a withdrawal |
 | [late-order-update-loses-native-fills](late-order-update-loses-native-fills.md) | A late order update lost another client's fill |
 | [lock-nonce-repeat-locks-twice](lock-nonce-repeat-locks-twice.md) | A lock that was repeated by its nonce locked twice |
 | [lock-renewal-lowers-owners-deadline](lock-renewal-lowers-owners-deadline.md) | The adapter's renewal lowered the owner's new lock deadline |
 | [lock-with-other-duration-reported-executed](lock-with-other-duration-reported-executed.md) | A lock with another duration was reported as applied |
 | [log-write-failure-aborts-node](log-write-failure-aborts-node.md) | A failed log write aborted the node |
 | [long-running-command-keeps-no-anchor](long-running-command-keeps-no-anchor.md) | A long-running command stored no anchor |
+| [lookup-denies-settled-order-after-forced-rotation](lookup-denies-settled-order-after-forced-rotation.md) | Python denied a settled order after a forced closure |
 | [lookup-forgets-fills-after-repeated-ioc](lookup-forgets-fills-after-repeated-ioc.md) | A repeated `ioc` hid a filled order |
 | [lookup-hides-filled-order-after-retry](lookup-hides-filled-order-after-retry.md) | A lookup reported no order for one that had filled |
 | [lookup-returns-earlier-order-with-reused-id](lookup-returns-earlier-order-with-reused-id.md) | After an unknown outcome, a lookup returned an earlier order with the same ID |
@@ -292,6 +294,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [one-distant-matcher-stalls-order-log](one-distant-matcher-stalls-order-log.md) | One dead and one distant member stalled a chain again and again |
 | [open-copy-blocks-cancels](open-copy-blocks-cancels.md) | A refused order that a hung matcher held blocked its account's cancels |
 | [order-after-countdown-has-no-switch](order-after-countdown-has-no-switch.md) | An order just after a countdown had no switch |
+| [order-log-archive-never-syncs](order-log-archive-never-syncs.md) | A wiped order log archive never synchronized after a forced closure |
 | [order-log-deadlocks-without-settlement-archive](order-log-deadlocks-without-settlement-archive.md) | The order log deadlocked without a settlement archive |
 | [order-log-halts-during-settlement-download](order-log-halts-during-settlement-download.md) | The order log halted while matchers downloaded a settlement snapshot |
 | [order-outlives-expired-switch-request](order-outlives-expired-switch-request.md) | Orders rested without a dead-man's switch |
@@ -312,13 +315,21 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [proposal-typo-changes-operation](proposal-typo-changes-operation.md) | A misspelled field changed a proposal's operation |
 | [pruned-receipt-not-found](pruned-receipt-not-found.md) | A pruned receipt was not found |
 | [python-account-read-omits-acked-order](python-account-read-omits-acked-order.md) | Python's account read omitted its own acked order |
+| [python-clock-behind-expired](python-clock-behind-expired.md) | Python's requests expired if its clock was behind |
 | [python-closure-drops-switch-silently](python-closure-drops-switch-silently.md) | A status read hid a forced closure from a Python program |
 | [python-false-rules-version-across-clients](python-false-rules-version-across-clients.md) | A new Python `Client` believed a false rules version |
 | [python-find-transaction-reuses-deposit-sequence](python-find-transaction-reuses-deposit-sequence.md) | Python reused a `deposit_sequence` that a lookup had shown as used |
-| [python-gateway-faults](python-gateway-faults.md) | The Python client trusted one answer of one gateway |
+| [python-forgets-unanswered-attempts](python-forgets-unanswered-attempts.md) | Python forgot a request's unanswered attempts |
 | [python-key-addition-fails-forever](python-key-addition-fails-forever.md) | Python could not add a key whose pending command had lost its nonce |
 | [python-next-nonce-merges-equal-payments](python-next-nonce-merges-equal-payments.md) | Python took another payment for its own |
 | [python-nonce-repeat-gets-expiry](python-nonce-repeat-gets-expiry.md) | Python confused a payment by nonce with an equal pending one |
+| [python-order-stream-stale-generation](python-order-stream-stale-generation.md) | Python's order stream stayed in an ended generation |
+| [python-proxy-json-error-hides-order](python-proxy-json-error-hides-order.md) | Python took a proxy's error for the gateway's |
+| [python-refuses-new-owner-key](python-refuses-new-owner-key.md) | Python refused a new owner key |
+| [python-single-gateway-no-resend](python-single-gateway-no-resend.md) | Python did not resend to its only gateway |
+| [python-stays-on-stale-gateway](python-stays-on-stale-gateway.md) | Python stayed on a stale gateway |
+| [python-subscription-failover-unknown-cursor](python-subscription-failover-unknown-cursor.md) | A failover ended Python's subscription |
+| [python-subscription-hangs-on-large-snapshot](python-subscription-hangs-on-large-snapshot.md) | Python's subscription hung on a large snapshot |
 | [python-unverified-time-and-validators](python-unverified-time-and-validators.md) | The Python client verified less than the SDK |
 | [quote-market-order-blocks-cancels-in-backlog](quote-market-order-blocks-cancels-in-backlog.md) | A market order by `quoteOrderQty` made later cancels expire |
 | [raised-order-reports-overfill](raised-order-reports-overfill.md) | An order that another client raised showed more executed than ordered |
@@ -346,6 +357,8 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [resend-lookups-expire-cancel](resend-lookups-expire-cancel.md) | Python's lookups let resent requests expire |
 | [resent-amend-overwrites-later-amend](resent-amend-overwrites-later-amend.md) | A resent amend overwrote a later one |
 | [resent-order-executes-after-its-cancel](resent-order-executes-after-its-cancel.md) | A resent order rested after its cancel |
+| [restart-hangs-on-unstored-checkpoint](restart-hangs-on-unstored-checkpoint.md) | A restart hung on a checkpoint that no peer had stored |
+| [restart-hangs-without-archive-history](restart-hangs-without-archive-history.md) | A lagging archive refused a snapshot, and halted the chain |
 | [restart-in-a-retired-epoch](restart-in-a-retired-epoch.md) | The restart option also applied to retired epochs |
 | [restart-with-pending-change-halts-again](restart-with-pending-change-halts-again.md) | A restart with a pending validator change halted again |
 | [restarted-follower-needs-matchers](restarted-follower-needs-matchers.md) | A follower that restarted without matchers served no settlement block |
@@ -403,6 +416,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [truncated-object-hangs-mover](truncated-object-hangs-mover.md) | An object that was truncated during a read stopped the mover |
 | [unauthorized-keys-stall-gateway](unauthorized-keys-stall-gateway.md) | Generated keys made other users' cancels through a gateway expire |
 | [unlock-claims-other-receipt](unlock-claims-other-receipt.md) | An unlock reported another unlock's receipt |
+| [used-sequence-advice-pays-twice](used-sequence-advice-pays-twice.md) | The advice after `sequence_used` paid twice |
 | [user-stream-stays-open-while-stale](user-stream-stays-open-while-stale.md) | The user data stream stayed open without a gateway |
 | [validator-stranded-after-missed-change](validator-stranded-after-missed-change.md) | A validator that knew only retired nodes never caught up |
 | [vote-before-handover-is-durable](vote-before-handover-is-durable.md) | A new validator voted before its disk held the previous epoch's last block |

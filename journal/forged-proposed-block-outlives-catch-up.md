@@ -9,4 +9,5 @@
   exclude. A matcher that knows the handover accepts nothing above that epoch's last height. Below it, or without the handover, it can
   still vote for a forged block, as it would commit one from a peer's history. Refusing the proposal's copy would not prevent that, and would
   halt the log during a download again.
+- **Cost:** None known; it was not measured.
 - **Test:** `the_settlement_chains_block_prevails_over_a_proposed_one`.

@@ -5,4 +5,4 @@
 - **Cause:** all index errors had one message.
 - **Fix:** an I/O failure prints the path, and exits with status 74.
 - **Cost and limits:** none.
-- **Test:** only the tester's script, which needs a file system of its own.
+- **Test:** the script of this name, which needs a file system of its own.

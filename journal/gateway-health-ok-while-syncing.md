@@ -5,4 +5,4 @@
 - **Cause:** it read only the follower's status.
 - **Fix:** the gateway reports its index's status to the node.
 - **Cost and limits:** a load balancer sends no orders to a rebuilding gateway.
-- **Test:** only the tester's script.
+- **Test:** the script of this name.

@@ -7,6 +7,7 @@
   published the block, and discarded the batch as resolved. No final fill was lost. The test never timed out, because the gateway's
   pings restarted its socket's timeout.
 - **Fix:** The publisher handles the queued events before each block. The wait for a message has its own deadline.
+- **Cost:** None known; it was not measured.
 - **Test:** `a_batch_is_published_although_its_block_is_received_first`.
 - **A second stall:** In 2 of 27 runs on a saturated disk, 8 and 7 of the 8 test threads were in `fsync`; one short test makes 159
   syncs. The tests now keep their indexes in `/dev/shm` if it has 2 GiB free.

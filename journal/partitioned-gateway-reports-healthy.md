@@ -7,4 +7,5 @@
   only sign that it reached no validator.
 - **Fix:** A block from a matcher does not count as progress for staleness. The follower still fetches and executes such blocks.
   While they are recent, the gateway does not assume a halt, in which it would serve accounts and so outdated nonces.
+- **Cost:** A gateway that reaches only matchers refuses reads that it used to serve.
 - **Tests:** the reproduction `partitioned-gateway-reports-healthy`, and `ledger_reads_are_refused_while_only_matchers_supply_settlement_blocks`.

@@ -12,4 +12,5 @@ blocks are copied. It is not sealed, because its end height is unknown. `EIO` in
 permanent one there now needs an operator: a node cannot tell it from a transient one, and more than `f` replaced vote logs would
 halt the chain. A snapshot that does not load is only unlisted.
 
+The cost is that operator's work, and the disk space of the kept file.
 Tests: `crates/storage/tests/storage/read_errors.rs`.

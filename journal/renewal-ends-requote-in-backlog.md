@@ -4,4 +4,5 @@
 - **Symptom:** Of an order, a requote and a renewal, the requote got `SettlementBacklog`, and its quote kept resting.
 - **Cause:** A waiting cancel ended every earlier request with an order, although the matchers admit one that also has a cancel.
 - **Fix:** In a backlog, such a request is ended only if the matchers refused that request itself.
+- **Cost:** None known; it was not measured.
 - **Test:** `cancel_does_not_end_a_requote_in_a_settlement_backlog`.
