@@ -47,7 +47,7 @@ code; none is a formal proof.
 | A Byzantine matcher can reorder one account's requests. | Each request would sign its predecessor, which changes a signed format. |
 | Under rules version 1, equal concurrent payments of two clients [merge](equal-payments-merge-under-rules-1.md). | Randomized signatures, which the libraries in use lack. The released format has no other free field, and with equal bytes no client can know that it is the second. |
 | An account has one scheduled cancel, which its clients share. | A schedule for each key, and an owning key for each order. A dead adapter can cancel nothing itself, and the account's cancel is the only timer that covers many orders. An expiry on each order cannot be renewed without losing its queue position. Cancels that are signed in advance would need a third party that outlives the adapter, and they expire within 60 s. Expected failure: `test_switch_leaves_the_order_of_another_client`. |
-| A Byzantine matcher that forges batches [delays final fills](bad-receipt-isolation.md) by a pull, measured as 8 to 16% of p99. A relay that drops a batch, or forwards a false certificate, costs one retry. | Redundant relays for each batch and vote, which multiply every validator's traffic. No view is lost. |
+| A Byzantine matcher that forges batches [delays final fills](bad-receipt-isolation.md) by a pull, measured as 8 to 16% of p99. A relay that drops a batch, or forwards a false certificate, costs one retry. | Redundant relays for each batch and vote, which multiply every validator's traffic. |
 | One address can read 50 MB/s from a node, and 100 colluding accounts [slow acks](flood-latency.md). | Fees, or identities that cost something. Any fixed limit is either below an honest bulk reader's need or above a small link's capacity. |
 | The ledger accepts [a validator record with another's node key](member-record-claims-another-node-key.md), if a threshold of governors signs it. | A second signature in the released proposal format. Those governors can remove that validator anyway. |
 | A gateway's index keeps every fill by default. | Statements and the adapter's trade history need them all. `fill_retention_hours` bounds it. |
@@ -62,3 +62,4 @@ code; none is a formal proof.
 | 32 embedded settlement blocks could exceed a frame or a record. | By reading: a proposal stops at 2 MiB plus one payload of about 5 MiB. A frame holds 32 MiB, and a record 64. |
 | Another request with a used ID could release a successor early. | By reading: under rules version 3 that request never executes, so nothing is reordered. |
 | A new set does not copy a closed generation's unarchived blocks. | True, and the [procedure](../docs/governance.md#replace-a-failed-or-compromised-set) keeps the old disks until the archives have them. |
+| Beyond 2^20 unresolved fills, a stream could omit final events. | It delays `Certified`, and each reported fill gets its outcome: client `resolves_every_reported_fill_of_a_backlog_above_the_streams_limit`. A fill that becomes void while it is delayed gets no event. |

@@ -178,6 +178,33 @@ async fn voids_unresolved_fills_and_continues_in_the_next_generation() {
 }
 
 #[tokio::test]
+async fn resolves_every_reported_fill_of_a_backlog_above_the_streams_limit() {
+    const LIMIT_END: u64 = (1 << 20) + 1;
+    let cluster = MockCluster::start().await;
+    let mut stream = open_stream(&cluster.connect().await, 1, None);
+    let mut receipt_sequences = 0..;
+    let mut certify_fills = |fills: Range<u64>| {
+        let receipts: Vec<_> = (fills.clone().step_by(512).zip(&mut receipt_sequences))
+            .map(|(first, sequence)| create_receipt(sequence, first..fills.end.min(first + 512)))
+            .collect();
+        cluster.update(|state| state.chain.create_batch(&receipts))
+    };
+    let first_batch = certify_fills(1..3);
+    expect_events(&mut stream, 1..3, FillStatus::Certified).await;
+    for first in (3..LIMIT_END).step_by(8192) {
+        let fills = first..LIMIT_END.min(first + 8192);
+        certify_fills(fills.clone());
+        expect_events(&mut stream, fills, FillStatus::Certified).await;
+    }
+    certify_fills(LIMIT_END..LIMIT_END + 2);
+    cluster.update(|state| state.commit_batches(&[first_batch]));
+    expect_events(&mut stream, 1..3, FillStatus::Settled).await;
+    expect_events(&mut stream, LIMIT_END..LIMIT_END + 2, FillStatus::Certified).await;
+    close_epoch_by_force(&cluster);
+    expect_events(&mut stream, 3..LIMIT_END + 2, FillStatus::Void).await;
+}
+
+#[tokio::test]
 async fn gets_a_proof_with_any_height_hint_and_waits_for_a_new_fill() {
     let cluster = MockCluster::start().await;
     commit_fill_pairs(&cluster, 0..2, 70);
