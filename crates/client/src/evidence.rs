@@ -223,19 +223,23 @@ impl Directory {
         let (mut advanced_at, mut was_ready) = (Instant::now(), true);
         loop {
             sleep(MIN_REFRESH_INTERVAL).await;
+            let was_ready_before_wait = was_ready;
             tokio::select! {
                 () = sleep(self.options.ledger_refresh_interval) => {}
                 () = self.refresh_signal.notified() => {}
                 () = self.wait_for_epoch_claim(&mut was_ready) => {}
             }
+            let has_stalled = was_ready_before_wait && !was_ready;
             let previous_height = self.get_cached_ledger().height;
             match self.read_ledger().await {
-                Ok(view) if view.height > previous_height && self.is_ledger_recent() => {
+                Ok(view)
+                    if !has_stalled && view.height > previous_height && self.is_ledger_recent() =>
+                {
                     self.refresh_addresses().await;
                     advanced_at = Instant::now();
                 }
                 // A node that is partitioned, or that replays old headers, would hide a rotation.
-                Ok(_) if advanced_at.elapsed() > self.options.attempt_timeout => {
+                Ok(_) if has_stalled || advanced_at.elapsed() > self.options.attempt_timeout => {
                     self.skip_node(NodeGroup::ValidatorsThenMatchers);
                     self.sample_ledgers().await;
                     advanced_at = Instant::now();

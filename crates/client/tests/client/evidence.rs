@@ -243,6 +243,24 @@ async fn refreshes_the_ledger_once_its_node_is_not_ready() {
 }
 
 #[tokio::test]
+async fn reads_other_ledgers_once_its_node_is_not_ready() {
+    let cluster = MockCluster::start().await;
+    cluster.update(|state| state.commit_empty_blocks(1));
+    let options = bexley_client::ClientOptions {
+        status_interval: std::time::Duration::from_millis(1),
+        ledger_refresh_interval: bexley_client::DAY,
+        ..crate::submission::create_long_timeout_options()
+    };
+    let client = cluster.connect_with(options).await;
+    let initial_time = client.get_ledger_time();
+    cluster.update(|state| {
+        state.commit_empty_blocks(1);
+        state.faults[VALIDATORS].fill(Fault::HaltsAtFirstBlock);
+    });
+    cluster.wait_until(|_| client.get_ledger_time() > initial_time).await;
+}
+
+#[tokio::test]
 async fn polls_for_a_forced_closure_at_the_status_interval() {
     let cluster = MockCluster::start().await;
     let options = bexley_client::ClientOptions {

@@ -22,7 +22,12 @@ pub fn forge_response(state: &ClusterState, fault: Fault, response: &mut Respons
         (Fault::ForgesTimestamps, Response::FinalHeader(tip)) => {
             tip.header.timestamp = Timestamp::MAX;
         }
-        (Fault::Stale, Response::Status(status)) => status.is_ready = false,
+        (Fault::Stale | Fault::HaltsAtFirstBlock, Response::Status(status)) => {
+            status.is_ready = false
+        }
+        (Fault::HaltsAtFirstBlock, response) => {
+            forge_response(state, Fault::ReplaysFirstHeader, response)
+        }
         (Fault::ForgesGeneration, Response::Ledger(view)) => view.book_generation.0 += 1,
         (Fault::HidesRotation, Response::Ledger(view)) => {
             **view = state.chain.genesis.create_ledger().get_view();

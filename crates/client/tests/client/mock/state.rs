@@ -84,6 +84,8 @@ pub enum Fault {
     UnderstatesHeight,
     /// Its ledger view and its final header are of height 1.
     ReplaysFirstHeader,
+    /// Like `ReplaysFirstHeader`, and it is not ready.
+    HaltsAtFirstBlock,
     /// Also sends the certified batches that have settled, and omits every receipt from blocks.
     ReplaysSettledBatches,
     /// Its order log is one block behind, and it answers only the first `GetOrder`.
