@@ -8,7 +8,7 @@ A test that is changed after a failure could hide a bug. A model that wrote none
 | `b85e44a` | The `rotation` scenario's allowance is 1,000 times the default. | Generated clusters already had that. The commit extends it to `--directory`. |
 | `f756395` | `fuzz/probe-limits` tolerates that the node closes a flooding session. | The limit of 1 s is unchanged. |
 | `71d4eec` | The adapter's test of proceeds | An unfilled answer before the documented 5 s still fails. |
-| `8b1bc40` | The first order may be refused too in `slow_submission_task_refuses_the_overdue_orders_ahead_of_a_cancel`. | The assertions on the cancel and on the order of execution stay. |
+| `8b1bc40` | The first order may be refused too in `slow_submission_task_refuses_the_overdue_orders_ahead_of_a_cancel`. | The original assertion is restored. The test repeats its setup if that was slow, before any order is sent. |
 | `60f42d2` | `releases.rs` waits for the replay. | The exact count is still asserted. |
 
 CI runs only one of the planted bugs, because each needs its own build of the simulator.

@@ -1,6 +1,9 @@
 //! An account's requests execute in submission order, or are refused.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use bexley_client::{
     AttemptEvent, AttemptKind, Client, ClientOptions, RefusalReason, SubmitError, Trader,
@@ -37,10 +40,10 @@ fn create_cancel(id: u64) -> Action {
 }
 
 /// Submits one request of account 0 per action, with its index as `request_id`.
-fn submit_actions(
+fn submit_actions<A: IntoIterator<Item = Action>>(
     client: &Client,
-    actions: impl IntoIterator<Item = Action>,
-) -> Vec<impl Future<Output = Result<RequestAck, SubmitError>>> {
+    actions: A,
+) -> Vec<impl Future<Output = Result<RequestAck, SubmitError>> + use<A>> {
     let submit_action = |(action, request_id)| {
         let mut signed = create_request(0, request_id);
         signed.request.actions = vec![action];
@@ -93,7 +96,6 @@ async fn slow_submission_task_refuses_the_overdue_orders_ahead_of_a_cancel() {
     let refusal = SubmitError::Refused(RefusalReason::Request(RequestError::Overloaded));
     for (max_burst_duration, expected_error) in [(TASK_DELAY, Some(refusal)), (Duration::MAX, None)]
     {
-        let cluster = MockCluster::start().await;
         let mut options = ClientOptions { max_burst_duration, ..create_long_timeout_options() };
         // The observer runs on the submission task.
         options.attempt_observer = Some(Arc::new(|event| {
@@ -101,14 +103,23 @@ async fn slow_submission_task_refuses_the_overdue_orders_ahead_of_a_cancel() {
                 std::thread::sleep(TASK_DELAY);
             }
         }));
-        let client = cluster.connect_with(options).await;
-        let actions = (0..ORDER_COUNT).map(create_place).chain([create_cancel(0)]);
-        let mut outcomes = submit_actions(&client, actions);
+        let submit_burst = async {
+            loop {
+                let cluster = MockCluster::start().await;
+                let client = cluster.connect_with(options.clone()).await;
+                let submitted_at = Instant::now();
+                let actions = (0..ORDER_COUNT).map(create_place).chain([create_cancel(0)]);
+                let outcomes = submit_actions(&client, actions);
+                // The task shares this thread, so a slow setup would make the first order overdue.
+                if submitted_at.elapsed() < max_burst_duration / 2 {
+                    break (cluster, outcomes);
+                }
+            }
+        };
+        let (cluster, mut outcomes) = limit_time(submit_burst).await;
         outcomes.pop().unwrap().await.unwrap();
         assert_eq!(outcomes.pop().unwrap().await.err(), expected_error);
-        // On a loaded machine, the first order too can wait for `TASK_DELAY`.
-        let first_error = outcomes.swap_remove(0).await.err();
-        assert!(first_error.is_none() || first_error == expected_error);
+        outcomes.swap_remove(0).await.unwrap();
         let ids = list_executed_ids(&cluster);
         assert!(ids.is_sorted());
         assert_eq!(ids.contains(&(ORDER_COUNT - 1)), expected_error.is_none());
