@@ -20,6 +20,8 @@ pub(super) struct RequestTracker<R> {
     /// Follows the last large response, so that requests do not queue up on a slow link.
     measured_timeout_us: u64,
     measured_at: MonotonicTime,
+    /// The time at which the request of that response was sent.
+    measured_request_time: MonotonicTime,
     limit: ResponseLimit,
     /// The time at which the last answered request was sent.
     answered_request_time: MonotonicTime,
@@ -32,6 +34,7 @@ impl<R> Default for RequestTracker<R> {
             expired: VecDeque::new(),
             measured_timeout_us: 0,
             measured_at: MonotonicTime(0),
+            measured_request_time: MonotonicTime(0),
             limit: ResponseLimit::default(),
             answered_request_time: MonotonicTime(0),
         }
@@ -89,7 +92,11 @@ impl<R: Clone> RequestTracker<R> {
         self.answered_request_time = sent_at;
         let byte_count = encoded_blocks.iter().map(Vec::len).sum();
         let latency_us = now.get_us_since(sent_at);
-        if let Some(expected_us) = self.limit.record_response(byte_count, latency_us) {
+        // If a later request's large response came first, this latency is the peer's, not the link's.
+        if sent_at >= self.measured_request_time
+            && let Some(expected_us) = self.limit.record_response(byte_count, latency_us)
+        {
+            self.measured_request_time = sent_at;
             (self.measured_timeout_us, self.measured_at) = (2 * expected_us, now);
         }
         self.measured_timeout_us = self.measured_timeout_us.min(MAX_TIMEOUT_US);
@@ -119,6 +126,23 @@ mod tests {
             fixture.now = fixture.now.add_us(3 * SECOND_US);
             assert_eq!(tracker.expire_request(&mut fixture.create_context(), SECOND_US), expected);
         }
+    }
+
+    #[test]
+    fn a_late_response_does_not_replace_the_measurement_of_a_later_request() {
+        let (mut fixture, mut tracker) = (Fixture::new(), RequestTracker::default());
+        let blocks = [vec![0; RESPONSE_BYTES]];
+        tracker.record_request(fixture.now, 1);
+        fixture.now = fixture.now.add_us(SECOND_US);
+        assert_eq!(tracker.expire_request(&mut fixture.create_context(), SECOND_US), Some(1));
+        tracker.record_request(fixture.now, 2);
+        for (request, duration_us) in [(2, 1_000), (1, 10 * SECOND_US)] {
+            fixture.now = fixture.now.add_us(duration_us);
+            assert!(tracker.take_request(fixture.now, &blocks, |it| *it == request).is_some());
+        }
+        tracker.record_request(fixture.now, 3);
+        fixture.now = fixture.now.add_us(SECOND_US);
+        assert_eq!(tracker.expire_request(&mut fixture.create_context(), SECOND_US), Some(3));
     }
 
     #[test]
