@@ -15,7 +15,10 @@
   was open then. Its blocks advance the ledger clock until the ledger discards those reports as old. A survivor does not know of the
   restart, and stops proposing the end once three such blocks have failed. Detecting outages from gaps between timestamps was rejected,
   because it cannot tell them from slow blocks.
-- **Limit:** A last block that was notarized before the outage still ends the epoch, because the lost members may have voted in the next.
+- **Still open:** A last block that was notarized before the outage still ends the epoch, and the next epoch needs its own restart.
+  `one_restart_resumes_a_chain_whose_notarized_block_ends_the_epoch` is an expected failure, and checks that the second restart works.
+  Two fixes were rejected without being built, because each can fork the chain. With one survivor's finalize vote, the lost members may have finalized
+  the block, so it cannot be dropped. They may then have voted in the next epoch, for whose other members the operators' count of survivors does not hold.
 - **Cost:** One more round of reports, and about three nullified views after a restart.
 - **Test:** Ledger `reports_from_before_an_outage_do_not_end_the_epoch` and `reports_in_slow_blocks_end_the_epoch_in_a_later_round`.
   Simulator `reports_from_before_a_third_outage_do_not_end_the_epoch`, which failed on 10 of 10 seeds and now passes on 50 of 50.

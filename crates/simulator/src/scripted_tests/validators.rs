@@ -2,14 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use bexley_replica::Role;
+use bexley_replica::{ChainRecord, Record, Role};
 use bexley_types::{
     AccountId, Action, BlockHeight, Epoch, GovernanceOperation, NodeKey, RulesVersion, SECOND_US,
-    SnapshotId, Store, Tier, ValidatorChange, client_protocol::Query,
+    SnapshotId, Store, Tier, ValidatorChange, Vote, client_protocol::Query, decode_value,
 };
 
 use super::{ARCHIVE, FIRST_SET, run_script};
-use crate::{cluster::NodeId, simulation::Simulation};
+use crate::{checkers::RecordSummary, cluster::NodeId, simulation::Simulation};
 
 impl Simulation {
     pub(super) fn activate_newest_rules(&mut self) {
@@ -54,6 +54,20 @@ impl Simulation {
         let epoch = self.checkers.get_validators().get_epoch().next();
         members.iter().for_each(|node| self.deploy_node(*node));
         self.wait_until(|it| it.checkers.get_validators().get_epoch() == epoch);
+    }
+
+    /// Returns whether `node` has logged a finalize vote for a block that ends a validator epoch.
+    fn has_finalize_vote_for_end(&self, node: NodeId) -> bool {
+        let contents = self.nodes[node].disk.lock_contents();
+        contents.list_records().iter().any(|bytes| {
+            let Ok(Record::Settlement(ChainRecord::Block { block, .. })) = decode_value(bytes)
+            else {
+                return false;
+            };
+            let (header, vote) = (block.get_header(), Vote::Finalize(block.get_reference()));
+            header.ends_epoch()
+                && contents.find_record(RecordSummary::Vote(header.epoch, vote)).is_some()
+        })
     }
 
     fn replace_validators(&mut self) -> Vec<NodeId> {
@@ -267,6 +281,40 @@ fn reports_from_before_a_third_outage_do_not_end_the_epoch() {
         let height = get_height(simulation);
         simulation.wait_until(|it| get_height(it) > height + 5);
         simulation.deploy_node(3);
+    });
+}
+
+/// A known issue: see `journal/restart-with-pending-change-halts-again.md`.
+#[test]
+#[should_panic(expected = "the next epoch needed a second restart")]
+fn one_restart_resumes_a_chain_whose_notarized_block_ends_the_epoch() {
+    run_script(false, |simulation| {
+        let get_epoch = |it: &Simulation| it.checkers.chains.get_tip(Tier::Settlement).epoch;
+        simulation.archives.insert(Tier::Settlement, vec![0]);
+        simulation.activate_newest_rules();
+        let joining = simulation.schedule_replacements(vec![simulation.nodes[0].key]);
+        let (survivor, lost) = (1, [2, 3]);
+        while !simulation.has_finalize_vote_for_end(survivor) {
+            simulation.advance_time(1);
+            assert_eq!(simulation.checkers.get_validators().get_epoch(), Epoch(0));
+        }
+        for node in lost {
+            simulation.retire_node(node);
+            simulation.nodes[node].disk.lock_contents().erase_all();
+            simulation.checkers.votes.record_disk_loss(node, false);
+        }
+        simulation.deploy_node(joining[0]);
+        simulation.advance_time(30 * SECOND_US);
+        assert_eq!(simulation.checkers.get_validators().get_epoch(), Epoch(0));
+        simulation.scenario.replica.settlement.restart_survivor_count = Some(2);
+        simulation.restart_nodes(&lost);
+        simulation.wait_until(|it| it.checkers.get_validators().get_epoch() == Epoch(1));
+        simulation.advance_time(30 * SECOND_US);
+        let has_resumed = get_epoch(simulation) == Epoch(1);
+        simulation.scenario.replica.settlement.restart_epoch = Epoch(1);
+        simulation.restart_nodes(&lost);
+        simulation.wait_until(|it| get_epoch(it) == Epoch(1));
+        assert!(has_resumed, "the next epoch needed a second restart");
     });
 }
 
