@@ -68,12 +68,13 @@ pub fn audit_cluster(cluster: &Cluster, options: &AuditOptions) -> Result<AuditR
     let states = collect_validator_states(cluster)?;
     let digest_heights: BTreeSet<_> = states.iter().map(|state| state.height).collect();
     let min_height = digest_heights.last().copied().unwrap_or_default();
+    let anchor = load_anchored_validators(cluster)?;
     let ChainSources { mut archives, lag_error } =
         ChainSources::for_settlement(cluster, min_height)?;
     if let Some(path) = history_store_file {
         archives.push(Archive::for_store(cluster, path, Tier::Settlement)?);
     }
-    let source = CheckpointSource::new(cluster, archives);
+    let source = CheckpointSource::new(cluster, &anchor, archives);
     let rematch_ledger = genesis_ledger.as_ref().filter(|_| should_rematch).cloned();
     let start = match genesis_ledger {
         Some(ledger) => LedgerState::from_genesis(ledger),
@@ -83,7 +84,7 @@ pub fn audit_cluster(cluster: &Cluster, options: &AuditOptions) -> Result<AuditR
     let job_count = job_count.or(default_job_count).unwrap_or(NonZero::<usize>::MIN);
     let recording = Recording { digest_heights, has_batches: should_rematch };
     let RangeResult { mut report, summary, .. } =
-        audit_ranges(&source, start, &recording, &load_anchored_validators(cluster)?, job_count)?;
+        audit_ranges(&source, start, &recording, &anchor, job_count)?;
     report.add_violations(lag_error.map(|error| Violation::new(Check::History, error)));
     validators::compare_validators(&states, &summary.state_digests, &mut report);
     if let Some(ledger) = rematch_ledger {

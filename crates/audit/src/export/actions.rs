@@ -34,8 +34,7 @@ fn summarize_settlement(
     genesis_ledger: &Ledger,
     counted_height: BlockHeight,
 ) -> Result<(ChainSummary, usize)> {
-    let archives = list_settlement_archives(cluster)?;
-    let mut chain = VerifiedChain::open(cluster, &archives, "Verifying the settlement chain")?;
+    let mut chain = VerifiedChain::open(cluster, "Verifying the settlement chain")?;
     let (mut summary, mut batch_count) = (ChainSummary::default(), 0);
     let mut epochs = EpochChecker::new(genesis_ledger)?;
     while let Some(block) = chain.read_block()? {

@@ -12,7 +12,10 @@ use bexley_types::{
 use serde::Serialize;
 
 use super::table::{TableWriter, escape_formula, format_time};
-use crate::history::{ChainReader, CheckpointSource, VerifiedChain, list_settlement_archives};
+use crate::history::{
+    ChainReader, CheckpointSource, VerifiedChain, list_settlement_archives,
+    load_anchored_validators,
+};
 
 const HEADER: &str = "height,kind,asset,amount,balance,time,counterparty,market,fill_sequence,\
                       deposit_sequence,payout_sequence,reference,book_generation";
@@ -146,7 +149,8 @@ pub fn export_statement(
     ensure!(from.zip(to).is_none_or(|(from, to)| from < to), "--from is not before --to");
     let mut statement =
         Statement { account, table: TableWriter::create(path, HEADER)?, totals: None };
-    let source = CheckpointSource::new(cluster, list_settlement_archives(cluster)?);
+    let anchor = load_anchored_validators(cluster)?;
+    let source = CheckpointSource::new(cluster, &anchor, list_settlement_archives(cluster)?);
     let start = source.restore_published_state(find_height_before(&source, from)?)?;
     let is_before_period = |timestamp| from.is_some_and(|from| !is_reached(timestamp, from));
     let BlockHeader { height, timestamp, .. } = start.header;
@@ -156,7 +160,7 @@ pub fn export_statement(
     );
     let blocks = ChainReader::open_range(&source.archives, height, source.archives[0].height);
     let mut chain =
-        VerifiedChain::resume(cluster, &start, blocks.with_progress("Exporting the statement"))?;
+        VerifiedChain::resume(&anchor, &start, blocks.with_progress("Exporting the statement"))?;
     let (mut ledger, mut has_later_block) = (start.ledger, false);
     while let Some(block) = chain.read_block()? {
         let BlockHeader { height, timestamp, .. } = *block.block.get_header();

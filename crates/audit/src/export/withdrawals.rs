@@ -10,7 +10,7 @@ use bexley_types::{
 };
 
 use super::table::{TableWriter, escape_formula, format_time};
-use crate::history::{VerifiedChain, list_settlement_archives};
+use crate::history::VerifiedChain;
 
 const HEADER: &str = "withdrawal_sequence,height,account,asset,amount,destination,time,digest,\
                       payout_sequence,status,resolution_height,reference";
@@ -46,8 +46,7 @@ pub fn export_withdrawals(
     handle_proof: Option<&mut ProofHandler<'_>>,
 ) -> Result<u64> {
     let mut table = TableWriter::create(path, HEADER)?;
-    let mut chain =
-        VerifiedChain::open(cluster, &list_settlement_archives(cluster)?, "Exporting withdrawals")?;
+    let mut chain = VerifiedChain::open(cluster, "Exporting withdrawals")?;
     let (mut rows, mut resolutions, mut withdrawal_sequence) = (Vec::new(), Resolutions::new(), 0);
     let mut proofs = Vec::new();
     while let Some(finalized) = chain.read_block()? {

@@ -23,7 +23,8 @@ use crate::crypto::create_crypto;
 const PROOF_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_CONCURRENT_PROOFS: usize = 8;
 
-/// Returns the validators of genesis, with the verified handovers of the anchor file.
+/// Returns the validators of genesis, with the verified handovers of the anchor file. Call it before
+/// listing the archives, because another process can advance the file beyond their heights.
 pub fn load_anchored_validators(cluster: &Cluster) -> Result<ValidatorHistory> {
     let mut validators = ValidatorHistory::new(create_crypto(), &cluster.genesis)?;
     validators.append_trusted(&cluster.open_anchor().create_verifier()?.get_handovers(), None);

@@ -4,6 +4,7 @@ use std::{path::PathBuf, sync::Arc};
 
 use anyhow::{Context, Result, bail, ensure};
 use bexley_cluster::Cluster;
+use bexley_crypto::ValidatorHistory;
 use bexley_history::{History, StoredCheckpoint};
 use bexley_ledger::{Ledger, LedgerRestorer};
 use bexley_storage::{SnapshotFile, list_snapshot_files};
@@ -30,6 +31,7 @@ enum Snapshot {
 
 pub struct CheckpointSource<'a> {
     cluster: &'a Cluster,
+    anchor: &'a ValidatorHistory,
     pub archives: Vec<Archive>,
     /// Ascending by height.
     snapshots: Vec<(BlockHeight, Snapshot)>,
@@ -68,7 +70,7 @@ impl Snapshot {
 
 impl<'a> CheckpointSource<'a> {
     /// `archives` are those of the settlement chain. One whose snapshots are unreadable only costs time.
-    pub fn new(cluster: &'a Cluster, archives: Vec<Archive>) -> Self {
+    pub fn new(cluster: &'a Cluster, anchor: &'a ValidatorHistory, archives: Vec<Archive>) -> Self {
         let mut snapshots = Vec::new();
         for archive in &archives {
             if let Some(history) = archive.get_history() {
@@ -87,7 +89,7 @@ impl<'a> CheckpointSource<'a> {
         // `compute_root` does not hash a genesis state. Only `load_genesis_ledger` verifies one.
         snapshots.retain(|(height, _)| *height > BlockHeight(0));
         snapshots.sort_by_key(|(height, _)| *height);
-        Self { cluster, archives, snapshots }
+        Self { cluster, anchor, archives, snapshots }
     }
 
     /// Returns the heights of the checkpoints in history stores, ascending.
@@ -118,8 +120,7 @@ impl<'a> CheckpointSource<'a> {
             return Ok(state);
         }
         let blocks = ChainReader::open_range(&self.archives, start_height, self.archives[0].height);
-        let (mut chain, mut verified) =
-            (VerifiedChain::resume(self.cluster, &state, blocks)?, None);
+        let (mut chain, mut verified) = (VerifiedChain::resume(self.anchor, &state, blocks)?, None);
         for _ in start_height.0..height.0 {
             let block = chain.read_block()?.context("the reader ended")?;
             verified = block.block.get_header().checkpoints.published;

@@ -9,7 +9,7 @@ use bexley_types::{
     BlockHeader, Digest, Epoch, GenesisHeader, ReceiptBatch, SettlementBlock, ValidatorHandover,
 };
 
-use super::{Archive, ChainReader, LedgerState, load_anchored_validators};
+use super::{ChainReader, LedgerState, list_settlement_archives, load_anchored_validators};
 use crate::{chain::BlockChecker, handovers::HandoverChecker};
 
 /// Each block is linked to the next, so the last one's finality proof covers all of them. Nothing
@@ -22,20 +22,19 @@ pub struct VerifiedChain<I> {
 }
 
 impl VerifiedChain<ChainReader<ReceiptBatch>> {
-    /// Reads the whole chain from `archives`.
-    pub fn open(cluster: &Cluster, archives: &[Archive], message: &str) -> Result<Self> {
-        let (anchor, blocks) =
-            (load_anchored_validators(cluster)?, ChainReader::open_whole(archives, message));
+    /// Reads the whole chain from the archives.
+    pub fn open(cluster: &Cluster, message: &str) -> Result<Self> {
+        let anchor = load_anchored_validators(cluster)?;
+        let blocks = ChainReader::open_whole(&list_settlement_archives(cluster)?, message);
         Self::new(&cluster.genesis, anchor.get_handovers(Epoch(0)), blocks)
     }
 
     /// `blocks` follow `start`, which is verified only once one of them publishes its root.
     pub fn resume(
-        cluster: &Cluster,
+        anchor: &ValidatorHistory,
         start: &LedgerState,
         blocks: ChainReader<ReceiptBatch>,
     ) -> Result<Self> {
-        let anchor = load_anchored_validators(cluster)?;
         Ok(Self {
             blocks,
             validators: HandoverChecker::from_ledger(
