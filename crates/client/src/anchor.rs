@@ -1,10 +1,10 @@
-//! What a client keeps between runs: the validator handovers and the announced addresses.
+//! What a client keeps between runs: the validator handovers, the matchers and the announced addresses.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bexley_crypto::{NativeCrypto, verify_address_record};
 use bexley_types::{
-    SignedAddressRecord, Timestamp, ValidatorHandover,
+    MatcherSet, SignedAddressRecord, Timestamp, ValidatorHandover,
     client_protocol::{Query, Response},
 };
 use serde::{Deserialize, Serialize};
@@ -21,12 +21,15 @@ pub const DAY: Duration = Duration::from_secs(86_400);
 
 /// With it, a client finds the network after the nodes of genesis are gone, and takes nothing new
 /// from keys that had retired by `verified_at`. Its signatures are verified on each use.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Anchor {
     /// The timestamp of a verified block of the last validators in `handovers`.
     pub verified_at: Timestamp,
     pub handovers: Vec<Arc<ValidatorHandover>>,
     pub address_records: Vec<SignedAddressRecord>,
+    /// Further nodes to ask for the first ledger, in case no validator answers. It is not trusted.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub matchers: Option<MatcherSet>,
 }
 
 impl Anchor {
@@ -50,7 +53,15 @@ impl Directory {
             verified_at: self.get_cached_ledger().timestamp,
             handovers: self.verifier.get_handovers(),
             address_records: self.addresses.read().iter_records().cloned().collect(),
+            matchers: Some((*self.get_matcher_set()).clone()).filter(|set| set.epoch.0 > 0),
         }
+    }
+
+    /// Precedes the first read of the ledger, which replaces these nodes by the proven set.
+    pub fn add_matcher_candidates(&self, MatcherSet { mut members, .. }: MatcherSet) {
+        let genesis = &self.genesis.matchers;
+        members.extend(genesis.members.iter().cloned());
+        self.matcher_set.send_replace(Arc::new(MatcherSet { epoch: genesis.epoch, members }));
     }
 
     /// Adds the client address that the node has announced, if any.

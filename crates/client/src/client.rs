@@ -36,8 +36,9 @@ impl Client {
     ) -> Result<Self, ClientError> {
         let anchor = options.anchor.take();
         anchor.iter().try_for_each(|anchor| anchor.check_age(options.max_anchor_age))?;
-        let (handovers, address_records) =
-            anchor.map(|anchor| (anchor.handovers, anchor.address_records)).unwrap_or_default();
+        let (handovers, address_records, matchers) = anchor
+            .map(|anchor| (anchor.handovers, anchor.address_records, anchor.matchers))
+            .unwrap_or_default();
         let create_directory = move || {
             let verifier = Verifier::new(&genesis)?;
             verifier.add_handovers(&handovers)?;
@@ -45,6 +46,9 @@ impl Client {
         };
         let directory = Arc::new(run_blocking(create_directory).await?);
         directory.add_address_records(address_records).await;
+        if let Some(matchers) = matchers {
+            directory.add_matcher_candidates(matchers);
+        }
         directory.read_initial_ledger().await?;
         let submissions = SubmissionQueue::start(directory.clone(), None);
         Ok(Self { submissions, directory, pending_digests: Arc::default() })

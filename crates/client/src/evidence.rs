@@ -157,7 +157,7 @@ impl Directory {
             self.log_height.reset();
         }
         let set = &view.epochs.last().expect("a header commits to epoch 0").matcher_set;
-        if self.get_matcher_set().epoch != set.epoch {
+        if *self.get_matcher_set() != *set {
             self.acked_heights.reset_members();
             self.matcher_set.send_replace(Arc::new(set.clone()));
         }

@@ -2,6 +2,7 @@
 //!
 //! With it, a command reaches a network whose genesis validators are gone, refuses what retired
 //! keys sign, and verifies a proof offline. It exists once the validators or an address have changed.
+//! `Anchor::matchers` has a second file, because earlier releases refuse an unknown field.
 
 use std::{
     io::{Write, stderr},
@@ -13,7 +14,7 @@ use std::{
 use anyhow::{Context, Result};
 use bexley_client::{Anchor, Client, ClientError, ClientOptions, Verifier};
 use bexley_terminal::files::{add_version, read_versioned_file, replace_json_file};
-use bexley_types::{GenesisHeader, SECOND_US};
+use bexley_types::{GenesisHeader, MatcherSet, SECOND_US};
 
 use crate::manifest::MANIFEST_FILE;
 
@@ -37,6 +38,15 @@ impl AnchorFile {
         self.path.exists().then(|| read_versioned_file(&self.path)).transpose()
     }
 
+    fn get_matchers_path(&self) -> PathBuf {
+        self.path.with_extension("matchers.json")
+    }
+
+    /// Ignores a damaged file, since it is only a hint.
+    fn read_matchers(&self) -> Option<MatcherSet> {
+        read_versioned_file(&self.get_matchers_path()).ok()
+    }
+
     /// It takes an anchor of any age, because a proof names the epoch whose keys it trusts.
     pub fn create_verifier(&self) -> Result<Verifier> {
         let verifier = Verifier::new(&self.genesis)?;
@@ -52,16 +62,20 @@ impl AnchorFile {
         let (file, last_anchor) = (Arc::new(self.clone()), Mutex::new(options.anchor.clone()));
         options.anchor_observer = Some(Arc::new(move |anchor| {
             let mut last_anchor = last_anchor.lock().expect("no holder panics");
-            if is_newer(&anchor, last_anchor.as_ref()) {
+            if is_newer(&anchor, last_anchor.as_ref())
+                || anchor.matchers.as_ref()
+                    != last_anchor.as_ref().and_then(|it| it.matchers.as_ref())
+            {
                 *last_anchor = Some(anchor.clone());
                 let file = file.clone();
                 tokio::task::spawn_blocking(move || file.write_anchor(&anchor));
             }
         }));
-        // A generated cluster's directory holds every validator's key.
-        if self.path.with_file_name(MANIFEST_FILE).exists() {
+        // Genesis does not expire, and a generated cluster's directory holds every validator's key.
+        if options.anchor.is_none() || self.path.with_file_name(MANIFEST_FILE).exists() {
             options.max_anchor_age = Duration::MAX;
         }
+        options.anchor.get_or_insert_default().matchers = self.read_matchers();
         let client = match Client::connect_with_options(self.genesis.clone(), options).await {
             Err(error @ ClientError::AnchorExpired { .. }) => {
                 Err(error).with_context(|| format!("{} has expired", self.path.display()))?
@@ -80,7 +94,13 @@ impl AnchorFile {
     fn write_anchor(&self, anchor: &Anchor) {
         let write_file = || -> Result<()> {
             if is_newer(anchor, self.read_anchor()?.as_ref()) {
-                replace_json_file(&self.path, &add_version(anchor)?)?;
+                let anchor = Anchor { matchers: None, ..anchor.clone() };
+                replace_json_file(&self.path, &add_version(&anchor)?)?;
+            }
+            if let Some(matchers) = &anchor.matchers
+                && self.read_matchers().is_none_or(|stored| stored.epoch < matchers.epoch)
+            {
+                replace_json_file(&self.get_matchers_path(), &add_version(matchers)?)?;
             }
             Ok(())
         };

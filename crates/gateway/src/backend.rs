@@ -12,9 +12,9 @@ use bexley_client::{
 };
 use bexley_node::{NodeHandle, Staleness};
 use bexley_types::{
-    AccountId, BlockHeight, ChainId, Epoch, GenesisHeader, MAX_REQUEST_LIFETIME_US, Member,
-    RequestAck, SettlementBlock, SignedAddressRecord, SignedRequest, Tier, Timestamp, Transaction,
-    ValidatorHandover, ValidatorSet,
+    AccountId, BlockHeight, ChainId, Epoch, GenesisHeader, MAX_REQUEST_LIFETIME_US, MatcherSet,
+    Member, RequestAck, SettlementBlock, SignedAddressRecord, SignedRequest, Tier, Timestamp,
+    Transaction, ValidatorHandover, ValidatorSet,
     client_protocol::{CallError, NodeStatus, Query, Response},
     decode_value,
 };
@@ -151,15 +151,35 @@ impl NodeBackend {
     async fn read_anchor(&self) -> Anchor {
         let address_records = list_address_records(self).await;
         let handovers = list_handovers(self).await.unwrap_or_default();
-        Anchor { verified_at: get_wall_time(), handovers, address_records }
+        let matchers = self.find_rotated_matchers().await;
+        Anchor { verified_at: get_wall_time(), handovers, address_records, matchers }
+    }
+
+    /// Returns `None` for the set of genesis, and while the follower is syncing.
+    async fn find_rotated_matchers(&self) -> Option<MatcherSet> {
+        let query = Query::GetLedger { min_height: BlockHeight(0) };
+        let Response::Ledger(mut ledger) = self.query(query).await else { return None };
+        Some(ledger.epochs.pop()?.matcher_set).filter(|set| set.epoch > Epoch(0))
+    }
+
+    async fn wait_for_other_matchers(&self, known: Option<MatcherSet>) {
+        while self.find_rotated_matchers().await.is_none_or(|set| Some(set) == known) {
+            tokio::time::sleep(RECONNECT_DELAY).await;
+        }
     }
 
     /// Retries until a node answers, because a gateway may start before the cluster.
     pub async fn connect_client(self: Arc<Self>) {
         while !self.client.initialized() {
-            let anchor = Some(self.read_anchor().await);
-            let options = ClientOptions { anchor, ..ClientOptions::default() };
-            match Client::connect_with_options((*self.node.get_genesis()).clone(), options).await {
+            let anchor = self.read_anchor().await;
+            let matcher_change = self.wait_for_other_matchers(anchor.matchers.clone());
+            let options = ClientOptions { anchor: Some(anchor), ..ClientOptions::default() };
+            let genesis = (*self.node.get_genesis()).clone();
+            let result = tokio::select! {
+                result = Client::connect_with_options(genesis, options) => result,
+                () = matcher_change => continue,
+            };
+            match result {
                 Ok(client) => drop(self.client.set(client)),
                 Err(error) => tracing::warn!(%error, "cannot connect to the cluster; retrying"),
             }

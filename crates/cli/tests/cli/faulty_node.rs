@@ -9,11 +9,13 @@ use bexley_terminal::block_on;
 use bexley_types::{
     AccountId, Action, ActionError, Amount, AssetId, ClientOrderId, Epoch, EpochStatus, MarketId,
     NewOrder, RequestError, RulesVersion, SECOND_US, Side, TimeInForce, client_protocol::Response,
+    encode_value,
 };
 use serde_json::Value;
 
 use crate::{
     forging_proxy::ProxiedCluster,
+    gateway::{call_gateway, wait_for_json},
     support::{TIMEOUT, TestCluster, Workspace, wait_until},
 };
 
@@ -107,6 +109,33 @@ fn reads_and_proposes_without_validators() {
     assert_eq!(test.call("order cancel-all --account 0")["order_count"], 1);
     let command = "governance propose set-market-status --market 0 --status halted --output p";
     assert_eq!(test.call(command)["proposal"]["nonce"], 0);
+}
+
+#[test]
+fn a_new_client_cancels_without_validators_and_genesis_matchers() {
+    let test = TestCluster::start("--standby-matchers 4 --archive-matchers 8 --gateways 1");
+    test.place_order(0, "sell", 2);
+    test.call("admin rotate-matchers");
+    assert!(!test.cluster.open_anchor().path.exists(), "a rotation must start no expiry");
+    test.buy_and_prove();
+    wait_for_json(&test, "status", |status| status["fill_count"] == "1");
+    let sign_cancel = || {
+        let seed = derive_test_seed(test.cluster.manifest.account_seed, AccountId(0));
+        let signer = NativeCrypto.create_ed25519_signer(&seed);
+        block_on(async {
+            let trader = Trader::new(test.cluster.connect_client().await?, AccountId(0), signer);
+            Ok(encode_value(&trader.sign_actions(vec![Action::CancelAll { market: None }])))
+        })
+    };
+    for index in 0..4 {
+        test.call(&format!("cluster stop --node validator-{index} --node matcher-{index}"));
+    }
+    assert_eq!(test.call("order cancel-all --account 0")["order_count"], 1);
+    test.call("cluster stop --node gateway-0");
+    test.start_nodes(Some("gateway-0"));
+    wait_until("the restarted gateway relays a cancel", || {
+        call_gateway(&test, "requests", Some(sign_cancel().unwrap()))["results"].is_array()
+    });
 }
 
 #[test]

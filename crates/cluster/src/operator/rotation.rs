@@ -197,6 +197,7 @@ async fn wait_for_rotation(
     let book_generation = tokio::time::timeout(timeout, compare_matcher_set(client, set))
         .await
         .with_context(|| format!("no validator reports epoch {}", set.epoch))??;
+    cluster.open_anchor().store_anchor(client);
     Ok(RotationReport {
         matcher_epoch: set.epoch,
         book_generation,
