@@ -28,27 +28,37 @@ fn has_orders(payload: &LogPayload) -> bool {
 
 #[test]
 fn no_order_executes_on_the_ledger_from_before_a_matcher_stall() {
-    check_matcher_stall(2, 0);
+    check_matcher_stall(2, 0, 0);
 }
 
 #[test]
 fn no_order_executes_while_resumed_matchers_read_old_settlement_blocks() {
-    check_matcher_stall(4, SECOND_US / 20);
+    check_matcher_stall(4, SECOND_US / 20, 0);
 }
 
 /// The blocks arrive at about the pace of the chain, as they would with a fast clock.
 #[test]
 fn no_order_executes_while_resumed_matchers_read_old_settlement_blocks_slowly() {
-    check_matcher_stall(4, SECOND_US / 8);
+    check_matcher_stall(4, SECOND_US / 8, 0);
 }
 
-fn check_matcher_stall(paused_count: usize, backlog_interval_us: u64) {
+#[test]
+fn no_order_executes_while_resumed_matchers_reconnect_to_the_validators() {
+    check_matcher_stall(4, 0, 3 * SECOND_US);
+}
+
+/// With a `reconnect_delay_us`, the validators are unreachable until that long after the pause.
+fn check_matcher_stall(paused_count: usize, backlog_interval_us: u64, reconnect_delay_us: u64) {
     run_script(false, |simulation| {
         simulation.advance_time(2 * SECOND_US);
         simulation.conditions.backlog_interval_us = backlog_interval_us;
         let paused_at = simulation.get_wall_time();
-        simulation
-            .pause_nodes(&FIRST_SET[..paused_count], simulation.get_now_us() + 20 * SECOND_US);
+        let resume_at_us = simulation.get_now_us() + 20 * SECOND_US;
+        simulation.pause_nodes(&FIRST_SET[..paused_count], resume_at_us);
+        if reconnect_delay_us > 0 {
+            (0..4).for_each(|node| simulation.nodes[node].partition_side = 1);
+            simulation.conditions.partition_until_us = resume_at_us + reconnect_delay_us;
+        }
         simulation.advance_time(15 * SECOND_US);
         let min_height = simulation.checkers.chains.get_tip(Tier::Settlement).height;
         let stalled_height = simulation.checkers.chains.get_tip(Tier::OrderLog).height;
