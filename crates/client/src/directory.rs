@@ -59,6 +59,9 @@ pub(crate) struct Directory {
     pub ledger_timestamp: AtomicU64,
     /// The newest verified blocks that held this client's transactions.
     pub recent_blocks: Mutex<BTreeMap<BlockHeight, Block>>,
+    /// The node and the archive that a block subscription dialed last. The next one starts there.
+    pub block_node_index: AtomicUsize,
+    pub archive_index: AtomicUsize,
     /// Spreads clients over the nodes.
     node_offset: usize,
     /// The current index of each `NodeGroup`.
@@ -85,6 +88,8 @@ impl Directory {
             addresses: RwLock::default(),
             ledger: Mutex::default(),
             recent_blocks: Mutex::default(),
+            block_node_index: AtomicUsize::new(0),
+            archive_index: AtomicUsize::new(0),
             node_offset: rand::random::<u16>().into(),
             cursors: Default::default(),
             connections: Mutex::default(),

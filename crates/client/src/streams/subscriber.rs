@@ -1,6 +1,10 @@
 //! Keeps one subscription open on some live node, over a connection of its own.
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use bexley_types::{
     BlockHeight,
@@ -48,9 +52,9 @@ fn get_from_height(subscription: &Subscription) -> Option<BlockHeight> {
 impl Subscriber {
     pub fn new(directory: Arc<Directory>) -> Self {
         Self {
+            node_index: directory.block_node_index.load(Relaxed),
+            archive_index: directory.archive_index.load(Relaxed),
             directory,
-            node_index: 0,
-            archive_index: 0,
             pruned_end: BlockHeight(0),
             failure_count: 0,
             source: None,
@@ -156,10 +160,14 @@ impl Subscriber {
     fn select_node(&self, subscription: &Subscription) -> NodeEndpoint {
         let group = match get_from_height(subscription) {
             Some(_) if self.uses_archive => {
+                self.directory.archive_index.store(self.archive_index, Relaxed);
                 let (candidates, _) = self.directory.list_archive_candidates();
                 return candidates[self.archive_index % candidates.len()].clone();
             }
-            Some(_) => NodeGroup::MatchersThenValidators,
+            Some(_) => {
+                self.directory.block_node_index.store(self.node_index, Relaxed);
+                NodeGroup::MatchersThenValidators
+            }
             None => NodeGroup::Matchers,
         };
         self.directory.select_node(group, self.node_index)

@@ -150,6 +150,22 @@ async fn block_stream_reads_pruned_heights_from_an_archive() {
 }
 
 #[tokio::test]
+async fn short_block_streams_do_not_each_wait_for_the_same_silent_archives() {
+    let cluster = MockCluster::start().await;
+    cluster.update(|state| state.commit_empty_blocks(40));
+    let client = cluster.connect().await;
+    cluster.set_fault(MATCHERS, Fault::PrunedBelow(30));
+    cluster.set_fault(VALIDATORS.take(3), Fault::Paused);
+    // No stream lasts long enough to pass all three archives.
+    let lifetime = ClientOptions::default().attempt_timeout * 2;
+    let read_block = async || client.stream_blocks(BlockHeight(3)).recv().await;
+    limit_time(async { while tokio::time::timeout(lifetime, read_block()).await.is_err() {} })
+        .await;
+    let block = limit_time(read_block()).await;
+    assert_eq!(block.block.get_header().height, BlockHeight(3));
+}
+
+#[tokio::test]
 async fn block_range_has_each_height_once_despite_pruned_and_forging_nodes() {
     use futures_util::StreamExt;
     let cluster = MockCluster::start().await;
