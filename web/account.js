@@ -16,8 +16,8 @@ export function getTradableAtoms({ locked, reserved, pending }) {
   return atoms > 0n ? atoms : 0n;
 }
 
-/** @param {HTMLElement} table @param {Balance[]} balances @param {Catalog} catalog */
-export function renderBalances(table, balances, catalog) {
+/** @param {HTMLElement} table @param {Account} account @param {Catalog} catalog */
+export function renderBalances(table, { balances, log_height }, catalog) {
   /** @param {Balance} balance */
   const createBalanceRow = (balance) => {
     const asset = catalog.assets[balance.asset];
@@ -25,6 +25,8 @@ export function renderBalances(table, balances, catalog) {
     const amounts = [getTradableAtoms(balance), held, balance.available].map((atoms) =>
       Unit.forAsset(asset).formatTrimmed(atoms, MIN_BALANCE_DECIMALS),
     );
+    // Without the order log, the gateway reports 0 for reserved and pending.
+    if (log_height === "0") amounts.fill("unknown", 0, 2);
     return createRow([asset.symbol, ...amounts]);
   };
   const headings = ["Asset", "Tradable", "In orders", "Unlocked"];
@@ -54,9 +56,9 @@ export function clearAccount() {
 export function showAccount(context, account, signer) {
   const { catalog, signal } = context;
   const refreshBalances = async () => {
-    const { balances, lockText } = await fetchAccount(`accounts/${account}`, catalog, signal);
-    renderBalances(getElement("balances"), balances, catalog);
-    setText(getElement("lock-deadline"), lockText);
+    const view = await fetchAccount(`accounts/${account}`, catalog, signal);
+    renderBalances(getElement("balances"), view, catalog);
+    setText(getElement("lock-deadline"), view.lockText);
   };
   startPolling(getElement("balances"), refreshBalances, signal);
   setLink("older-fills", `accounts/${account}`);

@@ -68,8 +68,11 @@ export function showOrders({ stream, catalog, openOrders, signal }, account, sig
       row.className = order ? "" : "closed";
     },
   });
+  const caption = createElement("caption", {}, "Not known yet: orders may be resting");
+  table.prepend(caption);
   /** @param {string} type @param {{orders: Order[]}} data */
   const applyMessage = (type, data) => {
+    caption.remove();
     if (type === "orders_snapshot") orders.clear();
     for (const order of data.orders) {
       if (order.status === "resting") orders.set(order.client_order_id, order);

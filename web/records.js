@@ -85,7 +85,8 @@ async function loadFillPage({ catalog, signal }, before, { path, pagePath, colum
 /** @type {RecordLoader} */
 async function loadAccount(context, path, before) {
   const { catalog, signal } = context;
-  const { account, balances, trading_keys, ...view } = await fetchAccount(path, catalog, signal);
+  const view = await fetchAccount(path, catalog, signal);
+  const { account, trading_keys } = view;
   const fields = createFieldList({
     Account: createLink(`accounts/${account}`, String(account)),
     "As of block": createLink(`blocks/${view.height}`, view.height),
@@ -94,7 +95,7 @@ async function loadAccount(context, path, before) {
     Lock: view.lockText || "none",
   });
   const balanceTable = createTable([], []);
-  renderBalances(/** @type {HTMLElement} */ (balanceTable.firstChild), balances, catalog);
+  renderBalances(/** @type {HTMLElement} */ (balanceTable.firstChild), view, catalog);
   const [pagePath, columns] = [`accounts/${account}`, createAccountColumns(account)];
   const fills = await loadFillPage(context, before, {
     path: `${pagePath}/fills`,

@@ -90,6 +90,7 @@ interface Balance {
 interface Account {
   account: number;
   height: Uint64;
+  log_height: Uint64;
   owner_key: string;
   lock_deadline_ledger_us: Uint64;
   trading_keys: { public_key: string; expires_at_us: Uint64 | null }[];

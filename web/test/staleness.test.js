@@ -39,6 +39,23 @@ test("is never live if it opens on a halted chain", async (context) => {
   });
 });
 
+test("does not show unknown orders as none if it opens without the matchers", async (context) => {
+  const tab = await cluster.openTab(context);
+  await tab.loadKey(await cluster.createTrader());
+  await tab.page.route(/v1\/accounts\/\d+$/, async (route) => {
+    const account = await (await route.fetch()).json();
+    await route.fulfill({ json: { ...account, log_height: "0" } });
+  });
+  await cluster.runWhilePaused("matcher", async () => {
+    await tab.waitForState("trading is stalled");
+    await tab.page.reload();
+    await tab.waitForText("#balances", /unknown\s*unknown/);
+    await tab.waitForText("#orders", "Not known yet");
+  });
+  await tab.page.unrouteAll({ behavior: "wait" });
+  await tab.page.locator("#orders caption").waitFor({ state: "detached" });
+});
+
 test("names the members that are down", async (context) => {
   const tab = await cluster.openTab(context);
   await tab.waitForText("#member-problems", "Every member votes");
