@@ -14,7 +14,7 @@ use std::{
     net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream},
     sync::{LazyLock, Mutex},
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use bexley_adapter::{AccountKeys, Adapter, AdapterOptions};
@@ -44,6 +44,7 @@ const CALLS: &str = r#"Gping Gtime GexchangeInfo?symbols=["A1A0"] Gdepth?symbol=
     M{"id":2,"method":"UNSUBSCRIBE","params":["a1a0@aggTrade"]} M{"method":"LIST_SUBSCRIPTIONS"}
     U{"id":"a","method":"time"} U{"id":3,"method":"userDataStream.unsubscribe"}
     U{"method":"userDataStream.subscribe.signature","params":{"apiKey":"a","timestamp":1,"signature":"00"}}"#;
+const RECONNECT_TIMEOUT: Duration = Duration::from_secs(50);
 
 static HARNESS: LazyLock<Harness> = LazyLock::new(Harness::start);
 static FORGED_RESPONSES: Mutex<VecDeque<Vec<u8>>> = Mutex::new(VecDeque::new());
@@ -132,8 +133,8 @@ impl Harness {
         Self {
             address,
             credentials: serde_json::from_slice(&credentials).unwrap(),
-            market_socket: JsonSocket::connect(address, "ws").into(),
-            user_socket: JsonSocket::connect(address, "ws-api/v3").into(),
+            market_socket: JsonSocket::connect(address, "ws").unwrap().into(),
+            user_socket: JsonSocket::connect(address, "ws-api/v3").unwrap().into(),
             _resources: (runtime, directory),
         }
     }
@@ -159,6 +160,35 @@ impl Harness {
             assert!(status == 200 || body["code"].is_i64(), "{body}");
         }
     }
+
+    /// The adapter closes its market streams when a background call gets a forged response, which
+    /// can be that of an earlier input.
+    fn send_market_message(&self, text: &[u8]) {
+        let (mut socket, start_time) = (self.market_socket.lock().unwrap(), Instant::now());
+        while let Err(error) = socket.exchange_message(text, is_reply) {
+            assert!(start_time.elapsed() < RECONNECT_TIMEOUT, "no connection replies: {error}");
+            FORGED_RESPONSES.lock().unwrap().clear();
+            thread::sleep(Duration::from_millis(10));
+            if let Ok(new_socket) = JsonSocket::connect(self.address, "ws") {
+                *socket = new_socket;
+            }
+        }
+    }
+
+    /// Requires a reply on the market stream after forged responses have closed it.
+    fn check_reconnection(&self) {
+        let start_time = Instant::now();
+        while self.market_socket.lock().unwrap().exchange_message(b"{}", is_reply).is_ok() {
+            assert!(start_time.elapsed() < RECONNECT_TIMEOUT, "the market stream stays open");
+            *FORGED_RESPONSES.lock().unwrap() = [b"invalid".to_vec()].into();
+            thread::sleep(Duration::from_millis(10));
+        }
+        self.send_market_message(b"{}");
+    }
+}
+
+fn is_reply(message: &Value) -> bool {
+    message.get("id").is_some()
 }
 
 fn run_input(input: &[u8]) {
@@ -166,15 +196,14 @@ fn run_input(input: &[u8]) {
     let call = items.next().unwrap_or_default();
     *FORGED_RESPONSES.lock().unwrap() = items.map(<[u8]>::to_vec).collect();
     GENUINE_RESPONSES.lock().unwrap().clear();
-    let send_message = |socket: &Mutex<JsonSocket>, text| {
-        socket.lock().unwrap().exchange_message(text, |reply| reply.get("id").is_some());
-    };
     match call {
         [b'G', call @ ..] => HARNESS.send_rest_call("GET", call),
         [b'P', call @ ..] => HARNESS.send_rest_call("POST", call),
         [b'D', call @ ..] => HARNESS.send_rest_call("DELETE", call),
-        [b'M', text @ ..] => send_message(&HARNESS.market_socket, text),
-        [b'U', text @ ..] => send_message(&HARNESS.user_socket, text),
+        [b'M', text @ ..] => HARNESS.send_market_message(text),
+        [b'U', text @ ..] => {
+            HARNESS.user_socket.lock().unwrap().exchange_message(text, is_reply).unwrap();
+        }
         _ => {}
     }
 }
@@ -187,7 +216,9 @@ fn create_seeds() -> Vec<Vec<u8>> {
         let responses = GENUINE_RESPONSES.lock().unwrap().clone();
         [call.into(), join_items([call.into()].into_iter().chain(responses))]
     };
-    CALLS.split_whitespace().flat_map(record_call).collect()
+    let seeds = CALLS.split_whitespace().flat_map(record_call).collect();
+    HARNESS.check_reconnection();
+    seeds
 }
 
 bexley_fuzz::define_target!(run_input, create_seeds);

@@ -14,7 +14,7 @@ use tempfile::TempDir;
 static DIRECTORY: LazyLock<TempDir> = LazyLock::new(|| TempDir::new().unwrap());
 static ADDRESS: LazyLock<SocketAddr> = LazyLock::new(|| start_gateway(None, &DIRECTORY));
 static SOCKET: LazyLock<Mutex<JsonSocket>> =
-    LazyLock::new(|| JsonSocket::connect(*ADDRESS, "v1/stream").into());
+    LazyLock::new(|| JsonSocket::connect(*ADDRESS, "v1/stream").unwrap().into());
 
 const PATHS: &str = "status genesis validators epochs assets markets tickers demo-key blocks/2
     blocks?after=1&limit=2 blocks?before=4 markets/0/units?price=0.1&quantity=0.002
@@ -38,10 +38,12 @@ fn send_stream_message(text: &[u8]) {
         matches!(message["type"].as_str().unwrap(), "subscribed" | "unsubscribed" | "error")
     };
     let mut socket = SOCKET.lock().unwrap();
-    let reply = socket.exchange_message(text, is_reply);
+    let reply = socket.exchange_message(text, is_reply).unwrap();
     if reply["type"] == "subscribed" {
         let message = json!({ "op": "unsubscribe", "topic": reply["topic"] }).to_string();
-        socket.exchange_message(message.as_bytes(), |reply| reply["type"] == "unsubscribed");
+        socket
+            .exchange_message(message.as_bytes(), |reply| reply["type"] == "unsubscribed")
+            .unwrap();
     }
 }
 

@@ -3,6 +3,7 @@
 //! The clients keep their connections, because one per input would exhaust the ephemeral ports.
 
 use std::{
+    error::Error,
     net::{Ipv4Addr, SocketAddr, TcpStream},
     num::NonZeroU32,
     sync::{Arc, LazyLock},
@@ -150,20 +151,24 @@ pub fn send_call(
 pub struct JsonSocket(WebSocket<TcpStream>);
 
 impl JsonSocket {
-    pub fn connect(address: SocketAddr, path: &str) -> Self {
-        let stream = TcpStream::connect(address).unwrap();
-        stream.set_nodelay(true).unwrap();
-        Self(tungstenite::client(format!("ws://{address}/{path}"), stream).unwrap().0)
+    pub fn connect(address: SocketAddr, path: &str) -> Result<Self, Box<dyn Error>> {
+        let stream = TcpStream::connect(address)?;
+        stream.set_nodelay(true)?;
+        Ok(Self(tungstenite::client(format!("ws://{address}/{path}"), stream)?.0))
     }
 
-    /// Returns the first later message that `is_reply` accepts. The connection must stay open.
-    pub fn exchange_message(&mut self, text: &[u8], is_reply: fn(&Value) -> bool) -> Value {
-        self.0.send(Message::text(&*String::from_utf8_lossy(text))).unwrap();
+    /// Returns the first later message that `is_reply` accepts. It fails if the connection ends.
+    pub fn exchange_message(
+        &mut self,
+        text: &[u8],
+        is_reply: fn(&Value) -> bool,
+    ) -> tungstenite::Result<Value> {
+        self.0.send(Message::text(&*String::from_utf8_lossy(text)))?;
         loop {
-            if let Message::Text(text) = self.0.read().unwrap()
+            if let Message::Text(text) = self.0.read()?
                 && let Some(reply) = Some(serde_json::from_str(&text).unwrap()).filter(is_reply)
             {
-                return reply;
+                return Ok(reply);
             }
         }
     }
