@@ -30,6 +30,7 @@ code; none is a formal proof.
 | Damage to the vote log's last commit can look like a torn write. | Both leave the same bytes. A second synced record would then be the last commit itself. |
 | A flood from a peer's own address can evict that peer's handshakes. | Before the handshake ends, the address is all that identifies the peer. |
 | A wiped matcher loads no snapshot while the validators are down. | Only they say which set is active, and a retired set could sign a false snapshot. |
+| Damage inside a history object is found only by a read, and after the loss of a catalog that object can take precedence over its replacement until then. | A listing has only names and sizes. The read's failure starts a listing, which finds the replacement, and no damaged byte is served. |
 | A long archive outage stops pruning, and then orders. | The alternative is to delete blocks that too few disks hold. |
 | Certified fills expire in a long partition between the tiers, and a forced closure voids some. | The validators cannot tell dead matchers from unreachable ones, and must refund locked funds. |
 | Refunds wait during a validator outage. | A clock that ran meanwhile would expire certified fills. |
@@ -52,6 +53,7 @@ code; none is a formal proof.
 | The ledger accepts [a validator record with another's node key](member-record-claims-another-node-key.md), if a threshold of governors signs it. | A second signature in the released proposal format. Those governors can remove that validator anyway. |
 | A gateway's index keeps every fill by default. | Statements and the adapter's trade history need them all. `fill_retention_hours` bounds it. |
 | A repeated `revoke-key` [finds only a recent revocation](repeated-key-commands-report-failure.md). | An index of old transactions on each node. The error says that the key is absent, which is true. |
+| Release `4b35992` deletes a downloaded snapshot of rules version 3 that the node had not installed yet. | Decoding a download before it is stored, since only its content shows its rules. The node has executed nothing on it, and downloads it again. |
 | The custom vector code could accept a bad signature. | No defect is known. Tests compare it with three libraries, and the audit [verifies again](audit-shares-signature-code.md) with reference libraries. |
 
 ## Suspicions that were wrong

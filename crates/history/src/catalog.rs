@@ -2,6 +2,7 @@
 //! that an archive knows its blocks at start even while the store is down.
 
 use std::{
+    collections::HashSet,
     fs::File,
     io::{self, BufRead, BufReader, Write},
     ops::Range,
@@ -32,6 +33,8 @@ pub(crate) struct Catalog {
     pub damaged_objects: Vec<ObjectName>,
     /// The mover checks these next: a read failed, or an earlier process found damage.
     pub suspected_objects: Vec<ObjectName>,
+    /// The objects of a command's listing that share heights with another one.
+    overlapping_objects: HashSet<ObjectName>,
 }
 
 pub(crate) fn get_catalog_path(data_directory: &Path) -> PathBuf {
@@ -65,6 +68,26 @@ impl Catalog {
             catalog.objects.insert(name.get_keys(), Arc::new(name));
             catalog.heights.insert(name.get_keys());
         }
+    }
+
+    /// Like `insert_object`, for a listing, which does not show which object replaces which.
+    pub fn insert_listed_object(&mut self, name: ObjectName) {
+        let Content::Blocks(tier) = name.content else { return };
+        for (_, other) in self.tiers[tier as usize].objects.overlapping(name.get_keys()) {
+            self.overlapping_objects.extend([name, **other]);
+        }
+        self.insert_object(name);
+    }
+
+    /// Returns the objects from which to read `height`, in the order of precedence.
+    pub fn list_objects_at(&self, tier: Tier, height: u64) -> Vec<ObjectName> {
+        let first = self.get_tier(tier).objects.get(&height).map(|name| **name);
+        let others = self.overlapping_objects.iter().copied().filter(|name| {
+            name.content == Content::Blocks(tier)
+                && name.get_keys().contains(&height)
+                && Some(*name) != first
+        });
+        first.into_iter().chain(others).collect()
     }
 
     /// Returns whether `name` holds a block that no listed object does.

@@ -30,7 +30,7 @@ impl History {
     pub fn discover_blocks(&self, tier: Tier) -> Result<()> {
         let mut names = self.shared.bucket.list_nonempty_objects(get_block_directory(tier));
         while let Some(name) = self.wait_for_request(names.try_next())? {
-            self.shared.catalog.lock().insert_object(name);
+            self.shared.catalog.lock().insert_listed_object(name);
         }
         Ok(())
     }

@@ -100,13 +100,17 @@ impl History {
         tier: Tier,
         BlockHeight(height): BlockHeight,
     ) -> Result<Option<Vec<u8>>> {
-        let name = self.shared.catalog.lock().get_tier(tier).objects.get(&height).cloned();
-        let Some(name) = name else { return Ok(None) };
-        let frame = match self.shared.find_frame(tier, height) {
-            Some(frame) => frame,
-            None => self.wait_for_frame(*name, tier, height)?,
-        };
-        Ok(Some(frame.blocks[(height - frame.heights.start) as usize].clone()))
+        let names = self.shared.catalog.lock().list_objects_at(tier, height);
+        let mut result = Ok(None);
+        for name in names {
+            let frame = self.shared.find_frame(tier, height);
+            let frame = frame.map_or_else(|| self.wait_for_frame(name, tier, height), Ok);
+            result = frame.map(|it| Some(it.blocks[(height - it.heights.start) as usize].clone()));
+            if !result.as_ref().is_err_and(HistoryError::is_data_loss) {
+                break;
+            }
+        }
+        result
     }
 
     /// The request outlives a timeout and fills the cache, so a slow store still serves a retry.

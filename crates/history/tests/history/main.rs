@@ -327,6 +327,33 @@ fn a_command_ignores_an_empty_object() {
 }
 
 #[test]
+fn a_command_without_a_catalog_reads_either_copy_of_a_block() {
+    let fixture = Fixture::new();
+    let archive = fixture.move_first_segment();
+    let path = fixture.find_object();
+    let original = fs::read(&path).unwrap();
+    let file = fs::File::options().write(true).open(&path).unwrap();
+    file.set_len(original.len() as u64 - 1).unwrap();
+    archive.wait_for_ranges(&[(1, 9), (11, 13)]);
+    archive.store.insert_blocks(TIER, BlockHeight(9), &[9, 10].map(create_block));
+    wait_until("the repair has moved", || list_ranges(&*archive.store.local) == [(11, 13)]);
+    drop(archive);
+    fs::write(&path, original).unwrap();
+    // The order of a listing is unspecified, so each object is the damaged one once.
+    for path in fixture.list_objects() {
+        let content = fs::read(&path).unwrap();
+        fs::write(&path, &content[..content.len() - 1]).unwrap();
+        let history = fixture.open_for_command("no catalog");
+        history.discover_blocks(TIER).unwrap();
+        for height in 1..11 {
+            let block = history.read_block(TIER, BlockHeight(height)).unwrap();
+            assert!(block == Some(create_block(height)), "height {height}");
+        }
+        fs::write(&path, content).unwrap();
+    }
+}
+
+#[test]
 fn records_the_return_to_an_object_whose_replacement_is_lost() {
     let fixture = Fixture::new();
     let archive = fixture.move_first_segment();
