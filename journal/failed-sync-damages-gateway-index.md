@@ -1,9 +1,14 @@
-# A gateway refused its index at the reboot after a failed sync
+# A gateway refused its index after a failed sync
 
-- **Found by:** an independent model tester, in 2 of 14 runs on ext4 with failing device writes.
-- **Symptom:** The gateway restarted after the repair, but after the next remount it reported lost batches, and needed a rebuild.
-- **Cause:** Inferred: fjall recovered its journal from cached pages that were never written, and appended after them.
-- **Fix:** The gateway and the adapter evict their journals' cached pages before they open them, as the block log does.
-- **Cost:** A start reads the journals from the disk.
-- **Test:** None in the repository, because it needs a failing block device. The tester's script showed the bug in 1 of 37 rounds without
-  the fix, and in none of 48 with it. That is too few to confirm the cause.
+- **Found by:** an independent model tester, in 2 of 14 runs on ext4 with failing device writes. A model developer found the first fix's
+  regression while writing the test.
+- **Symptom:** Under 0.3.0, the gateway restarted after the repair, but after the next remount it reported lost batches, and needed a
+  rebuild. Under 0.3.1, it exited with `Input/output error` at each start after the repair.
+- **Cause:** fjall recovered its journal from cached pages that were never written, and appended after them.
+- **Failed attempt:** 0.3.1 evicted those pages. On Linux 7.3, ext4 then fails each read of them with `EIO`, until the next mount.
+- **Fix:** The gateway and the adapter write the recovered journal again and sync it, before they append. That happens under fjall's
+  lock, so a second process cannot overwrite a live journal.
+- **Limit:** If the kernel itself has evicted the pages, the start fails until the next mount. To truncate a journal at a read error
+  would destroy it after a transient one.
+- **Cost:** A start writes the two newest journals again. fjall starts a new one at the first flush after 64 MB.
+- **Test:** The reproduction `failed-sync-damages-gateway-index`. Each of the two releases failed all of 12 runs.

@@ -5,4 +5,4 @@
 - **Cause:** The exports synced nothing.
 - **Fix:** Every export, each proof and `workload generate` sync the file and its directory.
 - **Cost:** Two syncs for each file.
-- **Test:** The tester's power-loss script, which is not in the repository.
+- **Test:** The reproduction `power-loss-empties-finished-export`, in which 0.3.0 loses all six files.

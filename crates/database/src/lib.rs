@@ -13,13 +13,13 @@
 
 use std::{
     fs::{self, File},
-    io::{self, Write},
+    io::{self, Read, Write},
+    os::unix::fs::FileExt,
     path::{Path, PathBuf},
 };
 
 use fjall::{Database, Keyspace, OwnedWriteBatch, PersistMode};
 use parking_lot::Mutex;
-use rustix::fs::{Advice, fadvise};
 
 /// The start of every marker's key. Scans and compaction filters must skip these keys.
 pub const MARKER_PREFIX: [u8; 16] = [0xff; 16];
@@ -38,8 +38,7 @@ pub enum DatabaseError {
     InvalidBatchNumber { path: PathBuf },
 }
 
-/// Creates an empty database unless `directory` exists. fjall's own creation is not atomic. Call it
-/// before each opening.
+/// Creates an empty database unless `directory` exists. fjall's own creation is not atomic.
 pub fn ensure_database(directory: &Path) -> Result<(), DatabaseError> {
     if !directory.try_exists()? {
         let temporary_directory = directory.with_extension("tmp");
@@ -49,19 +48,36 @@ pub fn ensure_database(directory: &Path) -> Result<(), DatabaseError> {
         drop(Database::builder(&temporary_directory).open()?);
         rename_durably(&temporary_directory, directory)?;
     }
-    Ok(evict_cached_journals(directory)?)
+    Ok(())
 }
 
-/// After a failed sync, the kernel caches the pages that it did not write as clean ones. fjall
-/// would recover them, and append after what is a hole on the disk.
-fn evict_cached_journals(directory: &Path) -> io::Result<()> {
+/// After a failed sync, the kernel caches the pages that it did not write as clean ones. fjall has
+/// recovered them, and would append after a hole. Evicting them instead makes ext4 fail their reads.
+/// The database must be open, which locks `directory`, and must have no writer yet.
+fn rewrite_active_journal(directory: &Path) -> io::Result<()> {
+    let mut numbers = Vec::new();
     for entry in fs::read_dir(directory)? {
-        let path = entry?.path();
-        if path.extension().is_some_and(|extension| extension == "jnl") {
-            fadvise(File::open(path)?, 0, None, Advice::DontNeed)?;
+        let name = entry?.file_name();
+        numbers.extend(name.to_str().and_then(|it| it.strip_suffix(".jnl")?.parse::<u64>().ok()));
+    }
+    numbers.sort_unstable();
+    // Since the recovery, a flush may have started one more journal, and deleted older ones.
+    for number in numbers.iter().rev().take(2) {
+        match File::options().read(true).write(true).open(directory.join(format!("{number}.jnl"))) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            file => rewrite_file(file?)?,
         }
     }
     Ok(())
+}
+
+fn rewrite_file(mut file: File) -> io::Result<()> {
+    let (mut buffer, mut offset) = (vec![0; 1 << 20], 0);
+    while let byte_count @ 1.. = file.read(&mut buffer)? {
+        file.write_all_at(&buffer[..byte_count], offset)?;
+        offset += byte_count as u64;
+    }
+    file.sync_data()
 }
 
 fn rename_durably(source: &Path, target: &Path) -> io::Result<()> {
@@ -94,6 +110,7 @@ impl BatchSequence {
             let number = String::from_utf8_lossy(&fs::read(&path)?).parse::<u64>();
             synced_number = Some(number.map_err(|_| DatabaseError::InvalidBatchNumber { path })?);
         }
+        rewrite_active_journal(directory)?;
         sequence.align_markers(synced_number)?;
         sequence.sync_batches()?;
         Ok(sequence)
