@@ -2,12 +2,12 @@
 
 use std::{
     fs::File,
-    io::{self, BufReader, Read},
+    io::{self, Read},
     os::unix::fs::MetadataExt,
     path::Path,
 };
 
-use bexley_types::SECOND_US;
+use bexley_types::{SECOND_US, strip_byte_order_mark};
 use hmac::{Hmac, KeyInit, Mac};
 use serde::{Deserialize, Serialize};
 use sha2::Sha256;
@@ -48,12 +48,19 @@ impl Credentials {
         if mode & 0o077 != 0 {
             return Err(io::Error::other(format!("its mode is {mode:04o}; expected 0600")));
         }
-        let credentials = serde_json::from_reader(BufReader::new(file.take(MAX_FILE_BYTES))).ok();
-        credentials.filter(|value: &Self| value.secret.len() >= MIN_SECRET_BYTES).ok_or_else(|| {
-            io::Error::other(format!(
-                "expected a JSON object with apiKey, and a secret of at least {MIN_SECRET_BYTES} bytes"
-            ))
-        })
+        let mut bytes = Vec::new();
+        file.take(MAX_FILE_BYTES).read_to_end(&mut bytes)?;
+        let location = match serde_json::from_slice::<Self>(strip_byte_order_mark(&bytes)) {
+            Ok(credentials) if credentials.secret.len() >= MIN_SECRET_BYTES => {
+                return Ok(credentials);
+            }
+            Ok(_) => String::new(),
+            // The parser's message could quote the secret.
+            Err(error) => format!("line {} column {}: ", error.line(), error.column()),
+        };
+        Err(io::Error::other(format!(
+            "{location}expected a JSON object with apiKey, and a secret of at least {MIN_SECRET_BYTES} bytes"
+        )))
     }
 
     pub fn check_api_key(&self, api_key: Option<&str>) -> ApiResult<()> {

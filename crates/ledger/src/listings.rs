@@ -47,9 +47,7 @@ impl Listings {
         require_argument(asset_count < MAX_ASSET_COUNT, ErrorCode::AssetLimitReached, || {
             format!("{MAX_ASSET_COUNT} assets are already listed")
         })?;
-        let is_well_formed = (1..=MAX_SYMBOL_BYTES).contains(&symbol.len())
-            && symbol.bytes().all(|byte| byte.is_ascii_uppercase() || byte.is_ascii_digit());
-        require_argument(is_well_formed, ErrorCode::InvalidSymbol, || {
+        require_argument(asset.has_valid_symbol(), ErrorCode::InvalidSymbol, || {
             format!("symbol is not 1 to {MAX_SYMBOL_BYTES} ASCII capitals and digits")
         })?;
         let is_unique = self.assets.iter().all(|listed| listed.asset.symbol != *symbol);

@@ -47,9 +47,9 @@ pub fn read_versioned_file<T: DeserializeOwned>(path: &Path) -> Result<T> {
     );
     // A misspelled optional field would otherwise read as absent, which can mean another operation.
     let mut unknown_fields = Vec::new();
-    let value = serde_ignored::deserialize(Value::from(fields), |field| {
-        unknown_fields.push(field.to_string())
-    });
+    let mut record_field = |field: serde_ignored::Path| unknown_fields.push(field.to_string());
+    let deserializer = serde_ignored::Deserializer::new(Value::from(fields), &mut record_field);
+    let value = serde_path_to_error::deserialize(deserializer);
     ensure!(unknown_fields.is_empty(), "{} has unknown fields {unknown_fields:?}", path.display());
     value.with_context(|| format!("{} is malformed", path.display()))
 }

@@ -52,6 +52,13 @@ wire_types! {
     }
 }
 
+impl Asset {
+    pub fn has_valid_symbol(&self) -> bool {
+        (1..=MAX_SYMBOL_BYTES).contains(&self.symbol.len())
+            && self.symbol.bytes().all(|byte| byte.is_ascii_uppercase() || byte.is_ascii_digit())
+    }
+}
+
 impl Market {
     /// A halted market can be replaced, for example by one with another tick size.
     pub fn duplicates(&self, listed: &Self) -> bool {

@@ -43,3 +43,22 @@ fn short_secret_is_refused_without_being_quoted() {
     let message = Credentials::load_or_create(&path).err().unwrap().to_string();
     assert!(message.contains("at least 32 bytes") && !message.contains("hunter2"), "{message}");
 }
+
+#[test]
+fn byte_order_mark_is_ignored() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("credentials.json");
+    let secret = Credentials::load_or_create(&path).unwrap().secret;
+    std::fs::write(&path, format!("\u{feff}{}", std::fs::read_to_string(&path).unwrap())).unwrap();
+    assert_eq!(Credentials::load_or_create(&path).unwrap().secret, secret);
+}
+
+#[test]
+fn syntax_error_is_located_without_quoting_the_secret() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("credentials.json");
+    let secret = Credentials::load_or_create(&path).unwrap().secret;
+    std::fs::write(&path, format!("{{\"apiKey\": \"a\",\n\"secret\": {secret:?},\n}}")).unwrap();
+    let message = Credentials::load_or_create(&path).err().unwrap().to_string();
+    assert!(message.contains("line 3 column 1") && !message.contains(&secret), "{message}");
+}

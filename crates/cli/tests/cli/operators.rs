@@ -328,6 +328,8 @@ fn refuses_bad_records_and_approvals_offline() {
     let text = fs::read_to_string(workspace.get_path("p2")).unwrap();
     fs::write(workspace.get_path("p8"), text.replace("issuer_key", "issuer-key")).unwrap();
     workspace.assert_failure("governance show p8 --genesis genesis.json", "issuer-key");
+    fs::write(workspace.get_path("p7"), text.replace("\"asset\": 0", "\"asset\": null")).unwrap();
+    workspace.assert_failure("governance show p7 --genesis genesis.json", "set_issuer.asset");
     let text = fs::read_to_string(workspace.get_path("genesis.json")).unwrap();
     let text = format!("\u{feff}{}", text.replace('\n', "\r\n"));
     fs::write(workspace.get_path("edited.json"), text).unwrap();
@@ -335,6 +337,25 @@ fn refuses_bad_records_and_approvals_offline() {
     workspace.run_json("cluster init --directory other");
     workspace.assert_failure("governance show p0 --directory other", "is for chain");
     workspace.assert_failure("key create --output g0.key", "exists");
+}
+
+#[test]
+fn refuses_an_invalid_symbol_before_it_is_signed() {
+    let network = Network::create_records();
+    let workspace = &network.workspace;
+    workspace.run_json(&network.assemble_command);
+    let operation =
+        format!("list-asset --decimals 6 --issuer-key {}", workspace.create_key("new.key"));
+    for terms in ["", "--max-supply 9"] {
+        let options = "--symbol usd --nonce 0 --output p0 --genesis genesis.json";
+        let command = format!("governance propose {operation} {terms} {options}");
+        workspace.assert_failure(&command, "ASCII capitals");
+    }
+    network.sign_proposal(0, &format!("{operation} --symbol USD"));
+    let text = fs::read_to_string(workspace.get_path("p0")).unwrap();
+    fs::write(workspace.get_path("p0"), text.replace("USD", "USD ")).unwrap();
+    let command = "governance sign p0 --key g0.key --output approval --genesis genesis.json";
+    workspace.assert_failure(command, "ASCII capitals");
 }
 
 #[test]

@@ -10,7 +10,7 @@ use bexley_crypto::{
 };
 use bexley_terminal::files::read_versioned_file;
 use bexley_types::{
-    Approval, ChainId, Digest, GenesisHeader, GovernanceKeys, GovernanceOperation,
+    Approval, ChainId, Digest, ErrorCode, GenesisHeader, GovernanceKeys, GovernanceOperation,
     GovernanceProposal, MatcherSet, SECOND_US, Tier, Transaction, client_protocol::LedgerView,
 };
 use serde::{Deserialize, Serialize};
@@ -43,6 +43,11 @@ impl ProposalFile {
             "the proposal is for chain {actual}, but genesis is {expected}"
         );
         self.proposal.operation.check_arguments(&[])?;
+        if let GovernanceOperation::ListAsset(asset)
+        | GovernanceOperation::ListAssetWithTerms { asset, .. } = &self.proposal.operation
+        {
+            ensure!(asset.has_valid_symbol(), "{}: {:?}", ErrorCode::InvalidSymbol, asset.symbol);
+        }
         if let GovernanceOperation::ScheduleValidators(change) = &self.proposal.operation {
             verify_new_validators(&NativeCrypto, &self.chain_id, change).with_context(|| {
                 format!("the added records, counted from 0, are invalid for epoch {}", change.epoch)
