@@ -130,7 +130,8 @@ impl<P> Iterator for ChainReader<P> {
 /// Where an archive fails, the next one continues. A history store goes first. Only the second
 /// round over the archives may leave a generation, so the longest copy of a closed one is read.
 /// No round leaves it while an archive that may hold more of it is unreadable. Such an archive is
-/// reopened for the next round, because it may have stopped or started.
+/// reopened for the next round, because it may have stopped or started. So is one that has ended,
+/// because it may have grown.
 fn send_blocks<P: ChainPayload>(
     mut archives: Vec<Archive>,
     mut height: BlockHeight,
@@ -170,8 +171,9 @@ fn send_blocks<P: ChainPayload>(
         }
         let is_unreadable =
             result.as_ref().is_err_and(|error| !has_gap && !archive.is_missing_block(error));
-        if is_unreadable && archive.is_serving && archive.height > height {
-            unreadable_names.insert(archive.name.clone());
+        let has_ended = archive.height <= height;
+        if archive.is_serving && (is_unreadable || has_ended) && height < end_height {
+            unreadable_names.extend((!has_ended).then(|| archive.name.clone()));
             if let Ok(reopened) = archive.reopen(P::TIER) {
                 *archive = reopened;
                 archive.is_serving = true;

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use bexley_audit::history::{find_holes, list_settlement_archives};
+use bexley_audit::history::{ChainReader, find_holes, list_settlement_archives};
 use bexley_types::{BlockHeight, ReceiptBatch};
 
 use crate::{
@@ -28,6 +28,18 @@ fn finds_no_hole_where_blocks_have_moved_since_the_archives_were_listed() {
     let archives = list_settlement_archives(&test.cluster).unwrap();
     move_blocks(&test);
     assert_eq!(find_holes::<ReceiptBatch>(&archives, BlockHeight(0), archives[0].height), [""; 0]);
+}
+
+/// The end of a read can be the height of a member, which has pruned that block by then.
+#[test]
+fn reads_a_block_that_the_archives_got_after_they_were_listed() {
+    let test = start_cluster(Workspace::new(), "");
+    let archives = list_settlement_archives(&test.cluster).unwrap();
+    test.buy_and_prove();
+    let end_height = list_settlement_archives(&test.cluster).unwrap()[0].height;
+    assert!(end_height > archives[0].height);
+    let blocks = ChainReader::<ReceiptBatch>::open_range(&archives, BlockHeight(0), end_height);
+    assert_eq!(blocks.last().unwrap().unwrap().block.get_header().height, end_height);
 }
 
 #[test]
