@@ -115,6 +115,8 @@ impl DepositOptions {
         let payment = IssuerPayment { asset: funds.asset, issuer_key, command, account };
         let mut journal = issuer.open_journal(client, payment).await?;
         journal.has_fixed_sequence = deposit_sequence.is_some();
+        journal.has_payment_id = journal.has_fixed_sequence
+            && issuer.reference.as_ref().is_some_and(|it| !it.is_empty());
         journal.deposit_account = account;
         let sign = async || {
             let (chain_id, funds) = (client.get_chain_id(), (funds.asset, funds.amount));

@@ -79,6 +79,8 @@ pub struct Journal {
     has_key: bool,
     /// The command names its nonce or `deposit_sequence`, so it cannot execute again at any age.
     pub has_fixed_sequence: bool,
+    /// The command also names its `reference`, so any command with equal bytes is the same payment.
+    pub has_payment_id: bool,
     /// The `--duration-s` of a lock, which its transaction does not record.
     pub lock_duration_s: u32,
     /// The `--account` of a deposit, whose transaction names only the owner key of that time.
@@ -150,6 +152,7 @@ impl RepeatOptions {
             arguments,
             has_key,
             has_fixed_sequence: false,
+            has_payment_id: false,
             lock_duration_s: 0,
             deposit_account: None,
         })
@@ -204,7 +207,7 @@ impl Journal {
     /// without an expiry that read the same nonce sign the same bytes, which are only one of them.
     pub fn claim_digest(&self, digest: Digest, token: u64) -> Result<bool> {
         let token = PathBuf::from(token.to_string());
-        Ok(ensure_link(&self.get_claim_path(digest), &token)? == token)
+        Ok(ensure_link(&self.get_claim_path(digest), &token)? == token || self.has_payment_id)
     }
 
     pub fn is_claimed(&self, digest: Digest) -> bool {

@@ -339,6 +339,19 @@ fn distinguishes_deposits_of_one_sequence_by_their_reference() {
 }
 
 #[test]
+fn a_sequence_and_a_reference_identify_a_deposit_under_any_idempotency_key() {
+    let test = start_with_account();
+    let deposit = "account deposit --asset 0 --amount 5 --key alice.key --deposit-sequence";
+    let first = test.call(&format!("{deposit} 1 --reference wire --idempotency-key a"));
+    for options in ["", "--idempotency-key b"] {
+        assert_eq!(test.call(&format!("{deposit} 1 --reference wire {options}")), first);
+    }
+    test.call(&format!("{deposit} 2 --idempotency-key c"));
+    test.assert_call_failure(&format!("{deposit} 2 --idempotency-key d"), "already used");
+    wait_for_balance(&test, 1010, 0);
+}
+
+#[test]
 fn repeats_a_deposit_by_its_sequence_on_another_machine_after_an_owner_key_change() {
     let test = start_with_account();
     let account = get_account(&test)["account"].clone();
