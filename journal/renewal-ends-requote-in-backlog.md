@@ -5,4 +5,6 @@
 - **Cause:** A waiting cancel ended every earlier request with an order, although the matchers admit one that also has a cancel.
 - **Fix:** In a backlog, such a request is ended only if the matchers refused that request itself.
 - **Cost:** None known; it was not measured.
-- **Test:** `cancel_does_not_end_a_requote_in_a_settlement_backlog`.
+- **Second fix:** A tester found that one restarted matcher's `Overloaded` still ended it. After a backlog has held it, that now takes f + 1
+  other answers, which can delay the cancel by as many retries.
+- **Tests:** `cancel_does_not_end_a_requote_in_a_settlement_backlog`; `one_overloaded_matcher_does_not_end_a_requote_in_a_settlement_backlog`.

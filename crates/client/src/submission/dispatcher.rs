@@ -359,9 +359,10 @@ impl<'a> Dispatcher<'a> {
             let account = pending.get_account();
             let has_cancel = pending.request.request.actions.iter().any(Action::is_cancel);
             let passes_backlog = has_cancel
-                && !pending.has_waivable_refusal
-                && self.sequencer.get_refusal(account)
-                    == Some(&RefusalReason::Request(RequestError::SettlementBacklog));
+                && (pending.backlog_countdown > 0
+                    || (!pending.has_waivable_refusal
+                        && self.sequencer.get_refusal(account)
+                            == Some(&RefusalReason::Request(RequestError::SettlementBacklog))));
             pending.blocks_cancel = (!passes_backlog && blocked_accounts.contains(&account))
                 || (!has_cancel && requoting_accounts.contains(&account));
             let Some(reason) = self.sequencer.get_refusal(account).or(overload.as_ref()) else {
@@ -445,6 +446,7 @@ impl<'a> Dispatcher<'a> {
                 | RequestError::AllowanceExceeded { .. }
                 | RequestError::Overloaded))
         );
+        pending.backlog_countdown = pending.backlog_countdown.saturating_sub(1);
         self.probes.record_latency(now - pending.submitted_at);
         let account = pending.get_account();
         let answer = match response {
@@ -483,6 +485,10 @@ impl<'a> Dispatcher<'a> {
                 let error = RefusalReason::Request(RequestError::PredecessorMissing);
                 let reason = self.sequencer.get_refusal(account).cloned().unwrap_or(error);
                 pending.last_refusal = Some(reason.clone());
+                // Up to f matchers may refuse for a reason of their own, as after a restart.
+                if reason == RefusalReason::Request(RequestError::SettlementBacklog) {
+                    pending.backlog_countdown = self.router.thresholds.rejection_count;
+                }
                 self.sequencer.start_draining(account, None);
                 if may_refuse && reason == RefusalReason::Request(RequestError::Overloaded) {
                     self.complete_request(call_id, Err(SubmitError::Refused(reason)));

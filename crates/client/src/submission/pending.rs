@@ -75,6 +75,8 @@ pub struct PendingRequest {
     /// Whether the last answer was a refusal that the open-copy marker can lift. `last_refusal` may be
     /// a predecessor's.
     pub has_waivable_refusal: bool,
+    /// After this many other answers, a settlement backlog no longer counts as the reason for its wait.
+    pub backlog_countdown: usize,
     pub blocks_cancel: bool,
     pub last_refusal: Option<RefusalReason>,
 }
@@ -119,6 +121,7 @@ impl PendingRequest {
             delay_count: 0,
             has_waited_for_window: false,
             has_waivable_refusal: false,
+            backlog_countdown: 0,
             blocks_cancel: false,
             last_refusal: None,
         }

@@ -404,3 +404,30 @@ async fn an_unanswered_order_stays_pending_until_it_expires_in_log_time() {
     assert_eq!(limit_time(client.submit_request(order)).await, Err(SubmitError::Timeout));
     assert!(get_wall_time() > expires_at.add_us(4_000_000));
 }
+
+#[tokio::test]
+async fn one_overloaded_matcher_does_not_end_a_requote_in_a_settlement_backlog() {
+    let cluster = MockCluster::start().await;
+    let options =
+        ClientOptions { max_burst_duration: Duration::MAX, ..create_long_timeout_options() };
+    let client = cluster.connect_with(options).await;
+    cluster.set_fault(MATCHERS, Fault::RefusesOrders(RequestError::SettlementBacklog));
+    cluster.set_fault([0], Fault::RefusesOrders(RequestError::Overloaded));
+    let (order, cancel) =
+        (Action::Place(crate::ordering::create_order(0)), Action::CancelAll { market: None });
+    let mut requotes = Vec::new();
+    // In each round of retries, one of the accounts uses matcher 0.
+    for account in 0..4 {
+        let [_, requote, _] = [(0, vec![order]), (1, vec![cancel, order]), (2, vec![cancel])].map(
+            |(request_id, actions)| {
+                let mut signed = create_request(account, request_id);
+                signed.request.actions = actions;
+                client.submit_request(signed)
+            },
+        );
+        requotes.push(requote);
+    }
+    for requote in requotes {
+        limit_time(requote).await.unwrap();
+    }
+}
