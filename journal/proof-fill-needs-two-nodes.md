@@ -6,3 +6,6 @@
 - **Fix:** Only the default generation, the next fill and the denial of a market need that ledger. So a single archive needs `--book-generation`.
 - **Cost:** `market fills` then waits 5 s for the ledger, which could shorten its search.
 - **Test:** Cli `reads_old_fills_from_a_single_archive`.
+- **Still open:** A tester found that the commands fail once that archive has had no peer for 5 s. It then refuses to serve its ledger, which
+  a client needs to connect. Serving it would undo [the refusal of stale data](stale-data.md), and a client without a ledger was not built.
+  `audit` and `export fills` work. `proves_an_old_fill_from_an_archive_that_is_stale_and_has_no_peer` is an expected failure.

@@ -6,7 +6,6 @@ use std::{
 };
 
 use bexley_replica::Input;
-use bexley_types::client_protocol::{OPEN_COPY_ACTIONS_PER_SECOND, Query, has_open_copy_marker};
 
 use crate::{NodeConfig, context::NodeContext};
 
@@ -32,27 +31,12 @@ pub(crate) async fn report_low_disk_space(context: Arc<NodeContext>) {
 pub(crate) struct DiskSpaceMonitor {
     checked_at: Option<Instant>,
     is_low: bool,
-    /// Each check subtracts `OPEN_COPY_ACTIONS_PER_SECOND`.
-    open_copy_action_count: u64,
 }
 
 impl DiskSpaceMonitor {
-    /// Returns whether an order passes despite low space, because it blocks a cancel.
-    pub fn admit_open_copy(&mut self, query: &Query) -> bool {
-        let Query::SubmitRequestAfter { signed, predecessor_ids } = query else { return false };
-        let is_admitted = has_open_copy_marker(&signed.request, predecessor_ids)
-            && self.open_copy_action_count < OPEN_COPY_ACTIONS_PER_SECOND;
-        if is_admitted {
-            self.open_copy_action_count += signed.request.actions.len() as u64;
-        }
-        is_admitted
-    }
-
     /// Returns whether the space was below `min_available_disk_bytes` within the last second.
     pub fn is_space_low(&mut self, config: &NodeConfig) -> bool {
         if self.checked_at.is_none_or(|time| time.elapsed() >= CHECK_INTERVAL) {
-            self.open_copy_action_count =
-                self.open_copy_action_count.saturating_sub(OPEN_COPY_ACTIONS_PER_SECOND);
             let limit = config.limits.min_available_disk_bytes;
             let low_bytes = read_available_bytes(config).filter(|byte_count| *byte_count < limit);
             if let Some(available_bytes) = low_bytes.filter(|_| !self.is_low) {

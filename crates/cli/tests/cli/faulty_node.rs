@@ -2,13 +2,16 @@
 
 use std::{fs, process::Stdio, thread, time::Duration};
 
-use bexley_client::{RefusalReason, SubmitError, Trader};
+use bexley_client::{NodeConnection, RefusalReason, SubmitError, Trader};
 use bexley_cluster::{NodeProcess, Signal};
 use bexley_crypto::{CryptoProvider, NativeCrypto, derive_test_seed};
+use bexley_node::NodeRole;
 use bexley_terminal::block_on;
 use bexley_types::{
-    AccountId, Action, ActionError, Amount, AssetId, ClientOrderId, Epoch, EpochStatus, MarketId,
-    NewOrder, RequestError, RulesVersion, SECOND_US, Side, TimeInForce, client_protocol::Response,
+    AccountId, Action, ActionError, Amount, AssetId, BlockHeight, ClientOrderId, Epoch,
+    EpochStatus, MarketId, NewOrder, RequestError, RulesVersion, SECOND_US, Side, SignedRequest,
+    TimeInForce,
+    client_protocol::{Query, Response, compute_open_copy_marker},
     encode_value,
 };
 use serde_json::Value;
@@ -138,8 +141,7 @@ fn a_new_client_cancels_without_validators_and_genesis_matchers() {
     });
 }
 
-#[test]
-fn reads_old_fills_from_a_single_archive() {
+fn stop_all_but_one_archive_after_a_fill() -> TestCluster {
     let test = TestCluster::start("");
     test.place_order(0, "sell", 2);
     test.buy_and_prove();
@@ -149,7 +151,33 @@ fn reads_old_fills_from_a_single_archive() {
     for node in test.cluster.manifest.nodes.iter().filter(|node| node.name != "validator-0") {
         test.call(&format!("cluster stop --node {}", node.name));
     }
-    test.call("proof fill --market 0 --fill-sequence 1 --book-generation 0 --output old.json");
+    test
+}
+
+const PROVE_OLD_FILL: &str =
+    "proof fill --market 0 --fill-sequence 1 --book-generation 0 --output old.json";
+
+/// A known issue: see `journal/proof-fill-needs-two-nodes.md`.
+#[test]
+#[should_panic(expected = "the isolated archive supplied no proof")]
+fn proves_an_old_fill_from_an_archive_that_is_stale_and_has_no_peer() {
+    let test = stop_all_but_one_archive_after_a_fill();
+    let endpoint = test.cluster.find_node("validator-0").unwrap().get_endpoint();
+    let wait_until_stale = async {
+        let node = NodeConnection::open(endpoint, test.cluster.genesis.compute_chain_id());
+        while node.query(Query::GetLedger { min_height: BlockHeight(0) }).await.is_ok() {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        Ok(())
+    };
+    block_on(async { tokio::time::timeout(TIMEOUT, wait_until_stale).await? }).unwrap();
+    assert!(test.is_call_successful(PROVE_OLD_FILL), "the isolated archive supplied no proof");
+}
+
+#[test]
+fn reads_old_fills_from_a_single_archive() {
+    let test = stop_all_but_one_archive_after_a_fill();
+    test.call(PROVE_OLD_FILL);
     let command =
         "market fills --market 0 --from-sequence 1 --book-generation 0 --count 1 --directory net";
     assert!(test.run_text(command).contains("settled"));
@@ -241,15 +269,67 @@ fn cancels_above_the_allowance_behind_an_order_that_a_paused_matcher_holds() {
     );
 }
 
-#[test]
-fn cancels_with_low_disk_space_behind_an_order_that_a_paused_matcher_holds() {
+fn start_with_low_disk_space(roles: &[NodeRole]) -> TestCluster {
     let test = TestCluster::generate(Workspace::new(), "");
-    for node in &test.cluster.manifest.nodes {
+    for node in test.cluster.manifest.nodes.iter().filter(|node| roles.contains(&node.role)) {
         let path = test.cluster.get_node_directory(node).join("config.toml");
         let mut config = test.cluster.load_node_config(node).unwrap();
         config.limits.min_available_disk_bytes = 1 << 62;
         fs::write(path, config.render_toml().unwrap()).unwrap();
     }
     test.start_nodes(None);
+    test
+}
+
+#[test]
+fn cancels_with_low_disk_space_behind_an_order_that_a_paused_matcher_holds() {
+    let test = start_with_low_disk_space(&[NodeRole::Matcher, NodeRole::Validator]);
     check_cancel_behind_open_copy(&test, &[UNLOCK], |error| error == RequestError::Overloaded);
+}
+
+#[test]
+fn only_valid_requests_count_toward_the_limit_on_open_copies() {
+    for role in [NodeRole::Matcher, NodeRole::Validator] {
+        let test = start_with_low_disk_space(&[role]);
+        test.call("order cancel-all --account 0");
+        let seed = derive_test_seed(test.cluster.manifest.account_seed, AccountId(0));
+        let check_limit = async {
+            let client = test.cluster.connect_client().await?;
+            let endpoint = test.cluster.find_node("matcher-0")?.get_endpoint();
+            let node = NodeConnection::open(endpoint, *client.get_chain_id());
+            let trader =
+                Trader::new(client, AccountId(0), NativeCrypto.create_ed25519_signer(&seed))
+                    .with_request_lifetime(Duration::from_secs(50));
+            let find_refusal = async |signed: SignedRequest, is_marked: bool| loop {
+                let marker =
+                    is_marked.then_some(compute_open_copy_marker(signed.request.request_id));
+                let (signed, predecessor_ids) = (signed.clone(), Vec::from_iter(marker));
+                match node.query(Query::SubmitRequestAfter { signed, predecessor_ids }).await {
+                    Ok(Response::Request(Err(RequestError::Syncing | RequestError::NoQuorum)))
+                    | Err(_) => {}
+                    Ok(Response::Request(result)) => break result.err(),
+                    Ok(response) => panic!("unexpected {response:?}"),
+                }
+            };
+            let sign_unlocks = |action_count| trader.sign_actions(vec![UNLOCK; action_count]);
+            let overloaded = Some(RequestError::Overloaded);
+            // A stale ledger or the limit itself also causes `Overloaded`, for a few seconds.
+            let find_lasting_refusal = async |action_count, is_forged| loop {
+                while find_refusal(sign_unlocks(1), false).await != overloaded {}
+                let mut signed = sign_unlocks(action_count);
+                signed.request.request_id ^= u64::from(is_forged);
+                match find_refusal(signed, true).await {
+                    Some(RequestError::Overloaded) => {}
+                    refusal => break refusal,
+                }
+            };
+            let error = RequestError::InvalidActionCount { action_count: 16_000 };
+            assert_eq!(find_lasting_refusal(16_000, true).await, Some(error));
+            assert_eq!(find_lasting_refusal(256, true).await, Some(RequestError::InvalidSignature));
+            assert_eq!(find_lasting_refusal(1, false).await, None);
+            while find_refusal(sign_unlocks(256), true).await != overloaded {}
+            Ok(())
+        };
+        block_on(async { tokio::time::timeout(TIMEOUT, check_limit).await? }).unwrap();
+    }
 }

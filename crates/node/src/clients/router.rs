@@ -12,13 +12,13 @@ use std::{
 use bexley_replica::{Caller, Input};
 use bexley_types::{
     BlockHeight, RequestError,
-    client_protocol::{CallError, Query, Response},
+    client_protocol::{CallError, Query, Response, has_open_copy_marker},
 };
 use parking_lot::Mutex;
 use tokio::{sync::oneshot, time::Instant};
 
 use super::{Outbox, Throttle, throttle::find_wasted_cost};
-use crate::{LimitSettings, context::NodeContext, disk_space::DiskSpaceMonitor};
+use crate::{LimitSettings, NodeRole, context::NodeContext, disk_space::DiskSpaceMonitor};
 
 /// The `connection_id` of paced reads and of queries from within the process, which have only the node-wide limit.
 pub(crate) const LOCAL_CONNECTION_ID: u64 = 0;
@@ -86,15 +86,18 @@ impl QueryRouter {
         let is_disk_low = pending.disk_space.is_space_low(&context.config);
         for (query, destination) in queries {
             let cost = estimate_cost(&query);
+            let lacks_disk_space = is_disk_low && is_new_order(&query);
             if !pending.is_open {
                 let refusal =
                     refuse_query(context, &query, RequestError::Syncing, CallError::Syncing);
                 refusals.push((destination, refusal, None));
             } else if pending.has_capacity(&context.config.limits, connection_id, &query)
-                && !(is_disk_low
-                    && is_new_order(&query)
-                    && !pending.disk_space.admit_open_copy(&query))
+                && (!lacks_disk_space || has_open_copy(&query))
             {
+                // The matcher limits such requests once it has checked their signatures.
+                if lacks_disk_space && context.config.role == NodeRole::Matcher {
+                    inputs.push((Input::DiskSpaceLow, 0));
+                }
                 if query == Query::GetStatus && connection_id != LOCAL_CONNECTION_ID {
                     pending.probing_connections.insert(connection_id);
                 }
@@ -203,6 +206,11 @@ impl PendingQueries {
 
 fn is_new_order(query: &Query) -> bool {
     query.get_request().is_some_and(|signed| !signed.request.is_cancel_only())
+}
+
+fn has_open_copy(query: &Query) -> bool {
+    matches!(query, Query::SubmitRequestAfter { signed, predecessor_ids }
+        if has_open_copy_marker(&signed.request, predecessor_ids))
 }
 
 /// Weighs a query by its memory and its time on the replica thread, in single-action requests.

@@ -1,13 +1,10 @@
 //! Decides whether this matcher takes requests at all.
 
 use bexley_crypto::Committee;
-use bexley_types::{
-    MonotonicTime, NodeKey, Request, RequestError, SECOND_US,
-    client_protocol::OPEN_COPY_ACTIONS_PER_SECOND,
-};
+use bexley_types::{MonotonicTime, NodeKey, Request, RequestError, SECOND_US};
 
 use super::{chains::Chains, disk_pressure::DiskPressure, membership::Membership};
-use crate::{budget::Budget, context::Context};
+use crate::context::Context;
 
 /// Without a commit for this long beyond the view timeout, requests get `NoQuorum`.
 const QUORUM_TIMEOUT_US: u64 = 3 * SECOND_US;
@@ -20,7 +17,6 @@ pub(super) struct Availability {
     /// Why requests are refused, as of the last poll.
     refusal: Option<RequestError>,
     disk_pressure: DiskPressure,
-    open_copy_budget: Budget<()>,
     /// No block takes orders then, and a batch with one would delay the cancels behind it.
     is_ledger_stale: bool,
 }
@@ -30,7 +26,6 @@ impl Availability {
         Self {
             refusal: Some(RequestError::Syncing),
             disk_pressure: DiskPressure::default(),
-            open_copy_budget: Budget::new(OPEN_COPY_ACTIONS_PER_SECOND),
             is_ledger_stale: false,
         }
     }
@@ -43,25 +38,19 @@ impl Availability {
         self.is_ledger_stale
     }
 
+    pub fn has_disk_pressure(&self, now: MonotonicTime) -> bool {
+        self.disk_pressure.refuses_orders(now)
+    }
+
     pub fn check_request(
-        &mut self,
+        &self,
         now: MonotonicTime,
         request: &Request,
         has_open_copy: bool,
     ) -> Result<(), RequestError> {
-        self.refusal.map_or(Ok(()), Err)?;
-        if (self.is_ledger_stale || self.disk_pressure.refuses_orders(now))
-            && !request.is_cancel_only()
-        {
-            if self.is_ledger_stale
-                || !has_open_copy
-                || !self.open_copy_budget.has_allowance(now, &())
-            {
-                return Err(RequestError::Overloaded);
-            }
-            self.open_copy_budget.charge_sender(now, (), request.actions.len());
-        }
-        Ok(())
+        let is_refused = (self.is_ledger_stale || (self.has_disk_pressure(now) && !has_open_copy))
+            && !request.is_cancel_only();
+        self.refusal.or(is_refused.then_some(RequestError::Overloaded)).map_or(Ok(()), Err)
     }
 
     pub fn add_disk_report(

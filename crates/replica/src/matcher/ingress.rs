@@ -11,7 +11,7 @@ use bexley_matching::{PayloadResults, PayloadUsage};
 use bexley_types::{
     BlockHeader, Digest, MAX_REQUEST_BATCH_BYTES, MILLISECOND_US, MonotonicTime, NodeKey, Request,
     RequestBatch, RequestError, SignedRequest,
-    client_protocol::{CallError, Response, has_open_copy_marker},
+    client_protocol::{CallError, OPEN_COPY_ACTIONS_PER_SECOND, Response, has_open_copy_marker},
 };
 use rand::Rng;
 
@@ -37,6 +37,8 @@ const _: () = assert!(MAX_REQUEST_BATCH_BYTES / ACTION_BYTES <= MAX_BATCH_ACTION
 const RESEND_INTERVAL_US: u64 = 250 * MILLISECOND_US;
 /// How long a batch with orders may delay the cancels behind it while no block takes orders.
 const MAX_HOLD_US: u64 = 1_000 * MILLISECOND_US;
+/// Above a request's longest wait for admission.
+const OPEN_COPY_LIMIT_DURATION_US: u64 = 3_000 * MILLISECOND_US;
 /// One bad signature makes its whole group cost four times as much.
 const INVALID_SIGNATURES_PER_SECOND: u64 = 20;
 /// Checking this many signatures takes about as long as the sync that the replica thread awaits.
@@ -79,6 +81,8 @@ pub(super) struct Ingress {
     unsent_count: usize,
     next_resend_at: MonotonicTime,
     invalid_signatures: Budget<u64>,
+    open_copy_actions: Budget<()>,
+    open_copies_limited_until: MonotonicTime,
 }
 
 pub(super) fn refuse_request(context: &mut Context<'_>, caller: Caller, error: RequestError) {
@@ -102,7 +106,14 @@ impl Ingress {
             unsent_count: 0,
             next_resend_at: MonotonicTime(0),
             invalid_signatures: Budget::new(INVALID_SIGNATURES_PER_SECOND),
+            open_copy_actions: Budget::new(OPEN_COPY_ACTIONS_PER_SECOND),
+            open_copies_limited_until: MonotonicTime(0),
         }
+    }
+
+    /// Precedes each order that passes despite low disk space, because it has an open copy.
+    pub fn limit_open_copies(&mut self, now: MonotonicTime) {
+        self.open_copies_limited_until = now.add_us(OPEN_COPY_LIMIT_DURATION_US);
     }
 
     pub fn add_request(
@@ -268,6 +279,26 @@ impl Ingress {
         }
     }
 
+    /// `waiting` has a valid key and signature, so no forgery uses up `open_copy_actions`.
+    fn record_as_batched(
+        &mut self,
+        now: MonotonicTime,
+        waiting: &WaitingRequest,
+    ) -> Result<(), RequestError> {
+        let request = &waiting.signed.request;
+        let is_limited = waiting.has_open_copy
+            && now < self.open_copies_limited_until
+            && !request.is_cancel_only();
+        if is_limited && !self.open_copy_actions.has_allowance(now, &()) {
+            return Err(RequestError::Overloaded);
+        }
+        self.batched.add_request(now, request, &waiting.predecessor_ids)?;
+        if is_limited {
+            self.open_copy_actions.charge_sender(now, (), request.actions.len());
+        }
+        Ok(())
+    }
+
     /// Makes one batch of the valid requests.
     fn create_batch(&mut self, context: &mut Context<'_>, checked: RequestsChecked) {
         let WaitingRequest { received_at: oldest_at, released_at, .. } = checked.requests[0];
@@ -278,11 +309,7 @@ impl Ingress {
                 self.finish_work(context, waiting.pipeline_work);
                 self.invalid_signatures.charge_sender(context.now, waiting.caller.connection_id, 1);
                 refuse_request(context, waiting.caller, RequestError::InvalidSignature);
-            } else if let Err(error) = self.batched.add_request(
-                context.now,
-                &waiting.signed.request,
-                &waiting.predecessor_ids,
-            ) {
+            } else if let Err(error) = self.record_as_batched(context.now, &waiting) {
                 self.finish_work(context, waiting.pipeline_work);
                 refuse_request(context, waiting.caller, error);
             } else {

@@ -212,6 +212,10 @@ impl RoleLogic for Matcher {
         order_log.handle_link_change(context, books, peer, is_connected);
     }
 
+    fn handle_low_disk_space(&mut self, context: &mut Context<'_>) {
+        self.ingress.limit_open_copies(context.now);
+    }
+
     fn handle_vote_log_sync(&mut self, context: &mut Context<'_>) {
         self.chains.order_log.handle_vote_log_sync(context, &self.chains.books);
         self.send_request_batches(context, false);

@@ -28,6 +28,9 @@ impl Matcher {
     ) {
         self.chains.ledger.get_keys().prefetch_account(signed.request.account);
         let has_open_copy = has_open_copy_marker(&signed.request, &predecessor_ids);
+        if has_open_copy && self.availability.has_disk_pressure(context.now) {
+            self.ingress.limit_open_copies(context.now);
+        }
         let result = (self.availability.check_request(context.now, &signed.request, has_open_copy))
             .and_then(|()| self.ingress.add_request(context.now, caller, signed, predecessor_ids));
         if let Err(error) = result {

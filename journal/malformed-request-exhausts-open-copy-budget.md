@@ -1,0 +1,9 @@
+# An invalid request used up the limit on marked orders
+
+- **Found by:** an independent model tester, and a model's review of [the marker](open-copy-blocks-cancels.md).
+- **Symptom:** With low disk space, one unsigned request of 160,000 actions made a matcher refuse marked orders for a computed 2,500 s.
+  A cancel-all behind such an order then expired.
+- **Cause:** The node and the replica each counted a marked request before any check.
+- **Fix:** Only the replica counts, once the request has passed its checks and enters a batch.
+- **Limit:** All accounts share the 64 actions a second, so valid requests, or replays of them, can use them up while they keep coming.
+- **Test:** Cli `only_valid_requests_count_toward_the_limit_on_open_copies`.
