@@ -5,4 +5,4 @@
 - **Cause:** Postcard accepts padded varints, and the decoder accepted spare keys.
 - **Fix:** The decoder encodes the batch again, and refuses a difference.
 - **Cost:** One more encoding of each received batch, which was not measured.
-- **Test:** `refuses_a_key_that_no_request_uses`, and the fuzzer's input.
+- **Test:** `refuses_a_key_that_no_request_uses`, `refuses_a_padded_varint`, and the fuzzer's input.

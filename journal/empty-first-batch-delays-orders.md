@@ -6,6 +6,8 @@
 - **Cause:** The batch takes its deadline from the ledger at the activation, and backpressure counts the oldest batch even if it is empty.
 - **Why it is open:** The error is a result in the order log, so only a new rules version can change it. Holding orders back instead would
   delay them for the same time.
+- **Attempt:** Skipping empty batches in `get_backlog_time` fixes the test, and the other 89 matching tests pass. It was undone: an order that
+  released nodes reject would execute, so a mixed set would diverge. Admission alone cannot help, since the log then rejects the order for good.
 - **Cost:** None measurable, because the batch settles while the log embeds the settlement blocks that it missed. On 30 simulated seeds, the first
   trade settled a mean of 229 ms after such a set's start, against 246 ms under rules version 1, which has no such batch.
 - **Test:** `a_set_that_starts_later_than_the_receipt_ttl_trades`, and `the_empty_first_batch_of_a_late_set_causes_no_backlog` as an expected failure.

@@ -7,5 +7,5 @@
 - **Fix:** A search, also that of `get_fill_proof`, fails only if no block arrives, and always reads `from_height`. A
   backward search that one validator's refusal started continues only if f + 1 confirm the used sequence.
 - **Cost:** A search for a digest that no block holds reads the whole chain, and an interrupted one starts again. A gateway
-  ends a relayed transaction after 90 s.
+  ends a relayed transaction after 90 s. Without `--height`, a refund reads 64 blocks, or up to twice those since its withdrawal.
 - **Test:** `search_that_makes_progress_outlasts_the_operation_timeout`, `reports_no_absence_before_reading_from_height`.

@@ -15,5 +15,7 @@
 ## Still open
 
 While the order log's ledger is stale, voters refuse every block with an order, since its key may be revoked. The marker cannot help, and a cancel that passed the
-order could leave it resting. A fix needs a log entry that ends a request without executing it, which is a new rules version.
+order could leave it resting. A full fix needs a log entry that ends a request without executing it, which is a new rules version.
+A client with the key could instead sign a cancel under the order's `request_id`, which makes every copy a retry. That was not built: the submission
+task and a gateway hold no key, and every later lookup of that request would return the cancel's results as the order's. No order matches during the wait.
 `a_cancel_executes_behind_an_open_copy_that_no_block_takes` is an expected failure, with mock matchers.

@@ -178,6 +178,18 @@ mod tests {
         );
     }
 
+    /// A known issue: see `journal/open-connections-evade-signature-limit.md`.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "exceeds the limit of one address")]
+    async fn many_connections_of_one_address_share_its_limit() {
+        const BURST_COST: usize = 256 * INVALID_SIGNATURE_COST;
+        let backlogs = Arc::default();
+        let connections = [1; 100].map(|octet| create_throttle(&backlogs, octet));
+        let readable = connections.iter().filter(|throttle| !throttle.is_paused());
+        let burst_count = readable.inspect(|throttle| _ = throttle.add_cost(BURST_COST)).count();
+        assert!(burst_count < 10, "burst_count {burst_count} exceeds the limit of one address");
+    }
+
     #[test]
     fn charges_replays_and_refusals_but_not_an_overloaded_matcher() {
         let create_ack =

@@ -100,3 +100,13 @@ fn refuses_a_key_that_no_request_uses() {
         assert_eq!(RequestBatch::deserialize_compactly(&mut &bytes[..]).is_ok(), key_count == 0);
     }
 }
+
+#[test]
+fn refuses_a_padded_varint() {
+    for key_index in [&[0_u8][..], &[0x80, 0]] {
+        let fields = [key_index, &[0; 5]].concat();
+        let bytes =
+            bexley_types::encode_value(&(0_u128, vec![[0_u8; 32]], vec![[0_u8; 64]], fields));
+        assert_eq!(RequestBatch::deserialize_compactly(&mut &bytes[..]).is_ok(), key_index == [0]);
+    }
+}
