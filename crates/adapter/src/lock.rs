@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use bexley_api::{Account, Status};
 use bexley_client::Trader;
-use bexley_types::{AccountId, LedgerTime, OwnerOperation, SECOND_US, Timestamp};
+use bexley_types::{AccountId, LedgerTime, SECOND_US, Timestamp};
 use tokio::time::{sleep, timeout};
 
 use crate::{error::BoxedError, state::AdapterState};
@@ -72,9 +72,10 @@ async fn renew_lock(state: &AdapterState, owner: Option<&Trader>) -> Result<(), 
     let clock = header.as_settlement().expect("a verified block has this tier").ledger_clock;
     let lock_deadline = get_min_deadline(state, clock).add_us(RENEWED_TRADING_TIME_US);
     client.wait_for_log_time(Timestamp(header.timestamp.0.saturating_sub(MAX_LOG_LAG_US))).await?;
-    // The owner may have set a later deadline during that wait.
-    if !client.has_lock_deadline(account, lock_deadline).await? {
-        owner.execute_operation(OwnerOperation::SetLockDeadline { lock_deadline }).await?;
+    // Matchers that are cut off from the validators can settle nothing.
+    client.wait_for_settlement_height(header.height).await?;
+    // The owner may have set a later deadline during these waits.
+    if owner.raise_lock_deadline(lock_deadline).await?.is_some() {
         tracing::info!(%lock_deadline, "renewed the lock deadline");
     }
     Ok(())

@@ -71,6 +71,8 @@ class Trader:
         self._client, self._key = client, key
         client.refresh_log_clock(client.get_status())
         self._pending_commands: dict[OwnerOperation, list[SignedOwnerCommand]] = {}
+        # The success of each revocation whose second execution has no outcome yet.
+        self._first_revocations: dict[OwnerOperation, VerifiedTransaction] = {}
         self._operation_lock = threading.Lock()
         client.trader_keys[key.public_key] = key
 
@@ -157,6 +159,7 @@ class Trader:
                 and self._is_pending(attempts)
             ):
                 return self._repeat_state_change(operation, attempts[0].command.nonce)
+            self._first_revocations.pop(operation, None)
             verified = self._execute_locked_operation(operation, nonce)
             if (
                 isinstance(operation, Lock)
@@ -198,18 +201,20 @@ class Trader:
             if error.code != "transaction_failed" and error.reason != "sequence_used":
                 raise
             self._remove_attempts(remove_deadline(operation))
-            return self._execute_locked_operation(operation, None)
-        if self._has_key_lifetime(operation, first) and self._is_last_nonce(nonce):
-            return first
+        else:
+            if self._has_key_lifetime(operation, first) and self._is_last_nonce(nonce):
+                return first
+            if isinstance(operation, RevokeTradingKey):
+                self._first_revocations[operation] = first
         try:
             return self._execute_locked_operation(operation, None)
         except GatewayError as error:
             if (
-                isinstance(operation, RevokeTradingKey)
+                operation in self._first_revocations
                 and error.code == "transaction_failed"
                 and error.reason in _UNKNOWN_TRADING_KEY_REASONS
             ):
-                return first
+                return self._first_revocations.pop(operation)
             raise
 
     def _is_last_nonce(self, nonce: int) -> bool:

@@ -16,9 +16,12 @@ use crate::{
 
 const COMMAND_LIFETIME_US: u64 = 3_600 * SECOND_US;
 
-/// The commands that may have executed, each with the first height that can hold it.
+/// The commands that may have executed, each with the first height that can hold it, and with the
+/// success of an earlier execution of its operation, which no call has returned.
 #[derive(Default)]
-pub struct PendingCommands(Vec<(OwnerOperation, Transaction, BlockHeight)>);
+pub struct PendingCommands(
+    Vec<(OwnerOperation, Transaction, BlockHeight, Option<FinalTransaction>)>,
+);
 
 /// A caller computes a new lock deadline, or a key's `expires_at`, for each attempt.
 fn remove_times(operation: &OwnerOperation) -> OwnerOperation {
@@ -236,7 +239,7 @@ impl Trader {
         if is_state_change(&operation)
             && let Some(index) = pending.iter().position(|entry| entry.0 == key)
         {
-            let (_, transaction, from_height) = &pending[index];
+            let (_, transaction, from_height, earlier_success) = &pending[index];
             let digest = transaction.compute_digest();
             *self.expected_credentials.lock() = None;
             match self.client.resolve_transaction(transaction.clone(), *from_height).await {
@@ -251,7 +254,7 @@ impl Trader {
                     return Ok(success);
                 }
                 Ok(success) => outdated_success = Some(success),
-                Err(ClientError::TransactionFailed { .. }) => {}
+                Err(ClientError::TransactionFailed { .. }) => outdated_success = *earlier_success,
                 Err(error) => return Err(error),
             }
             pending_digests.lock().remove(&digest);
@@ -261,9 +264,9 @@ impl Trader {
             let from_height = self.client.get_next_height();
             let transaction = self.sign_operation(operation.clone(), None).await?;
             pending_digests.lock().insert(transaction.compute_digest());
-            pending.push((key.clone(), transaction, from_height));
+            pending.push((key.clone(), transaction, from_height, outdated_success));
         }
-        let (_, transaction, from_height) =
+        let (_, transaction, from_height, _) =
             pending.iter().find(|entry| entry.0 == key).expect("the entry was added above");
         let result = self.client.resolve_transaction(transaction.clone(), *from_height).await;
         if let (Ok(_), Transaction::Owner { command, owner_key, .. }) = (&result, transaction) {
@@ -310,15 +313,25 @@ impl Trader {
             && let OwnerOperation::Lock { lock_deadline, .. } = *requested
             && lock_deadline > first_deadline.add_us(Self::LOCK_DEADLINE_TOLERANCE_US)
         {
-            // The nonce is read first, so this cannot lower a deadline that is set after the check.
-            let operation = OwnerOperation::SetLockDeadline { lock_deadline };
-            let extension = self.sign_operation(operation, None).await?;
-            if !self.client.has_lock_deadline(self.account, lock_deadline).await? {
-                *self.expected_credentials.lock() = None;
-                return self.client.submit_transaction(extension).await.map(Some);
-            }
+            return self.raise_lock_deadline(lock_deadline).await;
         }
         Ok(None)
+    }
+
+    /// Sets the account's deadline to `lock_deadline`, or returns `None` if it is at least that.
+    /// It fails if a concurrent command uses its nonce, and can then be repeated.
+    pub async fn raise_lock_deadline(
+        &self,
+        lock_deadline: LedgerTime,
+    ) -> Result<Option<FinalTransaction>, ClientError> {
+        // The nonce is read first, so this cannot lower a deadline that is set after the check.
+        let operation = OwnerOperation::SetLockDeadline { lock_deadline };
+        let extension = self.sign_operation(operation, None).await?;
+        if self.client.has_lock_deadline(self.account, lock_deadline).await? {
+            return Ok(None);
+        }
+        *self.expected_credentials.lock() = None;
+        self.client.submit_transaction(extension).await.map(Some)
     }
 
     /// Locks `amount`, and waits until orders can spend it. After `WaitTimeout` the lock is final,

@@ -305,6 +305,38 @@ async fn lock_that_is_repeated_with_a_later_deadline_raises_it_and_locks_once() 
 }
 
 #[tokio::test]
+async fn raising_the_lock_deadline_keeps_a_later_one_that_is_set_concurrently() {
+    let cluster = MockCluster::start().await;
+    let trader = create_trader(&cluster, cluster.connect().await);
+    let owner = create_trader(&cluster, cluster.connect().await);
+    // The owner's command executes before each poll of the call in turn, until the call is first.
+    for poll_index in 1.. {
+        let lock_deadline = cluster.read(|state| {
+            state.chain.ledger.get_account_view(ACCOUNT).unwrap().lock_deadline.add_us(2)
+        });
+        let operation = OwnerOperation::SetLockDeadline { lock_deadline };
+        let transaction = owner.sign_operation(operation, None).await.unwrap();
+        let (nonce, mut poll_count, mut has_executed) = (get_next_nonce(&cluster), 0, false);
+        let mut call = std::pin::pin!(trader.raise_lock_deadline(LedgerTime(lock_deadline.0 - 1)));
+        let result = std::future::poll_fn(|context| {
+            poll_count += 1;
+            if poll_count == poll_index && get_next_nonce(&cluster) == nonce {
+                cluster.update(|state| state.commit_transaction(transaction.clone())).unwrap();
+                has_executed = true;
+            }
+            call.as_mut().poll(context)
+        })
+        .await;
+        let account = cluster.read(|state| state.chain.ledger.get_account_view(ACCOUNT).unwrap());
+        if !has_executed {
+            assert!(result.unwrap().is_some());
+            return assert_eq!(account.lock_deadline.add_us(1), lock_deadline);
+        }
+        assert_eq!(account.lock_deadline, lock_deadline, "poll_index {poll_index}");
+    }
+}
+
+#[tokio::test]
 async fn repeated_key_addition_executes_again_only_for_another_lifetime() {
     let cluster = MockCluster::start().await;
     let trader = create_trader(&cluster, cluster.connect().await);
@@ -323,6 +355,24 @@ async fn repeated_key_addition_executes_again_only_for_another_lifetime() {
         trader.execute_operation(create_operation(lifetime_s)).await.unwrap();
         assert_eq!(get_next_nonce(&cluster), expected_nonce, "lifetime_s {lifetime_s}");
     }
+}
+
+#[tokio::test]
+async fn revocation_reports_its_success_after_two_unknown_outcomes() {
+    let cluster = MockCluster::start().await;
+    let trader = create_trader(&cluster, cluster.connect().await);
+    let public_key =
+        cluster.read(|state| state.chain.genesis.create_owner(AccountId(2))).get_public_key();
+    let addition = OwnerOperation::AddTradingKey(TradingKey::new(public_key, None));
+    trader.execute_operation(addition).await.unwrap();
+    let revocation = OwnerOperation::RevokeTradingKey { public_key };
+    for _ in 0..2 {
+        cluster.set_fault(VALIDATORS, Fault::InventsRefusal);
+        trader.execute_operation(revocation.clone()).await.unwrap_err();
+        cluster.set_fault(VALIDATORS, Fault::None);
+        trader.execute_operation(create_withdrawal("bank")).await.unwrap();
+    }
+    assert_eq!(trader.execute_operation(revocation).await.unwrap().height, BlockHeight(2));
 }
 
 #[tokio::test]
