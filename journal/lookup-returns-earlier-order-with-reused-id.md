@@ -8,6 +8,12 @@
   the bytes, which can no longer execute. If the request never executed, both report no closed order. A resting one is always reported.
 - **Cost:** After an unknown outcome, Python's `get_order` waits for the expiry, at most 10 s by default, even if it finds the order,
   unless `place_order` generated the ID.
+- **Second fix:** Version 0.3.1 kept only the last attempt, and Python flagged a retry per request instead of per order. Both now keep each
+  attempt of an order, and read its result. If one executed but cannot have placed the closed order, the outcome is unknown. A repeated
+  lookup no longer returns the order that the first one excluded.
 - **What remains:** `bexley order show`, like any other new client, knows no request, and shows the ID's last order. So do both libraries
-  after a forced closure or `result_retention_us`.
-- **Tests:** Python `test_lookup_of_a_reused_order_id_describes_the_new_request`; client `reports_no_earlier_order_for_a_request_that_reused_its_id`.
+  after `result_retention_us`, unless Python has seen an ack for the ID, and reports an unknown outcome. Doing so for every ID would
+  withhold each late lookup of an ID that was used once.
+- **Tests:** Python `test_lookup_of_a_reused_order_id_describes_the_new_request`, `test_retry_of_one_order_does_not_affect_the_lookup_of_another`,
+  `test_request_without_an_effect_is_not_reported_as_filled`, `test_late_lookup_is_unknown_only_for_a_reused_id`; client
+  `reports_no_earlier_order_for_a_request_that_reused_its_id`, `reports_no_earlier_order_after_several_unanswered_attempts`.

@@ -64,7 +64,7 @@ pub enum ClientError {
         "the matcher has the books of generation {book_generation}, which a forced closure has discarded"
     )]
     BooksDiscarded { book_generation: BookGeneration },
-    /// The matchers have no such order, but it may have executed. Read the fill stream.
+    /// The matchers do not show the order, but it may have executed. Read the fill stream.
     #[error("the order's outcome is unknown: {reason}")]
     OrderOutcomeUnknown { reason: &'static str },
     #[error("no node or archive serves the final block {height}; last error: {last_error}")]

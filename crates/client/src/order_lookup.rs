@@ -1,11 +1,11 @@
 //! Looks an order up. The matchers keep a closed order only for `result_retention_us` after its
 //! request's `expires_at`, and only within its generation, so they can lack one that executed.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
 
 use bexley_types::{
-    AccountId, Action, BlockHeight, BookGeneration, ClientOrderId, Ed25519PublicKey,
-    MAX_REQUEST_LIFETIME_US, Request, Tier, Timestamp,
+    AccountId, Action, ActionEffect, ActionResult, BlockHeight, BookGeneration, ClientOrderId,
+    Ed25519PublicKey, MAX_REQUEST_LIFETIME_US, Request, RequestAck, Tier, TimeInForce, Timestamp,
     client_protocol::{LogPosition, OrderStatus, OrderView, Query, Response},
 };
 use parking_lot::Mutex;
@@ -18,32 +18,54 @@ const ORDER_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Beyond it, the oldest half is forgotten.
 const MAX_UNRESOLVED_ORDER_COUNT: usize = 1 << 18;
 
+/// An order, and the `expires_at` and `request_id` of a request for it.
+type AttemptKey = (AccountId, ClientOrderId, Timestamp, u64);
+
+/// A request for one order that ended without a known outcome.
 #[derive(Clone, Copy)]
 struct RequestValidity {
     request_id: u64,
     public_key: Ed25519PublicKey,
     book_generation: BookGeneration,
     expires_at: Timestamp,
-    /// Whether another unresolved request, or a later acked one, may have placed the order.
-    has_other_attempt: bool,
-    /// The `book_generation` and `expires_at` of the earliest unresolved request for the order.
-    first_attempt: (BookGeneration, Timestamp),
+    /// The index of the order among the request's actions.
+    action_index: usize,
+    /// Whether another request for the order has an ack, in which it neither filled nor rested.
+    has_ineffective_ack: bool,
 }
 
-/// What the matchers' retained results show about a request.
+/// What the matchers' retained results show about a request for one order.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Execution {
-    At(BlockHeight),
+    At(BlockHeight, Option<ActionResult>),
     Absent,
     Unknown,
 }
 
 #[derive(Default)]
 pub(crate) struct OrderLookups {
-    /// The orders whose request ended without a known outcome.
-    unresolved: Mutex<BTreeMap<(AccountId, ClientOrderId), RequestValidity>>,
+    unresolved: Mutex<BTreeMap<AttemptKey, RequestValidity>>,
     /// The timestamp of the settlement block that started a generation.
     generation_start: Mutex<Option<(BookGeneration, Timestamp)>>,
+}
+
+fn get_attempt_range(account: AccountId, id: ClientOrderId) -> RangeInclusive<AttemptKey> {
+    (account, id, Timestamp(0), 0)..=(account, id, Timestamp(u64::MAX), u64::MAX)
+}
+
+impl Execution {
+    /// Returns whether the request may have placed the closed order `view`. A rejection or an
+    /// unfilled `ioc` does not replace the record of an earlier order.
+    fn may_have_placed(&self, view: &OrderView) -> bool {
+        match self {
+            Self::At(_, Some(Ok(ActionEffect::Order(effect)))) => {
+                effect.resting_lots > 0 || effect.filled_lots == view.filled_lots
+            }
+            Self::At(_, Some(Err(_))) => view.status == OrderStatus::Rejected,
+            Self::At(..) | Self::Unknown => true,
+            Self::Absent => false,
+        }
+    }
 }
 
 impl OrderLookups {
@@ -55,38 +77,45 @@ impl OrderLookups {
             let median = *times.select_nth_unstable(unresolved.len() / 2).1;
             unresolved.retain(|_, validity| validity.expires_at > median);
         }
-        for action in &request.actions {
+        for (action_index, action) in request.actions.iter().enumerate() {
             if let Action::Place(order) = action {
-                let key = (account, order.client_order_id);
-                let has_other_attempt = (unresolved.get(&key))
-                    .is_some_and(|it| it.has_other_attempt || it.request_id != request_id);
-                let attempt = (book_generation, expires_at);
-                let first_attempt =
-                    unresolved.get(&key).map_or(attempt, |it| it.first_attempt.min(attempt));
                 let validity = RequestValidity {
                     request_id,
                     public_key,
                     book_generation,
                     expires_at,
-                    has_other_attempt,
-                    first_attempt,
+                    action_index,
+                    has_ineffective_ack: false,
                 };
-                unresolved.insert(key, validity);
+                unresolved
+                    .insert((account, order.client_order_id, expires_at, request_id), validity);
             }
         }
     }
 
-    pub fn record_ack(&self, request: &Request) {
+    /// An order that has filled or rests supersedes the other attempts with its ID.
+    pub fn record_ack(&self, request: &Request, ack: &RequestAck) {
         let mut unresolved = self.unresolved.lock();
-        for action in &request.actions {
-            if let Action::Place(order) = action
-                && let Some(validity) =
-                    unresolved.get_mut(&(request.account, order.client_order_id))
-            {
-                validity.has_other_attempt = true;
-            }
+        if unresolved.is_empty() {
+            return;
+        }
+        for (action, result) in request.actions.iter().zip(&ack.results) {
+            let Action::Place(order) = action else { continue };
+            let range = get_attempt_range(request.account, order.client_order_id);
+            let has_effect = matches!(result, Ok(ActionEffect::Order(it)) if it.filled_lots > 0 || it.resting_lots > 0);
+            let removed = unresolved.extract_if(range, |_, attempt| {
+                attempt.has_ineffective_ack = true;
+                has_effect || attempt.request_id == request.request_id
+            });
+            removed.for_each(drop);
         }
     }
+}
+
+/// Returns whether the order has neither filled nor rested.
+fn is_ineffective(view: &OrderView) -> bool {
+    let is_taker = matches!(view.order.time_in_force, TimeInForce::Ioc | TimeInForce::Fok);
+    view.status == OrderStatus::Rejected || (is_taker && view.filled_lots == 0)
 }
 
 impl Client {
@@ -128,26 +157,20 @@ impl Client {
         account: AccountId,
         client_order_id: ClientOrderId,
     ) -> Result<Option<OrderView>, ClientError> {
-        let (key, unresolved) =
-            ((account, client_order_id), &self.directory.order_lookups.unresolved);
-        let (request, called_at) = (unresolved.lock().get(&key).copied(), Instant::now());
-        let min_time = request.map_or(self.get_log_time(), |it| it.expires_at.next());
+        let (range, called_at) = (get_attempt_range(account, client_order_id), Instant::now());
+        let unresolved = &self.directory.order_lookups.unresolved;
+        let attempts = Vec::from_iter(unresolved.lock().range(range.clone()).map(|(_, it)| *it));
+        let min_time = attempts.last().map_or(self.get_log_time(), |it| it.expires_at.next());
         let poll = async {
             loop {
                 let (position, order) = self.get_order(account, client_order_id).await?;
                 let is_final = position.log_time >= min_time;
-                if let (Some(view), Some(request)) = (order, request) {
-                    match self.read_execution(account, position.log_height, request).await? {
-                        Execution::At(log_height) if log_height > position.log_height => {
+                if let (Some(_), Some(last_attempt)) = (order, attempts.last()) {
+                    match self.read_execution(account, position.log_height, *last_attempt).await? {
+                        Execution::At(log_height, _) if log_height > position.log_height => {
                             self.directory.log_height.raise_to(log_height);
                         }
                         Execution::Absent if !is_final => {}
-                        Execution::Absent
-                            if view.status != OrderStatus::Resting
-                                && !request.has_other_attempt =>
-                        {
-                            return Ok((position, None));
-                        }
                         _ => return Ok((position, order)),
                     }
                 } else if order.is_some() || is_final {
@@ -158,11 +181,52 @@ impl Client {
         };
         let condition = "the order log, which is halted or cut off, to reach this machine's time";
         let (position, order) = self.run_with_timeout(condition.into(), poll).await??;
-        if order.is_none() {
-            self.check_absence(position, request, called_at.elapsed()).await?;
+        let is_earlier_order = match &order {
+            Some(view) => {
+                self.is_earlier_order(account, position.log_height, view, &attempts).await?
+            }
+            None => false,
+        };
+        let order = order.filter(|_| !is_earlier_order);
+        // A retry that did nothing does not show what a forgotten first attempt did.
+        let has_retry = attempts.len() > 1 || attempts.iter().any(|it| it.has_ineffective_ack);
+        if order.is_none_or(|view| has_retry && is_ineffective(&view)) {
+            let first_attempt =
+                attempts.iter().min_by_key(|it| (it.book_generation, it.expires_at));
+            self.check_absence(position, first_attempt.copied(), called_at.elapsed()).await?;
         }
-        unresolved.lock().remove(&key);
+        // The next lookup would also find the earlier order.
+        if !is_earlier_order {
+            unresolved.lock().extract_if(range, |_, _| true).for_each(drop);
+        }
         Ok(order)
+    }
+
+    /// Returns whether `view` is a closed order, and no request in `attempts` has executed. It fails
+    /// if some have executed, but none of them has placed `view`.
+    async fn is_earlier_order(
+        &self,
+        account: AccountId,
+        log_height: BlockHeight,
+        view: &OrderView,
+        attempts: &[RequestValidity],
+    ) -> Result<bool, ClientError> {
+        let mut has_executed = attempts.iter().any(|it| it.has_ineffective_ack);
+        if view.status == OrderStatus::Resting
+            || attempts.is_empty()
+            || (has_executed && is_ineffective(view))
+        {
+            return Ok(false);
+        }
+        for attempt in attempts.iter().rev() {
+            let execution = self.read_execution(account, log_height, *attempt).await?;
+            if execution.may_have_placed(view) {
+                return Ok(false);
+            }
+            has_executed |= execution != Execution::Absent;
+        }
+        let reason = "its request executed, but the matchers show another order with its ID";
+        if has_executed { Err(ClientError::OrderOutcomeUnknown { reason }) } else { Ok(true) }
     }
 
     async fn read_execution(
@@ -178,7 +242,10 @@ impl Client {
             let is_retained =
                 position.book_generation <= book_generation && position.log_time < retention_end;
             match ack {
-                Some(ack) => Ok(Execution::At(ack.log_height)),
+                Some(ack) => Ok(Execution::At(
+                    ack.log_height,
+                    ack.results.get(request.action_index).copied(),
+                )),
                 None if position.log_height < min_log_height => {
                     Err(ClientError::UnexpectedResponse { expected: "at min_log_height or above" })
                 }
@@ -203,7 +270,7 @@ impl Client {
         let retention_us = self.get_genesis().parameters.result_retention_us;
         let is_prompt = call_duration <= Duration::from_micros(retention_us / 3);
         let (is_retained, is_same_generation) = match request {
-            Some(RequestValidity { first_attempt: (book_generation, expires_at), .. }) => (
+            Some(RequestValidity { book_generation, expires_at, .. }) => (
                 position.log_time.max(self.get_log_time()) < expires_at.add_us(retention_us),
                 position.book_generation == book_generation,
             ),

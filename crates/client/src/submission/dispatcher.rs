@@ -10,7 +10,7 @@ use std::{
 };
 
 use bexley_types::{
-    AccountId, Action, RequestError, RequestResult, SignedRequest,
+    AccountId, Action, BookGeneration, RequestError, RequestResult, SignedRequest,
     client_protocol::{CallError, Response, ServerFrame},
 };
 use tokio::time::Instant;
@@ -96,7 +96,8 @@ pub struct Dispatcher<'a> {
     log_times: LogTimeSamples,
     /// The origins of requests that ended as `Timeout` before their expiry, each with that time. Until
     /// then such a request could execute after a later one, so those of its origins are refused.
-    held_keys: BTreeMap<(AccountId, Origin), Instant>,
+    /// That applies only within its generation, so one of a future generation blocks no current cancel.
+    held_keys: BTreeMap<(AccountId, BookGeneration, Origin), Instant>,
 }
 
 impl<'a> Dispatcher<'a> {
@@ -629,7 +630,7 @@ impl<'a> Dispatcher<'a> {
     /// Ends the started requests of held keys, which precedes any resend.
     fn end_held_key_requests(&mut self, now: Instant) {
         self.held_keys.retain(|_, end| now < *end);
-        let accounts: BTreeSet<_> = self.held_keys.keys().map(|(account, _)| *account).collect();
+        let accounts: BTreeSet<_> = self.held_keys.keys().map(|(account, ..)| *account).collect();
         let call_ids: Vec<_> = (accounts.into_iter())
             .flat_map(|account| self.sequencer.iter_earlier(account, u64::MAX))
             .collect();
@@ -664,8 +665,8 @@ impl<'a> Dispatcher<'a> {
         }
         if let Err(SubmitError::Timeout | SubmitError::OutcomeUnknown { .. }) = outcome {
             directory.order_lookups.record_unknown_outcome(&pending.request.request);
-        } else if outcome.is_ok() {
-            directory.order_lookups.record_ack(&pending.request.request);
+        } else if let Ok(ack) = &outcome {
+            directory.order_lookups.record_ack(&pending.request.request, ack);
         }
         self.router.release_route(&pending);
         self.free_slot_count.fetch_add(1, Relaxed);

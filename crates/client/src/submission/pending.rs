@@ -6,7 +6,8 @@
 use std::{mem::discriminant, time::Duration};
 
 use bexley_types::{
-    AccountId, Ed25519PublicKey, RequestError, RequestResult, SignedRequest, Timestamp,
+    AccountId, BookGeneration, Ed25519PublicKey, RequestError, RequestResult, SignedRequest,
+    Timestamp,
 };
 use tokio::time::Instant;
 
@@ -131,12 +132,15 @@ impl PendingRequest {
         self.request.request.account
     }
 
-    pub fn iter_origins(&self) -> impl Iterator<Item = (AccountId, Origin)> {
+    pub fn iter_origins(&self) -> impl Iterator<Item = (AccountId, BookGeneration, Origin)> {
         let origins = [
             Some(Origin::Key(self.request.request.public_key)),
             self.source_id.map(Origin::Source),
         ];
-        origins.into_iter().flatten().map(|origin| (self.get_account(), origin))
+        origins
+            .into_iter()
+            .flatten()
+            .map(|origin| (self.get_account(), self.request.request.book_generation, origin))
     }
 
     pub fn is_cancel_only(&self) -> bool {
@@ -283,6 +287,7 @@ impl PendingRequest {
             _ if can_become_valid(&error) && self.may_have_executed() => SubmitError::Timeout,
             // The matchers that answered may be those of a closed generation.
             RequestError::FutureGeneration { .. } if self.may_have_executed() => {
+                self.has_temporary_rejection = true;
                 SubmitError::Timeout
             }
             RequestError::AllowanceExceeded { .. } | RequestError::FutureGeneration { .. } => {

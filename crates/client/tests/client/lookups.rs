@@ -186,19 +186,63 @@ async fn reports_the_order_of_another_attempt_with_the_same_id() {
     }
 }
 
+/// Submits an order that expired `age_us` ago, and gets no answer.
+async fn submit_unanswered_order(client: &Client, request_id: u64, age_us: u64) {
+    let mut signed = create_request(0, request_id);
+    signed.request.actions = vec![Action::Place(create_order(0))];
+    signed.request.expires_at.0 = get_wall_time().0 - age_us;
+    limit_time(async {
+        while client.submit_request(signed.clone()).await != Err(SubmitError::Timeout) {}
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn reports_no_earlier_order_after_several_unanswered_attempts() {
+    let cluster = MockCluster::start().await;
+    let client = cluster.connect().await;
+    cluster.set_fault(MATCHERS, Fault::AbandonsRequests);
+    let order = create_order(0);
+    let view = OrderView { order, status: OrderStatus::Filled, filled_lots: 1, resting_lots: 0 };
+    cluster.update(|state| state.order = Some(view));
+    for request_id in [1, 2] {
+        submit_unanswered_order(&client, request_id, 0).await;
+    }
+    cluster.update(|state| state.acked_requests.clear());
+    for _ in 0..2 {
+        assert_eq!(client.find_order(AccountId(0), ClientOrderId(0)).await, Ok(None));
+    }
+    cluster.update(|state| state.acked_requests = vec![(0, AccountId(0), 1)]);
+    let unfilled_ioc = Ok(ActionEffect::Order(OrderEffect::default()));
+    for result in [Err(ActionError::SettlementBacklog), unfilled_ioc] {
+        cluster.update(|state| state.retained_results = vec![result]);
+        let result = client.find_order(AccountId(0), ClientOrderId(0)).await;
+        assert!(matches!(result, Err(ClientError::OrderOutcomeUnknown { .. })), "{result:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_rejected_retry_does_not_decide_a_forgotten_attempt() {
+    let cluster = MockCluster::start().await;
+    let client = cluster.connect().await;
+    cluster.set_fault(MATCHERS, Fault::AbandonsRequests);
+    submit_unanswered_order(&client, 1, 3_600 * SECOND_US).await;
+    submit_unanswered_order(&client, 2, 0).await;
+    let order = create_order(0);
+    let view = OrderView { order, status: OrderStatus::Rejected, filled_lots: 0, resting_lots: 0 };
+    cluster.update(|state| state.order = Some(view));
+    cluster.update(|state| state.acked_requests = vec![(0, AccountId(0), 2)]);
+    let result = client.find_order(AccountId(0), ClientOrderId(0)).await;
+    assert!(matches!(result, Err(ClientError::OrderOutcomeUnknown { .. })), "{result:?}");
+}
+
 #[tokio::test]
 async fn an_absence_is_unknown_after_the_retention_of_an_earlier_attempt() {
     let cluster = MockCluster::start().await;
     let client = cluster.connect().await;
     cluster.set_fault(MATCHERS, Fault::AbandonsRequests);
     for (request_id, age_us) in [(1, 3_600 * SECOND_US), (2, 0)] {
-        let mut signed = create_request(0, request_id);
-        signed.request.actions = vec![Action::Place(create_order(0))];
-        signed.request.expires_at.0 = get_wall_time().0 - age_us;
-        limit_time(async {
-            while client.submit_request(signed.clone()).await != Err(SubmitError::Timeout) {}
-        })
-        .await;
+        submit_unanswered_order(&client, request_id, age_us).await;
     }
     let result = client.find_order(AccountId(0), ClientOrderId(0)).await;
     assert!(matches!(result, Err(ClientError::OrderOutcomeUnknown { .. })), "{result:?}");

@@ -317,9 +317,7 @@ async fn request_of_a_future_generation_does_not_block_its_account() {
     assert_eq!(limit_time(client.submit_request(signed)).await, Err(SubmitError::Timeout));
 }
 
-/// A known issue: see `journal/future-generation-timeout-reorders-requests.md`.
 #[tokio::test]
-#[should_panic(expected = "the later request got Ok")]
 async fn refuses_a_keys_requests_while_its_unanswered_one_has_a_future_generation() {
     let cluster = MockCluster::start().await;
     let client = connect_without_refusals(&cluster).await;
@@ -335,6 +333,8 @@ async fn refuses_a_keys_requests_while_its_unanswered_one_has_a_future_generatio
     cluster.set_fault(MATCHERS, Fault::None);
     let outcome = relay_request(&client, second, 0).await;
     assert!(matches!(outcome, Err(SubmitError::Refused(_))), "the later request got {outcome:?}");
+    // A cancel in the current generation's books is not affected.
+    relay_request(&client, create_request(0, 2), 0).await.unwrap();
 }
 
 fn relay_request(

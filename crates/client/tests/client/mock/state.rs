@@ -122,6 +122,8 @@ pub struct ClusterState {
     pub balance_proof: Option<bexley_types::BalanceProof>,
     /// Every node's answer to `GetOrder`.
     pub order: Option<OrderView>,
+    /// The results in each answer to `GetRequestAck`.
+    pub retained_results: Vec<bexley_types::ActionResult>,
     /// Every node's answer to `GetOrderBook`.
     pub book: Option<OrderBookView>,
     pub handovers: Vec<Arc<bexley_types::ValidatorHandover>>,
@@ -175,6 +177,7 @@ impl ClusterState {
             order_read_count: 0,
             balance_proof: None,
             order: None,
+            retained_results: Vec::new(),
             book: None,
             handovers: Vec::new(),
             log_timestamp: None,
@@ -322,7 +325,10 @@ impl ClusterState {
             }
             Query::GetRequestAck(request) => {
                 let is_acked = self.acked_requests.iter().any(|it| it.2 == request.request_id);
-                let ack = RequestAck { log_height: ACK_LOG_HEIGHT, results: Vec::new() };
+                let ack = RequestAck {
+                    log_height: ACK_LOG_HEIGHT,
+                    results: self.retained_results.clone(),
+                };
                 Response::RequestAck {
                     position: self.get_position(node),
                     ack: is_acked.then_some(ack),
