@@ -3,6 +3,10 @@
 - **Found by:** an independent model tester, in an [unreleased fix](resent-order-executes-after-its-cancel.md).
 - **Symptom:** After a gateway hung with 800 unanswered requests, every resend expired, including a cancel.
 - **Cause:** The client looked up all of them first, at about 3 ms each.
-- **Fix:** It looks up 64 at a time, with the next 64 that are not plain orders, and stops when none of those or any later one has an ack.
-- **Cost:** It misses an order that executed after 64 consecutive refusals. Hundreds of executed requests with lost answers still delay the resend.
-- **Test:** `test_resend_of_a_long_stream_needs_few_lookups`, `test_resend_finds_a_cancel_after_many_refused_orders`.
+- **Failed attempt:** Version 0.3.1 looked up 64 of an account at a time, and stopped at a batch without an ack. It missed an order that
+  executed after 64 refusals. A model tester then showed that with 10 accounts, each resend repeated its account's lookups, and most expired.
+- **Fix:** One round looks up all unanswered requests of the stream, over a WebSocket if they exceed 64. There, a gateway charges an expired
+  request to the budget of reads, so that the resends are not rate-limited.
+- **Cost:** 0.5 s for 1,500 requests, on a loaded machine.
+- **Tests:** `test_resends_of_many_accounts_share_one_lookup_stream`, `test_resend_finds_an_execution_after_many_refused_orders`,
+  `lookups_on_a_websocket_leave_the_budget_of_submissions_to_the_resend`. The first two replace the tests of the batches.

@@ -129,6 +129,69 @@ def test_acked_order_is_not_reported_as_missing_after_a_closure(gateway, client,
     assert client.get_order(0, 9).order is None
 
 
+def serve_order(gateway, time_us, **changes):
+    terms = {"market": 0, "side": "buy", "time_in_force": "gtc", "self_trade_mode": "cancel_maker"}
+    amounts = {"price_ticks": "1", "quantity_lots": "1", "filled_lots": "1", "resting_lots": "0"}
+    order = {"client_order_id": "9", "status": "filled", **terms, **amounts, **changes}
+    gateway.routes["/accounts/0/orders/9"] = {"sequence": 9, "time_us": time_us, "order": order}
+
+
+def test_retry_of_one_order_does_not_affect_the_lookup_of_another(gateway, client, trader):
+    other_order = replace(PLACE, client_order_id=8)
+    lose_ack(gateway, client, trader.sign_actions([other_order]))
+    lose_ack(gateway, client, signed := trader.sign_actions([other_order, PLACE]))
+    serve_order(gateway, signed.request.expires_at + 1)
+    assert [client.get_order(0, 9).order for _ in range(2)] == [None, None]
+
+
+@pytest.mark.parametrize("result", [{"type": "error"}, {"type": "order", "filled_lots": "0"}])
+def test_request_without_an_effect_is_not_reported_as_filled(gateway, client, trader, result):
+    signed = trader.sign_actions([replace(PLACE, client_order_id=8), PLACE])
+    lose_ack(gateway, client, signed)
+    serve_order(gateway, signed.request.expires_at + 1)
+    gateway.routes["/requests"] = ACK | {"results": [{"type": "order", "filled_lots": "1"}, result]}
+    with pytest.raises(RequestOutcomeUnknownError, match="an earlier order"):
+        client.get_order(0, 9)
+
+
+def test_late_lookup_is_unknown_only_for_a_reused_id(gateway, client, trader):
+    lose_ack(gateway, client, signed := trader.sign_actions([PLACE]))
+    serve_order(gateway, signed.request.expires_at + bexley.DAY_US)
+    assert client.get_order(0, 9).order
+    gateway.routes["/requests"] = ACK
+    trader.submit_action(PLACE)
+    lose_ack(gateway, client, trader.sign_actions([PLACE]))
+    with pytest.raises(RequestOutcomeUnknownError, match="result_retention_us"):
+        client.get_order(0, 9)
+
+
+@pytest.mark.parametrize("is_acked", [False, True])
+def test_rejected_retry_does_not_decide_a_forgotten_attempt(gateway, client, trader, is_acked):
+    lose_ack(gateway, client, signed := trader.sign_actions([PLACE]))
+    if is_acked:
+        gateway.routes["/requests"] = ACK | {"results": [{"type": "error"}]}
+        trader.submit_actions([PLACE])
+    else:
+        lose_ack(gateway, client, trader.sign_actions([PLACE]))
+    time_us = signed.request.expires_at + bexley.DAY_US
+    serve_order(gateway, time_us, status="rejected", filled_lots="0")
+    with pytest.raises(RequestOutcomeUnknownError, match="result_retention_us"):
+        client.get_order(0, 9)
+
+
+@pytest.mark.parametrize("action", [bexley.AmendTotal(9, 0, 2, 2), bexley.Cancel(9, 0)])
+def test_lookup_waits_for_an_unanswered_change_of_the_order(gateway, client, trader, action):
+    lose_ack(gateway, client, signed := trader.sign_actions([action]))
+    expires_at, path = signed.request.expires_at, "/accounts/0/orders/9"
+    serve_order(gateway, expires_at, status="resting")
+    lookup = gateway.routes[path]
+    gateway.set_answers(path, lookup, lookup | {"time_us": expires_at + 1}, lookup)
+    assert client.get_order(0, 9).time_us > expires_at
+    gateway.routes["/requests"] = ACK
+    client.submit_request(signed)
+    assert client.get_order(0, 9).time_us == expires_at
+
+
 def test_owner_command_waits_for_no_ack(gateway, trader):
     trader.submit_action(bexley.CancelAll())
     gateway.routes["/accounts/0"] = create_account(KEY.public_key)
@@ -251,8 +314,9 @@ class MockOrderLog:
 
     def send_acks(self, connection):
         for message in map(json.loads, connection):
-            answer = {"type": "ack", "id": message["id"], "data": self.answer_request(message)}
-            connection.send(json.dumps(answer))
+            data = self.answer_request(message)
+            message_type = "error" if "code" in data else "ack"
+            connection.send(json.dumps({"type": message_type, "id": message["id"], "data": data}))
 
 
 def lose_answers(gateway, client, trader, monkeypatch, order_count=1):
@@ -299,20 +363,57 @@ def test_requests_are_resent_after_a_second_lost_stream(gateway, client, trader,
     assert log.executed_indexes == [0, 1, 2]
 
 
-def test_resend_of_a_long_stream_needs_few_lookups(gateway, client, trader, monkeypatch):
-    monkeypatch.setattr("bexley.resent_orders._LOOKUP_BATCH_SIZE", 4)
-    requests, _ = lose_answers(gateway, client, trader, monkeypatch, order_count=20)
-    client.submit_request(requests[0])
-    assert len(gateway.list_calls("/requests")) < 10
+def test_resends_of_many_accounts_share_one_lookup_stream(gateway, client, monkeypatch):
+    monkeypatch.setattr("bexley.resent_orders._LOOKUP_LIFETIME_S", TIMEOUT_S)
+    traders = [Trader(client, account, KEY) for account in range(10)]
+    requests = [trader.sign_actions([PLACE]) for trader in traders * 10]
+    with run_mock_stream(monkeypatch, list), client.open_order_stream() as stream:
+        futures = [stream.submit_request(signed) for signed in requests]
+    assert all(future.exception(TIMEOUT_S) for future in futures)
+    log, connections = MockOrderLog(requests), []
+    gateway.routes["/requests"] = log.answer_request
+
+    def answer_lookups(connection):
+        connections.append(connection)
+        log.send_acks(connection)
+
+    with run_mock_stream(monkeypatch, answer_lookups):
+        for signed in requests[:10]:
+            client.submit_request(signed)
+    assert (len(connections), len(gateway.list_calls("/requests"))) == (1, 10)
 
 
-def test_resend_finds_a_cancel_after_many_refused_orders(gateway, client, trader, monkeypatch):
-    monkeypatch.setattr("bexley.resent_orders._LOOKUP_BATCH_SIZE", 4)
-    requests, log = lose_answers(gateway, client, trader, monkeypatch, order_count=20)
-    log.executed_indexes += [13, 21]
-    with pytest.raises(RequestOutcomeUnknownError, match="not resent"):
+@pytest.mark.parametrize("executed_indexes", [[130], [130, 201]])
+def test_resend_finds_an_execution_after_many_refused_orders(
+    gateway, client, trader, monkeypatch, executed_indexes
+):
+    requests, log = lose_answers(gateway, client, trader, monkeypatch, order_count=200)
+    log.executed_indexes += executed_indexes
+    with (
+        run_mock_stream(monkeypatch, log.send_acks),
+        pytest.raises(RequestOutcomeUnknownError, match="not resent"),
+    ):
         client.submit_request(requests[0])
-    assert client.submit_request(requests[13]).log_height == 1
+    assert client.submit_request(requests[130]).log_height == 1
+
+
+def test_resend_asks_no_other_gateway_in_a_validator_outage(
+    gateway, second_gateway, genesis, monkeypatch
+):
+    client = Client([second_gateway.url, gateway.url], genesis, TIMEOUT_S)
+    # The end of the stream moves the client to `gateway`.
+    requests, _ = lose_answers(gateway, client, Trader(client, 0, KEY), monkeypatch)
+    second_gateway.calls.clear()
+    gateway.status = {"is_ready": False, "is_settlement_stale": True}
+    client.submit_request(requests[0])
+    assert not second_gateway.calls
+
+
+def test_request_is_not_resent_without_a_key_for_the_lookup(gateway, client, trader, monkeypatch):
+    requests, _ = lose_answers(gateway, client, trader, monkeypatch)
+    client.trader_keys.clear()
+    with pytest.raises(RequestOutcomeUnknownError, match="has the key for a lookup"):
+        client.submit_request(requests[0])
 
 
 def test_resend_waits_for_a_cancel_that_the_old_gateway_delays(

@@ -151,10 +151,7 @@ def test_unknown_outcome_names_the_generated_order_id(client, monkeypatch):
     assert wait_until(lambda: client.get_order(market, order_id).order).quantity_lots == 7
 
 
-@pytest.mark.parametrize(
-    "is_id_reused",
-    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=AssertionError))],
-)
+@pytest.mark.parametrize("is_id_reused", [False, True])
 def test_lookup_reports_the_order_of_an_earlier_unanswered_attempt(
     client, monkeypatch, is_id_reused
 ):
@@ -289,6 +286,27 @@ def execute_without_answer(client, trader, is_relayed, operation=WITHDRAWAL):
         trader.execute_operation(operation)
     client.intercept = None
     return failure.value.digest
+
+
+def test_revocation_reports_its_success_after_two_unknown_outcomes(client, trader):
+    key = SigningKey.generate().public_key
+    trader.execute_operation(bexley.TradingKey(key))
+    revocation = bexley.RevokeTradingKey(key)
+    digest = execute_without_answer(client, trader, True, revocation)
+    wait_until(lambda: client.get_account(trader.account).next_nonce == 2)
+    trader.execute_operation(WITHDRAWAL)
+
+    def hide_other_outcomes(path, body, call):
+        if body or digest.hex() in path:
+            return call(path, body)
+        raise GatewayError("internal", "the answer was lost")
+
+    client.intercept = hide_other_outcomes
+    with pytest.raises(TransactionOutcomeUnknownError) as failure:
+        trader.execute_operation(revocation)
+    assert failure.value.digest != digest
+    client.intercept = None
+    assert trader.execute_operation(revocation).digest == digest
 
 
 def test_equal_payment_after_a_lookup_pays_again(client, trader):

@@ -6,13 +6,13 @@ import threading
 import time
 import urllib.parse
 from collections.abc import Callable, Collection, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from dataclasses import replace
 from pathlib import Path
 from typing import Any, TypeVar
 
 from . import views
-from .actions import Action, Request, SignedRequest
+from .actions import Action, Place, Request, SignedRequest
 from .anchor import AnchorFile
 from .chain_clock import ChainClock, is_ahead
 from .codec import decode_json, encode_borsh
@@ -48,7 +48,7 @@ from .transactions import (
     compute_transaction_digest,
     list_lookup_digests,
 )
-from .unresolved import UnresolvedRequests
+from .unresolved import OrderAttempts, UnresolvedRequests
 from .verifier import VerifiedFill, VerifiedTransaction, Verifier
 
 # The gateway can learn of a failure before it has indexed the block.
@@ -61,6 +61,7 @@ _REFRESH_ERROR_CODES = frozenset({"outcome_unknown", "request_refused", "request
 _LAST_ATTEMPT_TIMEOUT_S = 10
 # An index that is further behind its gateway has an old ledger clock.
 _MAX_INDEX_LAG_BLOCKS = 100
+# More lookups than this share a WebSocket.
 _LOOKUP_THREAD_COUNT = 64
 
 _Result = TypeVar("_Result")
@@ -236,21 +237,24 @@ class Client:
     def get_order(self, account: int, client_order_id: int) -> views.OrderLookup:
         """If this client's request for the order got no ack, this can wait until that has expired,
         and returns no earlier closed order with the same ID. `RequestOutcomeUnknownError` means
-        that the matchers may have forgotten the order."""
+        that the matchers may have forgotten the order, or show an earlier one instead."""
         deadline = time.monotonic() + self._timeout_s
         while True:
-            signed = self.unresolved_requests.find_by_order(account, client_order_id)
+            attempts = self.unresolved_requests.find_by_order(account, client_order_id)
             body = self._read(f"/accounts/{account}/orders/{client_order_id}")
             lookup = decode_json(views.OrderLookup, body)
-            if signed is None:
+            can_change = self.unresolved_requests.can_change_order(account, lookup)
+            if not (can_change or attempts):
                 self._check_generation(account, client_order_id, lookup)
                 return lookup
-            is_found = lookup.order and self.unresolved_requests.has_unique_id(signed.request)
-            if resolved := lookup if is_found else self._resolve_lookup(signed, lookup):
-                self.unresolved_requests.remove_order(account, client_order_id)
+            resolved = attempts and self._resolve_lookup(attempts, lookup)
+            if resolved and not can_change:
+                # The next lookup would also find the earlier order.
+                if resolved.order == lookup.order:
+                    self.unresolved_requests.remove_order(account, client_order_id)
                 return resolved
             if time.monotonic() > deadline:
-                message = f"the order log has not reached expires_at {signed.request.expires_at}"
+                message = "the order log has not reached the request's expires_at"
                 cause = GatewayError("unavailable", message)
                 raise RequestOutcomeUnknownError([client_order_id], cause)
             time.sleep(RETRY_INTERVAL_S)
@@ -412,8 +416,10 @@ class Client:
         signature = issuer_key.sign_value(SigningDomain.ISSUER_COMMAND, self.chain_id, command)
         return SignedIssuerCommand(command, issuer_key.public_key, signature)
 
-    def _read_status(self, timeout_s: float | None = None) -> views.Status:
-        status = self._gateways.select_gateway(timeout_s)
+    def _read_status(
+        self, timeout_s: float | None = None, needs_ledger: bool = True
+    ) -> views.Status:
+        status = self._gateways.select_gateway(timeout_s, needs_ledger)
         acked_generation = self._min_log_height >> views.GENERATION_HEIGHT_BITS
         self._book_generation = max(status.book_generation, acked_generation)
         return status
@@ -462,16 +468,17 @@ class Client:
             expiries = self._acked_expiries.setdefault(request.account, {})
             generation = request.book_generation
             expiries[generation] = max(expiries.get(generation, 0), request.expires_at)
-        self.unresolved_requests.remove_request(request)
+        self.unresolved_requests.record_ack(request, ack)
         self._resent_orders.record_ack(request, ack)
 
     def _check_resend(self, signed: SignedRequest) -> views.RequestAck | None:
         """Like `ResentOrders.check_resend`, but retries the lookups until `signed` expires."""
 
-        def fetch_acks(requests: list[Request]) -> None:
+        def fetch_acks(requests: list[Request]) -> set[int]:
             lifetime_s = (signed.request.expires_at - self._clock.get_log_time()) / 1e6
             timeout_s = max(lifetime_s, RETRY_INTERVAL_S)
             self._retry_call(lambda: self._fetch_acks(requests), _AMBIGUOUS_ERROR_CODES, timeout_s)
+            return {request.account for request in requests}
 
         try:
             return self._resent_orders.check_resend(signed.request, fetch_acks)
@@ -479,36 +486,52 @@ class Client:
             raise self._record_request_error(signed, error) from None
 
     def _fetch_acks(self, requests: list[Request]) -> None:
-        """Records the acks of those that have executed. After a failure, `requests` holds only
-        those whose lookup failed."""
-        status = self._read_status(FAILOVER_TIMEOUT_S)
+        """Records the acks of those that have executed. It leaves in `requests` only those whose
+        lookup failed, or whose key is not in `trader_keys`."""
+        status = self._read_status(FAILOVER_TIMEOUT_S, needs_ledger=False)
         if status.is_log_stale:
             raise GatewayError("unavailable", "no gateway has a current order log", "stale")
-        with ThreadPoolExecutor(_LOOKUP_THREAD_COUNT) as pool:
-            lookups = [(it, pool.submit(self._fetch_ack, it, status)) for it in requests]
-        requests[:] = [request for request, future in lookups if future.exception()]
-        for _, future in lookups:
-            future.result()
-
-    def _fetch_ack(self, request: Request, status: views.Status) -> None:
-        """Sends an expired copy, which cannot execute, but gets the ack of its `request_id`."""
         min_expiry = status.log_time_us - self._genesis.parameters.result_retention_us
-        if request.book_generation < status.book_generation or request.expires_at <= min_expiry:
-            return  # The matchers retain no ack.
-        if not (key := self.trader_keys.get(request.public_key)):
-            message = "it was not resent, since no Trader of this Client has the key for a lookup"
-            raise GatewayError("request_refused", message)
-        copy = replace(
-            request, expires_at=UnixTime(min(request.expires_at, status.log_time_us - 1))
-        )
-        signature = key.sign_value(SigningDomain.REQUEST, self.chain_id, copy)
-        try:
-            ack = self._post_request(SignedRequest(copy, signature), FAILOVER_TIMEOUT_S)
-        except GatewayError as error:
-            if error.code not in _DEFINITE_ERROR_CODES:
-                raise
-        else:
-            self._record_ack(request, ack)
+        retained = [
+            request
+            for request in requests
+            if request.book_generation >= status.book_generation and request.expires_at > min_expiry
+        ]
+        originals = [request for request in retained if request.public_key in self.trader_keys]
+        futures = self._submit_copies(originals, status.log_time_us)
+        requests[:] = [it for it in retained if it.public_key not in self.trader_keys]
+        failure = None
+        for request, future in zip(originals, futures, strict=True):
+            try:
+                self._record_ack(request, future.result())
+            except GatewayError as error:
+                if error.code not in _DEFINITE_ERROR_CODES:
+                    requests.append(request)
+                    failure = error
+        if failure:
+            raise failure
+
+    def _submit_copies(
+        self, requests: list[Request], log_time: int
+    ) -> list[Future[views.RequestAck]]:
+        """Sends expired copies, which cannot execute, but get the ack of their `request_id`."""
+
+        def sign_copy(request: Request) -> SignedRequest:
+            copy = replace(request, expires_at=UnixTime(min(request.expires_at, log_time - 1)))
+            key = self.trader_keys[request.public_key]
+            return SignedRequest(copy, key.sign_value(SigningDomain.REQUEST, self.chain_id, copy))
+
+        def submit_on_stream(url: str) -> list[Future[views.RequestAck]]:
+            with OrderStream(url, FAILOVER_TIMEOUT_S) as stream:
+                futures = [stream.submit_request(sign_copy(request)) for request in requests]
+                wait(futures, FAILOVER_TIMEOUT_S)
+            return futures
+
+        if len(requests) > _LOOKUP_THREAD_COUNT:
+            return self._gateways.run_attempt(submit_on_stream)
+        with ThreadPoolExecutor(_LOOKUP_THREAD_COUNT) as pool:
+            copies = map(sign_copy, requests)
+            return [pool.submit(self._post_request, copy, FAILOVER_TIMEOUT_S) for copy in copies]
 
     def _record_request_error(self, signed: SignedRequest, error: GatewayError) -> GatewayError:
         """Returns the exception for the caller. A refusal describes only one attempt."""
@@ -531,39 +554,68 @@ class Client:
                 raise RequestOutcomeUnknownError([order_id], cause)
 
     def _resolve_lookup(
-        self, signed: SignedRequest, lookup: views.OrderLookup
+        self, attempts: OrderAttempts, lookup: views.OrderLookup
     ) -> views.OrderLookup | None:
-        """Returns `None` while `signed` can still execute."""
-        request, generation = signed.request, lookup.book_generation
-        first = self.unresolved_requests.find_first_attempt(signed).request
-        retention_end = first.expires_at + self._genesis.parameters.result_retention_us
-        if generation > first.book_generation:
-            message = f"book_generation {first.book_generation} has ended"
+        """Returns `None` while one of `attempts` can still execute."""
+        order, requests = lookup.order, [signed.request for signed in attempts.requests]
+        has_retry = len(requests) > 1 or attempts.has_ineffective_ack
+        if order and attempts.is_id_reused is False and not has_retry:
+            return lookup
+        generations = [request.book_generation for request in requests]
+        retention_end = requests[0].expires_at + self._genesis.parameters.result_retention_us
+        if has_closure := lookup.book_generation > min(generations):
+            message = f"book_generation {min(generations)} has ended"
         elif lookup.time_us >= retention_end:
             message = f"result_retention_us ended at {retention_end}"
-        elif generation < request.book_generation or lookup.time_us <= request.expires_at:
-            return None
-        elif self.unresolved_requests.has_other_attempt(request):
-            return lookup
-        elif lookup.order and lookup.order.status != "resting" and not self._has_executed(signed):
+        elif lookup.book_generation < max(generations) or lookup.time_us <= requests[-1].expires_at:
+            is_duplicate = order and order.status == "resting" and attempts.has_ineffective_ack
+            return lookup if is_duplicate else None
+        elif order and self._is_earlier_order(order, attempts):
             return replace(lookup, order=None)
         else:
             return lookup
-        if lookup.order:
-            return lookup
+        if order:
+            may_be_earlier = attempts.is_id_reused and order.status != "resting" and not has_closure
+            # A retry that did nothing does not show what the forgotten first attempt did.
+            if not (may_be_earlier or (has_retry and _is_ineffective(order))):
+                return lookup
         cause = GatewayError("not_found", f"{message}, so only the account's fills can show it")
-        raise RequestOutcomeUnknownError(request.list_client_order_ids(), cause)
+        raise RequestOutcomeUnknownError(requests[-1].list_client_order_ids(), cause)
 
-    def _has_executed(self, expired: SignedRequest) -> bool:
+    def _is_earlier_order(self, order: views.Order, attempts: OrderAttempts) -> bool:
+        """Returns whether `order` is closed, and no request in `attempts` has executed. It raises
+        if some may have executed, but none is known to have placed `order`."""
+        if order.status == "resting" or attempts.is_id_reused is False:
+            return False
+        if attempts.has_ineffective_ack and _is_ineffective(order):
+            return False
+        may_have_executed = attempts.has_ineffective_ack or attempts.is_truncated
+        for signed in reversed(attempts.requests):
+            for result in self._fetch_order_results(signed, order.client_order_id):
+                if _may_have_placed(result, order):
+                    return False
+                may_have_executed = True
+        if may_have_executed:
+            cause = GatewayError("not_found", f"the lookup may show an earlier order: {order}")
+            raise RequestOutcomeUnknownError([order.client_order_id], cause)
+        return True
+
+    def _fetch_order_results(
+        self, expired: SignedRequest, order_id: int
+    ) -> list[views.ActionResult]:
         """A resend of an expired request executes nothing, and gets its retained ack."""
         try:
-            self._retry_call(lambda: self._post_request(expired, _LAST_ATTEMPT_TIMEOUT_S))
+            ack = self._retry_call(lambda: self._post_request(expired, _LAST_ATTEMPT_TIMEOUT_S))
         except GatewayError as error:
             if error.code in _DEFINITE_ERROR_CODES:
-                return False
+                return []
             order_ids = expired.request.list_client_order_ids()
             raise RequestOutcomeUnknownError(order_ids, error) from error
-        return True
+        return [
+            result
+            for action, result in zip(expired.request.actions, ack.results, strict=False)
+            if isinstance(action, Place) and action.client_order_id == order_id
+        ]
 
     def _fetch_outcome(self, digests: Sequence[bytes]) -> VerifiedTransaction:
         """Returns the verified outcome for the first of `digests` that the gateway has indexed."""
@@ -660,6 +712,19 @@ class Client:
     def _call(self, path: str, borsh: bytes | None = None, timeout_s: float | None = None) -> Any:
         body = None if borsh is None else json.dumps({"borsh": borsh.hex()}).encode()
         return self._gateways.call_path(path, body, timeout_s)
+
+
+def _is_ineffective(order: views.Order) -> bool:
+    """Returns whether `order` has neither filled nor rested."""
+    is_taker = order.time_in_force in ("ioc", "fok")
+    return order.status == "rejected" or (is_taker and not order.filled_lots)
+
+
+def _may_have_placed(result: views.ActionResult, closed: views.Order) -> bool:
+    """A rejection or an unfilled `ioc` does not replace the record of an earlier order."""
+    if result.type == "error":
+        return closed.status == "rejected"
+    return bool(result.resting_lots) or (result.filled_lots or 0) == closed.filled_lots
 
 
 def _has_current_ledger(status: views.Status) -> bool:

@@ -94,10 +94,13 @@ class Gateways:
         """`timeout_s` can only shorten `attempt_timeout_s`."""
         return self.run_attempt(lambda url: self._call_url(url + path, body, timeout_s), timeout_s)
 
-    def select_gateway(self, timeout_s: float | None = None) -> views.Status:
+    def select_gateway(
+        self, timeout_s: float | None = None, needs_ledger: bool = True
+    ) -> views.Status:
         """Moves to the first gateway that is ready, or else to the least stale one that answers.
 
         Returns its status. A stale gateway answers `/status` without an error.
+        Without `needs_ledger`, a current order log suffices.
         """
         statuses: dict[str, views.Status] = {}
         errors: list[GatewayError] = []
@@ -109,7 +112,7 @@ class Gateways:
                     raise
                 errors.append(error)
             else:
-                if statuses[url].is_ready:
+                if statuses[url].is_ready or not (needs_ledger or statuses[url].is_log_stale):
                     break
         if not statuses:
             raise min(errors, key=lambda error: error.code == "chain_mismatch")

@@ -30,11 +30,11 @@ class OrderStream:
         self,
         url: str,
         timeout_s: float,
-        check_resend: Callable[[SignedRequest], RequestAck | None],
-        on_ack: Callable[[Request, RequestAck], None],
-        on_error: Callable[[SignedRequest, GatewayError], GatewayError],
-        on_end: Callable[[list[SentRequest]], None],
-        should_fail_over: Callable[[set[int] | None], bool],
+        check_resend: Callable[[SignedRequest], RequestAck | None] = lambda _: None,
+        on_ack: Callable[[Request, RequestAck], None] = lambda *_: None,
+        on_error: Callable[[SignedRequest, GatewayError], GatewayError] = lambda _, error: error,
+        on_end: Callable[[list[SentRequest]], None] = lambda _: None,
+        should_fail_over: Callable[[set[int] | None], bool] = lambda _: False,
     ) -> None:
         """`on_error` returns the exception for the request's future.
 

@@ -7,10 +7,10 @@ connection ends before it arrives, the resent request would execute after the la
 import threading
 import time
 from collections import OrderedDict, defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass, field
 
-from .actions import Place, Request
+from .actions import Request
 from .errors import GatewayError
 from .views import RequestAck
 
@@ -18,7 +18,6 @@ _MAX_ENTRY_COUNT = 1 << 16
 # A gateway keeps relaying after a stream ends, and refuses an order 250 ms after its cancel.
 _LOOKUP_DELAY_S = 1
 _LOOKUP_LIFETIME_S = 1
-_LOOKUP_BATCH_SIZE = 64
 
 
 @dataclass
@@ -29,29 +28,23 @@ class SentRequest:
 
 
 @dataclass
+class _EndedStream:
+    """One lookup covers all its accounts, so that the resends precede their expiry."""
+
+    requests: Sequence[SentRequest]
+    lookup_at: float = field(default_factory=lambda: time.monotonic() + _LOOKUP_DELAY_S)
+    lookup_expires_at: float = 0
+    accounts_without_key: Collection[int] = ()
+
+
+@dataclass
 class _AccountRequests:
     """One account's requests on one stream, in order."""
 
+    stream: _EndedStream
     requests: list[SentRequest] = field(default_factory=list)
     # The index of the last request that has executed or was resent.
     min_resend_index: int = 0
-    lookup_at: float = field(default_factory=lambda: time.monotonic() + _LOOKUP_DELAY_S)
-    lookup_expires_at: float = 0
-
-    def look_up_acks(self, fetch_acks: Callable[[list[Request]], None]) -> None:
-        """Stops at the first batch without an ack, so that the resends precede their expiry. A
-        batch also has the next requests other than orders, which may have passed refused ones."""
-        for start in range(0, len(self.requests), _LOOKUP_BATCH_SIZE):
-            end = start + _LOOKUP_BATCH_SIZE
-            others = [
-                sent
-                for sent in self.requests[end:]
-                if not all(isinstance(action, Place) for action in sent.request.actions)
-            ]
-            batch = self.requests[start:end] + others[:_LOOKUP_BATCH_SIZE]
-            fetch_acks([sent.request for sent in batch if not sent.ack])
-            if not any(sent.ack for sent in self.requests[start:]):
-                return
 
 
 def _get_key(request: Request) -> tuple[int, bytes, int]:
@@ -69,7 +62,8 @@ class ResentOrders:
 
     def add_requests(self, requests: Sequence[SentRequest]) -> None:
         """`requests` are those of an ended stream, in order, from its first unanswered one."""
-        groups: dict[int, _AccountRequests] = defaultdict(_AccountRequests)
+        stream = _EndedStream(requests)
+        groups: dict[int, _AccountRequests] = defaultdict(lambda: _AccountRequests(stream))
         with self._lock:
             # The resends on this stream are no longer pending, so lookups decide them again.
             entries = (
@@ -77,7 +71,8 @@ class ResentOrders:
             )
             for group in {id(group): group for group, _ in entries}.values():
                 acked_indexes = (index for index, sent in enumerate(group.requests) if sent.ack)
-                group.min_resend_index, group.lookup_expires_at = max(acked_indexes, default=0), 0
+                group.min_resend_index = max(acked_indexes, default=0)
+                group.stream.lookup_expires_at = 0
             for sent in requests:
                 group = groups[sent.request.account]
                 index = len(group.requests)
@@ -95,20 +90,32 @@ class ResentOrders:
                 group.min_resend_index = max(group.min_resend_index, index)
 
     def check_resend(
-        self, request: Request, fetch_acks: Callable[[list[Request]], None]
+        self, request: Request, fetch_acks: Callable[[list[Request]], Collection[int]]
     ) -> RequestAck | None:
         """Returns the first ack, or `None` if `request` may be sent. Otherwise it raises.
 
-        `fetch_acks` calls `record_ack` for each of its requests that has executed.
+        `fetch_acks` calls `record_ack` for each of its requests that has executed. It returns
+        the accounts of those that it cannot look up.
         """
         with self._lock:
             entries = list(self._entries.get(_get_key(request), []))
         for group, index in entries:
-            is_decided = group.requests[index].ack or index == len(group.requests) - 1
-            if not is_decided and time.monotonic() >= group.lookup_expires_at:
-                time.sleep(max(group.lookup_at - time.monotonic(), 0))
-                group.look_up_acks(fetch_acks)
-                group.lookup_expires_at = time.monotonic() + _LOOKUP_LIFETIME_S
+            if group.requests[index].ack or index == len(group.requests) - 1:
+                continue
+            stream = group.stream
+            if time.monotonic() >= stream.lookup_expires_at:
+                time.sleep(max(stream.lookup_at - time.monotonic(), 0))
+                unanswered = [sent.request for sent in stream.requests if not sent.ack]
+                started_at = time.monotonic()
+                stream.accounts_without_key = fetch_acks(unanswered)
+                # The resends can take as long as their lookups did.
+                lifetime_s = _LOOKUP_LIFETIME_S + time.monotonic() - started_at
+                stream.lookup_expires_at = time.monotonic() + lifetime_s
+            if request.account in stream.accounts_without_key:
+                message = (
+                    "it was not resent, since no Trader of this Client has the key for a lookup"
+                )
+                raise GatewayError("request_refused", message)
         with self._lock:
             for group, index in entries:
                 if ack := group.requests[index].ack:

@@ -2,67 +2,121 @@
 
 import threading
 from collections import OrderedDict
+from dataclasses import dataclass, replace
+from typing import TypeVar
 
-from .actions import Place, Request, SignedRequest
+from .actions import Action, Place, Request, SignedRequest
+from .views import OrderLookup, RequestAck
 
 _MAX_ENTRY_COUNT = 1 << 16
+_MAX_ATTEMPT_COUNT = 64
+
+# An account, with a `request_id` or a `client_order_id`.
+_Key = tuple[int, int]
+_Value = TypeVar("_Value")
 
 
-def _list_keys(request: Request) -> list[tuple[str, int, int]]:
-    order_ids = [it.client_order_id for it in request.actions if isinstance(it, Place)]
-    order_keys = [("order", request.account, order_id) for order_id in order_ids]
-    return [("request", request.account, request.request_id), *order_keys]
+@dataclass(frozen=True)
+class OrderAttempts:
+    """The unresolved requests that place one order, by ascending `expires_at`."""
+
+    requests: tuple[SignedRequest, ...] = ()
+    # Whether `requests` lacks some between its first and its last.
+    is_truncated: bool = False
+    # Whether another request for the order has an ack, in which it neither filled nor rested.
+    has_ineffective_ack: bool = False
+    # Whether an earlier order had the same ID, or `None` if this client cannot tell.
+    is_id_reused: bool | None = None
+
+    def add_request(self, signed: SignedRequest) -> "OrderAttempts":
+        if signed in self.requests:
+            return self
+        requests = sorted((*self.requests, signed), key=lambda it: it.request.expires_at)
+        if is_full := len(requests) > _MAX_ATTEMPT_COUNT:
+            del requests[1]
+        return replace(self, requests=tuple(requests), is_truncated=self.is_truncated or is_full)
+
+
+def _list_order_keys(request: Request) -> list[_Key]:
+    orders = (action for action in request.actions if isinstance(action, Place))
+    return [(request.account, order.client_order_id) for order in orders]
+
+
+def _store_entry(entries: OrderedDict[_Key, _Value], key: _Key, value: _Value) -> None:
+    entries[key] = value
+    entries.move_to_end(key)
+    if len(entries) > _MAX_ENTRY_COUNT:
+        entries.popitem(last=False)
 
 
 class UnresolvedRequests:
     """Keeps the newest entries. It is thread-safe."""
 
     def __init__(self) -> None:
-        self._requests: OrderedDict[tuple[str, int, int], SignedRequest] = OrderedDict()
+        self._requests: OrderedDict[_Key, None] = OrderedDict()
+        self._orders: OrderedDict[_Key, OrderAttempts] = OrderedDict()
+        # The requests that amend or cancel an order.
+        self._order_changes: OrderedDict[_Key, OrderAttempts] = OrderedDict()
+        self._acked_orders: OrderedDict[_Key, bool] = OrderedDict()
         self._lock = threading.Lock()
 
     def __contains__(self, request: Request) -> bool:
-        return ("request", request.account, request.request_id) in self._requests
+        return (request.account, request.request_id) in self._requests
 
     def add_request(self, signed: SignedRequest) -> None:
         with self._lock:
-            for key in _list_keys(signed.request):
-                if (previous := self._requests.get(key, signed)) != signed:
-                    attempts = map(self.find_first_attempt, (previous, signed))
-                    first = min(attempts, key=lambda it: it.request.expires_at)
-                    self._requests["other_attempt", key[1], signed.request.request_id] = first
-                self._requests[key] = signed
-                self._requests.move_to_end(key)
-            while len(self._requests) > _MAX_ENTRY_COUNT:
-                self._requests.popitem(last=False)
+            _store_entry(self._requests, (signed.request.account, signed.request.request_id), None)
+            for key in _list_order_keys(signed.request):
+                initial = OrderAttempts(is_id_reused=self._acked_orders.get(key))
+                _store_entry(self._orders, key, self._orders.get(key, initial).add_request(signed))
+            actions: list[Action] = [
+                it for it in signed.request.actions if not isinstance(it, Place)
+            ]
+            for order_id in replace(signed.request, actions=actions).list_client_order_ids():
+                key = (signed.request.account, order_id)
+                changes = self._order_changes.get(key, OrderAttempts())
+                _store_entry(self._order_changes, key, changes.add_request(signed))
 
-    def remove_request(self, request: Request) -> None:
-        """Also removes an earlier request's entries for the same orders."""
+    def record_ack(self, request: Request, ack: RequestAck) -> None:
+        """An order that has filled or rests supersedes the other attempts with its ID."""
         with self._lock:
-            for key in _list_keys(request) if self._requests else []:
-                self._requests.pop(key, None)
+            self._requests.pop((request.account, request.request_id), None)
+            for action, result in zip(request.actions, ack.results, strict=False):
+                if not isinstance(action, Place):
+                    continue
+                key = (request.account, action.client_order_id)
+                _store_entry(self._acked_orders, key, True)
+                attempts = self._orders.pop(key, None)
+                if not attempts or result.filled_lots or result.resting_lots:
+                    continue
+                others = tuple(
+                    it for it in attempts.requests if it.request.request_id != request.request_id
+                )
+                if others:
+                    self._orders[key] = replace(attempts, requests=others, has_ineffective_ack=True)
 
-    def find_by_order(self, account: int, client_order_id: int) -> SignedRequest | None:
-        return self._requests.get(("order", account, client_order_id))
+    def find_by_order(self, account: int, client_order_id: int) -> OrderAttempts | None:
+        with self._lock:
+            return self._orders.get((account, client_order_id))
+
+    def can_change_order(self, account: int, lookup: OrderLookup) -> bool:
+        """Returns whether an unresolved request for a resting order can execute after `lookup`."""
+        if not lookup.order or lookup.order.status != "resting":
+            return False
+        changes = self._order_changes.get((account, lookup.order.client_order_id), OrderAttempts())
+        return any(
+            request in self
+            and request.book_generation == lookup.book_generation
+            and request.expires_at >= lookup.time_us
+            for request in (signed.request for signed in changes.requests)
+        )
 
     def mark_unique_id(self, account: int, client_order_id: int) -> None:
         """Records that no earlier order had `client_order_id`, if its request is unresolved."""
         with self._lock:
-            if signed := self.find_by_order(account, client_order_id):
-                self._requests["unique_id", account, signed.request.request_id] = signed
-
-    def has_unique_id(self, request: Request) -> bool:
-        return ("unique_id", request.account, request.request_id) in self._requests
-
-    def has_other_attempt(self, request: Request) -> bool:
-        """Returns whether another unresolved request may have placed one of its orders."""
-        return ("other_attempt", request.account, request.request_id) in self._requests
-
-    def find_first_attempt(self, signed: SignedRequest) -> SignedRequest:
-        """Returns the unresolved request for one of its orders that expires first."""
-        key = ("other_attempt", signed.request.account, signed.request.request_id)
-        return self._requests.get(key, signed)
+            if attempts := self._orders.get((account, client_order_id)):
+                self._orders[account, client_order_id] = replace(attempts, is_id_reused=False)
 
     def remove_order(self, account: int, client_order_id: int) -> None:
         with self._lock:
-            self._requests.pop(("order", account, client_order_id), None)
+            self._orders.pop((account, client_order_id), None)
