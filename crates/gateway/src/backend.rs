@@ -229,8 +229,10 @@ impl NodeBackend {
     async fn check_key_change(&self, account: AccountId, change: KeyChange) {
         let log_time = self.get_status().log_position.map(|position| position.log_time);
         let now = get_wall_time().max(log_time.unwrap_or_default());
+        // The previous key must not expire while one of its requests can be unanswered.
+        let keys = [(change.keys[0], now.max(change.max_expires_at)), (change.keys[1], now)];
         if change.max_expires_at <= now.add_us(MAX_REQUEST_LIFETIME_US)
-            && are_keys_listed(self, account, &change.keys).await == Some(true)
+            && are_keys_listed(self, account, &keys).await == Some(true)
         {
             self.key_queues.allow_overlap(change);
         }

@@ -24,6 +24,8 @@ use crate::{
 };
 
 const OUTCOME_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// The check of each approval hashes the whole proposal, so more than these need as many governors.
+const MAX_EXEMPT_APPROVAL_COUNT: usize = 8;
 
 type RelayResult = Result<FinalTransaction, ClientError>;
 
@@ -136,6 +138,20 @@ async fn find_indexed_outcome(
     Ok(Some(outcome.map(|effect| FinalTransaction { height, effect }).map_err(describe_failure)))
 }
 
+async fn check_approval_count(state: &SharedState, transaction: &Transaction) -> ApiResult<()> {
+    if let Transaction::Governance { approvals, .. } = transaction
+        && approvals.len() > MAX_EXEMPT_APPROVAL_COUNT
+        && let key_count = state.get_ledger().await?.governance.keys.len()
+        && approvals.len() > key_count
+    {
+        return Err(ApiError::for_argument(format!(
+            "the proposal has {} approvals, but the gateway's ledger has {key_count} governance keys",
+            approvals.len()
+        )));
+    }
+    Ok(())
+}
+
 /// After a lost answer the SDK downloads blocks for each transaction, which a burst makes too slow.
 async fn wait_for_indexed_outcome(state: &SharedState, transaction: &Transaction) -> RelayResult {
     loop {
@@ -157,7 +173,12 @@ pub async fn submit_transaction(
     Json(body): Json<SignedBytes>,
 ) -> JsonResult<TransactionResult> {
     let transaction = body.decode_value()?;
-    let result = match find_known_outcome(&state, &transaction).await {
+    let known_outcome = match check_approval_count(&state, &transaction).await {
+        Ok(()) => find_known_outcome(&state, &transaction).await,
+        // It may have executed under earlier governors.
+        Err(error) => Some(find_indexed_outcome(&state, &transaction).await?.ok_or(error)?),
+    };
+    let result = match known_outcome {
         Some(result) => {
             client.limits.submissions.add_weight(STORAGE_READ_WEIGHT);
             result

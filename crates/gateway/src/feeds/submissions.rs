@@ -8,7 +8,7 @@ use tokio_tungstenite::tungstenite::Message;
 use crate::{
     Backend,
     api::{SignedBytes, get_submission_weight},
-    limits::AddressLimits,
+    limits::{AddressLimits, RateLimit},
     request_outcome::{create_source_id, relay_request, resolve_failure},
 };
 
@@ -28,8 +28,13 @@ impl<'a> Submissions<'a> {
 
     /// Returns the answer if `bytes` is malformed.
     pub async fn submit_request(&mut self, id: u32, bytes: SignedBytes) -> Option<Message> {
-        let admission = self.admit_request(get_submission_weight(bytes.borsh.len())).await;
-        let signed: SignedRequest = match bytes.decode_value() {
+        let signed = bytes.decode_value::<SignedRequest>();
+        // An expired copy only looks an ack up, and must leave the budget to the resends after it.
+        let is_expired = (signed.as_ref().ok().zip(self.backend.get_status().log_position))
+            .is_some_and(|(signed, position)| signed.request.expires_at < position.log_time);
+        let budget = if is_expired { &self.limits.reads } else { &self.limits.submissions };
+        let admission = self.admit_request(budget, get_submission_weight(bytes.borsh.len())).await;
+        let signed = match signed {
             Ok(signed) => signed,
             Err(error) => return Some(encode_answer(id, Err(error))),
         };
@@ -45,9 +50,9 @@ impl<'a> Submissions<'a> {
         None
     }
 
-    async fn admit_request(&mut self, weight: u32) -> ApiResult<()> {
+    async fn admit_request(&mut self, budget: &RateLimit, weight: u32) -> ApiResult<()> {
         let admission = if self.answers.len() < MAX_PENDING_COUNT {
-            self.limits.submissions.take_weight(weight)
+            budget.take_weight(weight)
         } else {
             let message =
                 format!("a connection has at most {MAX_PENDING_COUNT} unanswered requests");

@@ -9,7 +9,7 @@ use std::{collections::HashSet, net::IpAddr, time::Duration};
 use bexley_api::{ApiError, ApiResult, ErrorCode};
 use bexley_client::get_wall_time;
 use bexley_types::{
-    AccountId, Ed25519PublicKey, Request,
+    AccountId, Ed25519PublicKey, Request, Timestamp,
     client_protocol::{AccountSelector, CallError, Query, Response},
 };
 use parking_lot::Mutex;
@@ -63,8 +63,8 @@ impl UnlistedKeyLimit {
         let key = (request.account, request.public_key);
         if !self.access_cache(|keys| keys.contains(&key)) {
             // A follower that cannot tell must not stop the relay.
-            if are_keys_listed(backend, request.account, &[request.public_key]).await == Some(false)
-            {
+            let keys = [(request.public_key, get_wall_time())];
+            if are_keys_listed(backend, request.account, &keys).await == Some(false) {
                 let message = "the gateway's ledger does not list public_key for the account, \
                     and this address has too many unanswered requests";
                 return Err(ApiError::new(ErrorCode::RateLimited, message));
@@ -87,22 +87,24 @@ impl UnlistedKeyLimit {
     }
 }
 
-/// Returns `None` if the follower is syncing or blocked.
+/// Each of `keys` has its least `expires_at`. Returns `None` if the follower is syncing or blocked.
 pub async fn are_keys_listed(
     backend: &dyn Backend,
     account: AccountId,
-    keys: &[Ed25519PublicKey],
+    keys: &[(Ed25519PublicKey, Timestamp)],
 ) -> Option<bool> {
     let selector = AccountSelector::Id(account);
     let query = Query::GetAccount { selector, min_height: Default::default() };
     match timeout(LOOKUP_TIMEOUT, backend.query(query)).await {
-        Ok(Response::Account { account: Some(view), .. }) => Some(keys.iter().all(|public_key| {
-            view.owner_key == *public_key
-                || view.trading_keys.iter().any(|key| {
-                    key.public_key == *public_key
-                        && key.expires_at.is_none_or(|time| time >= get_wall_time())
-                })
-        })),
+        Ok(Response::Account { account: Some(view), .. }) => {
+            Some(keys.iter().all(|(public_key, min_expiry)| {
+                view.owner_key == *public_key
+                    || view.trading_keys.iter().any(|key| {
+                        key.public_key == *public_key
+                            && key.expires_at.is_none_or(|time| time >= *min_expiry)
+                    })
+            }))
+        }
         Ok(Response::Error(CallError::Syncing)) | Err(_) => None,
         Ok(_) => Some(false),
     }

@@ -90,6 +90,23 @@ fn the_rate_limit_refuses_no_executed_request() {
     assert_eq!(socket.read_typed("ack")["data"], ack);
 }
 
+#[test]
+fn lookups_on_a_websocket_leave_the_budget_of_submissions_to_the_resend() {
+    let gateway = TestGateway::start_with(|_, settings| {
+        settings.max_weight_per_second = NonZeroU32::new(1).unwrap();
+    });
+    let signed = create_request(&gateway);
+    let mut expired = signed.clone();
+    expired.request.expires_at.0 -= 11 * SECOND_US;
+    let mut socket = gateway.wait_for_socket();
+    for (id, signed) in [&expired; 9].into_iter().chain([&signed]).enumerate() {
+        let borsh = hex::encode(encode_value(signed));
+        socket.send_message(&json!({ "op": "submit", "id": id, "borsh": borsh }));
+    }
+    let answer = std::iter::repeat_with(|| socket.read_unchecked()).find(|it| it["id"] == 9);
+    assert_eq!(answer.unwrap()["type"], "ack");
+}
+
 /// Posts a request whose block the follower lacks, and calls `end_lag` after the copy has failed.
 fn post_during_lag(error: SubmitError, end_lag: impl FnOnce(&mut ClusterState)) -> (u16, Value) {
     let gateway = TestGateway::start();

@@ -61,6 +61,36 @@ fn a_repeated_transaction_needs_no_block() {
 }
 
 #[test]
+fn a_repeated_transaction_is_relayed_while_the_index_is_rebuilt() {
+    let mut gateway = TestGateway::start();
+    let transfer = create_transfer(&gateway, 0, 1);
+    let expected = gateway.relay_value("/v1/transactions", &transfer, 200);
+    gateway.settle_fills();
+    let mut cluster = gateway.cluster.lock();
+    (cluster.first_local_height, cluster.archive_end_height) = (BlockHeight(9), BlockHeight(0));
+    cluster.remote_execution_height = Some(BlockHeight(2));
+    drop(cluster);
+    gateway.replace_gateway(true);
+    assert_eq!(gateway.relay_value("/v1/transactions", &transfer, 200), expected);
+}
+
+#[test]
+fn a_proposal_with_many_more_approvals_than_governors_is_not_relayed() {
+    let gateway = TestGateway::start();
+    let operation =
+        GovernanceOperation::SetMarketStatus { market: MarketId(0), status: MarketStatus::Halted };
+    let valid = gateway.cluster.lock().chain.create_proposal(operation);
+    let mut oversized = valid.clone();
+    let Transaction::Governance { approvals, .. } = &mut oversized else { unreachable!() };
+    approvals.resize(100, approvals[0]);
+    assert_eq!(
+        gateway.relay_value("/v1/transactions", &oversized, 400)["code"],
+        "invalid_argument"
+    );
+    gateway.relay_value("/v1/transactions", &valid, 200);
+}
+
+#[test]
 fn a_relayed_transaction_whose_answer_is_lost_gets_its_outcome_from_the_index() {
     let gateway = TestGateway::start();
     gateway.cluster.lock().loses_transaction_outcomes = true;
