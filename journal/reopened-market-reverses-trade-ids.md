@@ -12,4 +12,8 @@
   for each query. Trades after a past reopening get new IDs, so a bot may see those again.
 - **What remains:** IDs below 2^53 allow 32 runs. Beyond that, and while two markets of a pair are open, the former offsets apply.
   Candles cannot show two moves in one second.
+- **Why that stays open:** A smaller step changes released IDs, and an exact one needs the last fill of each run, which a gateway may have
+  deleted. A 33rd offset would make JavaScript merge IDs. The order of two runs within a second exists only in deleted fills. These
+  options were analysed, not built. `ids_ascend_after_32_changes_of_the_market` and `ids_ascend_after_several_deleted_changes_in_one_second`
+  are expected failures.
 - **Tests:** `test_trade_ids_ascend_after_a_market_is_reopened`, and those in `crates/adapter/src/trade_ids/tests.rs`.

@@ -107,3 +107,41 @@ async fn markets_with_interleaved_fills_keep_fixed_offsets() {
     periods.extend_to_present(&gateway).await.unwrap();
     assert_eq!([2, 3].map(|index| periods.get_trade_id(&fills[index])), [2, OFFSET_STEP + 2]);
 }
+
+#[tokio::test]
+async fn an_expired_fill_starts_no_period() {
+    let mut fills = create_history(&[0, 1, 0, 1, 0, 0], SECOND_US);
+    for index in [1, 5] {
+        fills[index].status = bexley_api::FillStatus::Expired;
+    }
+    let (gateway, mut periods) = (serve_history(&fills, 0).await, create_periods());
+    periods.extend_to_present(&gateway).await.unwrap();
+    let ids = [0, 2, 3, 4].map(|index| periods.get_trade_id(&fills[index]));
+    assert_eq!(ids, [1, 2, OFFSET_STEP + 2, 2 * OFFSET_STEP + 3]);
+}
+
+/// Compares the IDs of the last two `fills`. Between them, the adapter restarts, and the gateway
+/// deletes `deleted_count` fills.
+async fn assert_last_id_ascends(fills: &[Fill], deleted_count: usize) {
+    let mut ids = Vec::new();
+    for (fills, deleted_count) in [(&fills[..fills.len() - 1], 0), (fills, deleted_count)] {
+        let (gateway, mut periods) = (serve_history(fills, deleted_count).await, create_periods());
+        periods.extend_to_present(&gateway).await.unwrap();
+        ids.push(periods.get_trade_id(fills.last().unwrap()));
+    }
+    assert!(ids[0] < ids[1], "the trade IDs descend: {ids:?}");
+}
+
+/// A known issue: see `journal/reopened-market-reverses-trade-ids.md`.
+#[tokio::test]
+#[should_panic(expected = "the trade IDs descend")]
+async fn ids_ascend_after_32_changes_of_the_market() {
+    assert_last_id_ascends(&create_history(&[0, 1].repeat(17)[..33], SECOND_US), 0).await;
+}
+
+/// A known issue: see `journal/reopened-market-reverses-trade-ids.md`.
+#[tokio::test]
+#[should_panic(expected = "the trade IDs descend")]
+async fn ids_ascend_after_several_deleted_changes_in_one_second() {
+    assert_last_id_ascends(&create_history(&[0, 1, 0, 1, 1], 300_000), 4).await;
+}
