@@ -42,6 +42,8 @@ const LOST_BLOCK_RETRY_INTERVAL: Duration = Duration::from_secs(10);
 /// The interval between two listings of the store doubles from 16 rounds up to this.
 const MAX_LISTING_INTERVAL: Duration = Duration::from_secs(3_600);
 const ADOPTED_NAMES_PER_SYNC: usize = 4_096;
+/// The node replays every listed block after its snapshot, even if a download would be faster.
+const MAX_REPLAYED_BLOCK_COUNT: u64 = 4_096;
 
 #[derive(Clone, Copy)]
 pub struct MoverOptions {
@@ -51,6 +53,9 @@ pub struct MoverOptions {
     pub scrub_interval: Duration,
     /// A round counts as a failure each time that it stores nothing for this long.
     pub stall_timeout: Duration,
+    /// For this long after the start, an object that is far above the node's newest snapshot is not
+    /// adopted. Without peers, the node needs it after all.
+    pub snapshot_timeout: Duration,
 }
 
 /// Since the start of the process.
@@ -80,6 +85,9 @@ struct Worker {
     statistics: Arc<MoverStatistics>,
     next_listing_at: Instant,
     listing_interval: Duration,
+    snapshot_deadline: Instant,
+    /// For each tier, the lowest end key that the last listing found above `get_adoption_limit`.
+    deferred_end_keys: [Option<u64>; 2],
     /// Those that count as damaged only because a listing lacked them, so that a listing restores them.
     absent_objects: HashSet<ObjectName>,
     /// The settlement blocks that have moved since the last copy of a checkpoint.
@@ -113,6 +121,8 @@ impl Mover {
             statistics,
             next_listing_at: Instant::now(),
             listing_interval: 16 * options.poll_interval,
+            snapshot_deadline: Instant::now() + options.snapshot_timeout,
+            deferred_end_keys: [None; 2],
             absent_objects: HashSet::new(),
             uncheckpointed_bytes: 0,
             has_copied_checkpoint: false,
@@ -176,8 +186,12 @@ impl Worker {
             tiers.iter().for_each(|tier| self.sealed.retry_lost_blocks(*tier));
             self.next_retry_at = Instant::now() + LOST_BLOCK_RETRY_INTERVAL;
         }
+        let has_adoptable_object = tiers.iter().any(|tier| {
+            self.deferred_end_keys[*tier as usize]
+                .is_some_and(|key| key <= self.get_adoption_limit(*tier))
+        });
         // A directory that is not mounted yet lists as empty.
-        if Instant::now() >= self.next_listing_at {
+        if Instant::now() >= self.next_listing_at || has_adoptable_object {
             for tier in &tiers {
                 self.adopt_objects(*tier).await?;
             }
@@ -194,6 +208,15 @@ impl Worker {
         self.scrub_object(tiers[rand::random_range(..tiers.len())]).await
     }
 
+    /// Returns the highest end key of an object that the catalog may gain.
+    fn get_adoption_limit(&self, tier: Tier) -> u64 {
+        if Instant::now() >= self.snapshot_deadline {
+            return u64::MAX;
+        }
+        let snapshot_height = self.store.local.list_snapshots(tier).pop().unwrap_or_default();
+        snapshot_height.0.saturating_add(MAX_REPLAYED_BLOCK_COUNT)
+    }
+
     /// Lists this archive's objects that the catalog lacks, as after the loss of its disk. Their
     /// tags prove that it wrote them, so none is downloaded. It marks an empty or absent object as
     /// damaged.
@@ -207,6 +230,7 @@ impl Worker {
             .iter()
             .map(|(_, name)| **name)
             .collect();
+        let (end_key_limit, mut deferred_end_key) = (self.get_adoption_limit(tier), None);
         let listing = self.shared.bucket.list_objects(get_block_directory(tier));
         let mut pages = listing.try_chunks(ADOPTED_NAMES_PER_SYNC);
         while let Some(objects) = pages.try_next().await.map_err(|error| error.1)? {
@@ -223,11 +247,14 @@ impl Worker {
                     && !catalog.damaged_objects.contains(name)
                     && self.name_key.has_valid_tag(name)
             });
+            let deferred = names.extract_if(.., |name| name.end_key > end_key_limit);
+            deferred_end_key = deferred.map(|name| name.end_key).chain(deferred_end_key).min();
             if !names.is_empty() {
                 tracing::info!(?tier, object_count = names.len(), "found history objects");
                 self.record_objects(&names)?;
             }
         }
+        self.deferred_end_keys[tier as usize] = deferred_end_key;
         for name in unlisted {
             let mut catalog = self.shared.catalog.lock();
             if !catalog.damaged_objects.contains(&name) {

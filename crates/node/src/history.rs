@@ -12,6 +12,7 @@ use crate::{NodeConfig, NodeError, NodeRole};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const STALL_TIMEOUT: Duration = Duration::from_secs(150);
+const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(300);
 
 pub(crate) struct ArchiveHistory {
     store: Arc<TieredStore>,
@@ -50,6 +51,7 @@ impl ArchiveHistory {
             poll_interval: POLL_INTERVAL,
             scrub_interval,
             stall_timeout: STALL_TIMEOUT,
+            snapshot_timeout: SNAPSHOT_TIMEOUT,
         };
         Ok(Some(Self { store, options, statistics: Arc::default() }))
     }

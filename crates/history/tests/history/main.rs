@@ -21,6 +21,12 @@ const TIER: Tier = Tier::Settlement;
 const SEED: [u8; 32] = [7; 32];
 const CHAIN_ID: ChainId = ChainId([1; 32]);
 const NODE_KEY: Ed25519PublicKey = Ed25519PublicKey([2; 32]);
+const OPTIONS: MoverOptions = MoverOptions {
+    poll_interval: Duration::from_millis(10),
+    scrub_interval: Duration::from_secs(3_600),
+    stall_timeout: Duration::from_secs(3_600),
+    snapshot_timeout: Duration::from_secs(3_600),
+};
 
 struct Archive {
     _mover: Mover,
@@ -87,6 +93,13 @@ impl Fixture {
         scrub_interval: Duration,
         stall_timeout: Duration,
     ) -> Archive {
+        self.start_archive_with_options(
+            seed,
+            MoverOptions { scrub_interval, stall_timeout, ..OPTIONS },
+        )
+    }
+
+    fn start_archive_with_options(&self, seed: [u8; 32], options: MoverOptions) -> Archive {
         let directory = self.open_directory();
         let settings =
             HistorySettings { directory: Some(self.get_path("data/../a store")), s3: None };
@@ -95,8 +108,6 @@ impl Fixture {
         let (local, history) = (directory.get_store(), Arc::new(history.unwrap()));
         let store = Arc::new(TieredStore { local, history, tiers: vec![TIER] });
         let (writer, statistics) = (directory.start_writer(Box::new(|_| {})), Arc::default());
-        let poll_interval = Duration::from_millis(10);
-        let options = MoverOptions { poll_interval, scrub_interval, stall_timeout };
         let mover = Mover::start(
             store.clone(),
             writer.get_sealed_blocks(),
@@ -428,4 +439,38 @@ fn reads_each_object_that_a_listing_restores() {
     let archive = fixture.start_before_mount();
     let expected_heights = (13..31).step_by(2).map(|height| (height, height + 1));
     archive.wait_for_ranges(&Vec::from_iter([(1, 11)].into_iter().chain(expected_heights)));
+}
+
+/// The store has the objects `1..11`, `11..13` and `9_000..9_001`, and the data directory is empty.
+fn create_long_history_without_disk() -> Fixture {
+    let fixture = Fixture::new();
+    drop(fixture.move_first_segment());
+    fixture.move_second_segment();
+    let writer = fixture.open_directory().start_writer(Box::new(|_| {}));
+    writer.append_block(TIER, BlockHeight(9_000), create_block(9_000));
+    drop(writer);
+    let id = SnapshotId { tier: TIER, height: BlockHeight(13) };
+    fixture.open_directory().get_store().delete_snapshot(id);
+    fixture.move_segment(9_000..9_001);
+    fs::remove_dir_all(fixture.get_path("data")).unwrap();
+    fixture
+}
+
+#[test]
+fn adopts_a_long_history_only_after_a_snapshot() {
+    let fixture = create_long_history_without_disk();
+    let archive = fixture.start_archive_with_options(SEED, OPTIONS);
+    wait_until("the store is listed", || !list_ranges(&*archive.store).is_empty());
+    let recorded = fixture.open_for_command("data").list_block_ranges(TIER);
+    assert_eq!(recorded, [BlockHeight(1)..BlockHeight(13)]);
+    let id = SnapshotId { tier: TIER, height: BlockHeight(9_001) };
+    archive.store.write_snapshot(id, &mut [vec![1]].into_iter());
+    archive.wait_for_ranges(&[(1, 13), (9_000, 9_001)]);
+}
+
+#[test]
+fn adopts_a_long_history_if_no_snapshot_arrives() {
+    let fixture = create_long_history_without_disk();
+    let options = MoverOptions { snapshot_timeout: Duration::from_millis(200), ..OPTIONS };
+    fixture.start_archive_with_options(SEED, options).wait_for_ranges(&[(1, 13), (9_000, 9_001)]);
 }
