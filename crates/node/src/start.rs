@@ -34,8 +34,9 @@ use crate::{
     status::SharedStatus,
 };
 
-/// The threads that read stored blocks for subscriptions. They start on demand.
-const HISTORY_THREAD_COUNT: usize = 2;
+/// The threads that read stored blocks for subscriptions. They start on demand. At most two wait for
+/// the history store.
+const HISTORY_THREAD_COUNT: usize = 3;
 const CLIENT_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Returns once the ports are bound. The replica then loads its state on its own thread, while

@@ -42,6 +42,7 @@ pub(crate) struct Pacer {
     cpu_share: f64,
     /// The work that may start at once after a pause.
     max_burst: Duration,
+    max_active_count: usize,
 }
 
 /// A start time and an arrival index.
@@ -80,7 +81,16 @@ impl Pacer {
             busy_until: Instant::now(),
             trading_until: Instant::now(),
         };
-        Self { state: Mutex::new(state), cpu_share, max_burst }
+        Self {
+            state: Mutex::new(state),
+            cpu_share,
+            max_burst,
+            max_active_count: MAX_ACTIVE_TURN_COUNT,
+        }
+    }
+
+    pub fn with_max_active_count(self, max_active_count: usize) -> Self {
+        Self { max_active_count, ..self }
     }
 
     pub fn record_trading(&self) {
@@ -93,7 +103,7 @@ impl Pacer {
         loop {
             let start_at = {
                 let mut state = self.state.lock();
-                let is_next = state.active_count < MAX_ACTIVE_TURN_COUNT
+                let is_next = state.active_count < self.max_active_count
                     && state.waiters.keys().next() == Some(&waiter.key);
                 let start_at = state.busy_until - self.max_burst.div_f64(self.cpu_share);
                 if is_next && start_at <= Instant::now() {

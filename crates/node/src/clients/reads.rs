@@ -21,7 +21,7 @@ use tokio::sync::{Mutex, mpsc};
 
 use super::{
     Outbox,
-    pacer::{Flow, Pacer},
+    pacer::{Flow, Pacer, Turn},
 };
 use crate::{NodeConfig, context::NodeContext};
 
@@ -33,6 +33,8 @@ const MAX_FEED_BURST: Duration = Duration::from_millis(50);
 const MAX_QUEUED_READS_PER_CONNECTION: usize = 1_024;
 /// While this many reads wait on all connections, each connection may queue only one.
 const MAX_QUEUED_READ_COUNT: usize = 65_536;
+/// Below the counts of active turns and of blocking threads, so that a slow store leaves some free.
+const MAX_MOVED_READ_COUNT: usize = 2;
 
 /// The thread switches of a view or a stored block.
 const READ_COST: Duration = Duration::from_micros(30);
@@ -47,6 +49,8 @@ const SENT_BYTE_COST_NS: u64 = 2;
 /// The limits that all connections share.
 pub(crate) struct ReadLimits {
     reads: Pacer,
+    /// Admits the reads of a history store to `reads`. It limits only their count.
+    moved_reads: Pacer,
     /// Apart from `reads`, because clients learn of finality from new blocks.
     feeds: Pacer,
     queued_count: AtomicUsize,
@@ -56,6 +60,8 @@ impl ReadLimits {
     pub fn new(config: &NodeConfig) -> Self {
         Self {
             reads: Pacer::new(CPU_SHARE, MAX_READ_BURST),
+            moved_reads: Pacer::new(CPU_SHARE, MAX_READ_BURST)
+                .with_max_active_count(MAX_MOVED_READ_COUNT),
             feeds: Pacer::new(CPU_SHARE * config.count_client_threads() as f64, MAX_FEED_BURST),
             queued_count: AtomicUsize::new(0),
         }
@@ -65,20 +71,33 @@ impl ReadLimits {
         self.reads.record_trading();
         self.feeds.record_trading();
     }
+
+    /// Returns the turns of `reads` and of `moved_reads`, for the flows in that order.
+    async fn wait_for_turns<'a>(
+        &'a self,
+        [read_flow, moved_flow]: &'a mut [Flow; 2],
+        is_moved: bool,
+    ) -> (Turn<'a>, Option<Turn<'a>>) {
+        let mut moved_turn = None;
+        if is_moved {
+            moved_turn.insert(self.moved_reads.wait_for_turn(moved_flow).await).cost = READ_COST;
+        }
+        (self.reads.wait_for_turn(read_flow).await, moved_turn)
+    }
 }
 
 /// Sends to one connection, at the pace of the node's limits.
 pub(crate) struct PacedSender {
     context: Arc<NodeContext>,
     pub outbox: Arc<Outbox>,
-    read_flow: Mutex<Flow>,
+    read_flows: Mutex<[Flow; 2]>,
     feed_flow: Mutex<Flow>,
 }
 
 impl PacedSender {
     pub(super) fn new(context: Arc<NodeContext>, outbox: Arc<Outbox>, source: IpAddr) -> Self {
-        let [read_flow, feed_flow] = [(); 2].map(|()| Mutex::new(Flow::new(source)));
-        Self { context, outbox, read_flow, feed_flow }
+        let read_flows = Mutex::new([source; 2].map(Flow::new));
+        Self { context, outbox, read_flows, feed_flow: Mutex::new(Flow::new(source)) }
     }
 
     /// Sends an encoded response that all subscribers share.
@@ -91,16 +110,18 @@ impl PacedSender {
     }
 
     /// `load` returns the number of bytes that it read, and an encoded response. If it returns
-    /// `None`, so does this.
+    /// `None`, so does this. `is_moved` if it may wait for the history store.
     pub async fn send_loaded_item(
         &self,
         call_id: u64,
         fixed_cost: Duration,
+        is_moved: bool,
         load: impl Future<Output = Option<(usize, Bytes)>>,
     ) -> Option<()> {
-        let mut flow = self.read_flow.lock().await;
+        let mut flows = self.read_flows.lock().await;
         self.outbox.wait_for_capacity().await;
-        let mut turn = self.context.read_limits.reads.wait_for_turn(&mut flow).await;
+        let (mut turn, _moved_turn) =
+            self.context.read_limits.wait_for_turns(&mut flows, is_moved).await;
         turn.cost = READ_COST + fixed_cost;
         let (loaded_bytes, response) = load.await?;
         turn.cost += estimate_byte_cost(loaded_bytes, response.len());
@@ -169,7 +190,7 @@ async fn answer_read(sender: &PacedSender, call_id: u64, mut query: Query) {
         Some((encoded.len(), encoded.into()))
     };
     let fixed_cost = if is_proof { BALANCE_PROOF_COST } else { Duration::ZERO };
-    sender.send_loaded_item(call_id, fixed_cost, load).await;
+    sender.send_loaded_item(call_id, fixed_cost, false, load).await;
 }
 
 /// Accounts and the ledger stay readable on a halted chain, because cancels and withdrawals need
@@ -191,4 +212,33 @@ fn check_freshness(context: &NodeContext, query: &Query) -> Result<(), CallError
 /// A proof or a header names its own block, and so stays true.
 fn reads_current_state(query: &Query) -> bool {
     !matches!(query, Query::GetBalanceProof { .. } | Query::GetFinalHeader { .. })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{future::pending, net::SocketAddr};
+
+    use tokio::time::{sleep, timeout};
+
+    use super::*;
+    use crate::NodeRole;
+
+    #[tokio::test(start_paused = true)]
+    async fn reads_of_a_slow_history_store_leave_turns_for_other_reads() {
+        let address = SocketAddr::from(([127, 0, 0, 1], 0));
+        let config = NodeConfig::new("archive", NodeRole::Validator, address, address);
+        let limits = Arc::new(ReadLimits::new(&config));
+        let create_flows = || [address.ip(); 2].map(Flow::new);
+        for _ in 0..10 {
+            let (limits, mut flows) = (Arc::clone(&limits), create_flows());
+            tokio::spawn(async move {
+                let _turns = limits.wait_for_turns(&mut flows, true).await;
+                pending::<()>().await;
+            });
+        }
+        sleep(Duration::from_secs(1)).await;
+        let mut flows = create_flows();
+        let turns = timeout(Duration::from_millis(1), limits.wait_for_turns(&mut flows, false));
+        assert!(turns.await.is_ok());
+    }
 }

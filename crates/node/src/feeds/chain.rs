@@ -102,7 +102,12 @@ impl ChainFeed {
         let encode =
             move |byte_count, block: SharedBlock| (byte_count, block.encode_response(market));
         let load = self.load_block(height, encode);
-        subscriber.sender.send_loaded_item(subscriber.call_id, Duration::ZERO, load).await.is_some()
+        let is_moved = height < self.store.get_moved_end(self.tier);
+        subscriber
+            .sender
+            .send_loaded_item(subscriber.call_id, Duration::ZERO, is_moved, load)
+            .await
+            .is_some()
     }
 
     /// Reads, decodes and converts a block off the reactor. `convert_block` also gets its stored size.
