@@ -1,9 +1,10 @@
 //! `bexley audit` and `bexley export`.
 
 use std::{
-    fs::File,
+    fs::Permissions,
     io::Write,
     num::NonZero,
+    os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
 };
 
@@ -148,11 +149,15 @@ fn create_proof_writer(directory: PathBuf) -> Result<Box<ProofHandler<'static>>>
         let document = ProofDocument::new(ProofFile::Withdrawal(proof.into()), handovers);
         let path = directory.join(format!("withdrawal-{sequence}.json"));
         let content = serde_json::to_vec(&document)?;
-        File::create(&path)
-            .and_then(|mut file| {
-                file.write_all(&content)?;
-                sync_output_file(&file, &path)
-            })
-            .with_context(|| format!("cannot write {}", path.display()))
+        // An interruption must leave the file of an earlier export. The umask applies to the mode.
+        (tempfile::Builder::new()
+            .permissions(Permissions::from_mode(0o666))
+            .tempfile_in(&directory))
+        .and_then(|mut file| {
+            file.write_all(&content)?;
+            file.as_file().sync_all()?;
+            sync_output_file(&file.persist(&path)?, &path)
+        })
+        .with_context(|| format!("cannot write {}", path.display()))
     }))
 }

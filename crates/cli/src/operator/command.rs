@@ -177,7 +177,8 @@ impl InitNode {
         let path = self.directory.join(CONFIG_FILE);
         create_directory(&self.directory)?;
         create_file(&path, config.render_toml()?.as_bytes())?;
-        let node_key = NodeKeys::for_config(&NodeConfig::load(&path)?).ensure_node_key()?;
+        let create_key = || NodeKeys::for_config(&NodeConfig::load(&path)?).ensure_node_key();
+        let node_key = create_key().inspect_err(|_| _ = std::fs::remove_file(&path))?;
         let text = format!("Wrote {}\nNode key: {node_key}", path.display());
         output.print_result(&json!({ "config": path, "node_key": node_key }), text)
     }

@@ -8,7 +8,7 @@ use serde_json::json;
 
 use crate::{
     history_support::get_data_path,
-    support::{TestCluster, wait_until},
+    support::{EXECUTABLE, TestCluster, wait_until},
 };
 
 fn export_rows(test: &TestCluster, arguments: &str) -> Vec<Vec<String>> {
@@ -124,6 +124,22 @@ fn an_export_to_stdout_appends_to_a_file() {
         assert!(test.create_command(&arguments).stdout(file).output().unwrap().status.success());
         assert_eq!(fs::read_to_string(&path).unwrap(), expected, "{kind}");
     }
+}
+
+#[test]
+fn a_failed_export_keeps_an_earlier_proof() {
+    let test = TestCluster::start("");
+    test.call("account withdraw --account 2 --asset 0 --amount 13 --destination bank");
+    let arguments = "withdrawals --proof-directory proofs";
+    wait_until("the archive has it", || export_rows(&test, arguments).len() == 1);
+    let script = format!(
+        "trap '' XFSZ; ulimit -f 0; exec \"$0\" export {arguments} --output rows.csv --directory net"
+    );
+    let mut command = std::process::Command::new("sh");
+    command.args(["-c", &script, EXECUTABLE]).current_dir(test.get_path(""));
+    let output = command.env("HOME", test.get_path("")).output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("withdrawal-1.json"), "{output:?}");
+    test.call("proof verify proofs/withdrawal-1.json");
 }
 
 fn check_proofs(test: &TestCluster) {

@@ -359,6 +359,21 @@ fn refuses_an_invalid_symbol_before_it_is_signed() {
 }
 
 #[test]
+fn a_command_that_failed_at_its_second_file_can_be_repeated() {
+    let network = Network::create_records();
+    let workspace = &network.workspace;
+    for (command, name) in [
+        (network.assemble_command.as_str(), "genesis.json"),
+        ("admin init-node --directory . --name new --role validator", "keys"),
+    ] {
+        std::os::unix::fs::symlink("absent", workspace.get_path(name)).unwrap();
+        workspace.assert_failure(command, name);
+        fs::remove_file(workspace.get_path(name)).unwrap();
+        workspace.run_json(command);
+    }
+}
+
+#[test]
 fn every_command_refuses_a_genesis_with_an_unproven_key() {
     let workspace = Workspace::new();
     let ports = reserve_ports(10).unwrap();

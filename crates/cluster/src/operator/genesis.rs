@@ -54,7 +54,8 @@ impl GenesisDraft {
         });
         check_genesis(&header, &chunks, verify_genesis_cached)?;
         write_snapshot_file(&paths[1], &mut chunks.into_iter())?;
-        create_json_file(&paths[0], &header)?;
+        create_json_file(&paths[0], &header)
+            .inspect_err(|_| _ = std::fs::remove_file(&paths[1]))?;
         Ok(header)
     }
 }
