@@ -9,5 +9,10 @@
 - **Limit:** The unlinked blocks stay only where they are. The epoch's retired keys could have forged them, and an archive cannot know that the
   sealed block is lost for good. The simulator required a copy of them, against the guarantee that a sealed epoch's block is stored only as
   an ancestor of the sealed one. It now exempts exactly those, and the seed passes with that change alone.
+- **Independent check:** Another model accepted the fix and the exemption. The exemption ends at a block that the archive holds and at the
+  epoch's start, and the check before each pruning is unchanged. It narrows one promise: an archive cannot repair such an ancestor although a
+  peer holds it, which the guarantees now say. The check found a second cause: an archive refused even the sealed block unless its parent came
+  in the same response, which fails if the parent is lost or the sealed block exceeds the response limit. A block that a seal names now needs no parent.
 - **Cost:** None.
-- **Test:** Simulator `an_archive_fetches_the_epochs_before_one_whose_sealed_block_is_lost`.
+- **Test:** Simulator `an_archive_fetches_the_epochs_before_one_whose_sealed_block_is_lost`,
+  `an_archive_fetches_a_sealed_block_whose_parent_and_child_are_lost`.

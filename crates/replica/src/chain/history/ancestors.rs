@@ -71,7 +71,8 @@ impl<P: Payload> AncestorVerifier<P> {
             .filter(|_| generation < BookGeneration::from_log_height(committed_height))
             .filter(|last| self.epochs.is_trusted_alone(last) == Some(true))?;
         // The empty descendants of an epoch's last block have proofs, but are not in the log.
-        let is_in_log = !last.ends_epoch() || last.parent_view.0 == 0 || {
+        let is_sealed = self.epochs.is_sealed(last.epoch);
+        let is_in_log = is_sealed || !last.ends_epoch() || last.parent_view.0 == 0 || {
             let parent = encoded_blocks.get(1).and_then(|bytes| decode_header::<P>(bytes));
             let parent = parent.or_else(|| read_header(BlockHeight(last.height.0.checked_sub(1)?)));
             parent.is_some_and(|it| it.compute_digest() == last.parent_digest && !it.ends_epoch())

@@ -1,6 +1,6 @@
 //! What the ledger says about the order log's epochs, whose retired keys can finalize any block.
 
-use bexley_types::{BlockHeader, BlockHeight, client_protocol::EpochStart};
+use bexley_types::{BlockHeader, BlockHeight, Epoch, client_protocol::EpochStart};
 
 /// Where each epoch starts. It is empty for the settlement chain.
 #[derive(Clone, Default)]
@@ -37,6 +37,10 @@ impl EpochBounds {
             true => sealed_ends.filter(|end| *end <= end_height).max().unwrap_or(anchor_height),
             false => end_height,
         }
+    }
+
+    pub fn is_sealed(&self, epoch: Epoch) -> bool {
+        matches!(self.0.get(epoch.0 as usize + 1), Some(EpochStart::Handover { .. }))
     }
 
     /// Returns whether a final block counts without a descendant: a seal names it, or its epoch was
