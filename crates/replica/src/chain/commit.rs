@@ -34,7 +34,7 @@ impl<A: Application> Chain<A> {
         context: &mut Context<'_>,
         application: &mut A,
     ) -> bool {
-        if std::mem::take(&mut self.resumes_replay) {
+        if std::mem::take(&mut self.resumes_replay) || self.take_replay_retry(context) {
             self.replay_stored_blocks(context, application);
         }
         let Some(next) = self.find_next_final_block(context.now, application) else { return false };

@@ -100,6 +100,7 @@ pub(crate) struct Chain<A: Application> {
     executed_height: BlockHeight,
     /// Whether stored blocks may follow the committed one.
     resumes_replay: bool,
+    replay_retried_at: MonotonicTime,
     /// See `set_halted`.
     is_halted: bool,
     startup: Option<Startup<A::Payload>>,
@@ -131,6 +132,7 @@ impl<A: Application> Chain<A> {
             server: Server::new(),
             executed_height: snapshot_height,
             resumes_replay: false,
+            replay_retried_at: context.now,
             is_halted: false,
             startup: None,
             state: ChainState {

@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
-use bexley_types::{BlockHeight, Tier};
+use bexley_types::{BlockHeight, SECOND_US, Tier};
 
 use super::{Application, Chain, CommitSource, history::History};
 use crate::{ChainRecord, context::Context};
 
 /// The limit on replayed blocks that await execution.
 const MAX_QUEUED_REPLAY_BLOCK_COUNT: u64 = 32;
+const REPLAY_RETRY_INTERVAL_US: u64 = 5 * SECOND_US;
 
 /// What a chain holds from its creation until it has replayed the stored blocks.
 pub(super) struct Startup<P> {
@@ -54,6 +55,18 @@ impl<A: Application> Chain<A> {
         while self.replay_next_block(context, application) {}
         self.checkpoints.set_skips_published(false);
         self.checkpoints.poll::<A>(context);
+    }
+
+    /// Returns whether commits have stalled before a stored block. A read error may have ended the
+    /// replay there, also on every peer.
+    pub(super) fn take_replay_retry(&mut self, context: &Context<'_>) -> bool {
+        let since = self.replay_retried_at.max(self.state.committed_at);
+        if context.now.get_us_since(since) < REPLAY_RETRY_INTERVAL_US || !self.accepts_blocks() {
+            return false;
+        }
+        self.replay_retried_at = context.now;
+        let runs = context.environment.store.list_block_ranges(A::TIER);
+        runs.iter().any(|run| run.contains(&self.get_height().next()))
     }
 
     /// Returns whether it committed a block.
