@@ -31,12 +31,19 @@ fn can_follow(committed: &BlockHeader, epoch: Epoch) -> bool {
     epoch > committed.epoch || (epoch == committed.epoch && !committed.ends_epoch())
 }
 
+fn is_distant(state: &ChainState, height: BlockHeight) -> bool {
+    height.0.saturating_sub(state.get_height().0) > MAX_PROOF_DISTANCE
+}
+
 pub(super) struct Backlog<A: Application> {
     pool: BlockPool<A::Payload>,
     /// The blocks above the committed one that are known to be final.
     proofs: BTreeMap<BlockHeight, (Digest, FinalityProof)>,
     /// The greatest height that is known to be final, with or without a proof here.
     final_height: BlockHeight,
+    /// The last one that was beyond `MAX_PROOF_DISTANCE`. Consensus reports it only once, and no peer
+    /// may have committed its block.
+    distant_finalization: Option<(BlockHeight, VoteCertificate)>,
     fetcher: Fetcher,
 }
 
@@ -46,6 +53,7 @@ impl<A: Application> Backlog<A> {
             pool: BlockPool::new(),
             proofs: BTreeMap::new(),
             final_height: BlockHeight(0),
+            distant_finalization: None,
             fetcher: Fetcher::default(),
         }
     }
@@ -158,6 +166,8 @@ impl<A: Application> Backlog<A> {
 
     pub fn record_finalization(&mut self, state: &ChainState, certificate: VoteCertificate) {
         if let Vote::Finalize(block) = certificate.vote {
+            self.distant_finalization =
+                is_distant(state, block.height).then(|| (block.height, certificate.clone()));
             let proof = FinalityProof { descendants: Vec::new(), certificate };
             self.record_proof(state, block.height, block.digest, proof);
         }
@@ -177,7 +187,7 @@ impl<A: Application> Backlog<A> {
             return false;
         }
         self.record_final_height(height);
-        if height.0 - committed.height.0 > MAX_PROOF_DISTANCE {
+        if is_distant(state, height) {
             return false;
         }
         // The empty descendants of an epoch's last block share heights with the next epoch.
@@ -208,6 +218,11 @@ impl<A: Application> Backlog<A> {
         state: &ChainState,
         application: &A,
     ) -> Option<CompleteBlock<A::Payload>> {
+        if let Some((_, certificate)) =
+            self.distant_finalization.take_if(|(height, _)| !is_distant(state, *height))
+        {
+            self.record_finalization(state, certificate);
+        }
         let next_height = state.get_height().next();
         loop {
             let (&height, (digest, proof)) = self.proofs.first_key_value()?;
