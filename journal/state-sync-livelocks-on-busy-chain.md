@@ -21,5 +21,5 @@
   leave. Peers keep a superseded snapshot for at most 15 minutes.
 - **Tests:** Simulator `a_validator_replays_blocks_on_a_slow_link`, and the same for `a_matcher`;
   `a_slow_link_gets_no_more_requests_than_it_can_answer`; `a_registered_peers_frame_may_outlast_the_timeout_while_it_advances`.
-- **One slow seed:** `a_matcher_replays_blocks_on_a_slow_link` misses its 120 s on seed 5, 1 of 46. That link has only 1.5 times a member's
-  traffic, and the node is current after 150 s.
+- **One slow seed:** `a_matcher_replays_blocks_on_a_slow_link` missed its 120 s on seed 5, 1 of 46, because of
+  [another bug](follower-congests-its-link.md).

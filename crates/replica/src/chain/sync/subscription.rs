@@ -1,22 +1,33 @@
 //! Keeps a follower subscribed to one member's announcements, and moves on from a silent one.
 
+use std::collections::VecDeque;
+
 use bexley_types::{MonotonicTime, NodeKey, SECOND_US};
 
 use crate::{ChainMessage, chain::Application, context::Context};
 
 const RENEWAL_INTERVAL_US: u64 = SECOND_US;
+/// On a congested link, a publisher's announcements queue behind those of the previous ones. Each
+/// replacement adds a lease that sends every block again, so it is put off while any arrive.
+const MAX_SILENT_RENEWAL_COUNT: u32 = 10;
+const MAX_FORMER_PUBLISHER_COUNT: usize = 32;
 
 #[derive(Default)]
 pub(super) struct Subscription {
     publisher: Option<NodeKey>,
+    /// The last `MAX_FORMER_PUBLISHER_COUNT` that were silent, newest first.
+    former_publishers: VecDeque<NodeKey>,
     next_renewal_at: MonotonicTime,
     has_announcement_since_renewal: bool,
+    has_other_announcement: bool,
+    silent_renewal_count: u32,
 }
 
 impl Subscription {
     /// `sender` announced a block that is not far behind the committed one.
     pub fn record_announcement(&mut self, sender: NodeKey) {
         self.has_announcement_since_renewal |= self.publisher == Some(sender);
+        self.has_other_announcement |= self.former_publishers.contains(&sender);
     }
 
     pub fn handle_link_loss(&mut self, peer: &NodeKey) {
@@ -25,7 +36,7 @@ impl Subscription {
         }
     }
 
-    /// Returns whether it has just replaced a publisher that was silent or disconnected.
+    /// Returns whether a renewal has just found the publisher silent or disconnected.
     pub fn poll<A: Application>(
         &mut self,
         context: &mut Context<'_>,
@@ -37,10 +48,48 @@ impl Subscription {
         }
         let is_silent =
             !std::mem::take(&mut self.has_announcement_since_renewal) || self.publisher.is_none();
-        if is_silent {
+        self.silent_renewal_count = if is_silent { self.silent_renewal_count + 1 } else { 0 };
+        let may_be_queued = std::mem::take(&mut self.has_other_announcement)
+            && self.publisher.is_some()
+            && self.silent_renewal_count < MAX_SILENT_RENEWAL_COUNT;
+        if is_silent && !may_be_queued {
+            self.former_publishers.truncate(MAX_FORMER_PUBLISHER_COUNT - 1);
+            self.publisher.inspect(|publisher| self.former_publishers.push_front(*publisher));
+            self.silent_renewal_count = 0;
             self.publisher = context.environment.choose_peer(members);
         }
         A::send_message(context, self.publisher, ChainMessage::Subscribe { with_payloads });
         is_silent
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bexley_types::Ed25519PublicKey;
+
+    use super::*;
+    use crate::{settlement::SettlementApplication, tests::Fixture};
+
+    #[test]
+    fn keeps_a_silent_publisher_while_a_former_ones_announcements_arrive() {
+        let (mut fixture, mut subscription) = (Fixture::new(), Subscription::default());
+        let [first, second, third] = [1, 2, 3].map(|byte| Ed25519PublicKey([byte; 32]));
+        let mut renew_subscription = |subscription: &mut Subscription, candidate| {
+            fixture.now = fixture.now.add_us(RENEWAL_INTERVAL_US);
+            subscription.poll::<SettlementApplication>(
+                &mut fixture.create_context(),
+                &[candidate],
+                true,
+            );
+            subscription.publisher.unwrap()
+        };
+        for candidate in [first, second] {
+            assert_eq!(renew_subscription(&mut subscription, candidate), candidate);
+        }
+        for renewal_count in 1..=MAX_SILENT_RENEWAL_COUNT {
+            subscription.record_announcement(first);
+            let expected = if renewal_count < MAX_SILENT_RENEWAL_COUNT { second } else { third };
+            assert_eq!(renew_subscription(&mut subscription, third), expected);
+        }
     }
 }
