@@ -62,14 +62,22 @@ impl Simulation {
         self.convergence.goal_set_at_us = self.get_now_us();
         self.convergence.required_heights = [Tier::Settlement, Tier::OrderLog]
             .map(|tier| self.checkers.chains.get_tip(tier).height);
+        self.clients.is_stopped = true;
         match self.convergence.goal {
             Goal::Rotations => self.convergence.goal = Goal::Probe,
             Goal::Probe => self.convergence.goal = Goal::ViewCount,
             Goal::ViewCount => self.convergence.goal = Goal::Resolution,
-            Goal::Resolution => self.convergence.goal = Goal::Nodes,
-            Goal::Nodes => self.convergence.is_complete = true,
+            Goal::Resolution => {
+                self.convergence.goal = Goal::Nodes;
+                let archive_count = self.conditions.stopped_archives.len() as u64;
+                self.coverage.add_count("fault.archive_down_during_goals", archive_count);
+                self.end_archive_outage();
+            }
+            Goal::Nodes => match self.scenario.second_round.take() {
+                Some(round) => self.schedule_second_round(round),
+                None => self.convergence.is_complete = true,
+            },
         }
-        self.clients.is_stopped = true;
     }
 
     fn find_unmet_condition(&mut self) -> CheckResult<Option<UnmetCondition>> {
@@ -92,6 +100,7 @@ impl Simulation {
             }
             Goal::Nodes => {
                 self.restart_block_holders();
+                self.update_standby_configs();
                 for node in self.list_nodes(|node| node.is_deployed && !node.is_byzantine) {
                     if let Some(condition) = self.find_unmet_node_condition(node)? {
                         return Ok(Some(condition));

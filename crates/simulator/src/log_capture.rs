@@ -7,18 +7,26 @@ use std::{
 
 use tracing::{Event, Level, Metadata, Subscriber, field::Field, span};
 
-#[derive(Clone, Default)]
-pub(crate) struct LogCapture(Arc<Mutex<Vec<(Level, String)>>>);
+#[derive(Clone)]
+pub(crate) struct LogCapture {
+    lines: Arc<Mutex<Vec<(Level, String)>>>,
+    /// No check reads a line of that level, and formatting them is slow.
+    skips_trace_level: bool,
+}
 
 impl LogCapture {
+    pub fn new(verbosity: u8) -> Self {
+        Self { lines: Arc::default(), skips_trace_level: verbosity == 0 }
+    }
+
     pub fn take_lines(&self) -> Vec<(Level, String)> {
-        std::mem::take(&mut self.0.lock().expect("no thread panics with the lock"))
+        std::mem::take(&mut self.lines.lock().expect("no thread panics with the lock"))
     }
 }
 
 impl Subscriber for LogCapture {
     fn enabled(&self, metadata: &Metadata<'_>) -> bool {
-        metadata.is_event()
+        metadata.is_event() && !(self.skips_trace_level && *metadata.level() == Level::TRACE)
     }
 
     fn event(&self, event: &Event<'_>) {
@@ -29,7 +37,7 @@ impl Subscriber for LogCapture {
                 name => write!(line, " {name}={value:?}"),
             };
         });
-        let mut lines = self.0.lock().expect("no thread panics with the lock");
+        let mut lines = self.lines.lock().expect("no thread panics with the lock");
         lines.push((*event.metadata().level(), line));
     }
 

@@ -9,6 +9,7 @@ use rand::{
 };
 use rand_chacha::ChaCha8Rng;
 
+#[derive(Clone)]
 pub(crate) struct Random(ChaCha8Rng);
 
 impl Random {

@@ -7,7 +7,7 @@ use bexley_ledger::fixtures::{TestConfig, TradingTerms};
 use bexley_replica::{ChainConfig, ReplicaConfig, Role};
 use bexley_types::{
     AccountId, Amount, ChainParameters, FeeRates, FeeTier, MILLISECOND_US, MarketLimits,
-    RulesVersion,
+    RulesVersion, Tier,
 };
 
 use crate::{byzantine::Behavior, faults::Fault, random::Random};
@@ -47,6 +47,13 @@ impl Options {
 }
 
 #[derive(Debug)]
+pub(crate) struct SecondRound {
+    /// From the last goal of the first round to the first fault.
+    pub interval_us: u64,
+    pub duration_us: u64,
+}
+
+#[derive(Debug)]
 pub(crate) struct Scenario {
     pub validator_count: u64,
     pub matcher_count: u64,
@@ -68,6 +75,10 @@ pub(crate) struct Scenario {
     pub first_rules_version: RulesVersion,
     /// When the operator proposes the newest rules.
     pub upgrade_at_us: Option<u64>,
+    /// The chains whose archives the operator replaces.
+    pub archive_changes: Vec<Tier>,
+    /// `None` once it has begun.
+    pub second_round: Option<SecondRound>,
 }
 
 impl Scenario {
@@ -83,13 +94,15 @@ impl Scenario {
             latency_us: random.choose_item(&[300, 2_000, 2_000, 10_000, 25_000]),
             healing_at_us: random.draw_duration(6_000..16_000),
             mean_fault_gap_us: random.draw_duration(400..3_000),
-            faults: random.choose_subset(&Fault::ALL),
+            faults: random.choose_subset(&Fault::BASIC),
             behaviors: random.choose_subset(&Behavior::ALL),
             rotation_count: random.choose_weighted(&[(45, 0), (35, 1), (15, 2), (5, 3)]),
             has_prepared_keys: random.draw_bool(30),
             first_rules_version: RulesVersion::NEWEST,
             upgrade_at_us: None,
             validator_rotation_count: 0,
+            archive_changes: Vec::new(),
+            second_round: None,
         };
         // Of seven seeds, one stays at version 1 and two upgrade from it.
         if options.seed % 7 < 3 {
@@ -116,6 +129,20 @@ impl Scenario {
         }
         if options.no_faults {
             (scenario.faults, scenario.behaviors, scenario.rotation_count) = Default::default();
+            return scenario;
+        }
+        scenario.faults.extend(Fault::CATCH_UP.into_iter().filter(|_| random.draw_bool(50)));
+        let change_percent = if scenario.validator_rotation_count > 0 { 30 } else { 10 };
+        if !options.seed.is_multiple_of(7) && random.draw_bool(change_percent) {
+            scenario.archive_changes = random.choose_subset(&[Tier::Settlement, Tier::OrderLog]);
+        }
+        if scenario.validator_count <= 10 && random.draw_bool(10) {
+            // The longer intervals exceed the lag at which a node prefers a snapshot to a replay.
+            let min_interval_ms = random.choose_weighted(&[(4, 10_000), (1, 90_000)]);
+            scenario.second_round = Some(SecondRound {
+                interval_us: random.draw_duration(min_interval_ms..min_interval_ms + 25_000),
+                duration_us: scenario.healing_at_us,
+            });
         }
         scenario
     }

@@ -43,6 +43,10 @@ pub(crate) enum Event {
     CrashNodes(Vec<NodeId>),
     EraseValidatorDisk,
     HealFaults,
+    StartSecondRound {
+        interval_us: u64,
+        slow_node: Option<NodeId>,
+    },
     RunClient,
     Tick,
 }
@@ -56,7 +60,7 @@ pub(crate) struct Simulation {
     pub nodes: Vec<Node>,
     /// A key with twins has two nodes.
     pub nodes_by_key: BTreeMap<NodeKey, Vec<NodeId>>,
-    /// The first archive of each tier is honest and never loses its disk.
+    /// The first archive of each tier is honest. Another takes its position before it loses its disk.
     pub archives: BTreeMap<Tier, Vec<NodeId>>,
     pub conditions: Conditions,
     pub adversary: Adversary,
@@ -113,7 +117,7 @@ impl Simulation {
             clients: Clients::default(),
             convergence: Convergence::default(),
             coverage: Coverage::default(),
-            logs: LogCapture::default(),
+            logs: LogCapture::new(options.verbose),
             trace_hasher: DefaultHasher::new(),
         }
     }
@@ -147,12 +151,16 @@ impl Simulation {
             Event::CrashNodes(nodes) => self.crash_nodes(&nodes),
             Event::EraseValidatorDisk => self.erase_disk_at_handover(),
             Event::HealFaults => self.heal_faults(),
+            Event::StartSecondRound { interval_us, slow_node } => {
+                self.start_second_round(interval_us, slow_node)
+            }
             Event::RunClient => self.run_client(),
             Event::Tick => {
                 self.events.schedule_after(TICK_INTERVAL_US, Event::Tick);
                 self.run_operator();
                 self.run_forger();
                 self.take_backups();
+                self.end_due_faults();
                 self.check_convergence()?;
             }
         }

@@ -34,13 +34,20 @@ impl Simulation {
         tier: Tier,
         heights: &Range<BlockHeight>,
     ) -> CheckResult {
-        let archive = &self.nodes[self.archives[&tier][0]];
+        let archives = &self.archives[&tier];
+        // A replacement lists more archives than must confirm, so the first need not be among them.
+        let is_replaced = self.operator.replaced_archives.contains_key(&tier);
+        let archives = if is_replaced { archives } else { &archives[..1] };
         let runs = self.nodes[node].disk.list_block_ranges(tier).into_iter();
         let pruned =
             runs.flat_map(|run| run.start.max(heights.start).0..run.end.min(heights.end).0);
         for height in pruned.map(BlockHeight) {
             require!(
-                archive.disk.lock_contents().has_durable_block(tier, height),
+                archives
+                    .iter()
+                    .map(|archive| &self.nodes[*archive])
+                    .any(|archive| !archive.is_byzantine
+                        && archive.disk.lock_contents().has_durable_block(tier, height)),
                 History,
                 "node {node} prunes {tier:?} block {height}, which the archive does not durably hold"
             );
@@ -88,16 +95,27 @@ impl Simulation {
             let height = header.height;
             if disk.lock_contents().has_intact_block(tier, height) {
                 unlinked_epoch = None;
-            } else if tier == Tier::OrderLog
-                && self.is_in_closed_generation(height)
-                && self.list_block_holders(tier, height).is_empty()
-            {
+            } else if self.is_destroyed_block(tier, height) {
                 unlinked_epoch = Some(header.epoch).filter(|epoch| self.is_handed_over(*epoch));
             } else if height <= max_height && unlinked_epoch != Some(header.epoch) {
                 return Some(height);
             }
         }
         None
+    }
+
+    /// Returns whether a destroyed block may keep an archive from copying its ancestors.
+    pub fn has_destroyed_block_in_sealed_epoch(&self) -> bool {
+        self.checkers.chains.iter_headers(Tier::OrderLog).any(|header| {
+            self.is_destroyed_block(Tier::OrderLog, header.height)
+                && self.is_handed_over(header.epoch)
+        })
+    }
+
+    fn is_destroyed_block(&self, tier: Tier, height: BlockHeight) -> bool {
+        tier == Tier::OrderLog
+            && self.is_in_closed_generation(height)
+            && self.list_block_holders(tier, height).is_empty()
     }
 
     fn is_handed_over(&self, epoch: Epoch) -> bool {

@@ -35,6 +35,16 @@ struct Snapshot {
     chunks: Vec<Option<Bytes>>,
 }
 
+/// Reads of intact data fail at random until `until_us`, except those of the genesis ledger.
+#[derive(Clone)]
+pub(crate) struct ReadErrors {
+    pub percent: u64,
+    /// As after `EIO`, a block is no longer listed once its read has failed.
+    pub unlists_blocks: bool,
+    pub until_us: u64,
+    pub random: Random,
+}
+
 #[derive(Clone, Default)]
 pub(crate) struct DiskContents {
     /// The epochs whose key has used only this vote log.
@@ -43,9 +53,13 @@ pub(crate) struct DiskContents {
     pub new_snapshots: Vec<(SnapshotId, Vec<Digest>)>,
     /// The same for the inserted blocks.
     pub new_insertions: Vec<(Tier, BlockHeight, Bytes)>,
-    /// The blocks below this height count as moved to a history store.
-    pub moved_end: BlockHeight,
-    pub is_history_store_down: bool,
+    /// The tier's blocks below the height are in a history store, which is down until the time.
+    pub history_outage: Option<(Tier, BlockHeight, u64)>,
+    pub read_errors: Option<ReadErrors>,
+    /// They are listed again at a start, or when the read errors end.
+    unlisted_blocks: BTreeSet<(Tier, BlockHeight)>,
+    /// They are listed again at a start.
+    unlisted_snapshots: BTreeMap<SnapshotId, Snapshot>,
     /// Numbers the appends to all three logs.
     write_count: u64,
     /// The records and the blocks with a lower `write_index` are durable.
@@ -60,6 +74,38 @@ pub(crate) struct DiskContents {
 impl DiskContents {
     pub fn get_write_count(&self) -> u64 {
         self.write_count
+    }
+
+    pub fn end_read_faults(&mut self, now_us: u64) {
+        self.history_outage.take_if(|(.., until_us)| *until_us <= now_us);
+        if self.read_errors.take_if(|errors| errors.until_us <= now_us).is_some() {
+            self.unlisted_blocks.clear();
+        }
+    }
+
+    pub fn has_unlisted_snapshot(&self) -> bool {
+        !self.unlisted_snapshots.is_empty()
+    }
+
+    pub fn relist_unread_data(&mut self) {
+        self.unlisted_blocks.clear();
+        self.snapshots.append(&mut self.unlisted_snapshots);
+    }
+
+    fn draw_read_error(&mut self) -> Option<&ReadErrors> {
+        let errors = self.read_errors.as_mut()?;
+        errors.random.draw_bool(errors.percent).then_some(errors)
+    }
+
+    fn read_snapshot(&mut self, id: SnapshotId) -> Option<&Snapshot> {
+        let is_readable = id == SnapshotId::GENESIS || self.draw_read_error().is_none();
+        self.snapshots.get(&id).filter(|_| is_readable)
+    }
+
+    pub fn list_durable_heights(&self, tier: Tier) -> Vec<BlockHeight> {
+        let blocks = self.blocks[tier as usize].iter();
+        let durable = blocks.filter(|(_, block)| block.write_index < self.synced_block_end);
+        durable.map(|(height, _)| *height).collect()
     }
 
     /// Returns the write count after the append.
@@ -81,6 +127,7 @@ impl DiskContents {
             blocks.pop_last();
         }
         blocks.insert(height, StoredBlock { write_index: self.write_count, bytes: Some(bytes) });
+        self.unlisted_blocks.remove(&(tier, height));
         self.write_count += 1;
     }
 
@@ -98,7 +145,8 @@ impl DiskContents {
 
     /// Returns the number of deleted blocks.
     pub fn prune_blocks(&mut self, tier: Tier, heights: Range<BlockHeight>) -> usize {
-        self.blocks[tier as usize].extract_if(heights, |_, _| true).count()
+        let is_listed = |height: &_, _: &mut _| !self.unlisted_blocks.contains(&(tier, *height));
+        self.blocks[tier as usize].extract_if(heights, is_listed).count()
     }
 
     /// The block stays listed until a read finds the damage.
@@ -180,6 +228,7 @@ impl DiskContents {
 
     pub fn erase_blocks_and_snapshots(&mut self) {
         self.blocks = Default::default();
+        self.unlisted_snapshots.clear();
         self.snapshots.retain(|id, _| *id == SnapshotId::GENESIS);
     }
 
@@ -214,8 +263,16 @@ impl Disk {
 
 impl Store for Disk {
     fn read_block(&self, tier: Tier, height: BlockHeight) -> Option<Vec<u8>> {
+        let moved_end = self.get_moved_end(tier);
         let mut contents = self.lock_contents();
-        if contents.is_history_store_down && height < contents.moved_end {
+        if height < moved_end
+            || !contents.blocks[tier as usize].contains_key(&height)
+            || contents.unlisted_blocks.contains(&(tier, height))
+        {
+            return None;
+        }
+        if let Some(&ReadErrors { unlists_blocks, .. }) = contents.draw_read_error() {
+            contents.unlisted_blocks.extend(unlists_blocks.then_some((tier, height)));
             return None;
         }
         let blocks = &mut contents.blocks[tier as usize];
@@ -225,7 +282,9 @@ impl Store for Disk {
 
     fn list_block_ranges(&self, tier: Tier) -> Vec<Range<BlockHeight>> {
         let mut ranges: Vec<Range<BlockHeight>> = Vec::new();
-        for &height in self.lock_contents().blocks[tier as usize].keys() {
+        let contents = self.lock_contents();
+        let heights = contents.blocks[tier as usize].keys().copied();
+        for height in heights.filter(|it| !contents.unlisted_blocks.contains(&(tier, *it))) {
             match ranges.last_mut().filter(|last| last.end == height) {
                 Some(last) => last.end = height.next(),
                 None => ranges.push(height..height.next()),
@@ -242,8 +301,9 @@ impl Store for Disk {
         last_durable.map_or(BlockHeight(0), |(height, _)| height.next())
     }
 
-    fn get_moved_end(&self, _tier: Tier) -> BlockHeight {
-        self.lock_contents().moved_end
+    fn get_moved_end(&self, tier: Tier) -> BlockHeight {
+        let outage = self.lock_contents().history_outage.filter(|outage| outage.0 == tier);
+        outage.map_or(BlockHeight(0), |(_, moved_end, _)| moved_end)
     }
 
     fn insert_blocks(&self, tier: Tier, first_height: BlockHeight, encoded_blocks: &[Vec<u8>]) {
@@ -254,6 +314,7 @@ impl Store for Disk {
             // An insertion is durable at once.
             let block = StoredBlock { write_index: 0, bytes: Some(bytes) };
             contents.blocks[tier as usize].insert(height, block);
+            contents.unlisted_blocks.remove(&(tier, height));
         }
     }
 
@@ -266,12 +327,12 @@ impl Store for Disk {
     }
 
     fn read_snapshot_manifest(&self, id: SnapshotId) -> Option<Vec<Digest>> {
-        Some(self.lock_contents().snapshots.get(&id)?.manifest.clone())
+        Some(self.lock_contents().read_snapshot(id)?.manifest.clone())
     }
 
     fn read_snapshot_chunk(&self, id: SnapshotId, chunk_index: u32) -> Option<Vec<u8>> {
-        let contents = self.lock_contents();
-        Some(contents.snapshots.get(&id)?.chunks.get(chunk_index as usize)?.as_ref()?.to_vec())
+        let mut contents = self.lock_contents();
+        Some(contents.read_snapshot(id)?.chunks.get(chunk_index as usize)?.as_ref()?.to_vec())
     }
 
     fn write_snapshot(
@@ -283,11 +344,20 @@ impl Store for Disk {
             chunks.map(|chunk| (hash_leaf(&chunk), Some(chunk.into()))).unzip();
         let mut contents = self.lock_contents();
         contents.new_snapshots.push((id, manifest.clone()));
+        contents.unlisted_snapshots.remove(&id);
         contents.snapshots.insert(id, Snapshot { manifest: manifest.clone(), chunks });
         manifest
     }
 
+    fn unlist_snapshot(&self, id: SnapshotId) {
+        let mut contents = self.lock_contents();
+        let entry = contents.snapshots.remove_entry(&id);
+        contents.unlisted_snapshots.extend(entry);
+    }
+
     fn delete_snapshot(&self, id: SnapshotId) {
-        self.lock_contents().snapshots.remove(&id);
+        let mut contents = self.lock_contents();
+        contents.snapshots.remove(&id);
+        contents.unlisted_snapshots.retain(|it, _| it.tier != id.tier || it.height > id.height);
     }
 }

@@ -76,7 +76,11 @@ impl Simulation {
 
     pub fn start_node(&mut self, node: NodeId) -> CheckResult {
         let (machine, now_us) = (&self.nodes[node], self.get_now_us());
-        if machine.process.is_some() || !machine.is_deployed || now_us < machine.down_until_us {
+        if machine.process.is_some()
+            || !machine.is_deployed
+            || now_us < machine.down_until_us
+            || self.conditions.stopped_archives.contains(&node)
+        {
             return Ok(());
         }
         self.print_trace(format_args!("node {node} starts as {:?}", machine.role));
@@ -111,6 +115,7 @@ impl Simulation {
         let mut contents = machine.disk.lock_contents();
         let write_count = contents.get_write_count();
         contents.sync_blocks(write_count);
+        contents.relist_unread_data();
         let setup = ReplicaSetup {
             config: self.create_replica_config(node),
             genesis: self.genesis.header.clone(),

@@ -17,7 +17,7 @@ use bexley_types::{Epoch, NodeKey, Tier};
 
 use self::network::Link;
 pub(crate) use self::{
-    disk::{Disk, DiskContents},
+    disk::{Disk, DiskContents, ReadErrors},
     driver::{Process, ProcessEvent},
 };
 
@@ -52,6 +52,8 @@ pub(crate) struct Node {
     /// On a slow link, a snapshot arrives one chunk at a time, each after this delay.
     pub chunk_delay_us: Option<u64>,
     pub downlink: network::Downlink,
+    /// The archives in its configuration, if they have been replaced since.
+    pub outdated_archives: BTreeMap<Tier, Vec<NodeId>>,
     links: Vec<Link>,
 }
 

@@ -26,9 +26,11 @@ pub(super) struct Link {
 
 /// The queue that all frames to one node share.
 #[derive(Default)]
-pub struct Downlink {
+pub(crate) struct Downlink {
     /// `None` is unlimited.
     pub bytes_per_second: Option<u64>,
+    /// Its severity is a further limit in bytes per second. The queue drains when it ends.
+    pub temporary_limit: Condition,
     pub received_bytes: u64,
     busy_until_us: u64,
 }
@@ -39,7 +41,10 @@ impl Downlink {
         let byte_count = frame.len() as u64;
         self.received_bytes += byte_count;
         let duration_us = self.bytes_per_second.map_or(0, |rate| byte_count * SECOND_US / rate);
-        self.busy_until_us = self.busy_until_us.max(now_us) + duration_us;
+        let start_us = self.busy_until_us.max(now_us);
+        let Condition { severity, until_us } = self.temporary_limit;
+        let limited_us = (byte_count * SECOND_US).checked_div(severity).unwrap_or(0);
+        self.busy_until_us = (start_us + duration_us).max(until_us.min(start_us + limited_us));
         self.busy_until_us
     }
 }

@@ -29,7 +29,13 @@ impl Simulation {
     pub(super) fn apply_outputs(&mut self, node: NodeId, outputs: Vec<Output>) -> CheckResult {
         for (level, line) in self.logs.take_lines() {
             self.print_trace(format_args!("node {node} {level} {line}"));
-            require!(level != Level::ERROR, NoInternalError, "node {node} logs: {line}");
+            let is_injected = line.starts_with("a downloaded snapshot does not load")
+                && self.nodes[node].disk.lock_contents().read_errors.is_some();
+            require!(
+                level != Level::ERROR || is_injected,
+                NoInternalError,
+                "node {node} logs: {line}"
+            );
             let path = LOGGED_PATHS.iter().find(|(prefix, _)| line.starts_with(prefix));
             path.inspect(|(_, path)| self.coverage.record_path(path));
         }
@@ -83,7 +89,10 @@ impl Simulation {
             .map_err(|error| create_violation!(NoInternalError, "node {node} sends a {error}"))?;
         if self.verbosity > 1 {
             let ids: Vec<_> = recipients.iter().flat_map(|key| &self.nodes_by_key[key]).collect();
-            self.print_trace(format_args!("node {node} sends to {ids:?}: {message:?}"));
+            self.print_trace(format_args!(
+                "node {node} sends {} bytes to {ids:?}: {message:?}",
+                frame.len()
+            ));
         }
         if self.nodes[node].is_byzantine {
             self.send_tampered(node, &recipients, &message, &frame);

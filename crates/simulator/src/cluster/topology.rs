@@ -76,6 +76,7 @@ impl Simulation {
             partition_side: 0,
             chunk_delay_us: None,
             downlink: Default::default(),
+            outdated_archives: Default::default(),
             links: Vec::new(),
         });
         let node = self.nodes.len() - 1;
@@ -141,10 +142,11 @@ impl Simulation {
             config.followers.extend(self.operator.archive_followers.iter().map(create_address));
         }
         let chains = [&mut config.settlement, &mut config.order_log];
-        for (chain, archives) in chains.into_iter().zip(self.archives.values()) {
+        for (chain, (tier, archives)) in chains.into_iter().zip(&self.archives) {
             chain.is_archive = archives.contains(&node);
-            chain.archives = archives.iter().map(create_address).collect();
-            chain.required_archive_count = archives.len();
+            let configured = self.nodes[node].outdated_archives.get(tier).unwrap_or(archives);
+            chain.archives = configured.iter().map(create_address).collect();
+            chain.required_archive_count = configured.len();
             chain.snapshot_phase = self.nodes[node].key_index % chain.snapshot_stride;
         }
         // As in a generated cluster, an order log archive stores every snapshot of the log.

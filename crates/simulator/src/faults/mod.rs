@@ -2,7 +2,11 @@
 //!
 //! Any number of nodes may crash, pause or be partitioned.
 
+mod archive_outage;
 mod disks;
+mod second_round;
+
+use std::collections::BTreeSet;
 
 use bexley_consensus::Grid;
 use bexley_replica::{ChainMessage, MatcherMessage, PeerMessage, Role};
@@ -38,10 +42,17 @@ pub(crate) enum Fault {
     ProposalCrash,
     /// Every validator pauses, and every matcher crashes during the pause.
     MatcherCrashInPause,
+    /// A bandwidth limit on the frames to some nodes.
+    SlowLink,
+    /// Reads of intact blocks and snapshots fail.
+    ReadErrors,
+    HistoryStoreOutage,
+    /// It lasts beyond the healing.
+    ArchiveOutage,
 }
 
 impl Fault {
-    pub const ALL: [Self; 17] = [
+    pub const BASIC: [Self; 17] = [
         Self::Loss,
         Self::Delay,
         Self::Reordering,
@@ -60,6 +71,9 @@ impl Fault {
         Self::ProposalCrash,
         Self::MatcherCrashInPause,
     ];
+    /// They obstruct a node's catch-up. Half of the seeds enable each.
+    pub const CATCH_UP: [Self; 4] =
+        [Self::SlowLink, Self::ReadErrors, Self::HistoryStoreOutage, Self::ArchiveOutage];
 }
 
 /// The coverage paths of the crashes at the four steps of a handover.
@@ -112,6 +126,9 @@ pub(crate) struct Conditions {
     /// An index into `HANDOVER_STEPS`.
     crashing_handover_step: Option<usize>,
     crashes_at_proposal: bool,
+    /// They do not start until `end_archive_outage`, or until a quorum needs them.
+    pub stopped_archives: BTreeSet<NodeId>,
+    round_start_us: u64,
 }
 
 impl Simulation {
@@ -128,8 +145,12 @@ impl Simulation {
         until_us.min(self.scenario.healing_at_us)
     }
 
+    fn is_in_fault_round(&self) -> bool {
+        self.get_now_us() >= self.conditions.round_start_us && !self.is_healed()
+    }
+
     pub fn inject_fault(&mut self) {
-        if self.is_healed() {
+        if !self.is_in_fault_round() {
             return;
         }
         self.schedule_fault();
@@ -169,6 +190,10 @@ impl Simulation {
             }
             Fault::Partition => return Some(self.partition_network(until_us)),
             Fault::ClockStep => return Some(self.step_clocks(until_us)),
+            Fault::SlowLink => return Some(self.limit_bandwidth(until_us)),
+            Fault::ReadErrors => return Some(self.inject_read_errors(until_us)),
+            Fault::HistoryStoreOutage => return Some(self.stop_history_stores(until_us)),
+            Fault::ArchiveOutage => return Some(self.stop_archives()),
             Fault::Pause => {
                 let targets = self.choose_target_nodes();
                 self.pause_nodes(&targets, until_us);
@@ -208,6 +233,14 @@ impl Simulation {
         self.conditions.receipts_held_until_us =
             self.conditions.receipts_held_until_us.max(last_us);
         "fault.held_receipts"
+    }
+
+    fn limit_bandwidth(&mut self, until_us: u64) -> &'static str {
+        let severity = 1 << self.random.draw_integer(11..18);
+        for node in self.choose_target_nodes() {
+            self.nodes[node].downlink.temporary_limit = Condition { severity, until_us };
+        }
+        "fault.slow_link"
     }
 
     pub fn pause_nodes(&mut self, nodes: &[NodeId], until_us: u64) {
@@ -378,7 +411,14 @@ impl Simulation {
         true
     }
 
-    /// Every other fault ends by its own timer, at the latest now. Byzantine members stay so.
+    pub fn end_due_faults(&mut self) {
+        self.restart_required_archives();
+        for node in &self.nodes {
+            node.disk.lock_contents().end_read_faults(self.get_now_us());
+        }
+    }
+
+    /// Every other fault ends by its own timer. Byzantine members stay so, and stopped archives too.
     pub fn heal_faults(&mut self) {
         self.print_trace(format_args!("healing"));
         self.events.schedule_after(0, Event::RefreshLinks(None));

@@ -5,7 +5,12 @@ use bexley_types::{
 };
 
 use super::{ARCHIVE, FIRST_SET, STEP_US, run_script, run_sized_script};
-use crate::{cluster::NodeId, faults::Fault, simulation::Simulation};
+use crate::{
+    cluster::{NodeId, ReadErrors},
+    faults::Fault,
+    random::Random,
+    simulation::Simulation,
+};
 
 const TIER: Tier = Tier::Settlement;
 
@@ -158,6 +163,42 @@ fn a_halted_chain_resumes_from_an_earlier_snapshot_if_the_blocks_are_pruned_too(
         simulation.deploy_node(3);
         simulation.wait_for_new_block(3, TIER);
         simulation.deploy_node(0);
+    });
+}
+
+#[test]
+fn a_chain_resumes_after_read_errors_at_the_start_of_every_node() {
+    run_script(false, |simulation| {
+        simulation.wait_for_pruning();
+        let (nodes, until_us) =
+            (simulation.list_nodes(|_| true), simulation.get_now_us() + SECOND_US);
+        for node in &simulation.nodes {
+            let random = Random::new(0);
+            node.disk.lock_contents().read_errors =
+                Some(ReadErrors { percent: 100, unlists_blocks: false, until_us, random });
+        }
+        simulation.restart_nodes(&nodes);
+    });
+}
+
+#[test]
+fn validators_that_start_far_behind_commit_a_block_that_is_only_in_their_vote_logs() {
+    run_script(false, |simulation| {
+        simulation.archives.insert(TIER, vec![0]);
+        simulation.scenario.replica.settlement.min_block_interval_us = SECOND_US / 100;
+        simulation.scenario.replica.settlement.idle_block_interval_us = SECOND_US / 50;
+        simulation.wait_until(|it| {
+            let height = it.get_ledger_height();
+            height.0 > 700 && (0..4).all(|node| it.nodes[node].disk.get_durable_end(TIER) < height)
+        });
+        let until_us = simulation.get_now_us() + 3 * SECOND_US;
+        for node in 0..4 {
+            simulation.cut_power(node);
+            let random = Random::new(0);
+            simulation.nodes[node].disk.lock_contents().read_errors =
+                Some(ReadErrors { percent: 100, unlists_blocks: false, until_us, random });
+            simulation.deploy_node(node);
+        }
     });
 }
 

@@ -1,6 +1,6 @@
 //! No block is lost while an archive is down or damaged.
 
-use bexley_types::{BlockHeight, SECOND_US, SnapshotId, Store, Tier};
+use bexley_types::{BlockHeight, SECOND_US, SnapshotId, Store, Tier, client_protocol::EpochStart};
 
 use super::{ARCHIVE, FIRST_SET, run_script};
 use crate::{cluster::NodeId, simulation::Simulation};
@@ -112,6 +112,36 @@ fn an_archive_fetches_the_epochs_before_one_whose_sealed_block_is_lost() {
         simulation.wait_until(|it| it.has_block(ARCHIVE, tier, linked_height));
         assert!(simulation.has_block(holder, tier, unlinked_height));
         assert!(!simulation.has_block(ARCHIVE, tier, unlinked_height));
+    });
+}
+
+#[test]
+fn an_archive_fetches_a_sealed_block_whose_parent_and_child_are_lost() {
+    run_script(false, |simulation| {
+        let (holder, tier) = (simulation.add_matchers()[0], Tier::OrderLog);
+        simulation.deploy_node(holder);
+        simulation.archives.insert(tier, vec![ARCHIVE, holder]);
+        simulation.wait_for_pruning();
+        let sets = [(); 2].map(|()| simulation.add_matchers());
+        simulation.activate_members(&sets[0]);
+        let EpochStart::Handover { final_log_height: sealed_height, .. } =
+            simulation.checkers.get_last_epoch().start
+        else {
+            panic!("epoch 1 does not start with a handover");
+        };
+        simulation.advance_time(3 * SECOND_US);
+        simulation.destroy_nodes(&[&FIRST_SET[..], &sets[0]].concat());
+        simulation.close_active_epoch();
+        simulation.activate_members(&sets[1]);
+        simulation.advance_time(5 * SECOND_US);
+        for height in [sealed_height.0 - 1, sealed_height.0 + 1].map(BlockHeight) {
+            simulation
+                .nodes
+                .iter()
+                .for_each(|it| it.disk.lock_contents().damage_block(tier, height));
+        }
+        simulation.nodes[ARCHIVE].disk.lock_contents().damage_block(tier, sealed_height);
+        simulation.wait_until(|it| it.has_block(ARCHIVE, tier, sealed_height));
     });
 }
 
@@ -239,14 +269,13 @@ fn archives_that_start_during_an_outage_of_their_stores_list_the_blocks_afterwar
         simulation.wait_until(|_| disks.iter().all(|disk| !disk.list_snapshots(tier).is_empty()));
         let block = disks[0].read_block(tier, BlockHeight(1)).unwrap();
         for disk in &disks {
-            let mut contents = disk.lock_contents();
-            (contents.moved_end, contents.is_history_store_down) = (BlockHeight(2), true);
+            disk.lock_contents().history_outage = Some((tier, BlockHeight(2), u64::MAX));
         }
         simulation.restart_nodes(&archives);
         // A restarted node lists its whole oldest segment again.
         simulation.nodes[FIRST_SET[0]].disk.insert_blocks(tier, BlockHeight(1), &[block]);
         simulation.wait_until(|it| it.coverage.get_count("damaged_blocks_total") >= 4);
-        disks.iter().for_each(|disk| disk.lock_contents().is_history_store_down = false);
+        disks.iter().for_each(|disk| disk.lock_contents().history_outage = None);
         simulation.wait_until(|it| !it.has_block(FIRST_SET[0], tier, BlockHeight(1)));
     });
 }
@@ -263,11 +292,9 @@ fn an_archive_confirms_no_adopted_block_without_reading_it() {
         simulation.advance_time(SECOND_US);
         // Its history store lists the block after the start, but cannot supply it.
         disk.insert_blocks(tier, height, &blocks);
-        let mut contents = disk.lock_contents();
-        (contents.moved_end, contents.is_history_store_down) = (height.next(), true);
-        drop(contents);
+        disk.lock_contents().history_outage = Some((tier, height.next(), u64::MAX));
         simulation.nodes[FIRST_SET[0]].disk.insert_blocks(tier, height, &blocks);
         simulation.wait_until(|it| it.coverage.get_count("damaged_blocks_total") > 0);
-        disk.lock_contents().is_history_store_down = false;
+        disk.lock_contents().history_outage = None;
     });
 }

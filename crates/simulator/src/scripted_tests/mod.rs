@@ -43,9 +43,10 @@ fn run_sized_script(
     for seed in first_seed..first_seed + seed_count {
         println!("seed {seed}");
         let (validators, matchers) = (Some(validator_count), Some(matcher_count));
-        let options = Options { seed, validators, matchers, no_faults: true, ..Options::default() };
+        let verbose = read_variable("BEXLEY_SCRIPT_VERBOSITY").unwrap_or(0);
+        let options =
+            Options { seed, validators, matchers, verbose, no_faults: true, ..Options::default() };
         let mut simulation = Simulation::new(&options);
-        simulation.verbosity = read_variable("BEXLEY_SCRIPT_VERBOSITY").unwrap_or(0);
         simulation.scenario.healing_at_us = 3_600 * SECOND_US;
         // It sets the number of prepared keys. The operator's steps are already drawn.
         simulation.scenario.rotation_count = 1;

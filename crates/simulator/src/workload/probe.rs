@@ -15,6 +15,7 @@ const MARKET: MarketId = MarketId(0);
 pub(super) struct Probe {
     fills: Vec<FillId>,
     attempt_count: u64,
+    transfer_nonce: u64,
 }
 
 impl Probe {
@@ -31,20 +32,22 @@ impl Probe {
 }
 
 impl Simulation {
-    /// Makes the probe require a new trade.
-    #[cfg(test)]
+    /// Makes the probe require a new trade and a new transaction.
     pub fn restart_probe(&mut self) {
         self.clients.probe.fills.clear();
+        self.clients.probe.transfer_nonce =
+            self.checkers.balances.accounts[SELLER.0 as usize].next_nonce;
     }
 
     /// Repeats whatever part of the probe is incomplete, and returns a description of it.
     pub fn run_probe(&mut self) -> Option<String> {
+        let nonce = self.clients.probe.transfer_nonce;
         let is_transaction_final =
-            self.checkers.balances.accounts[SELLER.0 as usize].next_nonce > 0;
+            self.checkers.balances.accounts[SELLER.0 as usize].next_nonce > nonce;
         if !is_transaction_final {
             let operation =
                 OwnerOperation::Transfer { recipient: BUYER, asset: AssetId(0), amount: Amount(1) };
-            let command = OwnerCommand::new(SELLER, 0, operation);
+            let command = OwnerCommand::new(SELLER, nonce, operation);
             self.send_query(Query::SubmitTransaction(Box::new(self.genesis.sign_command(command))));
         }
         let mut fills =

@@ -1,10 +1,11 @@
 //! The operator: rotates the matcher set, closes epochs by force, activates rules, and starts and
 //! stops nodes.
 
+mod archives;
 mod proposals;
 mod validators;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bexley_ledger::fixtures::TestCommittee;
 use bexley_replica::Role;
@@ -44,6 +45,9 @@ enum Step {
     },
     WaitForValidators,
     RetireValidators,
+    AddArchives(Tier),
+    UnlistOldArchives(Tier),
+    RetireOldArchives(Tier),
 }
 
 pub(crate) struct Operator {
@@ -51,7 +55,11 @@ pub(crate) struct Operator {
     pub progress_at_us: u64,
     /// The `followers` in the configuration of the first order log archive.
     pub archive_followers: BTreeSet<NodeId>,
+    /// The archives of genesis, once their replacement has begun.
+    pub replaced_archives: BTreeMap<Tier, Vec<NodeId>>,
     steps: VecDeque<Step>,
+    /// Their times are relative to the start of that round.
+    second_round_steps: VecDeque<Step>,
     proposal: Option<GovernanceProposal>,
     /// Every set that was proposed, with its members' nodes.
     proposed_sets: Vec<(TestCommittee, Vec<NodeId>)>,
@@ -95,10 +103,20 @@ impl Operator {
         }
         steps.extend(upgrade.map(|_| WaitForRules));
         Self::insert_validator_steps(&mut steps, scenario, random);
+        Self::insert_archive_steps(&mut steps, scenario, random);
+        let mut first_round_end = steps.len();
+        if scenario.second_round.is_some() {
+            let is_boundary =
+                |index: &usize| matches!(steps.get(*index), None | Some(WaitUntil { .. }));
+            let boundaries: Vec<_> = (0..=steps.len()).filter(is_boundary).collect();
+            first_round_end = random.choose_item(&boundaries);
+        }
         let (proposed_sets, destroyed_nodes, archive_followers) = Default::default();
         Self {
             progress_at_us: 0,
             archive_followers,
+            replaced_archives: BTreeMap::new(),
+            second_round_steps: steps.split_off(first_round_end),
             steps,
             proposal: None,
             proposed_sets,
@@ -135,6 +153,31 @@ impl Operator {
             (*steps, own_steps) = (own_steps, overlapping_steps);
         }
         steps.extend(own_steps);
+    }
+
+    /// A replacement precedes or follows all other steps.
+    fn insert_archive_steps(steps: &mut VecDeque<Step>, scenario: &Scenario, random: &mut Random) {
+        use Step::*;
+        for &tier in &scenario.archive_changes {
+            let own_steps = [
+                AddArchives(tier),
+                WaitForProposal,
+                UnlistOldArchives(tier),
+                WaitForProposal,
+                RetireOldArchives(tier),
+            ];
+            steps.extend(own_steps);
+            if scenario.upgrade_at_us.is_none() && random.draw_bool(70) {
+                steps.rotate_right(own_steps.len());
+            }
+        }
+    }
+
+    pub fn start_second_round(&mut self, start_us: u64) {
+        self.steps.extend(self.second_round_steps.drain(..).map(|step| match step {
+            Step::WaitUntil { time_us } => Step::WaitUntil { time_us: start_us + time_us },
+            _ => step,
+        }));
     }
 
     pub fn record_proposed_set(&mut self, committee: TestCommittee, members: Vec<NodeId>) {
@@ -261,6 +304,25 @@ impl Simulation {
             }
             Step::RetireValidators if self.random.draw_bool(30) => {}
             Step::RetireValidators => self.retire_inactive_validators(),
+            Step::AddArchives(tier) => self.add_archives(tier),
+            Step::UnlistOldArchives(tier) | Step::RetireOldArchives(tier)
+                if !self.are_archives_refilled(tier) =>
+            {
+                if tier == Tier::OrderLog && self.has_destroyed_block_in_sealed_epoch() {
+                    // The refill may never end, so the old archives stay.
+                    self.operator
+                        .steps
+                        .retain(|it| !matches!(it, Step::RetireOldArchives(Tier::OrderLog)));
+                    return true;
+                }
+                if self.is_healed() {
+                    self.end_archive_outage();
+                    self.restart_block_holders();
+                }
+                return false;
+            }
+            Step::UnlistOldArchives(tier) => self.unlist_old_archives(tier),
+            Step::RetireOldArchives(tier) => self.retire_old_archives(tier),
             Step::ScheduleRules => self.propose_rules(),
             Step::WaitForRules
                 if self.checkers.ledger.get_rules_version() < RulesVersion::NEWEST =>
