@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import json
+import threading
 import time
 from dataclasses import replace
 
@@ -294,6 +295,25 @@ def test_order_stream_ends_if_the_log_grows_without_an_answer_to_a_cancel(
         wait_until(advance_log)
     trader.submit_action(bexley.CancelAll())
     assert not gateway.list_calls("/requests")
+
+
+def test_order_stream_ends_if_its_gateway_stops_reading(gateway, genesis, monkeypatch):
+    client = Client(gateway.url, genesis, timeout_s=3)
+    signed, has_failed = Trader(client, 0, KEY).sign_actions([PLACE]), threading.Event()
+    # One message exceeds the socket buffers.
+    monkeypatch.setattr("bexley.order_stream.encode_borsh", lambda _: bytes(32 << 20))
+
+    def stop_reading(connection):
+        with connection.protocol_mutex:
+            has_stopped.set()
+            wait_results.append(has_failed.wait(TIMEOUT_S))
+
+    has_stopped, wait_results = threading.Event(), []
+    with run_mock_stream(monkeypatch, stop_reading), client.open_order_stream() as stream:
+        assert has_stopped.wait(TIMEOUT_S)
+        assert stream.submit_request(signed).exception(TIMEOUT_S).code == "outcome_unknown"
+        assert not wait_results, "the send ended only when the gateway read again"
+        has_failed.set()
 
 
 class MockOrderLog:

@@ -1,8 +1,11 @@
 """Order entry over one WebSocket, without waiting for each ack."""
 
+import contextlib
 import itertools
 import json
+import socket
 import threading
+import time
 from collections import OrderedDict
 from collections.abc import Callable
 from concurrent.futures import Future
@@ -20,6 +23,7 @@ from .views import RequestAck
 
 _ID_COUNT = 1 << 32
 _STATUS_INTERVAL_S = 1
+_SEND_CHECK_INTERVAL_S = 0.25
 _CANCEL_TYPES = (Cancel, CancelAll, ScheduleCancelAll)
 
 
@@ -53,10 +57,13 @@ class OrderStream:
         self._sent: OrderedDict[int, SentRequest] = OrderedDict()
         # The log heights seen since an answer of the matchers became due, or `None` if none is.
         self._unanswered_heights: set[int] | None = None
+        # By message ID, the monotonic time at which each unfinished send started.
+        self._send_starts: dict[int, float] = {}
         self._has_ended = threading.Event()
         self._lock = threading.Lock()
         threading.Thread(target=self._receive_answers, daemon=True).start()
         threading.Thread(target=self._monitor_gateway, args=[should_fail_over], daemon=True).start()
+        threading.Thread(target=self._monitor_sends, args=[timeout_s], daemon=True).start()
 
     def submit_request(self, signed: SignedRequest) -> Future[RequestAck]:
         """The future raises `GatewayError`, with `outcome_unknown` if the connection ends first."""
@@ -78,10 +85,13 @@ class OrderStream:
         # The gateway retries other requests while the matchers refuse them.
         if all(isinstance(action, _CANCEL_TYPES) for action in signed.request.actions):
             self._expect_answer()
+        self._send_starts[message_id] = time.monotonic()
         try:
             self._connection.send(json.dumps({"op": "submit", "id": message_id, "borsh": borsh}))
         except (OSError, WebSocketException):
             self.close()  # The receiving thread then fails every pending future.
+        finally:
+            del self._send_starts[message_id]
         return future
 
     def close(self) -> None:
@@ -96,6 +106,15 @@ class OrderStream:
         while not self._has_ended.wait(_STATUS_INTERVAL_S):
             if should_fail_over(self._unanswered_heights if self._pending else None):
                 self.close()
+
+    def _monitor_sends(self, timeout_s: float) -> None:
+        """A send to a full socket buffer holds the lock that the pings and `close` need."""
+        while not self._has_ended.is_set() or self._send_starts:
+            time.sleep(_SEND_CHECK_INTERVAL_S)
+            now = time.monotonic()
+            if now - min(self._send_starts.copy().values(), default=now) > timeout_s:
+                with contextlib.suppress(OSError):
+                    self._connection.socket.shutdown(socket.SHUT_RDWR)
 
     def _receive_answers(self) -> None:
         cause = "it was closed"
