@@ -16,4 +16,5 @@
   deleted. A 33rd offset would make JavaScript merge IDs. The order of two runs within a second exists only in deleted fills. These
   options were analysed, not built. `ids_ascend_after_32_changes_of_the_market` and `ids_ascend_after_several_deleted_changes_in_one_second`
   are expected failures.
+- **Also checked:** The IDs ascended in one run with a forced closure and two changes of the market, and an expired fill starts no run.
 - **Tests:** `test_trade_ids_ascend_after_a_market_is_reopened`, and those in `crates/adapter/src/trade_ids/tests.rs`.

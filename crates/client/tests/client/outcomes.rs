@@ -366,12 +366,19 @@ async fn revocation_reports_its_success_after_two_unknown_outcomes() {
     let addition = OwnerOperation::AddTradingKey(TradingKey::new(public_key, None));
     trader.execute_operation(addition).await.unwrap();
     let revocation = OwnerOperation::RevokeTradingKey { public_key };
-    for _ in 0..2 {
-        cluster.set_fault(VALIDATORS, Fault::InventsRefusal);
-        trader.execute_operation(revocation.clone()).await.unwrap_err();
-        cluster.set_fault(VALIDATORS, Fault::None);
-        trader.execute_operation(create_withdrawal("bank")).await.unwrap();
-    }
+    cluster.set_fault(VALIDATORS, Fault::InventsRefusal);
+    trader.execute_operation(revocation.clone()).await.unwrap_err();
+    cluster.set_fault(VALIDATORS, Fault::None);
+    trader.execute_operation(create_withdrawal("bank")).await.unwrap();
+    // The repetition signs a second revocation, and is dropped before it has that one's outcome.
+    let nonce = get_next_nonce(&cluster);
+    let mut call = Box::pin(trader.execute_operation(revocation.clone()));
+    std::future::poll_fn(|context| match get_next_nonce(&cluster) > nonce {
+        true => std::task::Poll::Ready(()),
+        false => call.as_mut().poll(context).map(|result| panic!("the call returned {result:?}")),
+    })
+    .await;
+    drop(call);
     assert_eq!(trader.execute_operation(revocation).await.unwrap().height, BlockHeight(2));
 }
 

@@ -64,12 +64,14 @@ fn a_repeated_transaction_needs_no_block() {
 fn a_repeated_transaction_is_relayed_while_the_index_is_rebuilt() {
     let mut gateway = TestGateway::start();
     let transfer = create_transfer(&gateway, 0, 1);
-    let expected = gateway.relay_value("/v1/transactions", &transfer, 200);
-    gateway.settle_fills();
     let mut cluster = gateway.cluster.lock();
-    (cluster.first_local_height, cluster.archive_end_height) = (BlockHeight(9), BlockHeight(0));
-    cluster.remote_execution_height = Some(BlockHeight(2));
+    // The follower executes the transfer, but the index cannot get its block.
+    cluster.is_publishing = false;
+    let height = cluster.commit_block(0, std::slice::from_ref(&transfer)).get_header().height;
+    (cluster.first_local_height, cluster.archive_end_height) = (height.next(), BlockHeight(0));
+    cluster.remote_execution_height = Some(height);
     drop(cluster);
+    let expected = gateway.relay_value("/v1/transactions", &transfer, 200);
     gateway.replace_gateway(true);
     assert_eq!(gateway.relay_value("/v1/transactions", &transfer, 200), expected);
 }
