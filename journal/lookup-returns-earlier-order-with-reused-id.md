@@ -17,3 +17,5 @@
 - **Tests:** Python `test_lookup_of_a_reused_order_id_describes_the_new_request`, `test_retry_of_one_order_does_not_affect_the_lookup_of_another`,
   `test_request_without_an_effect_is_not_reported_as_filled`, `test_late_lookup_is_unknown_only_for_a_reused_id`; client
   `reports_no_earlier_order_for_a_request_that_reused_its_id`, `reports_no_earlier_order_after_several_unanswered_attempts`.
+- **Later bug:** A model tester showed that Python judged a new attempt by the retention of one that a lookup had decided. It now keeps only the
+  excluded order (`test_decided_attempt_does_not_affect_a_later_one`). The SDK keeps the attempt, so after its retention an absence is unknown.

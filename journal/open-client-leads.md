@@ -11,3 +11,5 @@ Model testers named these without running them.
 - **A client that never reads could grow a gateway's memory.** One run had 32 such connections from one address, and the gateway closed all of
   them. Its resident memory grew by 4 MiB for pipelined HTTP reads, 32 MiB for repeated subscriptions, and not at all for pings. A flood of
   256-action submissions added 487 MiB in the 8 s until the connections closed. Only their count is limited, to 4,096 unanswered ones per connection.
+- **A gateway does not limit an account's pending transactions.** A model tester did run this: 11,000 calls with future nonces took 860 MiB, and
+  delayed other calls by 3 to 5 s. No fix was tried.

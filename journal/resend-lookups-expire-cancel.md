@@ -10,3 +10,4 @@
 - **Cost:** 0.5 s for 1,500 requests, on a loaded machine.
 - **Tests:** `test_resends_of_many_accounts_share_one_lookup_stream`, `test_resend_finds_an_execution_after_many_refused_orders`,
   `lookups_on_a_websocket_leave_the_budget_of_submissions_to_the_resend`. The first two replace the tests of the batches.
+- **Later bug:** A model tester showed that each resending thread started its own round, so 0 of 60 resends got an ack. They now share one.

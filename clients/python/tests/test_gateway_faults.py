@@ -5,6 +5,7 @@ import itertools
 import json
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 
 import pytest
@@ -191,6 +192,16 @@ def test_lookup_waits_for_an_unanswered_change_of_the_order(gateway, client, tra
     gateway.routes["/requests"] = ACK
     client.submit_request(signed)
     assert client.get_order(0, 9).time_us == expires_at
+
+
+def test_decided_attempt_does_not_affect_a_later_one(gateway, client, trader, monkeypatch):
+    trader.submit_action(PLACE)
+    for _ in range(2):
+        lose_ack(gateway, client, signed := trader.sign_actions([PLACE]))
+        for delay_us in (1, bexley.DAY_US):
+            serve_order(gateway, time_us := signed.request.expires_at + delay_us)
+            assert client.get_order(0, 9).order is None
+        monkeypatch.setattr(client, "get_log_time", lambda time_us=time_us: time_us)
 
 
 def test_owner_command_waits_for_no_ack(gateway, trader):
@@ -397,9 +408,8 @@ def test_resends_of_many_accounts_share_one_lookup_stream(gateway, client, monke
         connections.append(connection)
         log.send_acks(connection)
 
-    with run_mock_stream(monkeypatch, answer_lookups):
-        for signed in requests[:10]:
-            client.submit_request(signed)
+    with run_mock_stream(monkeypatch, answer_lookups), ThreadPoolExecutor(4) as pool:
+        list(pool.map(client.submit_request, requests[:10]))
     assert (len(connections), len(gateway.list_calls("/requests"))) == (1, 10)
 
 

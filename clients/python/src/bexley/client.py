@@ -250,7 +250,9 @@ class Client:
             resolved = attempts and self._resolve_lookup(attempts, lookup)
             if resolved and not can_change:
                 # The next lookup would also find the earlier order.
-                if resolved.order == lookup.order:
+                if lookup.order and not resolved.order:
+                    self.unresolved_requests.record_earlier_order(account, lookup.order)
+                else:
                     self.unresolved_requests.remove_order(account, client_order_id)
                 return resolved
             if time.monotonic() > deadline:
@@ -558,6 +560,8 @@ class Client:
     ) -> views.OrderLookup | None:
         """Returns `None` while one of `attempts` can still execute."""
         order, requests = lookup.order, [signed.request for signed in attempts.requests]
+        if not requests:
+            return replace(lookup, order=None) if order == attempts.earlier_order else lookup
         has_retry = len(requests) > 1 or attempts.has_ineffective_ack
         if order and attempts.is_id_reused is False and not has_retry:
             return lookup

@@ -35,6 +35,8 @@ class _EndedStream:
     lookup_at: float = field(default_factory=lambda: time.monotonic() + _LOOKUP_DELAY_S)
     lookup_expires_at: float = 0
     accounts_without_key: Collection[int] = ()
+    # Threads that resend concurrently share one lookup.
+    lookup_lock: threading.Lock = field(default_factory=threading.Lock)
 
 
 @dataclass
@@ -103,14 +105,15 @@ class ResentOrders:
             if group.requests[index].ack or index == len(group.requests) - 1:
                 continue
             stream = group.stream
-            if time.monotonic() >= stream.lookup_expires_at:
-                time.sleep(max(stream.lookup_at - time.monotonic(), 0))
-                unanswered = [sent.request for sent in stream.requests if not sent.ack]
-                started_at = time.monotonic()
-                stream.accounts_without_key = fetch_acks(unanswered)
-                # The resends can take as long as their lookups did.
-                lifetime_s = _LOOKUP_LIFETIME_S + time.monotonic() - started_at
-                stream.lookup_expires_at = time.monotonic() + lifetime_s
+            with stream.lookup_lock:
+                if time.monotonic() >= stream.lookup_expires_at:
+                    time.sleep(max(stream.lookup_at - time.monotonic(), 0))
+                    unanswered = [sent.request for sent in stream.requests if not sent.ack]
+                    started_at = time.monotonic()
+                    stream.accounts_without_key = fetch_acks(unanswered)
+                    # The resends can take as long as their lookups did.
+                    lifetime_s = _LOOKUP_LIFETIME_S + time.monotonic() - started_at
+                    stream.lookup_expires_at = time.monotonic() + lifetime_s
             if request.account in stream.accounts_without_key:
                 message = (
                     "it was not resent, since no Trader of this Client has the key for a lookup"

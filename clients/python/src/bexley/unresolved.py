@@ -6,7 +6,7 @@ from dataclasses import dataclass, replace
 from typing import TypeVar
 
 from .actions import Action, Place, Request, SignedRequest
-from .views import OrderLookup, RequestAck
+from .views import Order, OrderLookup, RequestAck
 
 _MAX_ENTRY_COUNT = 1 << 16
 _MAX_ATTEMPT_COUNT = 64
@@ -27,6 +27,8 @@ class OrderAttempts:
     has_ineffective_ack: bool = False
     # Whether an earlier order had the same ID, or `None` if this client cannot tell.
     is_id_reused: bool | None = None
+    # Set instead of `requests` once a lookup has found that none of them executed.
+    earlier_order: Order | None = None
 
     def add_request(self, signed: SignedRequest) -> "OrderAttempts":
         if signed in self.requests:
@@ -116,6 +118,11 @@ class UnresolvedRequests:
         with self._lock:
             if attempts := self._orders.get((account, client_order_id)):
                 self._orders[account, client_order_id] = replace(attempts, is_id_reused=False)
+
+    def record_earlier_order(self, account: int, order: Order) -> None:
+        attempts = OrderAttempts(is_id_reused=True, earlier_order=order)
+        with self._lock:
+            _store_entry(self._orders, (account, order.client_order_id), attempts)
 
     def remove_order(self, account: int, client_order_id: int) -> None:
         with self._lock:
