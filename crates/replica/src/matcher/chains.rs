@@ -133,14 +133,14 @@ impl Chains {
                 .backlog_sample
                 .and_then(|it| update_sample(context, it, header.timestamp, awaits_tip)),
         };
+        let has_backlog = self.backlog_sample.is_some()
+            && (!is_silent || (awaits_tip && silence_us < SETTLEMENT_OUTAGE_US));
         // Silence during the stall says nothing about the validators.
-        let may_answer = silence_us.min(now.get_us_since(resumed_at)) < SETTLEMENT_OUTAGE_US;
-        let has_backlog =
-            self.backlog_sample.is_some() && (!is_silent || (awaits_tip && may_answer));
+        let awaits_answer = awaits_tip && now < resumed_at.add_us(SETTLEMENT_OUTAGE_US);
         let is_ready = settlement.is_ready() && !has_backlog;
         let height = if is_ready && !is_silent {
             header.height
-        } else if has_backlog || now < known_at {
+        } else if has_backlog || awaits_answer || now < known_at {
             BlockHeight(u64::MAX)
         } else if is_ready && silence_us > SETTLEMENT_OUTAGE_US {
             header.height
