@@ -41,8 +41,21 @@ impl OriginShares {
         origins.any(|origin| {
             let used_count = self.used_action_counts.entry(origin).or_default();
             let has_share = *used_count < self.share_action_count;
-            *used_count += if has_share { action_count } else { 0 };
+            *used_count += if has_share { action_count.max(1) } else { 0 };
             has_share
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn empty_batches_use_up_a_share() {
+        let mut shares = OriginShares::new(4, std::iter::empty());
+        let mut charge_batch = || shares.try_charge([NodeKey::ZERO].into_iter(), 0);
+        assert!((0..MIN_SHARE_ACTION_COUNT).all(|_| charge_batch()));
+        assert!(!charge_batch());
     }
 }
