@@ -92,8 +92,11 @@ impl<R: Clone> RequestTracker<R> {
         self.answered_request_time = sent_at;
         let byte_count = encoded_blocks.iter().map(Vec::len).sum();
         let latency_us = now.get_us_since(sent_at);
+        // The response may be to an earlier, equal request, and would then overstate the bandwidth.
+        let is_ambiguous = self.expired.iter().any(|it| is_match(&it.0) && it.1 < sent_at);
         // If a later request's large response came first, this latency is the peer's, not the link's.
-        if sent_at >= self.measured_request_time
+        if !is_ambiguous
+            && sent_at >= self.measured_request_time
             && let Some(expected_us) = self.limit.record_response(byte_count, latency_us)
         {
             self.measured_request_time = sent_at;
@@ -143,6 +146,18 @@ mod tests {
         tracker.record_request(fixture.now, 3);
         fixture.now = fixture.now.add_us(SECOND_US);
         assert_eq!(tracker.expire_request(&mut fixture.create_context(), SECOND_US), Some(3));
+    }
+
+    #[test]
+    fn a_response_to_one_of_two_equal_requests_is_not_measured() {
+        let (mut fixture, mut tracker) = (Fixture::new(), RequestTracker::default());
+        tracker.record_request(fixture.now, 1);
+        fixture.now = fixture.now.add_us(3 * SECOND_US);
+        assert_eq!(tracker.expire_request(&mut fixture.create_context(), SECOND_US), Some(1));
+        tracker.record_request(fixture.now, 1);
+        let blocks = [vec![0; RESPONSE_BYTES]];
+        assert_eq!(tracker.take_request(fixture.now.add_us(1_000), &blocks, |_| true), Some(1));
+        assert_eq!(tracker.measured_timeout_us, 0);
     }
 
     #[test]
