@@ -187,6 +187,7 @@ fn validators_that_start_far_behind_commit_a_block_that_is_only_in_their_vote_lo
         simulation.archives.insert(TIER, vec![0]);
         simulation.scenario.replica.settlement.min_block_interval_us = SECOND_US / 100;
         simulation.scenario.replica.settlement.idle_block_interval_us = SECOND_US / 50;
+        simulation.wait_until(|it| it.get_ledger_height().0 > 350);
         simulation.wait_until(|it| {
             let height = it.get_ledger_height();
             height.0 > 700 && (0..4).all(|node| it.nodes[node].disk.get_durable_end(TIER) < height)
