@@ -9,4 +9,6 @@
   and because an anchor file expires.
 - **Limit:** A client that has not connected since the rotation, and has no published file, cannot know the new addresses.
 - **Cost:** `Anchor` has a new field.
+- **Regression:** In a read-only directory, each command warned that the anchor was not stored (read-only-genesis-warns-after-matcher-rotation, from a
+  model tester). That failure is now ignored: `unwritable_matchers_cause_no_warning_about_the_anchor`.
 - **Test:** Cli `a_new_client_cancels_without_validators_and_genesis_matchers`.

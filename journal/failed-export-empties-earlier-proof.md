@@ -5,4 +5,5 @@
 - **Cause:** The export truncated each proof in place.
 - **Fix:** It writes a temporary file, syncs it and renames it.
 - **Cost:** One more sync for each proof. A killed export can leave one hidden temporary file.
+- **Regression:** The first version reset the mode of an existing proof (repeated-export-resets-proof-mode, from a model tester). It is now copied.
 - **Test:** `a_failed_export_keeps_an_earlier_proof`.

@@ -149,12 +149,15 @@ fn create_proof_writer(directory: PathBuf) -> Result<Box<ProofHandler<'static>>>
         let document = ProofDocument::new(ProofFile::Withdrawal(proof.into()), handovers);
         let path = directory.join(format!("withdrawal-{sequence}.json"));
         let content = serde_json::to_vec(&document)?;
-        // An interruption must leave the file of an earlier export. The umask applies to the mode.
+        // An interruption must leave the file of an earlier export. The umask applies to a new one.
         (tempfile::Builder::new()
             .permissions(Permissions::from_mode(0o666))
             .tempfile_in(&directory))
         .and_then(|mut file| {
             file.write_all(&content)?;
+            if let Ok(metadata) = path.metadata() {
+                file.as_file().set_permissions(metadata.permissions())?;
+            }
             file.as_file().sync_all()?;
             sync_output_file(&file.persist(&path)?, &path)
         })

@@ -100,7 +100,8 @@ impl AnchorFile {
             if let Some(matchers) = &anchor.matchers
                 && self.read_matchers().is_none_or(|stored| stored.epoch < matchers.epoch)
             {
-                replace_json_file(&self.get_matchers_path(), &add_version(matchers)?)?;
+                // The directory may be read-only, and nothing expires without this hint.
+                _ = replace_json_file(&self.get_matchers_path(), &add_version(matchers)?);
             }
             Ok(())
         };

@@ -1,6 +1,6 @@
 //! The exports of an issuer and an accountant, compared with the running ledger.
 
-use std::fs;
+use std::{fs, os::unix::fs::PermissionsExt};
 
 use bexley_audit::history::{ChainReader, ChainSources};
 use bexley_types::{BookGeneration, LogPayload};
@@ -140,6 +140,10 @@ fn a_failed_export_keeps_an_earlier_proof() {
     let output = command.env("HOME", test.get_path("")).output().unwrap();
     assert!(String::from_utf8_lossy(&output.stderr).contains("withdrawal-1.json"), "{output:?}");
     test.call("proof verify proofs/withdrawal-1.json");
+    let path = test.get_path("proofs/withdrawal-1.json");
+    fs::set_permissions(&path, fs::Permissions::from_mode(0o640)).unwrap();
+    export_rows(&test, arguments);
+    assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o640);
 }
 
 fn check_proofs(test: &TestCluster) {

@@ -175,6 +175,16 @@ fn proves_an_old_fill_from_an_archive_that_is_stale_and_has_no_peer() {
 }
 
 #[test]
+fn unwritable_matchers_cause_no_warning_about_the_anchor() {
+    let test = TestCluster::start("--standby-matchers 4");
+    let path = test.cluster.open_anchor().path.with_extension("matchers.json");
+    std::fs::create_dir(path).unwrap();
+    test.call("admin rotate-matchers");
+    let output = test.create_command("ledger --directory net").output().unwrap();
+    assert!(output.status.success() && output.stderr.is_empty(), "{output:?}");
+}
+
+#[test]
 fn reads_old_fills_from_a_single_archive() {
     let test = stop_all_but_one_archive_after_a_fill();
     test.call(PROVE_OLD_FILL);
