@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import json
+import socket
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -325,6 +326,30 @@ def test_order_stream_ends_if_its_gateway_stops_reading(gateway, genesis, monkey
         assert stream.submit_request(signed).exception(TIMEOUT_S).code == "outcome_unknown"
         assert not wait_results, "the send ended only when the gateway read again"
         has_failed.set()
+
+
+@pytest.mark.parametrize("is_buffer_full", [False, True])
+def test_order_stream_ends_within_two_timeouts_of_a_hang(
+    gateway, genesis, monkeypatch, is_buffer_full
+):
+    timeout_s, has_stopped, has_ended = 6, threading.Event(), threading.Event()
+    client = Client(gateway.url, genesis, timeout_s)
+    signed = Trader(client, 0, KEY).sign_actions([PLACE])
+
+    def stop_reading(connection):
+        with connection.protocol_mutex:
+            has_stopped.set()
+            has_ended.wait(4 * timeout_s)
+
+    with run_mock_stream(monkeypatch, stop_reading), client.open_order_stream() as stream:
+        assert has_stopped.wait(TIMEOUT_S)
+        stream.submit_request(signed).add_done_callback(lambda _: has_ended.set())
+        deadline = time.monotonic() + 2 * timeout_s
+        while not has_ended.wait(0.05):
+            assert time.monotonic() < deadline
+            if is_buffer_full:
+                with contextlib.suppress(OSError):
+                    stream._connection.socket.send(bytes(1 << 20), socket.MSG_DONTWAIT)
 
 
 class MockOrderLog:

@@ -22,6 +22,8 @@ from .stream import connect_stream
 from .views import RequestAck
 
 _ID_COUNT = 1 << 32
+_PING_ID = -1
+_PINGS_PER_TIMEOUT = 3
 _STATUS_INTERVAL_S = 1
 _SEND_CHECK_INTERVAL_S = 0.25
 _CANCEL_TYPES = (Cancel, CancelAll, ScheduleCancelAll)
@@ -57,13 +59,14 @@ class OrderStream:
         self._sent: OrderedDict[int, SentRequest] = OrderedDict()
         # The log heights seen since an answer of the matchers became due, or `None` if none is.
         self._unanswered_heights: set[int] | None = None
-        # By message ID, the monotonic time at which each unfinished send started.
+        # By message ID, the monotonic time at which each unfinished send or ping started.
         self._send_starts: dict[int, float] = {}
         self._has_ended = threading.Event()
         self._lock = threading.Lock()
         threading.Thread(target=self._receive_answers, daemon=True).start()
         threading.Thread(target=self._monitor_gateway, args=[should_fail_over], daemon=True).start()
         threading.Thread(target=self._monitor_sends, args=[timeout_s], daemon=True).start()
+        threading.Thread(target=self._send_pings, args=[timeout_s], daemon=True).start()
 
     def submit_request(self, signed: SignedRequest) -> Future[RequestAck]:
         """The future raises `GatewayError`, with `outcome_unknown` if the connection ends first."""
@@ -106,6 +109,14 @@ class OrderStream:
         while not self._has_ended.wait(_STATUS_INTERVAL_S):
             if should_fail_over(self._unanswered_heights if self._pending else None):
                 self.close()
+
+    def _send_pings(self, timeout_s: float) -> None:
+        """`_monitor_sends` times each out. The library's keepalive is slower, and can block."""
+        while not self._has_ended.wait(timeout_s / _PINGS_PER_TIMEOUT):
+            self._send_starts[_PING_ID] = time.monotonic()
+            with contextlib.suppress(OSError, WebSocketException):
+                self._connection.ping().wait(timeout_s + 2 * _SEND_CHECK_INTERVAL_S)
+            del self._send_starts[_PING_ID]
 
     def _monitor_sends(self, timeout_s: float) -> None:
         """A send to a full socket buffer holds the lock that the pings and `close` need."""
