@@ -10,5 +10,6 @@ A test that is changed after a failure could hide a bug. A model that wrote none
 | `71d4eec` | The adapter's test of proceeds | An unfilled answer before the documented 5 s still fails. |
 | `8b1bc40` | The first order may be refused too in `slow_submission_task_refuses_the_overdue_orders_ahead_of_a_cancel`. | The original assertion is restored. The test repeats its setup if that was slow, before any order is sent. |
 | `60f42d2` | `releases.rs` waits for the replay. | The exact count is still asserted. |
+| `2a6a917` | Two tests of Python's lookup batches became tests of one round of lookups. | They were weaker, and the reader extended them. The old case of 22 requests over HTTP is restored. The bound of 10 calls cannot hold if every execution must be found, so each request must have exactly one lookup, pipelined on one WebSocket. The [delay](busy-stream-lookups-expire-resends.md) that this adds has its own fix. |
 
 CI runs only one of the planted bugs, because each needs its own build of the simulator.

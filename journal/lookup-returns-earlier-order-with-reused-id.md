@@ -13,7 +13,8 @@
   lookup no longer returns the order that the first one excluded.
 - **What remains:** `bexley order show`, like any other new client, knows no request, and shows the ID's last order. So do both libraries
   after `result_retention_us`, unless Python has seen an ack for the ID, and reports an unknown outcome. Doing so for every ID would
-  withhold each late lookup of an ID that was used once.
+  withhold each late lookup of an ID that was used once. A fix needs the order's `request_id` in the lookup.
+  `test_late_lookup_excludes_the_earlier_order_of_another_client` is an expected failure.
 - **Tests:** Python `test_lookup_of_a_reused_order_id_describes_the_new_request`, `test_retry_of_one_order_does_not_affect_the_lookup_of_another`,
   `test_request_without_an_effect_is_not_reported_as_filled`, `test_late_lookup_is_unknown_only_for_a_reused_id`; client
   `reports_no_earlier_order_for_a_request_that_reused_its_id`, `reports_no_earlier_order_after_several_unanswered_attempts`.

@@ -168,6 +168,15 @@ def test_late_lookup_is_unknown_only_for_a_reused_id(gateway, client, trader):
         client.get_order(0, 9)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an order does not name its request")
+def test_late_lookup_excludes_the_earlier_order_of_another_client(gateway, genesis, client, trader):
+    Trader(Client(gateway.url, genesis), 0, KEY).submit_action(PLACE)
+    lose_ack(gateway, client, signed := trader.sign_actions([PLACE]))
+    serve_order(gateway, signed.request.expires_at + genesis.parameters.result_retention_us)
+    with contextlib.suppress(RequestOutcomeUnknownError):
+        assert client.get_order(0, 9).order is None
+
+
 @pytest.mark.parametrize("is_acked", [False, True])
 def test_rejected_retry_does_not_decide_a_forgotten_attempt(gateway, client, trader, is_acked):
     lose_ack(gateway, client, signed := trader.sign_actions([PLACE]))
@@ -368,8 +377,8 @@ class MockOrderLog:
         log_height = str(self.executed_indexes.index(index) + 1)
         return {"log_height": log_height, "results": [{"type": "order", "resting_lots": "1"}]}
 
-    def send_acks(self, connection):
-        for message in map(json.loads, connection):
+    def send_acks(self, connection, messages=None):
+        for message in map(json.loads, messages or connection):
             data = self.answer_request(message)
             message_type = "error" if "code" in data else "ack"
             connection.send(json.dumps({"type": message_type, "id": message["id"], "data": data}))
@@ -426,30 +435,37 @@ def test_resends_of_many_accounts_share_one_lookup_stream(gateway, client, monke
     with run_mock_stream(monkeypatch, list), client.open_order_stream() as stream:
         futures = [stream.submit_request(signed) for signed in requests]
     assert all(future.exception(TIMEOUT_S) for future in futures)
-    log, connections = MockOrderLog(requests), []
+    log, lookup_counts = MockOrderLog(requests), []
     gateway.routes["/requests"] = log.answer_request
 
     def answer_lookups(connection):
-        connections.append(connection)
-        log.send_acks(connection)
+        # A client that waits for an answer between two lookups gets none.
+        messages = list(itertools.islice(connection, len(requests)))
+        lookup_counts.append(len(messages))
+        log.send_acks(connection, messages)
+        for message in connection:
+            lookup_counts[-1] += 1
+            log.send_acks(connection, [message])
 
     with run_mock_stream(monkeypatch, answer_lookups), ThreadPoolExecutor(4) as pool:
         list(pool.map(client.submit_request, requests[:10]))
-    assert (len(connections), len(gateway.list_calls("/requests"))) == (1, 10)
+    assert (lookup_counts, len(gateway.list_calls("/requests"))) == ([100], 10)
 
 
-@pytest.mark.parametrize("executed_indexes", [[130], [130, 201]])
+@pytest.mark.parametrize(
+    ("order_count", "executed_indexes"), [(20, [13, 21]), (200, [130]), (200, [130, 201])]
+)
 def test_resend_finds_an_execution_after_many_refused_orders(
-    gateway, client, trader, monkeypatch, executed_indexes
+    gateway, client, trader, monkeypatch, order_count, executed_indexes
 ):
-    requests, log = lose_answers(gateway, client, trader, monkeypatch, order_count=200)
+    requests, log = lose_answers(gateway, client, trader, monkeypatch, order_count)
     log.executed_indexes += executed_indexes
     with (
         run_mock_stream(monkeypatch, log.send_acks),
         pytest.raises(RequestOutcomeUnknownError, match="not resent"),
     ):
         client.submit_request(requests[0])
-    assert client.submit_request(requests[130]).log_height == 1
+    assert client.submit_request(requests[executed_indexes[0]]).log_height == 1
 
 
 def test_resend_asks_no_other_gateway_in_a_validator_outage(
