@@ -158,6 +158,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [adapter-cancel-overtakes-order](adapter-cancel-overtakes-order.md) | The adapter's cancel overtook an earlier order |
 | [adapter-denies-order-of-listed-trade](adapter-denies-order-of-listed-trade.md) | The adapter denied the order of a trade that it listed |
 | [adapter-exits-while-gateway-restarts](adapter-exits-while-gateway-restarts.md) | The adapter exited if its only gateway restarted during its start |
+| [adapter-fuzz-target-fails-on-closed-stream](adapter-fuzz-target-fails-on-closed-stream.md) | The adapter's fuzz target failed on a stream that was closed by design |
 | [adapter-interrupted-recovery-loses-switch](adapter-interrupted-recovery-loses-switch.md) | An interrupted recovery left orders without their switch |
 | [adapter-keeps-gateway-that-starts-pruning](adapter-keeps-gateway-that-starts-pruning.md) | The adapter kept a gateway that began to delete fills |
 | [adapter-klines-fail-on-pruned-gateway](adapter-klines-fail-on-pruned-gateway.md) | Every klines call failed on a gateway that had deleted fills |
@@ -191,6 +192,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [cancel-all-expires-behind-refused-order](cancel-all-expires-behind-refused-order.md) | In a settlement stall, one hung matcher blocked an account's cancels |
 | [cancel-all-needs-validators](cancel-all-needs-validators.md) | A cancel needed the validators |
 | [cancel-blocked-without-validators](cancel-blocked-without-validators.md) | Matchers that restarted without validators answered no read |
+| [cancel-needs-validators-after-rotation](cancel-needs-validators-after-rotation.md) | After a rotation, a new client could not cancel without validators |
 | [cancel-refused-for-allowance](cancel-refused-for-allowance.md) | Admission refused requests that protect an account |
 | [ccxt-user-stream-hangs-after-refusal](ccxt-user-stream-hangs-after-refusal.md) | ccxt's user stream hung after a refused subscription |
 | [certified-fill-absent-after-gateway-restart](certified-fill-absent-after-gateway-restart.md) | A restarted gateway denied a certified fill |
@@ -211,21 +213,27 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [deposit-repeat-after-issuer-rotation-credits-twice](deposit-repeat-after-issuer-rotation-credits-twice.md) | A deposit that was repeated after an issuer key change was credited twice |
 | [deposit-sequence-repeat-fails-after-owner-key-change](deposit-sequence-repeat-fails-after-owner-key-change.md) | A repeated deposit counted as another after an owner key change |
 | [directory-ignores-set-archives](directory-ignores-set-archives.md) | `--directory` read only the retired archives |
+| [distant-finalization-halts-chain](distant-finalization-halts-chain.md) | A chain halted after every member had started over 512 blocks behind |
 | [dropped-finalization](dropped-finalization.md) | A validator dropped a finalization while it checked another |
 | [duplicate-json-field-accepted](duplicate-json-field-accepted.md) | A signed file could hold one field twice |
 | [duplicate-market-by-queued-proposals](duplicate-market-by-queued-proposals.md) | Queued proposals listed a duplicate market |
+| [edited-files-get-unclear-errors](edited-files-get-unclear-errors.md) | Three edited files got no error, or an unclear one |
+| [empty-batches-bypass-share](empty-batches-bypass-share.md) | Empty request batches did not count toward a matcher's share |
 | [empty-first-batch-delays-orders](empty-first-batch-delays-orders.md) | The empty first batch of a late set counts as a backlog (open) |
 | [empty-frames-delay-other-clients](empty-frames-delay-other-clients.md) | Empty frames on many connections delayed other clients |
 | [empty-history-objects](empty-history-objects.md) | Empty history objects stayed unnoticed, and hid their replacements |
 | [equal-deposits-merge](equal-deposits-merge.md) | Two equal deposits were credited once |
 | [equal-payments-merge-under-rules-1](equal-payments-merge-under-rules-1.md) | Equal payments of two clients merge under rules version 1 |
+| [expiring-key-blocks-owner-cancels](expiring-key-blocks-owner-cancels.md) | A trading key that became invalid in a failover blocked the owner's cancels |
 | [export-actions-skips-generation](export-actions-skips-generation.md) | `export actions` omitted a closed generation |
 | [export-ends-at-stale-archive](export-ends-at-stale-archive.md) | Audit and exports ended at a stale archive |
 | [export-fails-while-archive-syncs](export-fails-while-archive-syncs.md) | An export failed while the archive waited for a quorum |
 | [export-replaces-link-or-device](export-replaces-link-or-device.md) | An export replaced a link or a pipe |
 | [export-to-stdout-appends-summary](export-to-stdout-appends-summary.md) | An export to stdout ended with its summary |
 | [export-to-stdout-replaces-redirected-file](export-to-stdout-replaces-redirected-file.md) | An export to stdout discarded the file's earlier rows |
-| [failed-sync-damages-gateway-index](failed-sync-damages-gateway-index.md) | A gateway refused its index at the reboot after a failed sync |
+| [failed-export-empties-earlier-proof](failed-export-empties-earlier-proof.md) | An interrupted export emptied a proof of an earlier export |
+| [failed-sync-damages-block-log](failed-sync-damages-block-log.md) | A restart after a failed sync sealed blocks that were not on the disk |
+| [failed-sync-damages-gateway-index](failed-sync-damages-gateway-index.md) | A gateway refused its index after a failed sync |
 | [failed-write-at-start-exits-1](failed-write-at-start-exits-1.md) | A failed write at startup exited with status 1 |
 | [fast-gateway-clock-reorders-cancel](fast-gateway-clock-reorders-cancel.md) | A fast local clock let a cancel pass its order |
 | [fill-commands-hang-without-stores](fill-commands-hang-without-stores.md) | Fill commands hung while every history store was down |
@@ -235,12 +243,13 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [fills-expire-early-when-settlement-time-is-ahead](fills-expire-early-when-settlement-time-is-ahead.md) | Fills expired at once while settlement time was ahead |
 | [find-transaction-drops-next-payment](find-transaction-drops-next-payment.md) | A payment after `find_transaction` moved nothing |
 | [first-statement-answers-syncing](first-statement-answers-syncing.md) | A busy account's first statement answered `syncing` |
+| [follower-congests-its-link](follower-congests-its-link.md) | A follower kept its own slow link congested |
 | [foreign-key-order-blocks-owner-cancel](foreign-key-order-blocks-owner-cancel.md) | An order with a foreign key made the owner's cancel expire |
 | [forged-blocks-of-sealed-epochs](forged-blocks-of-sealed-epochs.md) | Nodes stored blocks that a sealed epoch's keys had forged |
 | [forged-proposed-block-outlives-catch-up](forged-proposed-block-outlives-catch-up.md) | A matcher kept a forged settlement block after it had the true one |
 | [full-disk-leaves-empty-key-file](full-disk-leaves-empty-key-file.md) | A full disk left empty files that blocked a repetition |
 | [future-batch-time-freezes-candles](future-batch-time-freezes-candles.md) | A batch with a future time stopped the candles |
-| [future-generation-timeout-reorders-requests](future-generation-timeout-reorders-requests.md) | A request of a future generation can execute after later ones (open) |
+| [future-generation-timeout-reorders-requests](future-generation-timeout-reorders-requests.md) | A request of a future generation could execute after later ones |
 | [gateway-full-index-disk-exits-1](gateway-full-index-disk-exits-1.md) | A full disk was reported as a damaged index |
 | [gateway-health-ok-while-syncing](gateway-health-ok-while-syncing.md) | A rebuilding gateway reported itself healthy |
 | [gateway-memory-grows-for-hours](gateway-memory-grows-for-hours.md) | A gateway's memory kept growing under a light load |
@@ -264,14 +273,18 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [lagging-gateway-refuses-executed-request](lagging-gateway-refuses-executed-request.md) | A lagging gateway refused a request that had executed |
 | [last-ack-blocks-withdrawal-without-matchers](last-ack-blocks-withdrawal-without-matchers.md) | Python's last ack blocked a withdrawal |
 | [late-order-update-loses-native-fills](late-order-update-loses-native-fills.md) | A late order update lost another client's fill |
+| [late-response-raises-timeouts](late-response-raises-timeouts.md) | One late response raised the timeouts of a catch-up |
 | [lock-nonce-repeat-locks-twice](lock-nonce-repeat-locks-twice.md) | A lock that was repeated by its nonce locked twice |
 | [lock-renewal-lowers-owners-deadline](lock-renewal-lowers-owners-deadline.md) | The adapter's renewal lowered the owner's new lock deadline |
+| [lock-renewal-overrides-exit-in-tier-partition](lock-renewal-overrides-exit-in-tier-partition.md) | The adapter renewed the lock while the matchers were cut off from the validators |
 | [lock-with-other-duration-reported-executed](lock-with-other-duration-reported-executed.md) | A lock with another duration was reported as applied |
 | [log-write-failure-aborts-node](log-write-failure-aborts-node.md) | A failed log write aborted the node |
+| [long-audit-fails-on-pruned-last-block](long-audit-fails-on-pruned-last-block.md) | A long audit reported a block as missing that every archive held |
 | [long-running-command-keeps-no-anchor](long-running-command-keeps-no-anchor.md) | A long-running command stored no anchor |
 | [lookup-denies-settled-order-after-forced-rotation](lookup-denies-settled-order-after-forced-rotation.md) | Python denied a settled order after a forced closure |
 | [lookup-forgets-fills-after-repeated-ioc](lookup-forgets-fills-after-repeated-ioc.md) | A repeated `ioc` hid a filled order |
 | [lookup-hides-filled-order-after-retry](lookup-hides-filled-order-after-retry.md) | A lookup reported no order for one that had filled |
+| [lookup-ignores-unanswered-amend](lookup-ignores-unanswered-amend.md) | Python's lookup did not wait for an unanswered amend |
 | [lookup-returns-earlier-order-with-reused-id](lookup-returns-earlier-order-with-reused-id.md) | After an unknown outcome, a lookup returned an earlier order with the same ID |
 | [lookup-trusts-retired-block](lookup-trusts-retired-block.md) | A lookup by digest trusted a block of retired validators |
 | [lost-disk-raises-rollback-alert](lost-disk-raises-rollback-alert.md) | The lost-disk runbook raised a permanent critical alert |
@@ -280,6 +293,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [lying-matcher-withholds-fill-proof](lying-matcher-withholds-fill-proof.md) | One matcher could withhold the proof of a market's newest fill |
 | [lying-validator-denies-filled-order](lying-validator-denies-filled-order.md) | One validator could deny a filled order after a forced closure |
 | [lying-validator-hides-final-transaction](lying-validator-hides-final-transaction.md) | One validator could hide a final transaction |
+| [malformed-request-exhausts-open-copy-budget](malformed-request-exhausts-open-copy-budget.md) | An invalid request used up the limit on marked orders |
 | [market-sell-refused-above-min-notional](market-sell-refused-above-min-notional.md) | `MARKET` orders were valued at their slippage cap |
 | [member-address-accepts-url](member-address-accepts-url.md) | A member record took an address that nobody can dial |
 | [member-record-claims-another-node-key](member-record-claims-another-node-key.md) | A joiner's record could replace another validator |
@@ -292,17 +306,21 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [old-payment-never-resolves](old-payment-never-resolves.md) | Searches of old blocks could not finish |
 | [old-rotation-record-skips-rotation](old-rotation-record-skips-rotation.md) | An old record made a new rotation report success without rotating |
 | [one-distant-matcher-stalls-order-log](one-distant-matcher-stalls-order-log.md) | One dead and one distant member stalled a chain again and again |
+| [open-client-leads](open-client-leads.md) | Leads about the clients that led to no fix |
+| [open-connections-evade-signature-limit](open-connections-evade-signature-limit.md) | Many connections of one address evade its limit on invalid signatures (open) |
 | [open-copy-blocks-cancels](open-copy-blocks-cancels.md) | A refused order that a hung matcher held blocked its account's cancels |
 | [order-after-countdown-has-no-switch](order-after-countdown-has-no-switch.md) | An order just after a countdown had no switch |
 | [order-log-archive-never-syncs](order-log-archive-never-syncs.md) | A wiped order log archive never synchronized after a forced closure |
 | [order-log-deadlocks-without-settlement-archive](order-log-deadlocks-without-settlement-archive.md) | The order log deadlocked without a settlement archive |
 | [order-log-halts-during-settlement-download](order-log-halts-during-settlement-download.md) | The order log halted while matchers downloaded a settlement snapshot |
 | [order-outlives-expired-switch-request](order-outlives-expired-switch-request.md) | Orders rested without a dead-man's switch |
+| [order-stream-blocks-on-dead-gateway](order-stream-blocks-on-dead-gateway.md) | Python's order stream blocked when its gateway's host stopped answering |
 | [order-stream-stays-on-gateway-without-relay](order-stream-stays-on-gateway-without-relay.md) | Python's `OrderStream` stayed on a gateway that could not relay |
 | [order-stream-stays-on-stale-gateway](order-stream-stays-on-stale-gateway.md) | Python's `OrderStream` stayed on a stale gateway |
 | [order-test-skips-filters](order-test-skips-filters.md) | `order/test` passed orders that violate filters |
 | [outcome-unknown-after-validator-change](outcome-unknown-after-validator-change.md) | A payment's outcome stayed unknown after a validator change |
 | [page-faults](page-faults.md) | Faults of the trading page |
+| [page-shows-no-orders-in-matcher-outage](page-shows-no-orders-in-matcher-outage.md) | In a matcher outage, the page showed no open orders |
 | [partitioned-gateway-reports-healthy](partitioned-gateway-reports-healthy.md) | A gateway that was cut off from the validators reported itself healthy |
 | [partitioned-node-serves-old-reads](partitioned-node-serves-old-reads.md) | A node in a minority partition served old reads |
 | [phantom-open-orders-after-forced-rotation](phantom-open-orders-after-forced-rotation.md) | Orders of a closed generation stayed `NEW` in the adapter |
@@ -311,6 +329,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [power-loss-forgets-acked-order](power-loss-forgets-acked-order.md) | After a power loss, the adapter denied an acked order |
 | [proof-fill-needs-two-nodes](proof-fill-needs-two-nodes.md) | Old fills needed more than one archive |
 | [proof-json-numbers-break-jq](proof-json-numbers-break-jq.md) | jq and JavaScript made a valid proof fail |
+| [proposal-approvals-stall-gateway](proposal-approvals-stall-gateway.md) | Proposals with 1,700 approvals stalled a gateway |
 | [proposal-expires-by-local-clock](proposal-expires-by-local-clock.md) | A proposal's expiry came from the local clock |
 | [proposal-typo-changes-operation](proposal-typo-changes-operation.md) | A misspelled field changed a proposal's operation |
 | [pruned-receipt-not-found](pruned-receipt-not-found.md) | A pruned receipt was not found |
@@ -326,6 +345,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [python-order-stream-stale-generation](python-order-stream-stale-generation.md) | Python's order stream stayed in an ended generation |
 | [python-proxy-json-error-hides-order](python-proxy-json-error-hides-order.md) | Python took a proxy's error for the gateway's |
 | [python-refuses-new-owner-key](python-refuses-new-owner-key.md) | Python refused a new owner key |
+| [python-repeated-revocation-reports-failure](python-repeated-revocation-reports-failure.md) | An executed revocation was reported as failed after two unknown outcomes |
 | [python-single-gateway-no-resend](python-single-gateway-no-resend.md) | Python did not resend to its only gateway |
 | [python-stays-on-stale-gateway](python-stays-on-stale-gateway.md) | Python stayed on a stale gateway |
 | [python-subscription-failover-unknown-cursor](python-subscription-failover-unknown-cursor.md) | A failover ended Python's subscription |
@@ -334,17 +354,20 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [quote-market-order-blocks-cancels-in-backlog](quote-market-order-blocks-cancels-in-backlog.md) | A market order by `quoteOrderQty` made later cancels expire |
 | [raised-order-reports-overfill](raised-order-reports-overfill.md) | An order that another client raised showed more executed than ordered |
 | [read-error-deletes-open-segment](read-error-deletes-open-segment.md) | A read error at a start deleted the open segment |
+| [read-errors-at-start-halt-chain](read-errors-at-start-halt-chain.md) | Read errors during the start of every member halted a chain |
 | [reads-close-order-stream](reads-close-order-stream.md) | Reads closed an order-entry WebSocket |
 | [recovered-validator-cannot-join-next-epoch](recovered-validator-cannot-join-next-epoch.md) | A recovered validator distrusted its vote log in each later epoch |
 | [refetched-blocks-not-durable](refetched-blocks-not-durable.md) | A final block was lost after disk losses in turn and a power loss |
 | [refused-countdown-executes](refused-countdown-executes.md) | A refused countdown executed later |
 | [refused-unlock-blocks-repetition](refused-unlock-blocks-repetition.md) | A refused unlock blocked its repetition for minutes |
+| [rejected-retry-hides-forgotten-fill](rejected-retry-hides-forgotten-fill.md) | After a rejected retry, a lookup reported a filled order as rejected |
 | [relisted-market-stays-closed-in-adapter](relisted-market-stays-closed-in-adapter.md) | The adapter could not trade a pair after a tick change |
 | [rematch-trusts-embedded-settlement](rematch-trusts-embedded-settlement.md) | `audit --rematch` passed fills that no trader signed |
 | [renew-fires-when-one-matcher-is-partitioned](renew-fires-when-one-matcher-is-partitioned.md) | One partitioned matcher fired a short dead-man's switch |
 | [renew-lost-at-forced-closure](renew-lost-at-forced-closure.md) | `--renew` left a new generation without a schedule |
 | [renewal-ends-requote-in-backlog](renewal-ends-requote-in-backlog.md) | In a settlement backlog, a later cancel ended a requote |
 | [reopened-market-reverses-trade-ids](reopened-market-reverses-trade-ids.md) | After a tick change is undone, the adapter's trade IDs went back |
+| [repeated-deposit-fails-under-another-key](repeated-deposit-fails-under-another-key.md) | A repeated deposit failed under another idempotency key |
 | [repeated-forced-rotation-discards-books](repeated-forced-rotation-discards-books.md) | Repeating an interrupted forced rotation discarded the books again |
 | [repeated-key-commands-report-failure](repeated-key-commands-report-failure.md) | A repeated key command denied a change that had succeeded |
 | [repeated-revocation-leaves-key-valid](repeated-revocation-leaves-key-valid.md) | A repeated revocation left the key valid |
@@ -355,6 +378,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [requote-cancel-expires-in-backlog](requote-cancel-expires-in-backlog.md) | In a settlement backlog, a requote's cancel expired |
 | [resend-cancels-newer-order](resend-cancels-newer-order.md) | The repair of a resent order cancelled a newer one |
 | [resend-lookups-expire-cancel](resend-lookups-expire-cancel.md) | Python's lookups let resent requests expire |
+| [resend-waits-for-hung-gateway-in-validator-outage](resend-waits-for-hung-gateway-in-validator-outage.md) | In a validator outage, Python's resend waited for a hung gateway |
 | [resent-amend-overwrites-later-amend](resent-amend-overwrites-later-amend.md) | A resent amend overwrote a later one |
 | [resent-order-executes-after-its-cancel](resent-order-executes-after-its-cancel.md) | A resent order rested after its cancel |
 | [restart-hangs-on-unstored-checkpoint](restart-hangs-on-unstored-checkpoint.md) | A restart hung on a checkpoint that no peer had stored |
@@ -363,6 +387,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [restart-with-pending-change-halts-again](restart-with-pending-change-halts-again.md) | A restart with a pending validator change halted again |
 | [restarted-follower-needs-matchers](restarted-follower-needs-matchers.md) | A follower that restarted without matchers served no settlement block |
 | [restarted-gateway-needs-matchers](restarted-gateway-needs-matchers.md) | A gateway that restarted without a matcher quorum served no account |
+| [restored-archive-replays-whole-store](restored-archive-replays-whole-store.md) | After a lost disk, an archive replayed its whole history store |
 | [retired-archive-cannot-move](retired-archive-cannot-move.md) | A default archive could not move once it had left its committee |
 | [retired-archive-refuses-start](retired-archive-refuses-start.md) | A retired archive did not start without its old key |
 | [retired-order-log-archive-never-resyncs](retired-order-log-archive-never-resyncs.md) | A wiped order log archive that was no member never caught up |
@@ -385,8 +410,11 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [set-owner-key-repeat-says-failed](set-owner-key-repeat-says-failed.md) | A repeated `set-owner-key` reported a failure |
 | [settled-fill-announced-void](settled-fill-announced-void.md) | A restarted gateway could announce a settled fill as void |
 | [settled-fill-replayed-in-new-receipt](settled-fill-replayed-in-new-receipt.md) | A matcher quorum could settle one fill ID twice |
+| [silent-archive-blocks-gateway-history](silent-archive-blocks-gateway-history.md) | A gateway waited for the same silent archives on every old block |
 | [silent-gateway-stream-unnoticed](silent-gateway-stream-unnoticed.md) | The adapter did not notice a silent gateway stream for 60 s |
 | [silent-market-omitted-receipt](silent-market-omitted-receipt.md) | A node could hide a market's last fills from a stream |
+| [simulated-catch-up-faults](simulated-catch-up-faults.md) | Random seeds with read errors, slow links and lost archives |
+| [slow-history-store-delays-current-reads](slow-history-store-delays-current-reads.md) | A slow history store delayed every read of its archive |
 | [split-vote-after-clock-correction](split-vote-after-clock-correction.md) | Trading resumed a view timeout after the matchers' clocks were corrected |
 | [stale-confirmation-allows-pruning](stale-confirmation-allows-pruning.md) | Nodes pruned on confirmations of any age |
 | [stale-gateway-fails-executed-transaction](stale-gateway-fails-executed-transaction.md) | A lagging gateway failed an executed transaction |
@@ -399,6 +427,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [state-sync-never-ends-on-slow-link](state-sync-never-ends-on-slow-link.md) | A state sync never ended on a slow link |
 | [statement-csv-repeats-fill-id](statement-csv-repeats-fill-id.md) | CSV files gave two fills one identifier |
 | [statement-empty-for-millisecond-times](statement-empty-for-millisecond-times.md) | A statement in the wrong unit was empty |
+| [statement-fails-during-validator-change](statement-fails-during-validator-change.md) | An export failed if the validators changed while it ran |
 | [stopped-matchers-truncate-order-log](stopped-matchers-truncate-order-log.md) | The order log ended at its archives while the other matchers were stopped |
 | [store-outage-at-start-hides-blocks](store-outage-at-start-hides-blocks.md) | An outage of the history store hid blocks until the next restart |
 | [subscribe-confirms-deleted-listen-key](subscribe-confirms-deleted-listen-key.md) | `SUBSCRIBE` confirmed a `listenKey` that had ended |
