@@ -5,6 +5,8 @@
 - **Cause:** The first listing added every object to the catalog, and a node replays all the blocks that it holds after its snapshot.
 - **Fix:** A listing defers each object that ends over 4,096 blocks above the newest local snapshot. The node therefore syncs like any
   other, and the next snapshot starts another listing.
+- **Second fix:** The replay's own snapshots raised that limit (replay-advances-adoption-limit, from a model tester). Only a snapshot above it does now.
 - **Rejected:** Never replaying moved blocks. If no peer has a snapshot, they are the only way back to the state.
 - **Cost:** Without a snapshot, the deferral lasts five minutes. The node can then replay the store, at the latest at its next start.
-- **Test:** `adopts_a_long_history_only_after_a_snapshot`, `adopts_a_long_history_if_no_snapshot_arrives`.
+- **Test:** `adopts_a_long_history_only_after_a_snapshot`, `adopts_a_long_history_if_no_snapshot_arrives`,
+  `a_snapshot_of_replayed_blocks_lets_no_further_object_be_adopted`.

@@ -86,7 +86,9 @@ struct Worker {
     next_listing_at: Instant,
     listing_interval: Duration,
     snapshot_deadline: Instant,
-    /// For each tier, the lowest end key that the last listing found above `get_adoption_limit`.
+    /// For each tier, the highest end key of an object that the catalog may gain.
+    adoption_limits: [u64; 2],
+    /// For each tier, the lowest end key that the last listing found above that limit.
     deferred_end_keys: [Option<u64>; 2],
     /// Those that count as damaged only because a listing lacked them, so that a listing restores them.
     absent_objects: HashSet<ObjectName>,
@@ -122,6 +124,7 @@ impl Mover {
             next_listing_at: Instant::now(),
             listing_interval: 16 * options.poll_interval,
             snapshot_deadline: Instant::now() + options.snapshot_timeout,
+            adoption_limits: [0; 2],
             deferred_end_keys: [None; 2],
             absent_objects: HashSet::new(),
             uncheckpointed_bytes: 0,
@@ -186,9 +189,10 @@ impl Worker {
             tiers.iter().for_each(|tier| self.sealed.retry_lost_blocks(*tier));
             self.next_retry_at = Instant::now() + LOST_BLOCK_RETRY_INTERVAL;
         }
+        tiers.iter().for_each(|tier| self.update_adoption_limit(*tier));
         let has_adoptable_object = tiers.iter().any(|tier| {
             self.deferred_end_keys[*tier as usize]
-                .is_some_and(|key| key <= self.get_adoption_limit(*tier))
+                .is_some_and(|key| key <= self.adoption_limits[*tier as usize])
         });
         // A directory that is not mounted yet lists as empty.
         if Instant::now() >= self.next_listing_at || has_adoptable_object {
@@ -208,13 +212,16 @@ impl Worker {
         self.scrub_object(tiers[rand::random_range(..tiers.len())]).await
     }
 
-    /// Returns the highest end key of an object that the catalog may gain.
-    fn get_adoption_limit(&self, tier: Tier) -> u64 {
+    /// A snapshot within the limit may come from the replay itself, and so does not raise it.
+    fn update_adoption_limit(&mut self, tier: Tier) {
+        let limit = &mut self.adoption_limits[tier as usize];
         if Instant::now() >= self.snapshot_deadline {
-            return u64::MAX;
+            return *limit = u64::MAX;
         }
         let snapshot_height = self.store.local.list_snapshots(tier).pop().unwrap_or_default();
-        snapshot_height.0.saturating_add(MAX_REPLAYED_BLOCK_COUNT)
+        if *limit == 0 || snapshot_height.0 > *limit {
+            *limit = snapshot_height.0.saturating_add(MAX_REPLAYED_BLOCK_COUNT);
+        }
     }
 
     /// Lists this archive's objects that the catalog lacks, as after the loss of its disk. Their
@@ -230,7 +237,7 @@ impl Worker {
             .iter()
             .map(|(_, name)| **name)
             .collect();
-        let (end_key_limit, mut deferred_end_key) = (self.get_adoption_limit(tier), None);
+        let (end_key_limit, mut deferred_end_key) = (self.adoption_limits[tier as usize], None);
         let listing = self.shared.bucket.list_objects(get_block_directory(tier));
         let mut pages = listing.try_chunks(ADOPTED_NAMES_PER_SYNC);
         while let Some(objects) = pages.try_next().await.map_err(|error| error.1)? {

@@ -474,3 +474,21 @@ fn adopts_a_long_history_if_no_snapshot_arrives() {
     let options = MoverOptions { snapshot_timeout: Duration::from_millis(200), ..OPTIONS };
     fixture.start_archive_with_options(SEED, options).wait_for_ranges(&[(1, 13), (9_000, 9_001)]);
 }
+
+#[test]
+fn a_snapshot_of_replayed_blocks_lets_no_further_object_be_adopted() {
+    let fixture = create_long_history_without_disk();
+    let write_snapshot = |store: &dyn Store, height| {
+        let id = SnapshotId { tier: TIER, height: BlockHeight(height) };
+        store.write_snapshot(id, &mut [vec![1]].into_iter());
+    };
+    write_snapshot(&*fixture.open_directory().get_store(), 2_000);
+    let first_path = fixture.list_objects().into_iter().min().unwrap();
+    fs::rename(&first_path, fixture.get_path("hidden")).unwrap();
+    let archive = fixture.start_archive_with_options(SEED, OPTIONS);
+    archive.wait_for_ranges(&[(11, 13)]);
+    write_snapshot(&*archive.store, 6_000);
+    fs::rename(fixture.get_path("hidden"), first_path).unwrap();
+    wait_until("the store is listed again", || list_ranges(&*archive.store)[0] == (1, 13));
+    assert_eq!(list_ranges(&*archive.store), [(1, 13)]);
+}
