@@ -7,4 +7,6 @@
 - **Cause:** The first record on a machine claims a digest, to keep equal payments apart, although the reference already does.
 - **Fix:** A deposit with both a sequence and a reference ignores that claim. Without a reference, two records still mean two payments,
   and the second fails.
+- **Regression:** A model tester followed the advice to set a new idempotency key, which now reported success and credited nothing. For such a
+  deposit, the advice names the sequence, and a repetition prints a notice.
 - **Test:** `a_sequence_and_a_reference_identify_a_deposit_under_any_idempotency_key`.

@@ -346,6 +346,7 @@ fn a_sequence_and_a_reference_identify_a_deposit_under_any_idempotency_key() {
     for options in ["", "--idempotency-key b"] {
         assert_eq!(test.call(&format!("{deposit} 1 --reference wire {options}")), first);
     }
+    test.assert_call_failure(&format!("{deposit} 1 --reference wire"), "new --deposit-sequence");
     test.call(&format!("{deposit} 2 --idempotency-key c"));
     test.assert_call_failure(&format!("{deposit} 2 --idempotency-key d"), "already used");
     wait_for_balance(&test, 1010, 0);
