@@ -34,6 +34,8 @@ pub struct AddressLimits {
     pub pings: RateLimit,
     /// Paces the lookups of the requests that a limit refuses.
     lookups: RateLimit,
+    /// One for each relayed owner command that has no outcome yet.
+    pub command_permits: Semaphore,
     read_permits: Arc<Semaphore>,
     byte_permits: Arc<Semaphore>,
     shared: Arc<SharedLimits>,
@@ -72,6 +74,7 @@ impl Limits {
             submissions: RateLimit::new(max_weight),
             pings: RateLimit::new(max_weight),
             lookups: RateLimit::new(max_weight.max(MIN_LOOKUP_WEIGHT_PER_SECOND)),
+            command_permits: Semaphore::new(max_weight.get() as usize),
             read_permits: Arc::new(Semaphore::new(read_count as usize)),
             byte_permits: Arc::new(Semaphore::new(bytes::MAX_ADDRESS_BYTES)),
             shared: self.shared.clone(),

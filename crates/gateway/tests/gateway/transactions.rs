@@ -1,5 +1,7 @@
 //! The relay of transactions, and their lookup by digest.
 
+use std::{io::Write, num::NonZeroU32};
+
 use bexley_types::*;
 use serde_json::{Value, json};
 
@@ -98,6 +100,32 @@ fn a_relayed_transaction_whose_answer_is_lost_gets_its_outcome_from_the_index() 
     gateway.cluster.lock().loses_transaction_outcomes = true;
     let result = gateway.relay_value("/v1/transactions", &create_transfer(&gateway, 0, 1), 200);
     assert_eq!(result["height"], "2");
+}
+
+#[test]
+fn the_limit_on_pending_commands_exempts_the_next_nonce_and_deposits() {
+    let gateway = TestGateway::start_with(|_, settings| {
+        settings.max_weight_per_second = NonZeroU32::new(50).unwrap();
+    });
+    gateway.cluster.lock().loses_transaction_outcomes = true;
+    let [next, future] = [0, 1].map(|nonce| create_transfer(&gateway, nonce, 1));
+    let body = json!({ "borsh": hex::encode(encode_value(&future)) }).to_string();
+    let head = "POST /v1/transactions HTTP/1.1\r\nHost: test\r\nContent-Type: application/json";
+    let mut connections: Vec<_> = (0..50).map(|_| gateway.open_connection()).collect();
+    for connection in &mut connections {
+        write!(connection, "{head}\r\nContent-Length: {}\r\n\r\n{body}", body.len()).unwrap();
+    }
+    // The mock commits one block for each.
+    wait_until("all are relayed", || gateway.send_call("/v1/status", None).1["height"] == "51");
+    // Restores the budget of submissions.
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    gateway.cluster.lock().remote_execution_height = Some(BlockHeight(52));
+    assert_eq!(gateway.relay_value("/v1/transactions", &future, 429)["code"], "rate_limited");
+    gateway.relay_value("/v1/transactions", &next, 200);
+    let deposit = gateway.cluster.lock().chain.create_deposit(AccountId(1), AssetId(0), Amount(7));
+    gateway.relay_value("/v1/transactions", &deposit, 200);
+    drop(connections);
+    wait_until("a permit is free", || gateway.send_call("/v1/transactions", Some(&body)).0 == 200);
 }
 
 #[test]
