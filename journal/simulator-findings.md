@@ -216,3 +216,10 @@ Five of the seeds from 2701200000 failed.
 | 2701262145 | A product bug: [refetched blocks were not durable](refetched-blocks-not-durable.md). |
 | 2701204495, 2701212392, 2701217596 | After a forced closure, the simulated operator restarted the holders of the lowest block that the archive lacked. The archive needs the highest first. A first attempt kept such holders running, which was more lenient, and was removed. |
 | 2701279731 | A recovering matcher signed the batch of a final block before any node had stored that block, which is how the checker learns of blocks. Such a node's shares are now checked at the end of the run. |
+
+## 100,000 seeds at `7c0297b`
+
+Seeds 2704044267, 2704050675 and 2704082502 failed, of those from 2704000000. In each, a restarted matcher was the first to commit a final block,
+deferred storing it because its ledger was not ready, and sent a batch share or an ack. The checker had not seen that block yet.
+It now checks such a claim once the block that the node had committed is stored, and requires the claim to be of at most that height.
+That replaces the exemption of recovering matchers, whose shares were checked only at the end of a run.

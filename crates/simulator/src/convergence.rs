@@ -106,7 +106,7 @@ impl Simulation {
                         return Ok(Some(condition));
                     }
                 }
-                self.checkers.check_early_shares()?;
+                self.checkers.check_early_claims(BlockHeight(u64::MAX))?;
                 None
             }
         };

@@ -8,6 +8,7 @@ use bexley_types::{
     client_protocol::{AccountSelector, Query, Response},
 };
 
+use super::LogClaim;
 use super::{Checkers, balances::Funds};
 use crate::{
     cluster::NodeId,
@@ -39,7 +40,7 @@ impl CallChecker {
         self.pending.first_key_value().map(|((node, _), query)| (*node, query))
     }
 
-    fn record_acked_fills(&mut self, request: &Request, ack: &RequestAck) {
+    pub(super) fn record_acked_fills(&mut self, request: &Request, ack: &RequestAck) {
         for (action, result) in request.actions.iter().zip(&ack.results) {
             let Some((client_order_id, market)) = action.get_order_key() else { continue };
             let Ok(ActionEffect::Order(effect)) = result else { continue };
@@ -55,7 +56,7 @@ impl Checkers {
     /// Returns the query that `response` answers.
     pub fn check_response(
         &mut self,
-        node: NodeId,
+        (node, log_height): (NodeId, BlockHeight),
         call_id: u64,
         response: &Response,
     ) -> CheckResult<Query> {
@@ -76,13 +77,11 @@ impl Checkers {
             }
             (_, Response::Error(_)) | (Query::SubmitRequest(_), Response::Request(Err(_))) => true,
             (Query::SubmitRequest(signed), Response::Request(Ok(ack))) => {
-                let expected = self.order_log.find_result(&signed.request);
-                require!(
-                    expected == Some(ack),
-                    AckedFills,
-                    "node {node} acks {ack:?}, but the order log's result is {expected:?}"
-                );
-                self.calls.record_acked_fills(&signed.request, ack);
+                self.check_log_claim(
+                    node,
+                    log_height,
+                    LogClaim::Ack(signed.request.clone(), ack.clone()),
+                )?;
                 true
             }
             (Query::SubmitTransaction(transaction), Response::Transaction { height, outcome }) => {

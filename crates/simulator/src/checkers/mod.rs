@@ -7,6 +7,7 @@ mod balances;
 mod calls;
 mod chains;
 mod history;
+mod log_claims;
 mod lost_logs;
 mod order_log;
 mod receipts;
@@ -19,14 +20,16 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bexley_crypto::Committee;
 use bexley_ledger::{Ledger, fixtures::TestGenesis};
-use bexley_replica::{ChainMessage, Event, MatcherMessage, PeerMessage};
+use bexley_replica::{ChainMessage, Event, PeerMessage};
 use bexley_types::{
-    BlockHeader, BlockHeight, Digest, Epoch, OrderLogBlock, Payload, SettlementBlock, SnapshotId,
-    Tier, Timestamp, Transaction,
+    BlockHeader, BlockHeight, Epoch, OrderLogBlock, Payload, SettlementBlock, SnapshotId, Tier,
+    Timestamp, Transaction,
     client_protocol::{EpochStart, EpochView},
 };
 use bytes::Bytes;
 
+use self::log_claims::EarlyClaim;
+pub use self::log_claims::LogClaim;
 pub(crate) use self::{
     balances::ASSET_COUNT,
     votes::{RecordSummary, VoteSender},
@@ -54,8 +57,7 @@ pub(crate) struct Checkers {
     pub calls: CallChecker,
     /// The nodes that published each `batch_sequence` as certified, and have kept their disks.
     pub certificate_holders: BTreeMap<u64, Vec<NodeId>>,
-    /// A signer of each batch whose block no node had stored. A recovering node defers storing it.
-    early_shares: BTreeMap<Digest, NodeId>,
+    early_claims: Vec<EarlyClaim>,
     genesis: TestGenesis,
     committees: Committees,
     validator_schedule: Option<validators::Schedule>,
@@ -75,7 +77,7 @@ impl Checkers {
             votes: VoteChecker::new(config),
             calls: CallChecker::default(),
             certificate_holders: BTreeMap::new(),
-            early_shares: BTreeMap::new(),
+            early_claims: Vec::new(),
             committees: [((Tier::Settlement, Epoch(0)), validators)].into(),
             validator_schedule: None,
             genesis: genesis.clone(),
@@ -226,7 +228,6 @@ impl Checkers {
         &mut self,
         sender: &VoteSender<'_>,
         message: &PeerMessage,
-        is_recovering: bool,
     ) -> CheckResult<Option<Epoch>> {
         let (tier, epoch, message) = match message {
             PeerMessage::Settlement(ChainMessage::Consensus { epoch, message }) => {
@@ -234,15 +235,6 @@ impl Checkers {
             }
             PeerMessage::OrderLog(ChainMessage::Consensus { epoch, message }) => {
                 (Tier::OrderLog, *epoch, message)
-            }
-            PeerMessage::Matcher(MatcherMessage::BatchShare { header_digest, .. }) => {
-                if self.order_log.find_closing_height(header_digest).is_none() {
-                    self.early_shares.insert(*header_digest, sender.node);
-                    if !is_recovering {
-                        self.check_batch_share(header_digest)?;
-                    }
-                }
-                return Ok(None);
             }
             _ => return Ok(None),
         };
@@ -257,21 +249,6 @@ impl Checkers {
             sender.node
         );
         Ok(is_recovered.then_some(epoch))
-    }
-
-    fn check_batch_share(&self, digest: &Digest) -> CheckResult {
-        require!(
-            self.order_log.find_closing_height(digest).is_some(),
-            NoConflict,
-            "node {} signs batch {digest}, which the order log did not close",
-            self.early_shares[digest]
-        );
-        Ok(())
-    }
-
-    /// Runs once the nodes have caught up, and so have stored every final block.
-    pub fn check_early_shares(&self) -> CheckResult {
-        self.early_shares.keys().try_for_each(|digest| self.check_batch_share(digest))
     }
 
     pub fn check_event(&mut self, node: NodeId, event: &Event) -> CheckResult {

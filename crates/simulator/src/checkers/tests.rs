@@ -70,7 +70,8 @@ fn reports_a_second_response() {
     let mut checkers = create_checkers();
     let (call_id, response) =
         (checkers.calls.record_call(0, Query::GetStatus), Response::Error(CallError::Syncing));
-    let results = [(); 2].map(|()| find_violation(checkers.check_response(0, call_id, &response)));
+    let results = [(); 2]
+        .map(|()| find_violation(checkers.check_response((0, BlockHeight(0)), call_id, &response)));
     assert_eq!(results, [None, Some(Promise::OneResponse)]);
 }
 
@@ -83,7 +84,7 @@ fn reports_an_ack_that_the_order_log_lacks() {
     let response =
         Response::Request(Ok(RequestAck { log_height: BlockHeight(1), results: Vec::new() }));
     assert_eq!(
-        find_violation(checkers.check_response(0, call_id, &response)),
+        find_violation(checkers.check_response((0, BlockHeight(0)), call_id, &response)),
         Some(Promise::AckedFills)
     );
 }

@@ -2,14 +2,14 @@
 
 use std::{hash::Hash, ops::Range};
 
-use bexley_replica::{Job, JobPriority, Metric, Output, PeerMessage};
+use bexley_replica::{Job, JobPriority, MatcherMessage, Metric, Output, PeerMessage};
 use bexley_types::{BlockHeight, NodeKey, Tier, decode_value};
 use bytes::Bytes;
 use tracing::Level;
 
 use super::{NodeId, ProcessEvent};
 use crate::{
-    checkers::{RecordSummary, VoteSender},
+    checkers::{LogClaim, RecordSummary, VoteSender},
     report::{CheckResult, create_violation, require},
     simulation::Simulation,
 };
@@ -99,11 +99,13 @@ impl Simulation {
             return Ok(());
         }
         self.check_seal_durability(node, &message)?;
+        if let PeerMessage::Matcher(MatcherMessage::BatchShare { header_digest, .. }) = message {
+            let height = self.get_committed_log_height(node);
+            self.checkers.check_log_claim(node, height, LogClaim::BatchShare(header_digest))?;
+        }
         let (now_us, machine) = (self.get_now_us(), &mut self.nodes[node]);
         let sender = VoteSender { node, key: machine.key, disk: &machine.disk, now_us };
-        let matcher_epoch = self.checkers.get_last_epoch().matcher_set.epoch;
-        let is_recovering = machine.unrecovered_epochs.contains(&matcher_epoch);
-        if let Some(epoch) = self.checkers.check_message(&sender, &message, is_recovering)? {
+        if let Some(epoch) = self.checkers.check_message(&sender, &message)? {
             machine.unrecovered_epochs.remove(&epoch);
             self.recover_later_epochs(node, epoch);
         }
@@ -112,6 +114,15 @@ impl Simulation {
             recipients.iter().for_each(|recipient| self.transmit_frame(node, recipient, &frame));
         }
         Ok(())
+    }
+
+    pub fn get_committed_log_height(&mut self, node: NodeId) -> BlockHeight {
+        self.get_process(node)
+            .replica
+            .get_status()
+            .order_log
+            .map(|it| it.height)
+            .unwrap_or_default()
     }
 
     fn append_record(&mut self, node: NodeId, bytes: Bytes) {
@@ -147,6 +158,7 @@ impl Simulation {
                 "node {node} commits {tier:?} {height}: epoch={epoch} view={view} ends_epoch={ends_epoch}"
             ));
         }
+        self.checkers.check_early_claims(self.checkers.chains.get_tip(Tier::OrderLog).height)?;
         self.check_append(node, tier, height)?;
         self.nodes[node].disk.lock_contents().append_block(tier, height, bytes);
         Ok(())
