@@ -187,6 +187,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [audit-shares-signature-code](audit-shares-signature-code.md) | The audit verified signatures with the nodes' own code |
 | [backward-page-skips-on-lagging-gateway](backward-page-skips-on-lagging-gateway.md) | Backward pages skipped items after a failover |
 | [balance-proof-waits-for-checkpoint-holder](balance-proof-waits-for-checkpoint-holder.md) | Balance proofs waited for the validators that stored the checkpoint |
+| [busy-stream-lookups-expire-resends](busy-stream-lookups-expire-resends.md) | Python's order stream detected a hung gateway too late, or never |
 | [byte-order-mark-refused](byte-order-mark-refused.md) | A key or genesis file with a byte order mark was refused |
 | [cancel-after-renaming-amend-is-unknown](cancel-after-renaming-amend-is-unknown.md) | Calls behind an unanswered amend did not see its new name |
 | [cancel-all-expires-behind-refused-order](cancel-all-expires-behind-refused-order.md) | In a settlement stall, one hung matcher blocked an account's cancels |
@@ -250,6 +251,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [full-disk-leaves-empty-key-file](full-disk-leaves-empty-key-file.md) | A full disk left empty files that blocked a repetition |
 | [future-batch-time-freezes-candles](future-batch-time-freezes-candles.md) | A batch with a future time stopped the candles |
 | [future-generation-timeout-reorders-requests](future-generation-timeout-reorders-requests.md) | A request of a future generation could execute after later ones |
+| [future-nonces-load-gateway](future-nonces-load-gateway.md) | A gateway relayed any number of commands with future nonces |
 | [gateway-full-index-disk-exits-1](gateway-full-index-disk-exits-1.md) | A full disk was reported as a damaged index |
 | [gateway-health-ok-while-syncing](gateway-health-ok-while-syncing.md) | A rebuilding gateway reported itself healthy |
 | [gateway-memory-grows-for-hours](gateway-memory-grows-for-hours.md) | A gateway's memory kept growing under a light load |
@@ -415,6 +417,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [silent-market-omitted-receipt](silent-market-omitted-receipt.md) | A node could hide a market's last fills from a stream |
 | [simulated-catch-up-faults](simulated-catch-up-faults.md) | Random seeds with read errors, slow links and lost archives |
 | [slow-history-store-delays-current-reads](slow-history-store-delays-current-reads.md) | A slow history store delayed every read of its archive |
+| [slow-syncs-refuse-orders](slow-syncs-refuse-orders.md) | Orders get `Overloaded` while every sync takes over a second (open) |
 | [split-vote-after-clock-correction](split-vote-after-clock-correction.md) | Trading resumed a view timeout after the matchers' clocks were corrected |
 | [stale-confirmation-allows-pruning](stale-confirmation-allows-pruning.md) | Nodes pruned on confirmations of any age |
 | [stale-gateway-fails-executed-transaction](stale-gateway-fails-executed-transaction.md) | A lagging gateway failed an executed transaction |
