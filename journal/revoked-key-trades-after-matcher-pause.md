@@ -12,7 +12,8 @@
   Until the answer, a gap between old blocks may last 5 s instead of 2 s.
 - **Third fix:** Those 5 s counted from the last block, so the stall itself used them up. With the validators unreachable for 2.5 s and 3.5 s
   after the pause, 7 and 16 of 32 orders of a revoked key executed on a real cluster. They now count from the end of the stall, and none did.
-  While no validator answers, orders resume 5 s instead of 2 s after a stall. Cancels do not wait.
+  While no validator answers, orders resume 5 s instead of 2 s after a stall. A cancel waits only [behind an unanswered order](open-copy-blocks-cancels.md).
+  A tester saw such cancel-alls expire after a stall of 6 s, which 0.3.1 survived; it failed at 8.5 s. The fix stays, because that refusal is reported, and a revoked key's trade is final.
   That exceeds the 4 s for which the SDK retries, so an order of the first second can end as `Refused`.
   A first version also counted the ledger as not ready during that wait, which deferred the storage of log blocks.
 - **Limit:** Validators that send nothing for longer count as down.
