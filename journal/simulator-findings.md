@@ -223,3 +223,18 @@ Seeds 2704044267, 2704050675 and 2704082502 failed, of those from 2704000000. In
 deferred storing it because its ledger was not ready, and sent a batch share or an ack. The checker had not seen that block yet.
 It now checks such a claim once the block that the node had committed is stored, and requires the claim to be of at most that height.
 That replaces the exemption of recovering matchers, whose shares were checked only at the end of a run.
+
+### Model review of that change
+
+**The product was right.** The three seeds fail at `7c0297b`, and pass there with the change. In each trace, the matcher was still recovering, so it
+did not vote, and it had a finality proof of the block. An ack promises that its request is final in the order log. The block's durability comes from the
+vote logs of the quorum, and a store is not synced before an ack in any case. The deferral only keeps a block that retired keys could have forged out of the history.
+
+**The new checker was weaker in two ways, and both are corrected.**
+
+- It waited for a voter's block too. `84d2758` had made voters store at once, and had no other test. The new planted bug `voter-defers-block` fails 11 of seeds
+  0 to 149 under the old checker, and 5 under the new one, those only by later effects. The checker now waits only for a block that the node committed while it
+  did not vote, and fails 11 again. The three seeds still pass.
+- The fills of an ack that it checked after the resolution goal were never looked up in the ledger. That goal now waits for the check.
+
+It also compared heights with the log's tip, which jumps at a forced closure. It now waits for the very block.

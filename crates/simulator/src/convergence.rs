@@ -90,6 +90,10 @@ impl Simulation {
                     .then(|| format!("only {view_count} views have passed"))
             }
             Goal::Resolution => {
+                if let Some(node) = self.checkers.find_unchecked_ack() {
+                    let condition = format!("no node stores the block of an ack of node {node}");
+                    return Ok(Some((Promise::AckedFills, condition)));
+                }
                 if let Some(id) = self.checkers.find_unresolved_fill()? {
                     return Ok(Some((Promise::AckedFills, format!("{id:?} is unresolved"))));
                 }
@@ -106,7 +110,7 @@ impl Simulation {
                         return Ok(Some(condition));
                     }
                 }
-                self.checkers.check_early_claims(BlockHeight(u64::MAX))?;
+                self.checkers.check_early_claims(true)?;
                 None
             }
         };

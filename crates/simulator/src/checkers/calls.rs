@@ -8,8 +8,7 @@ use bexley_types::{
     client_protocol::{AccountSelector, Query, Response},
 };
 
-use super::LogClaim;
-use super::{Checkers, balances::Funds};
+use super::{Checkers, LogClaim, LogHeights, balances::Funds};
 use crate::{
     cluster::NodeId,
     report::{CheckResult, create_violation, require},
@@ -56,7 +55,7 @@ impl Checkers {
     /// Returns the query that `response` answers.
     pub fn check_response(
         &mut self,
-        (node, log_height): (NodeId, BlockHeight),
+        (node, log_heights): (NodeId, LogHeights),
         call_id: u64,
         response: &Response,
     ) -> CheckResult<Query> {
@@ -79,7 +78,7 @@ impl Checkers {
             (Query::SubmitRequest(signed), Response::Request(Ok(ack))) => {
                 self.check_log_claim(
                     node,
-                    log_height,
+                    log_heights,
                     LogClaim::Ack(signed.request.clone(), ack.clone()),
                 )?;
                 true

@@ -29,7 +29,7 @@ use bexley_types::{
 use bytes::Bytes;
 
 use self::log_claims::EarlyClaim;
-pub use self::log_claims::LogClaim;
+pub use self::log_claims::{LogClaim, LogHeights};
 pub(crate) use self::{
     balances::ASSET_COUNT,
     votes::{RecordSummary, VoteSender},

@@ -10,7 +10,7 @@ use bexley_types::{
     client_protocol::{CallError, Query, Response},
 };
 
-use super::{Checkers, RecordSummary, VoteSender};
+use super::{Checkers, LogClaim, LogHeights, RecordSummary, VoteSender};
 use crate::{Promise, cluster::Disk, report::CheckResult};
 
 fn create_checkers() -> Checkers {
@@ -70,8 +70,9 @@ fn reports_a_second_response() {
     let mut checkers = create_checkers();
     let (call_id, response) =
         (checkers.calls.record_call(0, Query::GetStatus), Response::Error(CallError::Syncing));
-    let results = [(); 2]
-        .map(|()| find_violation(checkers.check_response((0, BlockHeight(0)), call_id, &response)));
+    let results = [(); 2].map(|()| {
+        find_violation(checkers.check_response((0, LogHeights::default()), call_id, &response))
+    });
     assert_eq!(results, [None, Some(Promise::OneResponse)]);
 }
 
@@ -84,7 +85,7 @@ fn reports_an_ack_that_the_order_log_lacks() {
     let response =
         Response::Request(Ok(RequestAck { log_height: BlockHeight(1), results: Vec::new() }));
     assert_eq!(
-        find_violation(checkers.check_response((0, BlockHeight(0)), call_id, &response)),
+        find_violation(checkers.check_response((0, LogHeights::default()), call_id, &response)),
         Some(Promise::AckedFills)
     );
 }
@@ -156,5 +157,17 @@ fn exempts_a_vote_from_an_old_log_by_the_time_of_its_record() {
         &[Stall, AppendVote, AppendGap],
     ] {
         assert_eq!(check_conflicting_vote(steps), Some(Promise::NoConflict));
+    }
+}
+
+#[test]
+fn defers_a_share_only_for_a_block_that_a_nonvoter_committed() {
+    for (deferrable, expected) in
+        [(0, [Some(Promise::NoConflict), None]), (1, [None, Some(Promise::NoConflict)])]
+    {
+        let mut checkers = create_checkers();
+        let heights = LogHeights { committed: BlockHeight(1), deferrable: BlockHeight(deferrable) };
+        let immediate = checkers.check_log_claim(0, heights, LogClaim::BatchShare(Digest::ZERO));
+        assert_eq!([immediate, checkers.check_early_claims(true)].map(find_violation), expected);
     }
 }

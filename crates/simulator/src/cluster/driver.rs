@@ -5,6 +5,7 @@ use bexley_types::{MonotonicTime, Timestamp};
 
 use super::NodeId;
 use crate::{
+    checkers::LogHeights,
     report::{CheckResult, create_violation, require},
     simulation::{Event, Simulation},
 };
@@ -36,6 +37,9 @@ pub(crate) enum ProcessEvent {
 
 pub(crate) struct Process {
     pub replica: Box<dyn Replica>,
+    /// As of the last call of `replica`.
+    pub log_heights: LogHeights,
+    is_log_voter: bool,
     started_at_us: u64,
     poll_at_us: u64,
     /// The events that arrived during a pause, oldest first.
@@ -48,6 +52,17 @@ pub(crate) struct Process {
     /// The vote log and the background jobs each have one thread.
     pub vote_log_busy_until_us: u64,
     pub(super) background_busy_until_us: u64,
+}
+
+impl Process {
+    fn update_log_heights(&mut self) {
+        let Some(status) = self.replica.get_status().order_log else { return };
+        let was_voter = std::mem::replace(&mut self.is_log_voter, status.is_voting);
+        self.log_heights.committed = status.height;
+        if !(was_voter && status.is_voting) {
+            self.log_heights.deferrable = status.height;
+        }
+    }
 }
 
 impl Simulation {
@@ -93,6 +108,8 @@ impl Simulation {
         self.nodes[node].start_count += 1;
         self.nodes[node].process = Some(Process {
             replica,
+            log_heights: LogHeights::default(),
+            is_log_voter: false,
             started_at_us: now_us,
             poll_at_us: u64::MAX,
             deferred_events: Vec::new(),
@@ -222,6 +239,7 @@ impl Simulation {
         let (now, mut outputs) = (self.read_clocks(node, started_at_us), Vec::new());
         let process = self.get_process(node);
         call(&mut *process.replica, now, &mut outputs);
+        process.update_log_heights();
         process.idle_poll_count *= u32::from(outputs.is_empty());
         self.apply_outputs(node, outputs)
     }

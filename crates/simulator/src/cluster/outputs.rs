@@ -100,8 +100,8 @@ impl Simulation {
         }
         self.check_seal_durability(node, &message)?;
         if let PeerMessage::Matcher(MatcherMessage::BatchShare { header_digest, .. }) = message {
-            let height = self.get_committed_log_height(node);
-            self.checkers.check_log_claim(node, height, LogClaim::BatchShare(header_digest))?;
+            let heights = self.get_process(node).log_heights;
+            self.checkers.check_log_claim(node, heights, LogClaim::BatchShare(header_digest))?;
         }
         let (now_us, machine) = (self.get_now_us(), &mut self.nodes[node]);
         let sender = VoteSender { node, key: machine.key, disk: &machine.disk, now_us };
@@ -114,15 +114,6 @@ impl Simulation {
             recipients.iter().for_each(|recipient| self.transmit_frame(node, recipient, &frame));
         }
         Ok(())
-    }
-
-    pub fn get_committed_log_height(&mut self, node: NodeId) -> BlockHeight {
-        self.get_process(node)
-            .replica
-            .get_status()
-            .order_log
-            .map(|it| it.height)
-            .unwrap_or_default()
     }
 
     fn append_record(&mut self, node: NodeId, bytes: Bytes) {
@@ -158,7 +149,7 @@ impl Simulation {
                 "node {node} commits {tier:?} {height}: epoch={epoch} view={view} ends_epoch={ends_epoch}"
             ));
         }
-        self.checkers.check_early_claims(self.checkers.chains.get_tip(Tier::OrderLog).height)?;
+        self.checkers.check_early_claims(false)?;
         self.check_append(node, tier, height)?;
         self.nodes[node].disk.lock_contents().append_block(tier, height, bytes);
         Ok(())

@@ -99,8 +99,8 @@ impl Simulation {
         if self.verbosity > 1 {
             self.print_trace(format_args!("node {node} answers {caller:?}: {response:?}"));
         }
-        let log_height = self.get_committed_log_height(node);
-        let query = self.checkers.check_response((node, log_height), caller.call_id, &response)?;
+        let log_heights = self.get_process(node).log_heights;
+        let query = self.checkers.check_response((node, log_heights), caller.call_id, &response)?;
         let clients = &mut self.clients;
         match (query, response) {
             (Query::SubmitRequest(signed), Response::Request(Ok(ack))) => {
