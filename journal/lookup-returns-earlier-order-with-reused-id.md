@@ -11,12 +11,16 @@
 - **Second fix:** Version 0.3.1 kept only the last attempt, and Python flagged a retry per request instead of per order. Both now keep each
   attempt of an order, and read its result. If one executed but cannot have placed the closed order, the outcome is unknown. A repeated
   lookup no longer returns the order that the first one excluded.
-- **What remains:** `bexley order show`, like any other new client, knows no request, and shows the ID's last order. So do both libraries
-  after `result_retention_us`, unless Python has seen an ack for the ID, and reports an unknown outcome. Doing so for every ID would
-  withhold each late lookup of an ID that was used once. A fix needs the order's `request_id` in the lookup.
-  `test_late_lookup_excludes_the_earlier_order_of_another_client` is an expected failure.
 - **Tests:** Python `test_lookup_of_a_reused_order_id_describes_the_new_request`, `test_retry_of_one_order_does_not_affect_the_lookup_of_another`,
-  `test_request_without_an_effect_is_not_reported_as_filled`, `test_late_lookup_is_unknown_only_for_a_reused_id`; client
+  `test_request_without_an_effect_is_not_reported_as_filled`; client
   `reports_no_earlier_order_for_a_request_that_reused_its_id`, `reports_no_earlier_order_after_several_unanswered_attempts`.
-- **Later bug:** A model tester showed that Python judged a new attempt by the retention of one that a lookup had decided. It now keeps only the
-  excluded order (`test_decided_attempt_does_not_affect_a_later_one`). The SDK keeps the attempt, so after its retention an absence is unknown.
+- **Later bug:** A model tester showed that both libraries kept an attempt that a lookup had decided. After its retention, Python misjudged a new
+  attempt, and the SDK returned the earlier order. They now keep only the excluded order (`test_decided_attempt_does_not_affect_a_later_one`,
+  `a_decided_attempt_does_not_affect_a_lookup_after_its_retention`).
+- **Regression:** A model tester showed that Python stored that exclusion even if a new request for the ID had ended during the lookup, and then
+  denied the new order for good. A lookup now repeats if the ID's requests have changed (`test_request_during_a_lookup_is_not_excluded`).
+- **The late lookup:** After `result_retention_us`, both took any closed order with the ID for the unanswered request's. A closed order does not name
+  its request, and the matchers have no result by then, so the outcome is now unknown, unless a retained attempt placed the order or Python generated the ID.
+  That also withholds the late lookup of a chosen ID that was used once. Naming the request needs a field in the engine's snapshot, which is a
+  new rules version (`test_late_lookup_excludes_the_earlier_order_of_another_client`, `a_closed_order_does_not_decide_a_forgotten_attempt`).
+- **Limit:** `bexley order show`, like any other new client, knows no request, and shows the ID's last order.

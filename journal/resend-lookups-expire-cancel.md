@@ -11,3 +11,5 @@
 - **Tests:** `test_resends_of_many_accounts_share_one_lookup_stream`, `test_resend_finds_an_execution_after_many_refused_orders`,
   `lookups_on_a_websocket_leave_the_budget_of_submissions_to_the_resend`. The first two replace the tests of the batches.
 - **Later bug:** A model tester showed that each resending thread started its own round, so 0 of 60 resends got an ack. They now share one.
+- **Regression:** A model tester showed that after a failed round, each waiting thread made its own, 6 s apart while both gateways hung. A request that
+  had expired when a round failed now gets that failure (`test_expired_resends_share_a_failed_lookup`).

@@ -8,6 +8,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
+from types import SimpleNamespace
 
 import pytest
 from cluster_support import TIMEOUT_S, wait_until
@@ -17,6 +18,7 @@ from websockets.exceptions import ConnectionClosed
 import bexley
 from bexley import Client, GatewayError, RequestOutcomeUnknownError, SigningKey, Trader
 from bexley.codec import decode_borsh, encode_borsh
+from bexley.resent_orders import ResentOrders, SentRequest
 
 KEY = SigningKey(bytes(32))
 PLACE = bexley.Place(9, 0, bexley.Side.BUY, bexley.Gtc(), bexley.SelfTradeMode.CANCEL_MAKER, 1, 1)
@@ -157,9 +159,12 @@ def test_request_without_an_effect_is_not_reported_as_filled(gateway, client, tr
         client.get_order(0, 9)
 
 
-def test_late_lookup_is_unknown_only_for_a_reused_id(gateway, client, trader):
-    lose_ack(gateway, client, signed := trader.sign_actions([PLACE]))
-    serve_order(gateway, signed.request.expires_at + bexley.DAY_US)
+def test_late_lookup_reports_an_order_with_a_generated_id(gateway, client, trader, monkeypatch):
+    monkeypatch.setattr("secrets.randbits", lambda _: 9)
+    gateway.set_answers("/requests", create_error("internal"), create_error("request_rejected"))
+    with pytest.raises(RequestOutcomeUnknownError):
+        trader.place_order(0, bexley.Side.BUY, price_ticks=1, quantity_lots=1)
+    serve_order(gateway, client.get_log_time() + bexley.DAY_US)
     assert client.get_order(0, 9).order
     gateway.routes["/requests"] = ACK
     trader.submit_action(PLACE)
@@ -168,13 +173,45 @@ def test_late_lookup_is_unknown_only_for_a_reused_id(gateway, client, trader):
         client.get_order(0, 9)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an order does not name its request")
 def test_late_lookup_excludes_the_earlier_order_of_another_client(gateway, genesis, client, trader):
     Trader(Client(gateway.url, genesis), 0, KEY).submit_action(PLACE)
     lose_ack(gateway, client, signed := trader.sign_actions([PLACE]))
-    serve_order(gateway, signed.request.expires_at + genesis.parameters.result_retention_us)
-    with contextlib.suppress(RequestOutcomeUnknownError):
-        assert client.get_order(0, 9).order is None
+    time_us = signed.request.expires_at + genesis.parameters.result_retention_us
+    serve_order(gateway, time_us)
+    with pytest.raises(RequestOutcomeUnknownError, match="result_retention_us"):
+        client.get_order(0, 9)
+    serve_order(gateway, time_us, status="resting")
+    assert client.get_order(0, 9).order
+
+
+def test_late_lookup_reports_the_order_of_a_retained_retry(gateway, client, trader, monkeypatch):
+    lose_ack(gateway, client, trader.sign_actions([PLACE]))
+    time_us = client.get_log_time() + bexley.DAY_US
+    monkeypatch.setattr(client, "get_log_time", lambda: time_us)
+    lose_ack(gateway, client, retry := trader.sign_actions([PLACE]))
+    serve_order(gateway, retry.request.expires_at + 1)
+    gateway.routes["/requests"] = ACK | {"results": [{"type": "order", "filled_lots": "1"}]}
+    assert client.get_order(0, 9).order
+
+
+@pytest.mark.parametrize("has_executed", [False, True])
+@pytest.mark.parametrize("is_generated", [False, True])
+def test_lookup_after_a_retry_that_self_trade_prevention_cancelled(
+    gateway, client, trader, is_generated, has_executed
+):
+    lose_ack(gateway, client, signed := trader.sign_actions([PLACE]))
+    if is_generated:
+        client.unresolved_requests.mark_unique_id(0, 9)
+    gateway.routes["/requests"] = ACK | {"results": [{"type": "order", "filled_lots": "0"}]}
+    trader.submit_action(PLACE)
+    serve_order(gateway, signed.request.expires_at + 1, status="cancelled", filled_lots="0")
+    if has_executed:
+        gateway.routes["/requests"] = ACK | {"results": [{"type": "order", "resting_lots": "1"}]}
+        with pytest.raises(RequestOutcomeUnknownError):
+            client.get_order(0, 9)
+    else:
+        gateway.routes["/requests"] = create_error("request_rejected")
+        assert client.get_order(0, 9).order.status == "cancelled"
 
 
 @pytest.mark.parametrize("is_acked", [False, True])
@@ -212,6 +249,42 @@ def test_decided_attempt_does_not_affect_a_later_one(gateway, client, trader, mo
             serve_order(gateway, time_us := signed.request.expires_at + delay_us)
             assert client.get_order(0, 9).order is None
         monkeypatch.setattr(client, "get_log_time", lambda time_us=time_us: time_us)
+
+
+@pytest.mark.parametrize("is_acked", [False, True])
+def test_request_during_a_lookup_is_not_excluded(gateway, client, trader, is_acked):
+    lose_ack(gateway, client, signed := trader.sign_actions([PLACE]))
+    serve_order(gateway, signed.request.expires_at + 1)
+    assert client.get_order(0, 9).order is None
+    retry, path = trader.sign_actions([PLACE]), "/accounts/0/orders/9"
+    serve_order(gateway, retry.request.expires_at + 1)
+    lookup = gateway.routes[path]
+
+    def answer_after_retry(_):
+        gateway.routes[path] = lookup
+        if not is_acked:
+            lose_ack(gateway, client, retry)
+        gateway.routes["/requests"] = ACK | {"results": [{"type": "order", "filled_lots": "1"}]}
+        if is_acked:
+            client.submit_request(retry)
+        return lookup
+
+    gateway.routes[path] = answer_after_retry
+    assert all(client.get_order(0, 9).order for _ in range(2))
+
+
+@pytest.mark.parametrize(("sequence", "delay_us"), [(1 << 40, 1), (5, bexley.DAY_US)])
+def test_order_with_a_forgotten_amend_is_not_reported_as_missing(
+    gateway, client, trader, sequence, delay_us
+):
+    lose_ack(gateway, client, signed := trader.sign_actions([bexley.AmendTotal(9, 0, 2, 2)]))
+    expires_at, path = signed.request.expires_at, "/accounts/0/orders/9"
+    late_lookup = {"sequence": sequence, "time_us": expires_at + delay_us}
+    gateway.set_answers(path, late_lookup, {"sequence": 5, "time_us": expires_at + 1}, late_lookup)
+    with pytest.raises(RequestOutcomeUnknownError):
+        client.get_order(0, 9)
+    # A lookup within the retention decides the amend.
+    assert [client.get_order(0, 9).order for _ in range(2)] == [None, None]
 
 
 def test_owner_command_waits_for_no_ack(gateway, trader):
@@ -478,6 +551,47 @@ def test_resend_asks_no_other_gateway_in_a_validator_outage(
     gateway.status = {"is_ready": False, "is_settlement_stale": True}
     client.submit_request(requests[0])
     assert not second_gateway.calls
+
+
+def test_expired_resends_share_a_failed_lookup(gateway, client, trader, monkeypatch):
+    monkeypatch.setattr("bexley.resent_orders._LOOKUP_LIFETIME_S", TIMEOUT_S)
+    requests, _ = lose_answers(gateway, client, trader, monkeypatch, order_count=8)
+    failed_at, lookup_count = requests[7].request.expires_at + 1, 0
+
+    def fail_lookup(_):
+        nonlocal lookup_count
+        lookup_count += 1
+        raise GatewayError("connection_failed", "the gateway hangs")
+
+    def resend_request(signed):
+        with pytest.raises(GatewayError, match="the gateway hangs"):
+            client._resent_orders.check_resend(signed.request, fail_lookup, lambda: failed_at)
+
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(resend_request, requests[:8]))
+    assert lookup_count == 1
+    # A request that had not expired by then repeats the lookup.
+    live_request = replace(requests[8].request, expires_at=failed_at)
+    assert client._resent_orders.check_resend(live_request, lambda _: (), lambda: 0) is None
+
+
+@pytest.mark.parametrize(("original_rate", "expected_s"), [(1_500, 2.5), (6_000, 1)])
+def test_resends_keep_to_the_default_rate_limit_or_their_first_pace(
+    trader, monkeypatch, original_rate, expected_s
+):
+    clock = SimpleNamespace(now=0.0)
+    clock.monotonic = lambda: clock.now
+    clock.sleep = lambda duration_s: setattr(clock, "now", clock.now + duration_s)
+    monkeypatch.setattr("bexley.resent_orders.time", clock)
+    monkeypatch.setattr("bexley.resent_orders._LOOKUP_DELAY_S", 0)
+    template, resent_orders = trader.sign_actions([PLACE]).request, ResentOrders()
+    requests = [replace(template, request_id=index) for index in range(6_000)]
+    resent_orders.add_requests(
+        [SentRequest(it, sent_at=it.request_id / original_rate) for it in requests]
+    )
+    for request in requests:
+        assert resent_orders.check_resend(request, lambda _: (), lambda: 0) is None
+    assert clock.now == pytest.approx(expected_s, abs=0.01)
 
 
 def test_request_is_not_resent_without_a_key_for_the_lookup(gateway, client, trader, monkeypatch):

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
 
 use bexley_types::{
     AccountId, Action, ActionEffect, ActionResult, BlockHeight, BookGeneration, ClientOrderId,
-    Ed25519PublicKey, MAX_REQUEST_LIFETIME_US, Request, RequestAck, Tier, TimeInForce, Timestamp,
+    Ed25519PublicKey, MAX_REQUEST_LIFETIME_US, Request, RequestAck, Tier, Timestamp,
     client_protocol::{LogPosition, OrderStatus, OrderView, Query, Response},
 };
 use parking_lot::Mutex;
@@ -28,10 +28,10 @@ struct RequestValidity {
     public_key: Ed25519PublicKey,
     book_generation: BookGeneration,
     expires_at: Timestamp,
-    /// The index of the order among the request's actions.
-    action_index: usize,
-    /// Whether another request for the order has an ack, in which it neither filled nor rested.
-    has_ineffective_ack: bool,
+    /// The index of the order among the request's actions, or `None` if it only amends or cancels it.
+    action_index: Option<usize>,
+    /// The result of a later request for the order, in which it neither filled nor rested.
+    retry_result: Option<ActionResult>,
 }
 
 /// What the matchers' retained results show about a request for one order.
@@ -43,8 +43,15 @@ enum Execution {
 }
 
 #[derive(Default)]
+struct UnansweredOrders {
+    attempts: BTreeMap<AttemptKey, RequestValidity>,
+    /// The closed order that a lookup excluded, because no attempt with its ID had executed.
+    earlier_orders: BTreeMap<(AccountId, ClientOrderId), OrderView>,
+}
+
+#[derive(Default)]
 pub(crate) struct OrderLookups {
-    unresolved: Mutex<BTreeMap<AttemptKey, RequestValidity>>,
+    unanswered: Mutex<UnansweredOrders>,
     /// The timestamp of the settlement block that started a generation.
     generation_start: Mutex<Option<(BookGeneration, Timestamp)>>,
 }
@@ -53,69 +60,105 @@ fn get_attempt_range(account: AccountId, id: ClientOrderId) -> RangeInclusive<At
     (account, id, Timestamp(0), 0)..=(account, id, Timestamp(u64::MAX), u64::MAX)
 }
 
-impl Execution {
-    /// Returns whether the request may have placed the closed order `view`. A rejection or an
-    /// unfilled `ioc` does not replace the record of an earlier order.
-    fn may_have_placed(&self, view: &OrderView) -> bool {
-        match self {
-            Self::At(_, Some(Ok(ActionEffect::Order(effect)))) => {
-                effect.resting_lots > 0 || effect.filled_lots == view.filled_lots
-            }
-            Self::At(_, Some(Err(_))) => view.status == OrderStatus::Rejected,
-            Self::At(..) | Self::Unknown => true,
-            Self::Absent => false,
+/// Returns whether the order has filled or rested.
+fn has_effect(result: &ActionResult) -> bool {
+    matches!(result, Ok(ActionEffect::Order(it)) if it.filled_lots > 0 || it.resting_lots > 0)
+}
+
+/// Returns whether a `Place` with `result` may have left the closed order `view`.
+fn may_have_placed(result: &ActionResult, view: &OrderView) -> bool {
+    match result {
+        Ok(ActionEffect::Order(effect)) => {
+            effect.resting_lots > 0 || effect.filled_lots == view.filled_lots
         }
+        _ => view.status == OrderStatus::Rejected,
     }
 }
 
 impl OrderLookups {
     pub fn record_unknown_outcome(&self, request: &Request) {
         let Request { account, request_id, public_key, book_generation, expires_at, .. } = *request;
-        let mut unresolved = self.unresolved.lock();
-        if unresolved.len() >= MAX_UNRESOLVED_ORDER_COUNT {
-            let mut times: Vec<_> = unresolved.values().map(|it| it.expires_at).collect();
-            let median = *times.select_nth_unstable(unresolved.len() / 2).1;
-            unresolved.retain(|_, validity| validity.expires_at > median);
+        let attempts = &mut self.unanswered.lock().attempts;
+        if attempts.len() >= MAX_UNRESOLVED_ORDER_COUNT {
+            let mut times: Vec<_> = attempts.values().map(|it| it.expires_at).collect();
+            let median = *times.select_nth_unstable(attempts.len() / 2).1;
+            attempts.retain(|_, validity| validity.expires_at > median);
         }
-        for (action_index, action) in request.actions.iter().enumerate() {
-            if let Action::Place(order) = action {
-                let validity = RequestValidity {
+        for (index, action) in request.actions.iter().enumerate() {
+            let Some((id, _)) = action.get_order_key() else { continue };
+            let validity =
+                attempts.entry((account, id, expires_at, request_id)).or_insert(RequestValidity {
                     request_id,
                     public_key,
                     book_generation,
                     expires_at,
-                    action_index,
-                    has_ineffective_ack: false,
-                };
-                unresolved
-                    .insert((account, order.client_order_id, expires_at, request_id), validity);
+                    action_index: None,
+                    retry_result: None,
+                });
+            if let Action::Place(_) = action {
+                validity.action_index = Some(index);
             }
         }
     }
 
     /// An order that has filled or rests supersedes the other attempts with its ID.
     pub fn record_ack(&self, request: &Request, ack: &RequestAck) {
-        let mut unresolved = self.unresolved.lock();
-        if unresolved.is_empty() {
+        let UnansweredOrders { attempts, earlier_orders } = &mut *self.unanswered.lock();
+        if attempts.is_empty() && earlier_orders.is_empty() {
             return;
         }
         for (action, result) in request.actions.iter().zip(&ack.results) {
-            let Action::Place(order) = action else { continue };
-            let range = get_attempt_range(request.account, order.client_order_id);
-            let has_effect = matches!(result, Ok(ActionEffect::Order(it)) if it.filled_lots > 0 || it.resting_lots > 0);
-            let removed = unresolved.extract_if(range, |_, attempt| {
-                attempt.has_ineffective_ack = true;
-                has_effect || attempt.request_id == request.request_id
+            let Some((id, _)) = action.get_order_key() else { continue };
+            let range = get_attempt_range(request.account, id);
+            if !matches!(action, Action::Place(_)) {
+                let is_acked =
+                    |_: &_, it: &mut RequestValidity| it.request_id == request.request_id;
+                attempts.extract_if(range, is_acked).for_each(drop);
+                continue;
+            }
+            earlier_orders.remove(&(request.account, id));
+            let removed = attempts.extract_if(range, |_, attempt| {
+                // A rejection does not replace the record of an accepted order.
+                attempt.retry_result = attempt.retry_result.filter(Result::is_ok).or(Some(*result));
+                has_effect(result) || attempt.request_id == request.request_id
             });
             removed.for_each(drop);
         }
     }
-}
 
-/// Returns whether the order has neither filled nor rested.
-fn is_ineffective(view: &OrderView) -> bool {
-    let is_taker = matches!(view.order.time_in_force, TimeInForce::Ioc | TimeInForce::Fok);
-    view.status == OrderStatus::Rejected || (is_taker && view.filled_lots == 0)
+    /// Returns the attempts of an order by ascending `expires_at`, and its excluded earlier order.
+    fn list_attempts(
+        &self,
+        (account, id): (AccountId, ClientOrderId),
+    ) -> (Vec<RequestValidity>, Option<OrderView>) {
+        let UnansweredOrders { attempts, earlier_orders } = &*self.unanswered.lock();
+        let attempts = attempts.range(get_attempt_range(account, id)).map(|(_, it)| *it);
+        (attempts.collect(), earlier_orders.get(&(account, id)).copied())
+    }
+
+    /// Replaces the `decided` attempts by `earlier_order`, which the next lookup would also find.
+    fn record_decision(
+        &self,
+        (account, id): (AccountId, ClientOrderId),
+        decided: &[RequestValidity],
+        earlier_order: Option<OrderView>,
+    ) {
+        let UnansweredOrders { attempts, earlier_orders } = &mut *self.unanswered.lock();
+        let remove =
+            |it: &RequestValidity| attempts.remove(&(account, id, it.expires_at, it.request_id));
+        // An ack during the lookup may have superseded them, or placed an equal order.
+        let is_current = decided.iter().filter_map(remove).filter(|it| it.retry_result.is_none());
+        match (is_current.count(), earlier_order) {
+            (0, Some(_)) => {}
+            (_, Some(view)) => {
+                if earlier_orders.len() >= MAX_UNRESOLVED_ORDER_COUNT {
+                    earlier_orders.pop_first();
+                }
+                earlier_orders.insert((account, id), view);
+            }
+            (_, None) => _ = earlier_orders.remove(&(account, id)),
+        }
+    }
 }
 
 impl Client {
@@ -157,9 +200,8 @@ impl Client {
         account: AccountId,
         client_order_id: ClientOrderId,
     ) -> Result<Option<OrderView>, ClientError> {
-        let (range, called_at) = (get_attempt_range(account, client_order_id), Instant::now());
-        let unresolved = &self.directory.order_lookups.unresolved;
-        let attempts = Vec::from_iter(unresolved.lock().range(range.clone()).map(|(_, it)| *it));
+        let (key, called_at) = ((account, client_order_id), Instant::now());
+        let (attempts, excluded_order) = self.directory.order_lookups.list_attempts(key);
         let min_time = attempts.last().map_or(self.get_log_time(), |it| it.expires_at.next());
         let poll = async {
             loop {
@@ -181,29 +223,27 @@ impl Client {
         };
         let condition = "the order log, which is halted or cut off, to reach this machine's time";
         let (position, order) = self.run_with_timeout(condition.into(), poll).await??;
+        let placements =
+            Vec::from_iter(attempts.iter().copied().filter(|it| it.action_index.is_some()));
         let is_earlier_order = match &order {
-            Some(view) => {
-                self.is_earlier_order(account, position.log_height, view, &attempts).await?
+            Some(view) if !placements.is_empty() => {
+                self.is_earlier_order(account, position.log_height, view, &placements).await?
             }
+            Some(_) => order == excluded_order,
             None => false,
         };
-        let order = order.filter(|_| !is_earlier_order);
-        // A retry that did nothing does not show what a forgotten first attempt did.
-        let has_retry = attempts.len() > 1 || attempts.iter().any(|it| it.has_ineffective_ack);
-        if order.is_none_or(|view| has_retry && is_ineffective(&view)) {
+        if order.is_none() {
             let first_attempt =
                 attempts.iter().min_by_key(|it| (it.book_generation, it.expires_at));
             self.check_absence(position, first_attempt.copied(), called_at.elapsed()).await?;
         }
-        // The next lookup would also find the earlier order.
-        if !is_earlier_order {
-            unresolved.lock().extract_if(range, |_, _| true).for_each(drop);
-        }
-        Ok(order)
+        let earlier_order = order.filter(|_| is_earlier_order);
+        self.directory.order_lookups.record_decision(key, &attempts, earlier_order);
+        Ok(order.filter(|_| !is_earlier_order))
     }
 
     /// Returns whether `view` is a closed order, and no request in `attempts` has executed. It fails
-    /// if some have executed, but none of them has placed `view`.
+    /// unless `view` is that of the last one that filled or rested, or of any if none did.
     async fn is_earlier_order(
         &self,
         account: AccountId,
@@ -211,22 +251,37 @@ impl Client {
         view: &OrderView,
         attempts: &[RequestValidity],
     ) -> Result<bool, ClientError> {
-        let mut has_executed = attempts.iter().any(|it| it.has_ineffective_ack);
-        if view.status == OrderStatus::Resting
-            || attempts.is_empty()
-            || (has_executed && is_ineffective(view))
-        {
+        if view.status == OrderStatus::Resting {
             return Ok(false);
         }
-        for attempt in attempts.iter().rev() {
-            let execution = self.read_execution(account, log_height, *attempt).await?;
-            if execution.may_have_placed(view) {
-                return Ok(false);
-            }
-            has_executed |= execution != Execution::Absent;
-        }
         let reason = "its request executed, but the matchers show another order with its ID";
-        if has_executed { Err(ClientError::OrderOutcomeUnknown { reason }) } else { Ok(true) }
+        let mismatch = Err(ClientError::OrderOutcomeUnknown { reason });
+        // A retry that did nothing can replace the record of an attempt that filled.
+        let (mut has_executed, mut is_ineffective) = (false, false);
+        for attempt in attempts.iter().rev() {
+            let result = match self.read_execution(account, log_height, *attempt).await? {
+                // The ack is of a different request with the same `request_id`.
+                Execution::At(_, None) => {
+                    (has_executed, is_ineffective) = (true, true);
+                    None
+                }
+                Execution::At(_, result) => result,
+                Execution::Absent => None,
+                Execution::Unknown => {
+                    let reason = "the matchers have forgotten its request, so the closed order \
+                                  with its ID may be another request's";
+                    return Err(ClientError::OrderOutcomeUnknown { reason });
+                }
+            };
+            for result in attempt.retry_result.iter().chain(&result) {
+                let is_match = may_have_placed(result, view);
+                if has_effect(result) {
+                    return if is_match && !is_ineffective { Ok(false) } else { mismatch };
+                }
+                (has_executed, is_ineffective) = (true, is_ineffective || is_match);
+            }
+        }
+        if has_executed && !is_ineffective { mismatch } else { Ok(!has_executed) }
     }
 
     async fn read_execution(
@@ -244,7 +299,7 @@ impl Client {
             match ack {
                 Some(ack) => Ok(Execution::At(
                     ack.log_height,
-                    ack.results.get(request.action_index).copied(),
+                    request.action_index.and_then(|index| ack.results.get(index).copied()),
                 )),
                 None if position.log_height < min_log_height => {
                     Err(ClientError::UnexpectedResponse { expected: "at min_log_height or above" })

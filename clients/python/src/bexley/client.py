@@ -48,7 +48,7 @@ from .transactions import (
     compute_transaction_digest,
     list_lookup_digests,
 )
-from .unresolved import OrderAttempts, UnresolvedRequests
+from .unresolved import OrderAttempts, UnresolvedRequests, can_execute
 from .verifier import VerifiedFill, VerifiedTransaction, Verifier
 
 # The gateway can learn of a failure before it has indexed the block.
@@ -238,23 +238,26 @@ class Client:
         """If this client's request for the order got no ack, this can wait until that has expired,
         and returns no earlier closed order with the same ID. `RequestOutcomeUnknownError` means
         that the matchers may have forgotten the order, or show an earlier one instead."""
-        deadline = time.monotonic() + self._timeout_s
+        deadline, unresolved = time.monotonic() + self._timeout_s, self.unresolved_requests
         while True:
-            attempts = self.unresolved_requests.find_by_order(account, client_order_id)
+            attempts = unresolved.find_by_order(account, client_order_id)
             body = self._read(f"/accounts/{account}/orders/{client_order_id}")
             lookup = decode_json(views.OrderLookup, body)
-            can_change = self.unresolved_requests.can_change_order(account, lookup)
-            if not (can_change or attempts):
+            changes = unresolved.list_changes(account, client_order_id)
+            if not lookup.order:
+                for request in changes:
+                    self._check_retention(request, lookup)
+            if not attempts:
                 self._check_generation(account, client_order_id, lookup)
-                return lookup
-            resolved = attempts and self._resolve_lookup(attempts, lookup)
-            if resolved and not can_change:
-                # The next lookup would also find the earlier order.
-                if lookup.order and not resolved.order:
-                    self.unresolved_requests.record_earlier_order(account, lookup.order)
-                else:
-                    self.unresolved_requests.remove_order(account, client_order_id)
-                return resolved
+            resolved = self._resolve_lookup(attempts, lookup) if attempts else lookup
+            is_resting = lookup.order and lookup.order.status == "resting"
+            if resolved and not (is_resting and any(can_execute(it, lookup) for it in changes)):
+                earlier = None if resolved.order else lookup.order
+                if not attempts or unresolved.record_decision(
+                    account, client_order_id, attempts, earlier
+                ):
+                    unresolved.remove_expired_changes(account, client_order_id, lookup)
+                    return resolved
             if time.monotonic() > deadline:
                 message = "the order log has not reached the request's expires_at"
                 cause = GatewayError("unavailable", message)
@@ -483,7 +486,9 @@ class Client:
             return {request.account for request in requests}
 
         try:
-            return self._resent_orders.check_resend(signed.request, fetch_acks)
+            return self._resent_orders.check_resend(
+                signed.request, fetch_acks, lambda: self._clock.get_log_time()
+            )
         except GatewayError as error:
             raise self._record_request_error(signed, error) from None
 
@@ -562,47 +567,69 @@ class Client:
         order, requests = lookup.order, [signed.request for signed in attempts.requests]
         if not requests:
             return replace(lookup, order=None) if order == attempts.earlier_order else lookup
-        has_retry = len(requests) > 1 or attempts.has_ineffective_ack
+        has_retry = len(requests) > 1 or attempts.retry_results
         if order and attempts.is_id_reused is False and not has_retry:
             return lookup
-        generations = [request.book_generation for request in requests]
-        retention_end = requests[0].expires_at + self._genesis.parameters.result_retention_us
-        if has_closure := lookup.book_generation > min(generations):
-            message = f"book_generation {min(generations)} has ended"
-        elif lookup.time_us >= retention_end:
-            message = f"result_retention_us ended at {retention_end}"
-        elif lookup.book_generation < max(generations) or lookup.time_us <= requests[-1].expires_at:
-            is_duplicate = order and order.status == "resting" and attempts.has_ineffective_ack
-            return lookup if is_duplicate else None
-        elif order and self._is_earlier_order(order, attempts):
-            return replace(lookup, order=None)
-        else:
-            return lookup
-        if order:
-            may_be_earlier = attempts.is_id_reused and order.status != "resting" and not has_closure
-            # A retry that did nothing does not show what the forgotten first attempt did.
-            if not (may_be_earlier or (has_retry and _is_ineffective(order))):
+        is_pending = any(can_execute(request, lookup) for request in requests)
+        first = min(requests, key=lambda request: request.book_generation)
+        if not order:
+            self._check_retention(first, lookup)
+        elif order.status == "resting":
+            if attempts.retry_results or self._describe_forgotten_request(first, lookup):
                 return lookup
-        cause = GatewayError("not_found", f"{message}, so only the account's fills can show it")
-        raise RequestOutcomeUnknownError(requests[-1].list_client_order_ids(), cause)
+        elif not is_pending and self._is_earlier_order(order, attempts, lookup):
+            return replace(lookup, order=None)
+        return None if is_pending else lookup
 
-    def _is_earlier_order(self, order: views.Order, attempts: OrderAttempts) -> bool:
-        """Returns whether `order` is closed, and no request in `attempts` has executed. It raises
-        if some may have executed, but none is known to have placed `order`."""
-        if order.status == "resting" or attempts.is_id_reused is False:
+    def _describe_forgotten_request(
+        self, request: Request, lookup: views.OrderLookup
+    ) -> str | None:
+        """Returns why the matchers no longer have the result of `request`, or `None` if they do."""
+        retention_end = request.expires_at + self._genesis.parameters.result_retention_us
+        if lookup.book_generation > request.book_generation:
+            return f"book_generation {request.book_generation} has ended"
+        if lookup.time_us >= retention_end:
+            return f"result_retention_us ended at {retention_end}"
+        return None
+
+    def _check_retention(self, request: Request, lookup: views.OrderLookup) -> None:
+        if reason := self._describe_forgotten_request(request, lookup):
+            message = f"{reason}, so only the account's fills can show it"
+            if lookup.order:
+                message += f"; the ID's last order may be another request's: {lookup.order}"
+            cause = GatewayError("not_found", message)
+            raise RequestOutcomeUnknownError(request.list_client_order_ids(), cause)
+
+    def _is_earlier_order(
+        self, closed: views.Order, attempts: OrderAttempts, lookup: views.OrderLookup
+    ) -> bool:
+        """Returns whether no request in `attempts` has executed. It raises unless `closed` is the
+        order of the last one that filled or rested, or of any if none did."""
+        if attempts.is_id_reused is False and closed.filled_lots:
             return False
-        if attempts.has_ineffective_ack and _is_ineffective(order):
-            return False
-        may_have_executed = attempts.has_ineffective_ack or attempts.is_truncated
+        cause = GatewayError("not_found", f"the lookup may show an earlier order: {closed}")
+        mismatch = RequestOutcomeUnknownError([closed.client_order_id], cause)
+        # A retry that did nothing can replace the record of an attempt that filled.
+        has_executed = is_ineffective = False
         for signed in reversed(attempts.requests):
-            for result in self._fetch_order_results(signed, order.client_order_id):
-                if _may_have_placed(result, order):
+            if retry_result := attempts.retry_results.get(signed.request.request_id):
+                has_executed = True
+                is_ineffective = is_ineffective or _may_have_placed(retry_result, closed)
+            # No earlier order had the ID, and no retry accounts for `closed`.
+            is_first = attempts.is_id_reused is False and signed is attempts.requests[0]
+            if is_first and not (is_ineffective or attempts.is_truncated):
+                return False
+            self._check_retention(signed.request, lookup)
+            for result in reversed(self._fetch_order_results(signed, closed.client_order_id)):
+                is_match = _may_have_placed(result, closed)
+                if result.filled_lots or result.resting_lots:
+                    if is_ineffective or not is_match:
+                        raise mismatch
                     return False
-                may_have_executed = True
-        if may_have_executed:
-            cause = GatewayError("not_found", f"the lookup may show an earlier order: {order}")
-            raise RequestOutcomeUnknownError([order.client_order_id], cause)
-        return True
+                has_executed, is_ineffective = True, is_ineffective or is_match
+        if attempts.is_truncated or (has_executed and not is_ineffective):
+            raise mismatch
+        return not has_executed
 
     def _fetch_order_results(
         self, expired: SignedRequest, order_id: int
@@ -716,12 +743,6 @@ class Client:
     def _call(self, path: str, borsh: bytes | None = None, timeout_s: float | None = None) -> Any:
         body = None if borsh is None else json.dumps({"borsh": borsh.hex()}).encode()
         return self._gateways.call_path(path, body, timeout_s)
-
-
-def _is_ineffective(order: views.Order) -> bool:
-    """Returns whether `order` has neither filled nor rested."""
-    is_taker = order.time_in_force in ("ioc", "fok")
-    return order.status == "rejected" or (is_taker and not order.filled_lots)
 
 
 def _may_have_placed(result: views.ActionResult, closed: views.Order) -> bool:

@@ -18,6 +18,10 @@ _MAX_ENTRY_COUNT = 1 << 16
 # A gateway keeps relaying after a stream ends, and refuses an order 250 ms after its cancel.
 _LOOKUP_DELAY_S = 1
 _LOOKUP_LIFETIME_S = 1
+# A gateway's default `max_weight_per_second`. The resends leave half of its burst to new requests.
+_RESEND_WEIGHT_PER_SECOND = 2_000
+_RESEND_BURST_S = 0.5
+_ACTIONS_PER_WEIGHT = 48
 
 
 @dataclass
@@ -37,6 +41,52 @@ class _EndedStream:
     accounts_without_key: Collection[int] = ()
     # Threads that resend concurrently share one lookup.
     lookup_lock: threading.Lock = field(default_factory=threading.Lock)
+    # The last lookup's error, and the log time at which it failed.
+    lookup_failure: tuple[GatewayError, int] | None = None
+    # The time from the first resent request's `sent_at` to its resend.
+    resend_offset_s: float | None = None
+    # When the gateway's rate limit will have recovered from the resends so far.
+    budget_full_at: float = 0
+
+    def refresh_lookup(
+        self,
+        request: Request,
+        fetch_acks: Callable[[list[Request]], Collection[int]],
+        get_log_time: Callable[[], int],
+    ) -> None:
+        """A failed lookup is repeated at once only for a request that had not expired by then."""
+        with self.lookup_lock:
+            if time.monotonic() < self.lookup_expires_at:
+                if not self.lookup_failure:
+                    return
+                error, failed_at = self.lookup_failure
+                if request.expires_at < failed_at:
+                    raise GatewayError(error.code, f"it was not resent: {error}", error.reason)
+            time.sleep(max(self.lookup_at - time.monotonic(), 0))
+            unanswered = [sent.request for sent in self.requests if not sent.ack]
+            started_at = time.monotonic()
+            try:
+                self.accounts_without_key, self.lookup_failure = fetch_acks(unanswered), None
+            except GatewayError as error:
+                self.lookup_failure = error, get_log_time()
+                self.lookup_expires_at = time.monotonic() + _LOOKUP_LIFETIME_S
+                raise
+            # The resends can take as long as their lookups did.
+            lifetime_s = _LOOKUP_LIFETIME_S + time.monotonic() - started_at
+            self.lookup_expires_at = time.monotonic() + lifetime_s
+
+    def compute_resend_delay(self, sent: SentRequest) -> float:
+        """A program that sent faster than the default rate limit resends at that first pace."""
+        if self.resend_offset_s is None:
+            return 0
+        due_at = min(self.budget_full_at - _RESEND_BURST_S, sent.sent_at + self.resend_offset_s)
+        return max(due_at - time.monotonic(), 0)
+
+    def record_resend(self, sent: SentRequest) -> None:
+        now, weight = time.monotonic(), 1 + len(sent.request.actions) // _ACTIONS_PER_WEIGHT
+        if self.resend_offset_s is None:
+            self.resend_offset_s = now - sent.sent_at
+        self.budget_full_at = max(self.budget_full_at, now) + weight / _RESEND_WEIGHT_PER_SECOND
 
 
 @dataclass
@@ -92,7 +142,10 @@ class ResentOrders:
                 group.min_resend_index = max(group.min_resend_index, index)
 
     def check_resend(
-        self, request: Request, fetch_acks: Callable[[list[Request]], Collection[int]]
+        self,
+        request: Request,
+        fetch_acks: Callable[[list[Request]], Collection[int]],
+        get_log_time: Callable[[], int],
     ) -> RequestAck | None:
         """Returns the first ack, or `None` if `request` may be sent. Otherwise it raises.
 
@@ -102,18 +155,13 @@ class ResentOrders:
         with self._lock:
             entries = list(self._entries.get(_get_key(request), []))
         for group, index in entries:
+            if index >= group.min_resend_index and not group.requests[index].ack:
+                time.sleep(group.stream.compute_resend_delay(group.requests[index]))
+        for group, index in entries:
             if group.requests[index].ack or index == len(group.requests) - 1:
                 continue
             stream = group.stream
-            with stream.lookup_lock:
-                if time.monotonic() >= stream.lookup_expires_at:
-                    time.sleep(max(stream.lookup_at - time.monotonic(), 0))
-                    unanswered = [sent.request for sent in stream.requests if not sent.ack]
-                    started_at = time.monotonic()
-                    stream.accounts_without_key = fetch_acks(unanswered)
-                    # The resends can take as long as their lookups did.
-                    lifetime_s = _LOOKUP_LIFETIME_S + time.monotonic() - started_at
-                    stream.lookup_expires_at = time.monotonic() + lifetime_s
+            stream.refresh_lookup(request, fetch_acks, get_log_time)
             if request.account in stream.accounts_without_key:
                 message = (
                     "it was not resent, since no Trader of this Client has the key for a lookup"
@@ -128,4 +176,5 @@ class ResentOrders:
                 raise GatewayError("request_refused", message)
             for group, index in entries:
                 group.min_resend_index = index
+                group.stream.record_resend(group.requests[index])
         return None

@@ -2,11 +2,12 @@
 
 import threading
 from collections import OrderedDict
-from dataclasses import dataclass, replace
+from collections.abc import Mapping
+from dataclasses import dataclass, field, replace
 from typing import TypeVar
 
 from .actions import Action, Place, Request, SignedRequest
-from .views import Order, OrderLookup, RequestAck
+from .views import ActionResult, Order, OrderLookup, RequestAck
 
 _MAX_ENTRY_COUNT = 1 << 16
 _MAX_ATTEMPT_COUNT = 64
@@ -23,8 +24,8 @@ class OrderAttempts:
     requests: tuple[SignedRequest, ...] = ()
     # Whether `requests` lacks some between its first and its last.
     is_truncated: bool = False
-    # Whether another request for the order has an ack, in which it neither filled nor rested.
-    has_ineffective_ack: bool = False
+    # By `request_id`, the result of a later request in which the order neither filled nor rested.
+    retry_results: Mapping[int, ActionResult] = field(default_factory=dict)
     # Whether an earlier order had the same ID, or `None` if this client cannot tell.
     is_id_reused: bool | None = None
     # Set instead of `requests` once a lookup has found that none of them executed.
@@ -37,6 +38,17 @@ class OrderAttempts:
         if is_full := len(requests) > _MAX_ATTEMPT_COUNT:
             del requests[1]
         return replace(self, requests=tuple(requests), is_truncated=self.is_truncated or is_full)
+
+    def add_retry_result(self, result: ActionResult) -> "OrderAttempts":
+        """A rejection does not replace the record of an accepted order."""
+        accepted = {key: it for key, it in self.retry_results.items() if it.type != "error"}
+        results = {it.request.request_id: result for it in self.requests}
+        return replace(self, retry_results=results | accepted)
+
+
+def can_execute(request: Request, lookup: OrderLookup) -> bool:
+    """Returns whether `request` can execute after `lookup`."""
+    return (lookup.book_generation, lookup.time_us) <= (request.book_generation, request.expires_at)
 
 
 def _list_order_keys(request: Request) -> list[_Key]:
@@ -95,23 +107,11 @@ class UnresolvedRequests:
                     it for it in attempts.requests if it.request.request_id != request.request_id
                 )
                 if others:
-                    self._orders[key] = replace(attempts, requests=others, has_ineffective_ack=True)
+                    self._orders[key] = replace(attempts, requests=others).add_retry_result(result)
 
     def find_by_order(self, account: int, client_order_id: int) -> OrderAttempts | None:
         with self._lock:
             return self._orders.get((account, client_order_id))
-
-    def can_change_order(self, account: int, lookup: OrderLookup) -> bool:
-        """Returns whether an unresolved request for a resting order can execute after `lookup`."""
-        if not lookup.order or lookup.order.status != "resting":
-            return False
-        changes = self._order_changes.get((account, lookup.order.client_order_id), OrderAttempts())
-        return any(
-            request in self
-            and request.book_generation == lookup.book_generation
-            and request.expires_at >= lookup.time_us
-            for request in (signed.request for signed in changes.requests)
-        )
 
     def mark_unique_id(self, account: int, client_order_id: int) -> None:
         """Records that no earlier order had `client_order_id`, if its request is unresolved."""
@@ -119,11 +119,35 @@ class UnresolvedRequests:
             if attempts := self._orders.get((account, client_order_id)):
                 self._orders[account, client_order_id] = replace(attempts, is_id_reused=False)
 
-    def record_earlier_order(self, account: int, order: Order) -> None:
-        attempts = OrderAttempts(is_id_reused=True, earlier_order=order)
+    def record_decision(
+        self,
+        account: int,
+        client_order_id: int,
+        decided: OrderAttempts,
+        earlier_order: Order | None,
+    ) -> bool:
+        """Replaces `decided` by `earlier_order`, which the next lookup would also find. Returns
+        `False`, changing nothing, if a request for the order has ended since `find_by_order`."""
+        key = (account, client_order_id)
         with self._lock:
-            _store_entry(self._orders, (account, order.client_order_id), attempts)
+            if self._orders.get(key) != decided:
+                return False
+            del self._orders[key]
+            if earlier_order:
+                self._orders[key] = OrderAttempts(is_id_reused=True, earlier_order=earlier_order)
+            return True
 
-    def remove_order(self, account: int, client_order_id: int) -> None:
+    def list_changes(self, account: int, client_order_id: int) -> list[Request]:
+        """Returns the unresolved requests that amend or cancel the order."""
+        changes = self._order_changes.get((account, client_order_id), OrderAttempts())
+        return [signed.request for signed in changes.requests if signed.request in self]
+
+    def remove_expired_changes(
+        self, account: int, client_order_id: int, lookup: OrderLookup
+    ) -> None:
+        """Call it with a lookup that the caller gets, which decides those changes."""
+        key = (account, client_order_id)
         with self._lock:
-            self._orders.pop((account, client_order_id), None)
+            changes = self._order_changes.pop(key, OrderAttempts())
+            if live := tuple(it for it in changes.requests if can_execute(it.request, lookup)):
+                self._order_changes[key] = replace(changes, requests=live)

@@ -17,8 +17,12 @@ use crate::{
 };
 
 fn create_trader(cluster: &MockCluster, client: &Client) -> Trader {
-    let signer = cluster.read(|state| state.chain.genesis.create_owner(AccountId(1)));
-    Trader::new(client.clone(), AccountId(1), signer)
+    create_trader_of(cluster, client, AccountId(1))
+}
+
+fn create_trader_of(cluster: &MockCluster, client: &Client, account: AccountId) -> Trader {
+    let signer = cluster.read(|state| state.chain.genesis.create_owner(account));
+    Trader::new(client.clone(), account, signer)
 }
 
 #[tokio::test]
@@ -188,8 +192,12 @@ async fn reports_the_order_of_another_attempt_with_the_same_id() {
 
 /// Submits an order that expired `age_us` ago, and gets no answer.
 async fn submit_unanswered_order(client: &Client, request_id: u64, age_us: u64) {
+    submit_unanswered_action(client, Action::Place(create_order(0)), request_id, age_us).await;
+}
+
+async fn submit_unanswered_action(client: &Client, action: Action, request_id: u64, age_us: u64) {
     let mut signed = create_request(0, request_id);
-    signed.request.actions = vec![Action::Place(create_order(0))];
+    signed.request.actions = vec![action];
     signed.request.expires_at.0 = get_wall_time().0 - age_us;
     limit_time(async {
         while client.submit_request(signed.clone()).await != Err(SubmitError::Timeout) {}
@@ -212,13 +220,103 @@ async fn reports_no_earlier_order_after_several_unanswered_attempts() {
     for _ in 0..2 {
         assert_eq!(client.find_order(AccountId(0), ClientOrderId(0)).await, Ok(None));
     }
-    cluster.update(|state| state.acked_requests = vec![(0, AccountId(0), 1)]);
+    for request_id in [3, 4] {
+        submit_unanswered_order(&client, request_id, 0).await;
+    }
+    cluster.update(|state| state.acked_requests = vec![(0, AccountId(0), 3)]);
     let unfilled_ioc = Ok(ActionEffect::Order(OrderEffect::default()));
     for result in [Err(ActionError::SettlementBacklog), unfilled_ioc] {
         cluster.update(|state| state.retained_results = vec![result]);
         let result = client.find_order(AccountId(0), ClientOrderId(0)).await;
         assert!(matches!(result, Err(ClientError::OrderOutcomeUnknown { .. })), "{result:?}");
     }
+}
+
+/// Returns a client whose requests get no answer, of a cluster that shows a closed order.
+async fn start_with_closed_order(status: OrderStatus, filled_lots: u64) -> (MockCluster, Client) {
+    let cluster = MockCluster::start().await;
+    let client = cluster.connect().await;
+    cluster.set_fault(MATCHERS, Fault::AbandonsRequests);
+    let view = OrderView { order: create_order(0), status, filled_lots, resting_lots: 0 };
+    cluster.update(|state| state.order = Some(view));
+    (cluster, client)
+}
+
+#[tokio::test]
+async fn a_decided_attempt_does_not_affect_a_lookup_after_its_retention() {
+    let (cluster, client) = start_with_closed_order(OrderStatus::Filled, 1).await;
+    submit_unanswered_order(&client, 1, 0).await;
+    cluster.update(|state| state.acked_requests.clear());
+    for clock_lead_s in [0, 3_600] {
+        cluster.update(|state| state.clock_lead_s = clock_lead_s);
+        assert_eq!(client.find_order(AccountId(0), ClientOrderId(0)).await, Ok(None));
+    }
+    // An equal order of a later request is not the excluded one.
+    cluster.set_fault(MATCHERS, Fault::None);
+    create_trader_of(&cluster, &client, AccountId(0)).place_order(create_order(0)).await.unwrap();
+    let expected = cluster.read(|state| state.order);
+    assert_eq!(client.find_order(AccountId(0), ClientOrderId(0)).await, Ok(expected));
+}
+
+#[tokio::test]
+async fn a_closed_order_does_not_decide_a_forgotten_attempt() {
+    let (cluster, client) = start_with_closed_order(OrderStatus::Filled, 1).await;
+    submit_unanswered_order(&client, 1, 3_600 * SECOND_US).await;
+    cluster.update(|state| state.acked_requests.clear());
+    let result = client.find_order(AccountId(0), ClientOrderId(0)).await;
+    assert!(matches!(result, Err(ClientError::OrderOutcomeUnknown { .. })), "{result:?}");
+    submit_unanswered_order(&client, 2, 0).await;
+    cluster.update(|state| state.acked_requests = vec![(0, AccountId(0), 2)]);
+    let effect = OrderEffect { filled_lots: 1, ..OrderEffect::default() };
+    cluster.update(|state| state.retained_results = vec![Ok(ActionEffect::Order(effect))]);
+    let expected = cluster.read(|state| state.order);
+    assert_eq!(client.find_order(AccountId(0), ClientOrderId(0)).await, Ok(expected));
+}
+
+#[tokio::test]
+async fn an_absence_is_unknown_after_the_retention_of_an_amend() {
+    let cluster = MockCluster::start().await;
+    let client = cluster.connect().await;
+    cluster.set_fault(MATCHERS, Fault::AbandonsRequests);
+    let (client_order_id, market) = (ClientOrderId(0), MarketId(0));
+    let amend = Action::Amend { client_order_id, market, price_ticks: 2, quantity_lots: 2 };
+    submit_unanswered_action(&client, amend, 1, 3_600 * SECOND_US).await;
+    let result = client.find_order(AccountId(0), client_order_id).await;
+    assert!(matches!(result, Err(ClientError::OrderOutcomeUnknown { .. })), "{result:?}");
+    let order = create_order(0);
+    let view = OrderView { order, status: OrderStatus::Filled, filled_lots: 1, resting_lots: 0 };
+    for expected in [Some(view), None] {
+        cluster.update(|state| state.order = expected);
+        assert_eq!(client.find_order(AccountId(0), client_order_id).await, Ok(expected));
+    }
+}
+
+/// Looks an order up whose `gtc` retry self-trade prevention cancelled without a fill.
+async fn find_after_self_trade_retry(
+    first_effect: Option<OrderEffect>,
+) -> Result<Option<OrderStatus>, ClientError> {
+    let (cluster, client) = start_with_closed_order(OrderStatus::Cancelled, 0).await;
+    submit_unanswered_order(&client, 1, 0).await;
+    cluster.set_fault(MATCHERS, Fault::None);
+    cluster.update(|state| state.order_effect = Some(OrderEffect::default()));
+    create_trader_of(&cluster, &client, AccountId(0)).place_order(create_order(0)).await.unwrap();
+    cluster.update(|state| {
+        state.acked_requests = Vec::from_iter(first_effect.map(|_| (0, AccountId(0), 1)));
+        state.retained_results = Vec::from_iter(first_effect.map(|it| Ok(ActionEffect::Order(it))));
+    });
+    Ok(client.find_order(AccountId(0), ClientOrderId(0)).await?.map(|view| view.status))
+}
+
+#[tokio::test]
+async fn reports_a_retry_that_self_trade_prevention_cancelled() {
+    assert_eq!(find_after_self_trade_retry(None).await, Ok(Some(OrderStatus::Cancelled)));
+}
+
+#[tokio::test]
+async fn a_retry_that_self_trade_prevention_cancelled_hides_no_executed_attempt() {
+    let effect = OrderEffect { filled_lots: 1, resting_lots: 1, ..OrderEffect::default() };
+    let result = find_after_self_trade_retry(Some(effect)).await;
+    assert!(matches!(result, Err(ClientError::OrderOutcomeUnknown { .. })), "{result:?}");
 }
 
 #[tokio::test]

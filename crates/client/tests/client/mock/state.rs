@@ -112,6 +112,8 @@ pub struct ClusterState {
     pub deferred_request_count: usize,
     /// How far every node's log time is behind the local clock.
     pub clock_lag_s: u64,
+    /// How far every node's log time is ahead of the local clock.
+    pub clock_lead_s: u64,
     pub book_read_count: usize,
     pub status_read_count: usize,
     /// No node can read the blocks below this height, as during an outage of the history store.
@@ -124,6 +126,8 @@ pub struct ClusterState {
     pub order: Option<OrderView>,
     /// The results in each answer to `GetRequestAck`.
     pub retained_results: Vec<bexley_types::ActionResult>,
+    /// Replaces the effect of each `Place`, which otherwise rests.
+    pub order_effect: Option<OrderEffect>,
     /// Every node's answer to `GetOrderBook`.
     pub book: Option<OrderBookView>,
     pub handovers: Vec<Arc<bexley_types::ValidatorHandover>>,
@@ -170,6 +174,7 @@ impl ClusterState {
             unsubscribe_count: 0,
             deferred_request_count: 0,
             clock_lag_s: 0,
+            clock_lead_s: 0,
             book_read_count: 0,
             status_read_count: 0,
             unavailable_end: BlockHeight(0),
@@ -178,6 +183,7 @@ impl ClusterState {
             balance_proof: None,
             order: None,
             retained_results: Vec::new(),
+            order_effect: None,
             book: None,
             handovers: Vec::new(),
             log_timestamp: None,
@@ -217,7 +223,8 @@ impl ClusterState {
                 ACK_LOG_HEIGHT.0 * is_current
                     - u64::from(self.faults[node] == Fault::LagsByOneBlock),
             ),
-            log_time: Timestamp(get_wall_time().0 - (lag_s + self.clock_lag_s) * SECOND_US),
+            log_time: Timestamp(get_wall_time().0 - (lag_s + self.clock_lag_s) * SECOND_US)
+                .add_us(self.clock_lead_s * SECOND_US),
             settlement_height: BlockHeight(self.chain.header.height.0 * is_current),
             book_generation: match self.faults[node] {
                 Fault::MissesClosure => bexley_types::BookGeneration(0),
@@ -382,10 +389,12 @@ impl ClusterState {
         }
         self.acked_requests.push((node, request.account, request.request_id));
         let results = request.actions.iter().map(|action| match action {
-            Action::Place(order) => Ok(ActionEffect::Order(OrderEffect {
-                resting_lots: order.quantity_lots,
-                ..OrderEffect::default()
-            })),
+            Action::Place(order) => {
+                Ok(ActionEffect::Order(self.order_effect.unwrap_or(OrderEffect {
+                    resting_lots: order.quantity_lots,
+                    ..OrderEffect::default()
+                })))
+            }
             Action::Cancel { client_order_id, .. } => {
                 Err(ActionError::OrderNotResting { client_order_id: *client_order_id })
             }
