@@ -36,6 +36,8 @@ pub(super) fn sample_metrics(context: &NodeContext) -> MetricRegistry {
     sample_chain("settlement", &status.settlement, add_gauge);
     if let Some(order_log) = &status.order_log {
         sample_chain("order_log", order_log, add_gauge);
+        let receipt_count = status.unresolved_receipt_count;
+        add_gauge("unresolved_receipts", "Receipts that no finalized block holds", receipt_count);
     }
     if let Some(history) = &context.history {
         sample_history(&registry, &history.statistics);

@@ -84,7 +84,7 @@ async fn exports_replica_and_process_metrics() {
     let metrics = [
         Metric::Counter { name: "fills_applied_total", increment: 2 },
         Metric::Counter { name: "fills_applied_total", increment: 3 },
-        Metric::Gauge { name: "unresolved_receipts", value: 7 },
+        Metric::Gauge { name: "matcher_epoch", value: 7 },
         Metric::Duration { name: "stage_match_seconds", duration_us: 1_100 },
     ];
     node.emit_outputs(metrics.map(Output::RecordMetric)).await;
@@ -92,7 +92,7 @@ async fn exports_replica_and_process_metrics() {
     for expected in [
         "\nbexley_fills_applied_total 5\n",
         "\nbexley_receipts_rejected_total 0\n",
-        "\nbexley_unresolved_receipts 7\n",
+        "\nbexley_matcher_epoch 7\n",
         "\nbexley_stage_match_seconds_bucket{le=\"0.001\"} 0\n",
         "\nbexley_stage_match_seconds_bucket{le=\"0.00125\"} 1\n",
         "\nbexley_stage_match_seconds_bucket{le=\"10\"} 1\n",
@@ -102,6 +102,15 @@ async fn exports_replica_and_process_metrics() {
     ] {
         assert!(page.contains(expected), "{expected} is not in {page}");
     }
+}
+
+#[tokio::test]
+async fn exports_the_unresolved_receipt_count_of_the_status() {
+    let mut files = NodeFiles::create(NodeRole::Matcher);
+    files.status.order_log = Some(files.status.settlement.clone());
+    files.status.unresolved_receipt_count = 7;
+    let page = files.start().await.fetch_page("/metrics").await;
+    assert!(page.contains("\nbexley_unresolved_receipts 7\n"), "{page}");
 }
 
 #[tokio::test]

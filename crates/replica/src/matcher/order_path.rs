@@ -138,8 +138,6 @@ impl Matcher {
                 OrderLogEvent::BatchClosed(batch) => {
                     self.certifier.add_batch(context.now, &batch);
                     self.chains.add_receipt_batch(context, batch);
-                    let receipt_count = self.chains.books.get_view().unresolved_receipt_count;
-                    context.set_gauge("unresolved_receipts", receipt_count);
                 }
                 OrderLogEvent::BatchesReplaced(new) => {
                     self.certifier.reset_batches(new.batches.iter(), new.next_batch_sequence);
