@@ -423,6 +423,11 @@ impl<A: Application> Chain<A> {
         self.synchronizer.require_tip_since(min_time)
     }
 
+    /// See `CatchUp::get_contact_time`.
+    pub fn get_contact_time(&self) -> Option<MonotonicTime> {
+        self.synchronizer.get_contact_time(&self.state)
+    }
+
     /// See `History::set_holders`.
     pub fn set_holders(&mut self, holders: Holders) {
         self.history.set_holders(holders);

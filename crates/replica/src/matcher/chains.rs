@@ -22,7 +22,8 @@ use crate::{
 
 /// Longer than a running validator takes to answer a node that has just started.
 const SETTLEMENT_HALT_US: u64 = 2 * SECOND_US;
-/// Without an order log block for this long, the node may have been cut off or paused.
+/// Without an order log block or answers from the validators for this long, the node may have been cut
+/// off or paused.
 const LOG_STALL_US: u64 = 3 * SECOND_US;
 /// A ready node that commits no settlement block for this long counts the validators as down.
 const SETTLEMENT_OUTAGE_US: u64 = 5 * SECOND_US;
@@ -117,16 +118,20 @@ impl Chains {
         // A paused node may commit a block that it had already verified before it gets here.
         let was_paused =
             now.get_us_since(std::mem::replace(&mut self.tip_updated_at, now)) > LOG_STALL_US;
-        self.resumed_at.take_if(|_| {
-            was_paused || now.get_us_since(self.order_log.get_committed_at()) > LOG_STALL_US
-        });
+        let answered_at = settlement.get_contact_time().unwrap_or_default();
+        let contact_at = self.order_log.get_committed_at().max(answered_at);
+        self.resumed_at.take_if(|_| was_paused || now.get_us_since(contact_at) > LOG_STALL_US);
         let resumed_at = *self.resumed_at.get_or_insert(now);
         let known_at = resumed_at.add_us(SETTLEMENT_HALT_US);
         let silence_us = now.get_us_since(settlement.get_committed_at());
         let is_silent = silence_us > SETTLEMENT_HALT_US;
         let header = self.ledger.get_view().finalized_block.get_header();
+        // Silence during the stall says nothing about the validators.
+        let may_answer = now < resumed_at.add_us(SETTLEMENT_OUTAGE_US);
+        // Until several of them have answered, the node keeps asking.
+        let min_time = if may_answer && answered_at < resumed_at { now } else { resumed_at };
         // On a slow link, a backlog has no faster pace than the chain. It precedes any answer.
-        let awaits_tip = self.backlog_sample.is_some() && !settlement.require_tip_since(resumed_at);
+        let awaits_tip = self.backlog_sample.is_some() && !settlement.require_tip_since(min_time);
         self.backlog_sample = match was_paused || (is_silent && now < known_at) {
             true => Some((now, header.timestamp)),
             false => self
@@ -135,8 +140,7 @@ impl Chains {
         };
         let has_backlog = self.backlog_sample.is_some()
             && (!is_silent || (awaits_tip && silence_us < SETTLEMENT_OUTAGE_US));
-        // Silence during the stall says nothing about the validators.
-        let awaits_answer = awaits_tip && now < resumed_at.add_us(SETTLEMENT_OUTAGE_US);
+        let awaits_answer = awaits_tip && may_answer;
         let is_ready = settlement.is_ready() && !has_backlog;
         let height = if is_ready && !is_silent {
             header.height

@@ -6,9 +6,14 @@ use bexley_types::{
 };
 
 use super::{ARCHIVE, FIRST_SET, run_script};
-use crate::{faults::Condition, simulation::Simulation};
+use crate::{cluster::NodeId, faults::Condition, simulation::Simulation};
 
 impl Simulation {
+    /// No new vote log sync of `nodes` ends before `until_us`.
+    fn delay_syncs(&mut self, nodes: &[NodeId], until_us: u64) {
+        nodes.iter().for_each(|node| self.get_process(*node).vote_log_busy_until_us = until_us);
+    }
+
     fn read_log_block(&self, height: BlockHeight) -> OrderLogBlock {
         decode_value(&self.nodes[ARCHIVE].disk.read_block(Tier::OrderLog, height).unwrap()).unwrap()
     }
@@ -59,27 +64,51 @@ fn check_matcher_stall(paused_count: usize, backlog_interval_us: u64, reconnect_
             (0..4).for_each(|node| simulation.nodes[node].partition_side = 1);
             simulation.conditions.partition_until_us = resume_at_us + reconnect_delay_us;
         }
-        simulation.advance_time(15 * SECOND_US);
-        let min_height = simulation.checkers.chains.get_tip(Tier::Settlement).height;
-        let stalled_height = simulation.checkers.chains.get_tip(Tier::OrderLog).height;
-        simulation.advance_time(20 * SECOND_US);
-        let last_height = simulation.checkers.chains.get_tip(Tier::OrderLog).height;
-        simulation.advance_time(2 * SECOND_US);
-        let (mut ledger_height, mut order_count) = (None::<BlockHeight>, 0);
-        for height in (stalled_height.0..=last_height.0).map(BlockHeight) {
-            let block = simulation.read_log_block(height);
-            // A block that was proposed before the pause may become final after it.
-            if let Some(ledger_height) = ledger_height
-                && simulation.compute_proposal_time(block.block.get_header()) > paused_at
-                && block.payloads.iter().any(has_orders)
-            {
-                assert!(ledger_height >= min_height, "{ledger_height} is below {min_height}");
-                order_count += 1;
-            }
-            ledger_height = block.block.get_header().as_order_log().map(|it| it.settlement_height);
-        }
-        assert!(order_count > 0);
+        check_orders_await_the_ledger(simulation, paused_at);
     });
+}
+
+/// That validator answers with an old tip. Whether it does so just after the stall depends on the timing.
+#[test]
+fn no_order_executes_after_a_stall_in_which_only_an_isolated_validator_answered() {
+    (0..4).for_each(|step| check_isolated_validator(20 * SECOND_US + step * SECOND_US / 3));
+}
+
+fn check_isolated_validator(stall_us: u64) {
+    run_script(false, |simulation| {
+        simulation.advance_time(2 * SECOND_US);
+        // The current view still gets its proposal.
+        let paused_at = simulation.get_wall_time().add_us(SECOND_US);
+        let resume_at_us = simulation.get_now_us() + stall_us;
+        simulation.delay_syncs(&FIRST_SET, resume_at_us);
+        (1..4).for_each(|node| simulation.nodes[node].partition_side = 1);
+        simulation.conditions.partition_until_us = resume_at_us + 3 * SECOND_US;
+        check_orders_await_the_ledger(simulation, paused_at);
+    });
+}
+
+/// The order log has stalled at `paused_at`, for about 20 s.
+fn check_orders_await_the_ledger(simulation: &mut Simulation, paused_at: Timestamp) {
+    simulation.advance_time(15 * SECOND_US);
+    let min_height = simulation.checkers.chains.get_tip(Tier::Settlement).height;
+    let stalled_height = simulation.checkers.chains.get_tip(Tier::OrderLog).height;
+    simulation.advance_time(20 * SECOND_US);
+    let last_height = simulation.checkers.chains.get_tip(Tier::OrderLog).height;
+    simulation.advance_time(2 * SECOND_US);
+    let (mut ledger_height, mut order_count) = (None::<BlockHeight>, 0);
+    for height in (stalled_height.0..=last_height.0).map(BlockHeight) {
+        let block = simulation.read_log_block(height);
+        // A block that was proposed before the pause may become final after it.
+        if let Some(ledger_height) = ledger_height
+            && simulation.compute_proposal_time(block.block.get_header()) > paused_at
+            && block.payloads.iter().any(has_orders)
+        {
+            assert!(ledger_height >= min_height, "{ledger_height} is below {min_height}");
+            order_count += 1;
+        }
+        ledger_height = block.block.get_header().as_order_log().map(|it| it.settlement_height);
+    }
+    assert!(order_count > 0);
 }
 
 #[test]
@@ -95,16 +124,43 @@ fn orders_execute_while_every_view_of_the_matchers_is_slow() {
         let last_height = simulation.checkers.chains.get_tip(Tier::OrderLog).height;
         simulation.conditions.matcher_latency_us = Condition::default();
         simulation.advance_time(5 * SECOND_US);
-        let order_block_count = (first_height.0..last_height.0)
-            .filter(|height| {
-                simulation.read_log_block(BlockHeight(*height)).payloads.iter().any(has_orders)
-            })
-            .count() as u64;
-        let block_count = last_height.0 - first_height.0;
-        assert!(
-            block_count > 10 && order_block_count * 2 > block_count,
-            "{order_block_count} of {block_count}"
-        );
+        check_most_blocks_have_orders(simulation, first_height, last_height);
+    });
+}
+
+fn check_most_blocks_have_orders(
+    simulation: &Simulation,
+    first_height: BlockHeight,
+    last_height: BlockHeight,
+) {
+    let order_block_count = (first_height.0..last_height.0)
+        .filter(|height| {
+            simulation.read_log_block(BlockHeight(*height)).payloads.iter().any(has_orders)
+        })
+        .count() as u64;
+    let block_count = last_height.0 - first_height.0;
+    assert!(
+        block_count > 10 && order_block_count * 2 > block_count,
+        "{order_block_count} of {block_count}"
+    );
+}
+
+/// Each block of both chains takes longer than a stall, while the validators answer requests.
+#[test]
+fn orders_execute_while_every_sync_is_slow() {
+    const SYNC_US: u64 = 3_300_000;
+    run_script(false, |simulation| {
+        simulation.advance_time(2 * SECOND_US);
+        let nodes: Vec<_> = (0..ARCHIVE).collect();
+        let [first_height, last_height] = [(); 2].map(|()| {
+            for _ in 0..60 {
+                simulation.delay_syncs(&nodes, simulation.get_now_us() + SYNC_US);
+                simulation.advance_time(SYNC_US);
+            }
+            simulation.checkers.chains.get_tip(Tier::OrderLog).height
+        });
+        simulation.advance_time(5 * SECOND_US);
+        check_most_blocks_have_orders(simulation, first_height, last_height);
     });
 }
 

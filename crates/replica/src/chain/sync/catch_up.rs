@@ -1,8 +1,10 @@
 //! Decides when a node that is behind asks for history, and whom.
 
-use std::ops::RangeInclusive;
+use std::{collections::VecDeque, ops::RangeInclusive};
 
-use bexley_types::{BlockHeight, MILLISECOND_US, MonotonicTime, NodeKey, SECOND_US};
+use bexley_types::{
+    BlockHeight, MILLISECOND_US, MonotonicTime, NodeKey, SECOND_US, compute_fault_limit,
+};
 use rand::Rng;
 
 use super::ReceivedHistory;
@@ -27,6 +29,8 @@ const MAX_COMMIT_AGE_US: u64 = 2 * SECOND_US;
 const PROGRESS_TIMEOUT_US: u64 = 10 * SECOND_US;
 /// After this many requests without a commit, half of the next ones go to the fallback peers.
 const FALLBACK_REQUEST_COUNT: u32 = 4;
+/// Limits the f + 1 responders of `get_contact_time`, because requests leave one at a time.
+const MAX_RESPONDER_COUNT: usize = 4;
 
 #[derive(Default)]
 pub(super) struct CatchUp {
@@ -52,6 +56,8 @@ pub(super) struct CatchUp {
     tip_received_at: Option<MonotonicTime>,
     /// The time of the newest request that a peer other than a fallback peer has answered.
     tip_requested_at: Option<MonotonicTime>,
+    /// The distinct sync peers that answered last, newest first, each with the time of its request.
+    responders: VecDeque<(NodeKey, MonotonicTime)>,
     /// The committed height at the last request, and the number of requests at that height.
     requests_at_height: (BlockHeight, u32),
     /// The highest verified height that a fallback peer has supplied.
@@ -131,6 +137,14 @@ impl CatchUp {
         let is_answered = self.tip_requested_at >= Some(min_time);
         self.is_urgent |= !is_answered;
         is_answered && self.verification_count == 0
+    }
+
+    /// Returns the time since which several sync peers have each answered a request. One alone may be cut
+    /// off from its quorum together with this node.
+    pub fn get_contact_time(&self, state: &ChainState) -> Option<MonotonicTime> {
+        let count = MAX_RESPONDER_COUNT.min(compute_fault_limit(state.sync_peers.len()) + 1);
+        let request_times = self.responders.iter().take(count).map(|(_, sent_at)| *sent_at);
+        request_times.min().filter(|_| self.responders.len() >= count)
     }
 
     fn has_recent_tip(&self, now: MonotonicTime) -> bool {
@@ -224,9 +238,14 @@ impl CatchUp {
             .take_request(now, &history.encoded_blocks, |it| *it == (sender, history.from_height));
         if request.is_some() {
             self.is_unanswered = false;
+            let sent_at = self.requests.get_answered_request_time();
             if !state.fallback_peers.contains(&sender) {
-                let sent_at = self.requests.get_answered_request_time();
                 self.tip_requested_at = self.tip_requested_at.max(Some(sent_at));
+            }
+            if state.sync_peers.contains(&sender) {
+                self.responders.retain(|(peer, _)| *peer != sender);
+                self.responders.push_front((sender, sent_at));
+                self.responders.truncate(MAX_RESPONDER_COUNT);
             }
             let had_recent_tip = self.has_recent_tip(now);
             self.tip_received_at = (history.from_height == TIP_REQUEST_HEIGHT).then_some(now);

@@ -151,6 +151,11 @@ impl<A: Application> Synchronizer<A> {
         self.catch_up.require_tip_since(min_time)
     }
 
+    /// See `CatchUp::get_contact_time`.
+    pub fn get_contact_time(&self, state: &ChainState) -> Option<MonotonicTime> {
+        self.catch_up.get_contact_time(state)
+    }
+
     /// Asks for history if commits have stalled.
     pub fn poll_catch_up(
         &mut self,
