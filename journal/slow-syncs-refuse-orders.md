@@ -1,15 +1,27 @@
-# Orders get `Overloaded` while every sync takes over a second (open)
+# Orders got `Overloaded` for as long as syncs were slow
 
 - **Found by:** one CI run on a saturated disk. `restarts_every_node_under_load_with_no_failed_order` had 2,549 of 3,972 orders refused.
-- **Reproduction:** A preloaded library delayed each node's syncs, and the commands sent an order and a cancel each second.
+- **Reproduction:** A preloaded library delayed every sync of 4 matchers and 4 validators for 30 s, under `bench` at 200 orders a second.
+  Each cell has the refused orders of 7,530, in three runs at a load average of about 130.
 
-| Sync duration | Acked orders: 0.3.1 | 0.3.2 | Acked cancels: 0.3.1 | 0.3.2 |
-|---|--:|--:|--:|--:|
-| 0.7 s, of 30 | 30 | 30 | 30 | 30 |
-| 1.1 to 1.45 s, of 180 in six runs | 101 | 81 | 149 | 129 |
-| 1.6 s, of 30 | 0 | 0 | 2 | 4 |
+| Sync duration | Before | After |
+|---|--:|--:|
+| 0.4 s | 257; 409; 5,970 | 0; 0; 0 |
+| 0.7 s | 1,382; 5,596; 5,665 | 0; 377; 705 |
+| 1 s | 743; 1,448; 2,167 | 0; 0; 1,073 |
+| 0.1 to 1.5 s | 5,668; 5,754; 5,775 | 133; 2,051; 2,228 |
+| 0.3 s, and blocked for 4 s of every 8 s | 0; 4,516; 6,038 | 0; 0; 1 |
 
-- **Cause:** Not established. A log block after over 3 s counts as a stall, and starts the [hold on orders](revoked-key-trades-after-matcher-pause.md).
-  That fits `Overloaded`, which only orders got. The versions differ as much in cancels, which are never held, so the runs neither show nor exclude
-  a cost of the longer hold. At 1.6 s, most requests are refused because no matcher accepts any.
-- **Why it is open:** No fix was built, and it has no test. A shorter hold risks orders of revoked keys, and the refusal is retryable.
+The log first stalls until its view timeout has grown, for 5 s at 0.4 s and 22 s at 1 s. A [hold on orders](revoked-key-trades-after-matcher-stall.md)
+follows, of about two blocks. Three bugs extended it:
+
+| Cause | Fix | Test |
+|---|---|---|
+| A refusal in the hold shrank the SDK's window to 16 requests. It grew by 3% per round trip, so the client refused most orders itself while the matchers took all. | After 1 s without a refusal, the window doubles every 250 ms. | Client `restores_the_window_without_acks_after_the_matchers_held_orders` |
+| The stall counted toward an order's `max_burst_duration`, contrary to the SDK's manual. The hold then ended every order that had waited. | Time without a usable matcher is subtracted. | Client `an_outage_does_not_count_toward_the_refusal_of_an_order` |
+| Each log block after over 3 s counted as a stall, and started a new hold. With 3.3 s per sync, none of 60 simulated blocks held an order. | A matcher is not cut off while [several validators](revoked-key-trades-beside-isolated-validator.md) answer it. 51 to 56 of 60 blocks then did. | Simulator `orders_execute_while_every_sync_is_slow` |
+
+- **Cost:** A window that an overload left too small now recovers faster, so the next burst reaches the matcher sooner. That was not measured.
+- **Limit:** Slow syncs can still refuse orders, and so fail that CI test. The SDK gives up on orders after a hold of 2 s. A matcher also refuses what has
+  waited 1.5 s for its window, as the orders of a long stall do when blocks take seconds. Both refusals are retryable.
+- **Rejected:** Measuring the block interval from fewer than four blocks would shorten the hold. Two stalls in a row would then let a revoked key trade.

@@ -10,7 +10,7 @@ const LATENCY_SAMPLE_COUNT: u32 = 64;
 /// About twice the ack latency of matchers that are near each other and have spare capacity.
 const MIN_BUSY_LATENCY: Duration = Duration::from_millis(50);
 /// A matcher's overload has ended once it has refused nothing for this long.
-const OVERLOAD_GAP: Duration = Duration::from_secs(1);
+pub const OVERLOAD_GAP: Duration = Duration::from_secs(1);
 
 pub struct Congestion {
     ack_latency: Duration,

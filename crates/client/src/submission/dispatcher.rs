@@ -93,6 +93,10 @@ pub struct Dispatcher<'a> {
     /// For the channel from the callers, which grows while this task lacks CPU time.
     channel_overload: OverloadDetector,
     congestion: Congestion,
+    /// The total time without a usable link, up to `outage_seen_at`.
+    outage_duration: Duration,
+    /// The last check of the links, if none was usable.
+    outage_seen_at: Option<Instant>,
     log_times: LogTimeSamples,
     /// The origins of requests that ended as `Timeout` before their expiry, each with that time. Until
     /// then such a request could execute after a later one, so those of its origins are refused.
@@ -125,6 +129,8 @@ impl<'a> Dispatcher<'a> {
             sequencer,
             backlogs,
             channel_overload: OverloadDetector::default(),
+            outage_duration: Duration::ZERO,
+            outage_seen_at: None,
             held_keys: BTreeMap::new(),
         }
     }
@@ -170,7 +176,8 @@ impl<'a> Dispatcher<'a> {
                 on_outcome(Err(OVERLOAD_ERROR));
                 continue;
             }
-            let pending = Box::new(PendingRequest::new(submission, wall_time, now));
+            let mut pending = Box::new(PendingRequest::new(submission, wall_time, now));
+            pending.earlier_outage_duration = self.outage_duration;
             self.router.retain_route(&pending);
             self.route_request(pending, now);
         }
@@ -226,7 +233,10 @@ impl<'a> Dispatcher<'a> {
     /// Refuses the overdue orders, and starts the requests for which a window has capacity.
     fn drain_backlogs(&mut self, now: Instant) {
         let max_burst = self.get_max_burst(now);
-        self.backlogs.set_outage(!self.router.links.iter().any(|link| link.is_usable), now);
+        let is_outage = !self.router.links.iter().any(|link| link.is_usable);
+        let seen_at = std::mem::replace(&mut self.outage_seen_at, is_outage.then_some(now));
+        self.outage_duration += now - seen_at.unwrap_or(now);
+        self.backlogs.set_outage(is_outage, now);
         for index in 0..self.router.links.len() {
             loop {
                 if let Some(pending) = self.backlogs.pop_overdue(index, max_burst, now) {
@@ -476,7 +486,9 @@ impl<'a> Dispatcher<'a> {
             response => Answer::from(response),
         };
         let max_burst = self.router.directory.options.max_burst_duration;
-        let may_refuse = now - pending.submitted_at >= max_burst
+        // Matchers hold orders briefly after each stall, which is no reason to end those that awaited it.
+        let outage_duration = self.outage_duration - pending.earlier_outage_duration;
+        let may_refuse = (now - pending.submitted_at).saturating_sub(outage_duration) >= max_burst
             && !pending.is_cancel_only()
             && !pending.may_have_executed()
             && pending.results.is_empty();
@@ -500,7 +512,7 @@ impl<'a> Dispatcher<'a> {
                 pending.delay_retry(now);
                 self.sequencer.start_draining(account, Some(reason.clone()));
                 if reason == RefusalReason::Request(RequestError::Overloaded) {
-                    self.router.links[index].record_overload();
+                    self.router.links[index].record_overload(now);
                     self.congestion.record_overload(index, now);
                     let refusal_count = pending.delay_count as usize;
                     if may_refuse && refusal_count >= self.router.thresholds.rejection_count {

@@ -5,7 +5,8 @@
 //!
 //! A window bounds the unanswered requests, so that a backlog cannot delay the probes, and a
 //! failover resends one window and not the whole backlog. The matcher's limit is shared with its
-//! other clients, so each `Overloaded` shrinks the window for orders, and acks restore it.
+//! other clients, so each `Overloaded` shrinks the window for orders, and acks restore it. So does time
+//! without a refusal, because a matcher that holds all orders gives the same error at any load.
 
 use std::time::Duration;
 
@@ -15,6 +16,7 @@ use bexley_types::{
 };
 use tokio::{sync::mpsc, time::Instant};
 
+use super::congestion::OVERLOAD_GAP;
 use crate::{
     NodeEndpoint,
     channel::{ChannelEvent, FrameChannel},
@@ -33,6 +35,8 @@ const CANCEL_WINDOW_REQUEST_COUNT: usize = 16_384;
 const MIN_WINDOW_REQUEST_COUNT: usize = 16;
 /// An overloaded matcher refuses about one request for this many acks.
 const ACKS_PER_WINDOW_INCREMENT: usize = 32;
+/// The window doubles this often once the matcher has refused nothing for `OVERLOAD_GAP`.
+const WINDOW_DOUBLING_INTERVAL: Duration = Duration::from_millis(250);
 /// Half of what a leader proposes for one matcher while most others are idle.
 const MAX_STEERING_REQUEST_COUNT: usize = 1_024;
 /// A link that is never idle still gets a probe this often, which reports the log time.
@@ -61,6 +65,7 @@ pub struct Link {
     pub has_blocked_request: bool,
     /// The window for orders, times `ACKS_PER_WINDOW_INCREMENT`.
     scaled_window: usize,
+    window_doubles_at: Instant,
     /// Set by each suspension, until the dispatcher has moved the link's backlog.
     pub has_new_failure: bool,
     /// The later of the last frame and the first request since none was pending.
@@ -85,6 +90,7 @@ impl Link {
             used_window_count: 0,
             has_blocked_request: false,
             scaled_window: WINDOW_REQUEST_COUNT * ACKS_PER_WINDOW_INCREMENT,
+            window_doubles_at: now,
             has_new_failure: false,
             idle_since: now,
             probed_at: None,
@@ -144,11 +150,16 @@ impl Link {
 
     pub fn record_ack(&mut self) {
         self.failure_count = 0;
-        self.scaled_window =
-            (self.scaled_window + 1).min(WINDOW_REQUEST_COUNT * ACKS_PER_WINDOW_INCREMENT);
+        self.grow_window(1);
     }
 
-    pub fn record_overload(&mut self) {
+    fn grow_window(&mut self, scaled_count: usize) {
+        let max_window = WINDOW_REQUEST_COUNT * ACKS_PER_WINDOW_INCREMENT;
+        self.scaled_window = (self.scaled_window + scaled_count).min(max_window);
+    }
+
+    pub fn record_overload(&mut self, now: Instant) {
+        self.window_doubles_at = now + OVERLOAD_GAP;
         let window = self.unanswered_count.max(MIN_WINDOW_REQUEST_COUNT);
         self.scaled_window = self.scaled_window.min(window * ACKS_PER_WINDOW_INCREMENT);
     }
@@ -176,7 +187,7 @@ impl Link {
         self.unanswered_count > 0
     }
 
-    /// Dials, probes, and suspends the link if the matcher is silent.
+    /// Restores the window, dials, probes, and suspends the link if the matcher is silent.
     pub fn poll(
         &mut self,
         directory: &Directory,
@@ -184,6 +195,10 @@ impl Link {
         probe_interval: Duration,
         now: Instant,
     ) {
+        if now >= self.window_doubles_at {
+            self.window_doubles_at = now + WINDOW_DOUBLING_INTERVAL;
+            self.grow_window(self.scaled_window);
+        }
         let silence_timeout = directory.options.silence_timeout;
         if self.channel.is_none() {
             if now >= self.penalty_ends_at {

@@ -54,6 +54,8 @@ pub struct PendingRequest {
     pub source_id: Option<u64>,
     pub on_outcome: OutcomeCallback,
     pub submitted_at: Instant,
+    /// The dispatcher's `outage_duration` at `submitted_at`.
+    pub earlier_outage_duration: Duration,
     /// When it left the backlog.
     pub started_at: Instant,
     /// Set for a cancel that may execute before its account's earlier requests.
@@ -109,6 +111,7 @@ impl PendingRequest {
             source_id,
             on_outcome,
             submitted_at: now,
+            earlier_outage_duration: Duration::ZERO,
             started_at: now,
             may_run_ahead: false,
             deadline,

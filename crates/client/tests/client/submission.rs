@@ -6,7 +6,7 @@ use bexley_client::{
 };
 use bexley_types::{
     AccountId, Action, ActionError, BookGeneration, ClientOrderId, Epoch, MarketId, RequestError,
-    Side, SignedRequest, Timestamp,
+    Side, SignedRequest, Timestamp, client_protocol::Response,
 };
 use parking_lot::Mutex;
 
@@ -163,6 +163,68 @@ async fn refuses_orders_under_sustained_overload_long_before_they_expire() {
         let refusal = SubmitError::Refused(RefusalReason::Request(RequestError::Overloaded));
         assert_eq!(limit_time(outcomes.pop().unwrap()).await, Err(refusal));
     }
+}
+
+/// Counts the attempts that a client sends, and those that are answered with `Overloaded`.
+#[derive(Clone, Default)]
+struct AttemptCounts(Arc<Mutex<(u64, u64)>>);
+
+impl AttemptCounts {
+    async fn connect(&self, cluster: &MockCluster, max_burst_duration: Duration) -> Client {
+        let counts = self.0.clone();
+        let options = ClientOptions {
+            attempt_observer: Some(Arc::new(move |event| match event.kind {
+                AttemptKind::Sent => counts.lock().0 += 1,
+                AttemptKind::Answered(Response::Request(Err(RequestError::Overloaded))) => {
+                    counts.lock().1 += 1;
+                }
+                _ => {}
+            })),
+            max_burst_duration,
+            ..create_long_timeout_options()
+        };
+        cluster.connect_with(options).await
+    }
+
+    async fn wait_until(&self, condition: impl Fn((u64, u64)) -> bool) {
+        limit_time(async {
+            while !condition(*self.0.lock()) {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn an_outage_does_not_count_toward_the_refusal_of_an_order() {
+    let (cluster, counts) = (MockCluster::start().await, AttemptCounts::default());
+    let max_burst_duration = Duration::from_secs(15);
+    let client = counts.connect(&cluster, max_burst_duration).await;
+    cluster.set_fault(MATCHERS, Fault::RefusesRequests(RequestError::NoQuorum));
+    let outcome = client.submit_request(create_order_request(0));
+    tokio::time::sleep(max_burst_duration).await;
+    cluster.set_fault(MATCHERS, Fault::RefusesOrders(RequestError::Overloaded));
+    counts.wait_until(|(_, refusal_count)| refusal_count >= 2).await;
+    cluster.set_fault(MATCHERS, Fault::None);
+    limit_time(outcome).await.unwrap();
+}
+
+#[tokio::test]
+async fn restores_the_window_without_acks_after_the_matchers_held_orders() {
+    const ORDER_COUNT: u64 = 200;
+    let (cluster, counts) = (MockCluster::start().await, AttemptCounts::default());
+    let client = counts.connect(&cluster, Duration::MAX).await;
+    cluster.set_fault(MATCHERS, Fault::RefusesOrders(RequestError::Overloaded));
+    let held_order = client.submit_request(create_order_request(0));
+    counts.wait_until(|(_, refusal_count)| refusal_count >= 4).await;
+    cluster.set_fault(MATCHERS, Fault::None);
+    limit_time(held_order).await.unwrap();
+    cluster.set_fault(MATCHERS, Fault::IgnoresCalls);
+    let expected_count = counts.0.lock().0 + ORDER_COUNT;
+    let _outcomes: Vec<_> =
+        (1..=ORDER_COUNT).map(|id| client.submit_request(create_order_request(id))).collect();
+    counts.wait_until(|(sent_count, _)| sent_count >= expected_count).await;
 }
 
 #[tokio::test]
