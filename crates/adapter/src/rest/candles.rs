@@ -144,7 +144,8 @@ pub async fn get_average_price(
     let listing = state.take_listing(&mut parameters)?;
     parameters.finish()?;
     let second_count = AVERAGE_PRICE_MINUTES * 60;
-    let start_index = (get_time_us() / SECOND_US).saturating_sub(second_count - 1);
+    let now_us = get_time_us().max(state.gateway.get_status().await?.candles_closed_before_us.0);
+    let start_index = (now_us / SECOND_US).saturating_sub(second_count - 1);
     let candles = read_candles(&state, listing.id, SECOND_US, start_index, second_count).await?;
     let (last_ticks, time_us) = find_last_trade(&state, listing.id).await?.unwrap_or_default();
     let totals = candles.values().map(|candle| (candle.tick_lots, candle.lots));

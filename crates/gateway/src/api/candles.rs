@@ -40,7 +40,7 @@ pub struct CandleParameters {
 }
 
 impl CandleParameters {
-    fn select_times_s(&self) -> ApiResult<Range<u64>> {
+    fn select_times_s(&self, now_s: u64) -> ApiResult<Range<u64>> {
         let interval_s = self.interval_s;
         select_resolution(interval_s).ok_or_else(|| {
             ApiError::for_argument(format!(
@@ -50,7 +50,8 @@ impl CandleParameters {
         check_time_units([self.start_time_us, self.end_time_us])?;
         let span_s = check_limit(self.limit)? as u64 * u64::from(interval_s);
         let to_seconds = |time_us: Uint64| time_us.0.div_ceil(SECOND_US);
-        let end_s = self.end_time_us.map_or(get_wall_time().0 / SECOND_US + 1, to_seconds);
+        let default_end_s = if self.start_time_us.is_some() { u64::MAX } else { now_s + 1 };
+        let end_s = self.end_time_us.map_or(default_end_s, to_seconds);
         let start_s = self.start_time_us.map_or(end_s.saturating_sub(span_s), to_seconds);
         Ok(start_s..end_s.min(start_s + span_s))
     }
@@ -68,8 +69,10 @@ pub async fn list_candles(
     Path(market): Path<u16>,
     Query(parameters): Query<CandleParameters>,
 ) -> JsonResult<Vec<Candle>> {
-    let (market, times_s) = (state.check_market(market).await?, parameters.select_times_s()?);
+    let market = state.check_market(market).await?;
     let (interval_s, now_s) = (parameters.interval_s, get_wall_time().0 / SECOND_US);
+    // The chains' time can be ahead of this clock.
+    let times_s = parameters.select_times_s(now_s.max(state.index.get_closed_time_s(market)))?;
     let get_end_s = |candle: &Candle| candle.start_time_us.0 / SECOND_US + u64::from(interval_s);
     let is_pending = |candle: &Candle| !candle.is_closed && get_end_s(candle) <= now_s;
     let mut candles = read_candles(&state, market, interval_s, times_s.clone()).await?;

@@ -108,6 +108,19 @@ fn the_current_candle_is_returned_as_open() {
 }
 
 #[test]
+fn candles_are_listed_while_the_chain_is_ahead_of_the_gateways_clock() {
+    let gateway = TestGateway::start();
+    gateway.settle_fills_after(3_600 * SECOND_US);
+    let start_time_us = gateway.cluster.lock().chain.header.timestamp.0 - SECOND_US;
+    gateway.make_trades(1);
+    gateway.settle_fills();
+    for parameter in [format!("start_time_us={start_time_us}"), "limit=100".to_owned()] {
+        let candles = gateway.get_json(&format!("/v1/markets/0/candles?interval_s=1&{parameter}"));
+        assert_eq!(candles[0]["fill_count"], "1", "{parameter}");
+    }
+}
+
+#[test]
 fn a_ticker_has_the_time_of_its_book_and_old_blocks_add_no_throughput() {
     let gateway = start_with_fills();
     let [book, ticker] =
