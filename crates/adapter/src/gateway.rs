@@ -52,7 +52,7 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_UNANSWERED_PROBE_COUNT: u32 = 3;
 /// The gateway answers it without weight. A ping would close the socket of a rate-limited address.
 const PROBE_CALL: &str = r#"{"op":"unsubscribe","topic":"blocks"}"#;
-const RATE_LIMIT_DELAY: Duration = Duration::from_millis(10);
+pub const RATE_LIMIT_DELAY: Duration = Duration::from_millis(10);
 const MAX_CONCURRENT_RETRY_COUNT: usize = 16;
 const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// A snapshot of a million orders is one frame.

@@ -13,13 +13,16 @@ use axum::{
     extract::{Path, State, WebSocketUpgrade, ws::WebSocket},
     response::Response,
 };
-use bexley_api::{Level, MessageBody};
+use bexley_api::{ErrorCode, Level, MessageBody};
 use futures_util::{
     StreamExt,
     stream::{AbortHandle, BoxStream, SelectAll, abortable},
 };
 use serde_json::{Value, json};
-use tokio::sync::watch;
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep},
+};
 
 use super::{
     Call,
@@ -32,7 +35,7 @@ use super::{
 use crate::{
     catalog::Listing,
     error::{ApiError, ApiResult, Code},
-    gateway::GatewayStream,
+    gateway::{CALL_TIMEOUT, GatewayStream, RATE_LIMIT_DELAY},
     history::is_settled,
     parameters::Parameters,
     rest::{format_aggregate_trade, parse_interval_us},
@@ -263,9 +266,19 @@ impl Session {
                 Topic { listing, names, is_active: false, update_id: 0, book },
             );
         }
+        let deadline = Instant::now() + CALL_TIMEOUT;
         while !self.topics[&key].is_active {
-            let message = self.upstream.receive_message().await?;
-            self.handle_message(message).await?;
+            match self.upstream.receive_message().await {
+                // No other subscription of this connection is unanswered.
+                Err(error)
+                    if error.gateway_code == Some(ErrorCode::RateLimited)
+                        && Instant::now() < deadline =>
+                {
+                    sleep(RATE_LIMIT_DELAY).await;
+                    self.upstream.subscribe_topic(&key, None).await?;
+                }
+                message => self.handle_message(message?).await?,
+            }
         }
         let topic = self.topics.get_mut(&key).expect("it was inserted above");
         if name.ends_with(BOOK_TICKER_SUFFIX) {
