@@ -1,7 +1,7 @@
 //! Binance's queries by trade ID and time, on the gateway's cursor-paged fills.
 //!
-//! Within a market, trade IDs and fill times both ascend in match order, so each bound is found by
-//! binary search.
+//! Within a market, trade IDs ascend in match order, so each bound is found by binary search. So do
+//! fill times, within each segment between the forced closures that set the order log's time back.
 
 use std::sync::Arc;
 
@@ -19,6 +19,7 @@ use crate::{
 
 const FILL_SEQUENCE_BITS: u32 = 40;
 const MAX_GENERATION_COUNT: usize = 100;
+const ALL_TRADE_IDS: [u64; 2] = [0, u64::MAX];
 const START_CURSOR: &str = "&after=start";
 
 /// Unique and ascending in a market, across book generations.
@@ -62,6 +63,8 @@ pub struct TradeQuery {
     pub is_first_known: bool,
     /// Otherwise the query fails if it may need a fill that the gateway has deleted.
     pub skips_deleted_fills: bool,
+    /// The first and the last trade ID of the one segment to search. Callers leave it `None`.
+    pub segment: Option<[u64; 2]>,
 }
 
 pub struct PairTrade<'a> {
@@ -130,6 +133,26 @@ impl TradeQuery {
 
     /// Returns settled fills in match order.
     pub async fn list_fills(&self, gateway: &GatewayClient) -> ApiResult<Vec<Fill>> {
+        if self.start_time_us.or(self.end_time_us).is_none() {
+            return self.list_segment_fills(gateway).await;
+        }
+        let mut segments = MarketSearch { gateway, market: self.market }.list_segments().await?;
+        if self.is_forward() {
+            segments.reverse();
+        }
+        let mut fills = Vec::new();
+        for segment in segments {
+            if fills.len() < self.limit {
+                let query =
+                    Self { segment: Some(segment), limit: self.limit - fills.len(), ..*self };
+                fills.extend(query.list_segment_fills(gateway).await?);
+            }
+        }
+        fills.sort_by_key(get_trade_id);
+        Ok(fills)
+    }
+
+    async fn list_segment_fills(&self, gateway: &GatewayClient) -> ApiResult<Vec<Fill>> {
         let (mut fills, mut cursor) = (Vec::new(), None);
         if let Some(trade_id) = self.first_trade_id.filter(|_| self.is_first_known) {
             let search = MarketSearch { gateway, market: self.market };
@@ -171,7 +194,11 @@ impl TradeQuery {
             let is_empty = page.fills.is_empty();
             let is_last =
                 |fill: &Fill| self.is_after(fill) || Some(get_trade_id(fill)) == self.last_trade_id;
-            let has_ended = is_forward && page.fills.last().is_some_and(is_last);
+            let has_ended = if is_forward {
+                page.fills.last().is_some_and(is_last)
+            } else {
+                page.fills.first().is_some_and(|fill| self.is_before(fill))
+            };
             if !is_forward {
                 page.fills.reverse();
             }
@@ -206,13 +233,15 @@ impl TradeQuery {
     }
 
     fn is_before(&self, fill: &Fill) -> bool {
-        get_trade_id(fill) < self.first_trade_id.unwrap_or(0)
-            || fill.time_us.0 < self.start_time_us.unwrap_or(0)
+        let (id, [first_id, last_id]) = (get_trade_id(fill), self.segment.unwrap_or(ALL_TRADE_IDS));
+        id < first_id.max(self.first_trade_id.unwrap_or(0))
+            || id <= last_id && fill.time_us.0 < self.start_time_us.unwrap_or(0)
     }
 
     fn is_after(&self, fill: &Fill) -> bool {
-        get_trade_id(fill) > self.last_trade_id.unwrap_or(u64::MAX)
-            || fill.time_us.0 > self.end_time_us.unwrap_or(u64::MAX)
+        let (id, [first_id, last_id]) = (get_trade_id(fill), self.segment.unwrap_or(ALL_TRADE_IDS));
+        id > last_id.min(self.last_trade_id.unwrap_or(u64::MAX))
+            || id >= first_id && fill.time_us.0 > self.end_time_us.unwrap_or(u64::MAX)
     }
 
     fn is_selected(&self, fill: &Fill) -> bool {
@@ -263,6 +292,26 @@ impl MarketSearch<'_> {
     async fn get_adjacent_fill(&self, cursor: &str) -> ApiResult<Option<Fill>> {
         let path = format!("/markets/{}/trades?limit=1{cursor}", self.market);
         Ok(self.gateway.get_json::<FillPage>(&path).await?.fills.pop())
+    }
+
+    /// Returns the first and the last trade ID of each segment, newest first.
+    async fn list_segments(&self) -> ApiResult<Vec<[u64; 2]>> {
+        let (mut segments, mut newest) = (vec![ALL_TRADE_IDS], self.get_adjacent_fill("").await?);
+        for _ in 0..MAX_GENERATION_COUNT {
+            let Some(fill) = newest.filter(|fill| fill.id.0.book_generation.0 > 0) else { break };
+            let first_id = FillId(bexley_types::FillId { fill_sequence: 1, ..fill.id.0 });
+            let first = match self.get_fill(first_id).await {
+                Err(error) if error.gateway_code == Some(ErrorCode::FillPruned) => break,
+                result => result?,
+            };
+            newest = self.get_adjacent_fill(&format!("&before={first_id}")).await?;
+            if newest.as_ref().is_some_and(|previous| previous.time_us.0 > first.time_us.0) {
+                let index = segments.len() - 1;
+                segments[index][0] = get_trade_id(&first);
+                segments.push([0, get_trade_id(&first) - 1]);
+            }
+        }
+        Ok(segments)
     }
 
     /// Returns the last final fill in the prefix of the market's fills that `is_in_prefix` defines,

@@ -14,7 +14,10 @@ use serde_json::{Value, json};
 use tokio::net::TcpListener;
 
 use super::*;
-use crate::{candle_search::CandleSearch, history::TradeQuery};
+use crate::{
+    candle_search::CandleSearch,
+    history::{TradeQuery, limit_items},
+};
 
 async fn start_mock_gateway(first_fill_height: &str) -> GatewayClient {
     serve_routes(create_routes(first_fill_height, false)).await
@@ -282,6 +285,57 @@ async fn a_pruned_gateway_answers_only_the_queries_that_need_no_deleted_fill() {
     {
         let query = TradeQuery { first_trade_id, limit, ..TradeQuery::default() };
         assert_eq!(query.list_fills(&gateway).await.ok().map(|fills| fills.len()), expected_count);
+    }
+}
+
+/// Market 0 has three fills in each book generation, at `times_us`. A page holds at most two.
+async fn start_gateway_with_generations(times_us: &'static [u64]) -> GatewayClient {
+    let format_id = |index: usize| format!("{}-0-{}", index / 3, index % 3 + 1);
+    let find_index = move |id: &Value| (0..times_us.len()).find(|index| *id == format_id(*index));
+    let get_fill = move |index: usize| {
+        let mut fill = create_fill(0, index as u64 % 3 + 1, 3);
+        (fill["id"], fill["time_us"]) =
+            (format_id(index).into(), times_us[index].to_string().into());
+        fill
+    };
+    let get_trades = async move |Query(query): Query<Value>| {
+        let limit = if query["limit"] == "1" { 1 } else { 2 };
+        let (indexes, cursor) = if query["after"].is_null() {
+            let end = find_index(&query["before"]).unwrap_or(times_us.len());
+            (end.saturating_sub(limit)..end, (end > limit).then(|| end - limit))
+        } else {
+            let start = find_index(&query["after"]).map_or(0, |index| index + 1);
+            let end = times_us.len().min(start + limit);
+            (start..end, (end < times_us.len()).then(|| end - 1))
+        };
+        let fills = Vec::from_iter(indexes.map(get_fill));
+        Json(json!({ "fills": fills, "next_cursor": cursor.map(format_id), "certified": [] }))
+    };
+    let find_fill =
+        async move |Path(id): Path<String>| Json(get_fill(find_index(&id.into()).unwrap()));
+    let router = create_routes("1", false)
+        .route("/v1/markets/0/trades", get(get_trades))
+        .route("/v1/fills/{id}", get(find_fill));
+    serve_routes(router).await
+}
+
+#[tokio::test]
+async fn trades_are_found_by_time_after_closures_have_reset_the_log_time() {
+    const TIMES_US: &[u64] = &[1, 7, 8, 2, 3, 3, 3, 6, 9, 4, 5, 8];
+    let gateway = start_gateway_with_generations(TIMES_US).await;
+    let bounds = [None, Some(2), Some(3), Some(7), Some(9)];
+    for (start_time_us, end_time_us) in
+        bounds.iter().flat_map(|start| bounds.map(|end| (*start, end)))
+    {
+        for limit in [2, 100] {
+            let times_us = start_time_us.unwrap_or(0)..=end_time_us.unwrap_or(u64::MAX);
+            let expected = TIMES_US.iter().copied().filter(|time_us| times_us.contains(time_us));
+            let expected = limit_items(expected.collect(), limit, start_time_us.is_some());
+            let query = TradeQuery { start_time_us, end_time_us, limit, ..TradeQuery::default() };
+            let fills = query.list_fills(&gateway).await.unwrap();
+            let actual = Vec::from_iter(fills.iter().map(|fill| fill.time_us.0));
+            assert_eq!(actual, expected, "{start_time_us:?} to {end_time_us:?}, limit {limit}");
+        }
     }
 }
 

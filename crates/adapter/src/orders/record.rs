@@ -9,6 +9,7 @@ use bexley_types::{
 };
 use serde::{Deserialize, Serialize};
 
+use super::store::FillCursor;
 use crate::{
     error::{ApiError, ApiResult, Code},
     history::{get_trade_id, is_settled},
@@ -311,13 +312,15 @@ impl OrderRecord {
     /// Closes an order that is off the book, if none of its fills can still become final.
     ///
     /// `account` is not older than the record, and every fill up to its `log_settlement_height` was
-    /// applied. `last_fill_us` is the time of the account's last final fill.
-    pub fn drain_fills(&mut self, account: &api::Account, last_fill_us: u64) {
+    /// applied. `last_fill` is the account's last final fill.
+    pub fn drain_fills(&mut self, account: &api::Account, last_fill: Option<FillCursor>) {
         let closed_by_us = *self.closed_by_us.get_or_insert(account.log_time_us.0);
         let has_pending_debit = account.balances.iter().any(|balance| balance.pending.0 > 0);
         // A new generation voids the earlier fills, and fills become final in match order.
         if get_generation(account.log_height.0) > self.get_generation()
-            || last_fill_us > closed_by_us
+            || last_fill.is_some_and(|fill| {
+                (fill.id.0.book_generation, fill.time_us) > (self.get_generation(), closed_by_us)
+            })
             || !has_pending_debit && !self.has_unresolved_lots()
         {
             self.mark_drained();

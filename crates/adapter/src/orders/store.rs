@@ -18,7 +18,7 @@ use tokio::sync::{broadcast, watch};
 
 use super::{
     BLOCK_END_INDEX, BookState, NativeKey, OrderEvent, OrderKey, OrderRecord, OrderTerms, OwnFill,
-    ViewPosition, database::Database, events::list_events,
+    ViewPosition, database::Database, events::list_events, get_generation,
 };
 use crate::{
     error::{ApiError, ApiResult, Code},
@@ -61,6 +61,13 @@ pub(super) enum FillOrigin {
     Missed,
 }
 
+/// A forced closure can set the order log's time back, so the generation orders it first.
+type LogTime = (BookGeneration, u64);
+
+fn get_match_time(fill: &Fill) -> LogTime {
+    (fill.id.0.book_generation, fill.time_us.0)
+}
+
 #[derive(Default)]
 struct Summary {
     /// The native key and the order ID of each open record.
@@ -68,8 +75,10 @@ struct Summary {
     fill_cursor: Option<FillCursor>,
     last_order_id: u64,
     last_change_us: u64,
-    /// The log time up to which the order changes were applied, since the start.
-    order_time_us: u64,
+    /// Up to when the order changes were applied, since the start.
+    order_time: LogTime,
+    /// `order_time` at the end of the first synchronization since the start.
+    recovery_end: Option<LogTime>,
     own_quote_keys: BTreeSet<OrderKey>,
     /// The records created since the start.
     created_count: usize,
@@ -252,6 +261,10 @@ impl OrderStore {
 
     /// Adopts the recovered orders if the account `has_schedule`, unless an earlier start got this far.
     pub fn finish_recovery(&self, has_schedule: bool) -> ApiResult<()> {
+        {
+            let mut summary = self.summary.lock();
+            summary.recovery_end = Some(summary.order_time);
+        }
         if self.find_metadata(RECOVERY_PENDING_KEY)? == Some(true) {
             if has_schedule {
                 self.adopt_recovered_orders()?;
@@ -297,7 +310,7 @@ impl OrderStore {
             let index = if is_snapshot { BLOCK_END_INDEX } else { index };
             self.apply_view(view, (list.sequence.0, index), list.time_us.0)?;
         }
-        self.summary.lock().order_time_us = list.time_us.0;
+        self.summary.lock().order_time = (get_generation(list.sequence.0), list.time_us.0);
         self.set_metadata(ORDER_CURSOR_KEY, &list.sequence.0);
         Ok(())
     }
@@ -320,7 +333,9 @@ impl OrderStore {
         previous.take_if(|record| record.is_superseded_by(view, position));
         let mut record = match previous.clone() {
             Some(record) => record,
-            None => self.create_native_record(&mut summary, key, time_us)?,
+            None => {
+                self.create_native_record(&mut summary, key, (get_generation(position.0), time_us))?
+            }
         };
         record.apply_view(view, position);
         if position.1 != BLOCK_END_INDEX {
@@ -350,7 +365,7 @@ impl OrderStore {
         }
         Ok(match self.database.find_last_native(key)? {
             Some(record) if record.is_own => FillOrigin::Known,
-            _ if fill.time_us.0 > summary.order_time_us => FillOrigin::InTransit,
+            _ if get_match_time(fill) > summary.order_time => FillOrigin::InTransit,
             Some(_) => FillOrigin::Known,
             None => FillOrigin::Missed,
         })
@@ -371,7 +386,7 @@ impl OrderStore {
         };
         let mut record = match previous.clone() {
             Some(record) => record,
-            None => self.create_native_record(&mut summary, key, fill.time_us.0)?,
+            None => self.create_native_record(&mut summary, key, get_match_time(fill))?,
         };
         record.apply_final_fill(fill);
         self.commit_change(&mut summary, previous.as_ref(), &record, Some(fill))
@@ -392,12 +407,13 @@ impl OrderStore {
         &self,
         summary: &mut Summary,
         key: NativeKey,
-        time_us: u64,
+        time: LogTime,
     ) -> ApiResult<OrderRecord> {
         let is_order_id = (MIN_MICROSECOND_TIME..self.opened_us).contains(&key.1)
+            && summary.recovery_end.is_none_or(|end| time <= end)
             && self.database.find_record(key)?.is_none();
         let order_id = if is_order_id { key.1 } else { self.allocate_order_id(summary, key.0)? };
-        Ok(OrderRecord::new((key.0, order_id), key.1, time_us))
+        Ok(OrderRecord::new((key.0, order_id), key.1, time.1))
     }
 
     fn commit_change(

@@ -263,6 +263,21 @@ fn orders_with_one_native_id_have_separate_ids_and_fills() {
 }
 
 #[test]
+fn only_an_order_from_before_the_start_keeps_an_id_that_is_a_past_time() {
+    let mut fixture = Fixture::new();
+    let past_id = crate::time::get_time_us() - 1_000_000_000;
+    fixture.key.1 = past_id;
+    fixture.apply_view("resting", 0, 1);
+    fixture.store.finish_recovery(false).unwrap();
+    fixture.store.apply_final_fill(&create_fill(past_id - 1, 1, 2, "settled")).unwrap();
+    fixture.key.1 = past_id - 2;
+    fixture.apply_view("resting", 0, 2);
+    let records = fixture.store.iter_records(0, 0..=1 << 53).flatten();
+    let native_ids = Vec::from_iter(records.map(|record| record.native_id));
+    assert_eq!(native_ids, [past_id - 1, past_id, past_id - 2]);
+}
+
+#[test]
 fn times_are_those_of_the_order_log() {
     let fixture = Fixture::new();
     fixture.apply_view("resting", 0, 3);
@@ -336,10 +351,10 @@ fn get_second_generation_height() -> u64 {
 fn matched_order_stays_open_within_its_generation() {
     let mut fixture = Fixture::with_order();
     fixture.apply_view("filled", 5, 1);
-    fixture.update_record(|record| record.drain_fills(&create_account(2, 9, 0), 0));
+    fixture.update_record(|record| record.drain_fills(&create_account(2, 9, 0), None));
     assert_eq!(fixture.take_events(), [(New, 0)]);
     let account = create_account(get_second_generation_height(), 10, 1);
-    fixture.update_record(|record| record.drain_fills(&account, 0));
+    fixture.update_record(|record| record.drain_fills(&account, None));
     assert_eq!(fixture.take_events(), [(Expired, 0)]);
 }
 
@@ -348,7 +363,7 @@ fn order_without_an_ack_is_never_reported_as_open_after_a_forced_rotation() {
     let (fixture, log_height) = (Fixture::with_order(), get_second_generation_height());
     assert!(!fixture.apply_lookup(None, log_height, 2).is_accepted);
     let account = create_account(log_height, 2, 1);
-    let record = fixture.update_record(|record| record.drain_fills(&account, 0));
+    let record = fixture.update_record(|record| record.drain_fills(&account, None));
     assert_eq!((record.is_accepted, record.get_status()), (true, Expired));
 }
 
@@ -375,7 +390,7 @@ fn absence_proves_nothing_after_the_retention() {
     for (time_us, expected_events) in [(101, vec![]), (102, vec![(New, 0), (Expired, 0)])] {
         let mut fixture = Fixture::with_order();
         fixture.apply_lookup(None, 1, time_us);
-        fixture.update_record(|record| record.drain_fills(&create_account(1, time_us, 0), 0));
+        fixture.update_record(|record| record.drain_fills(&create_account(1, time_us, 0), None));
         assert_eq!(fixture.take_events(), expected_events);
     }
 }
@@ -391,6 +406,26 @@ fn other_clients_fill_waits_for_the_change_that_matched_it() {
     fixture.apply_view("filled", 5, 2);
     assert_eq!(find_origin(&fill), FillOrigin::Known);
     assert_eq!(find_origin(&create_fill(3, 2, 5, "settled")), FillOrigin::Missed);
+}
+
+#[test]
+fn fill_of_an_ended_generation_waits_for_no_change_whatever_its_time() {
+    let fixture = Fixture::new();
+    let (sequence, time_us) = (Uint64(get_second_generation_height()), Uint64(1000));
+    let list = OrderList { account: ACCOUNT, sequence, time_us, orders: Vec::new() };
+    fixture.store.apply_orders(&list, true).unwrap();
+    let fill = Fill { time_us: Uint64(2000), ..create_fill(NATIVE_ID, 1, 5, "settled") };
+    assert_eq!(fixture.store.find_fill_origin(&fill).unwrap(), FillOrigin::Missed);
+}
+
+#[test]
+fn fill_of_an_ended_generation_drains_no_order_whatever_its_time() {
+    let (fixture, log_height) = (Fixture::with_order(), get_second_generation_height());
+    fixture.apply_lookup(Some(create_view(fixture.key.1, "filled", 5)), log_height, 1);
+    let id = create_fill(NATIVE_ID, 1, 5, "settled").id;
+    let last_fill = Some(store::FillCursor { id, height: 1, time_us: 2000 });
+    let account = create_account(log_height, 1000, 1);
+    assert!(!fixture.update_record(|record| record.drain_fills(&account, last_fill)).is_drained);
 }
 
 #[test]

@@ -219,7 +219,7 @@ async fn drain_closed_orders(state: &AdapterState) -> ApiResult<()> {
         return Ok(());
     };
     let account = state.get_account(log_height).await?;
-    let last_fill_us = state.orders.get_fill_cursor().map_or(0, |cursor| cursor.time_us);
+    let last_fill = state.orders.get_fill_cursor();
     // `pending` omits the fills up to this height, which the gateway's index may not have reached.
     let height = account.log_settlement_height.0;
     state.gateway.wait_for_status(|status| status.indexed_height.0 >= height).await?;
@@ -229,7 +229,7 @@ async fn drain_closed_orders(state: &AdapterState) -> ApiResult<()> {
     records.iter().try_for_each(|OrderRecord { key, log_height, .. }| {
         state.orders.update_record(*key, |record| {
             if record.log_height == *log_height && record.is_off_book() {
-                record.drain_fills(&account, last_fill_us);
+                record.drain_fills(&account, last_fill);
             }
         })
     })

@@ -248,10 +248,10 @@ impl PlaceOptions {
         let is_gtc = self.time_in_force == TimeInForceOption::Gtc;
         ensure!(is_gtc || self.lifetime_s.is_none(), "--lifetime-s needs --time-in-force gtc");
         Ok(NewOrder {
-            // 53 bits, which every JSON parser reads exactly.
+            // 53 bits, which every JSON parser reads exactly. Unlike an adapter's IDs, it is no past time.
             client_order_id: self
                 .client_order_id
-                .unwrap_or(ClientOrderId(rand::random::<u64>() >> 11)),
+                .unwrap_or(ClientOrderId(rand::random_range(1 << 52..1 << 53))),
             market: self.market,
             side: match self.side {
                 SideOption::Buy => Side::Buy,
