@@ -7,7 +7,8 @@
 - **Cause:** The listing ignored sizes. So only the scrub or a read found an empty object, and its name could take precedence over an
   intact object with the same heights.
 - **Fix:** A listing marks an object without a frame as damaged. Neither an archive nor a command adopts one. A command that lists
-  the store reads a damaged block from the other objects with its height.
+  the store reads a damaged block from the other objects with its height. At first it no longer listed those heights, so an audit's next range
+  skipped them (audit-range-skips-replacement-object, from a model tester).
 - **Limit:** Other damage is [found only by a read](remaining-limits.md#no-fix-is-possible). After the loss of its catalog, an archive
   therefore returns to a replacement only at the listing that follows such a read.
 - **Cost:** None.

@@ -6,4 +6,5 @@
 - **Fix:** It writes a temporary file, syncs it and renames it.
 - **Cost:** One more sync for each proof. A killed export can leave one hidden temporary file.
 - **Regression:** The first version reset the mode of an existing proof (repeated-export-resets-proof-mode, from a model tester). It is now copied.
+  So are the owner and the group, where the user may set them (repeated-export-makes-proof-unreadable).
 - **Test:** `a_failed_export_keeps_an_earlier_proof`.

@@ -4,7 +4,7 @@ use std::{
     fs::Permissions,
     io::Write,
     num::NonZero,
-    os::unix::fs::PermissionsExt,
+    os::unix::fs::{MetadataExt, PermissionsExt, fchown},
     path::{Path, PathBuf},
 };
 
@@ -156,6 +156,8 @@ fn create_proof_writer(directory: PathBuf) -> Result<Box<ProofHandler<'static>>>
         .and_then(|mut file| {
             file.write_all(&content)?;
             if let Ok(metadata) = path.metadata() {
+                // A user who is not root may be unable to keep the owner or the group.
+                _ = fchown(&file, Some(metadata.uid()), Some(metadata.gid()));
                 file.as_file().set_permissions(metadata.permissions())?;
             }
             file.as_file().sync_all()?;

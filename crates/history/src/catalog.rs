@@ -110,7 +110,7 @@ impl Catalog {
     }
 
     /// The blocks of `keys` that are read from `name` become absent, so that the archive fetches
-    /// them again.
+    /// them again. A command reads them from an overlapping object instead.
     pub fn mark_damaged(&mut self, name: &ObjectName, keys: &Range<u64>) {
         let Content::Blocks(tier) = name.content else { return };
         let TierCatalog { objects, heights } = &mut self.tiers[tier as usize];
@@ -122,7 +122,18 @@ impl Catalog {
         }
         for range in ranges {
             objects.remove(range.clone());
-            heights.remove(range);
+            heights.remove(range.clone());
+            for other in &self.overlapping_objects {
+                let keys = other.get_keys();
+                let keys = keys.start.max(range.start)..keys.end.min(range.end);
+                if other.content == name.content
+                    && !keys.is_empty()
+                    && !self.damaged_objects.contains(other)
+                {
+                    objects.insert(keys.clone(), Arc::new(*other));
+                    heights.insert(keys);
+                }
+            }
         }
     }
 

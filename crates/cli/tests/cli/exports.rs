@@ -1,6 +1,9 @@
 //! The exports of an issuer and an accountant, compared with the running ledger.
 
-use std::{fs, os::unix::fs::PermissionsExt};
+use std::{
+    fs,
+    os::unix::fs::{MetadataExt, PermissionsExt, chown},
+};
 
 use bexley_audit::history::{ChainReader, ChainSources};
 use bexley_types::{BookGeneration, LogPayload};
@@ -142,8 +145,12 @@ fn a_failed_export_keeps_an_earlier_proof() {
     test.call("proof verify proofs/withdrawal-1.json");
     let path = test.get_path("proofs/withdrawal-1.json");
     fs::set_permissions(&path, fs::Permissions::from_mode(0o640)).unwrap();
+    // Only root can choose any group.
+    let _ = chown(&path, None, Some(4242));
+    let group_id = path.metadata().unwrap().gid();
     export_rows(&test, arguments);
-    assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o640);
+    let metadata = path.metadata().unwrap();
+    assert_eq!((metadata.mode() & 0o777, metadata.gid()), (0o640, group_id));
 }
 
 fn check_proofs(test: &TestCluster) {

@@ -356,10 +356,12 @@ fn a_command_without_a_catalog_reads_either_copy_of_a_block() {
         fs::write(&path, &content[..content.len() - 1]).unwrap();
         let history = fixture.open_for_command("no catalog");
         history.discover_blocks(TIER).unwrap();
+        let ranges = history.list_block_ranges(TIER);
         for height in 1..11 {
             let block = history.read_block(TIER, BlockHeight(height)).unwrap();
             assert!(block == Some(create_block(height)), "height {height}");
         }
+        assert_eq!(history.list_block_ranges(TIER), ranges);
         fs::write(&path, content).unwrap();
     }
 }
