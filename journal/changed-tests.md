@@ -17,4 +17,7 @@ The suites also ran beside other work, at load averages of 100 to 200. Two tests
 machine, whose clock then stepped by 24 s: requests got `ExpiryTooFar` for as long, as [documented](../docs/consensus.md#clocks).
 `restarts_every_node_under_load_with_no_failed_order` got `Overloaded` while each block took seconds.
 
+In a later run at a load of 250, `runs_the_benchmarking_examples` failed in `scripts/stress-test run`, with no node left running. The test had discarded
+that log. The likely cause is that another test took the free ports that `prepare` had chosen. It now uses its reserved ports, and prints the log.
+
 CI runs only one of the planted bugs, because each needs its own build of the simulator.

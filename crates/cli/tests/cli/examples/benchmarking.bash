@@ -26,8 +26,13 @@ eval "${commands[2]}"
 bexley cluster stop --directory net
 echo 127.0.0.1 >hosts.txt
 HOST=127.0.0.1 LOAD_HOST=127.0.0.1
+# Free ports that `prepare` chose could be taken by another test before `run`.
+scripts/stress-test() {
+  if [[ $1 == prepare ]]; then set -- "$@" --init-options "--base-port $BASE_PORT"; fi
+  command scripts/stress-test "$@"
+}
 (
-  trap 'scripts/stress-test stop --directory run' EXIT
+  trap 'scripts/stress-test stop --directory run; cat stress.log' EXIT
   # include benchmarking.md: scripts/stress-test prepare
 ) 2>stress.log
 grep -i 'audit passed' stress.log

@@ -64,7 +64,7 @@ pub fn run_in_directory(
     timeout: Duration,
     set_environment: impl FnOnce(&mut Command) -> &mut Command,
 ) {
-    let ports = reserve_ports(14).unwrap();
+    let ports = reserve_ports(16).unwrap();
     let source = format!("{}\n{}", include_str!("prelude.bash"), expand_includes(script));
     for name in ["deploy", "scripts", "tests"] {
         symlink(Path::new(REPOSITORY).join(name), directory.join(name)).unwrap();
