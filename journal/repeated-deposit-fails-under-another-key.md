@@ -8,5 +8,6 @@
 - **Fix:** A deposit with both a sequence and a reference ignores that claim. Without a reference, two records still mean two payments,
   and the second fails.
 - **Regression:** A model tester followed the advice to set a new idempotency key, which now reported success and credited nothing. For such a
-  deposit, the advice names the sequence, and a repetition prints a notice.
+  deposit, the advice names the sequence, and a repetition prints a notice. That notice then also preceded a failure
+  (uncredited-deposit-gets-repetition-notice), so only a success prints it: `an_uncredited_deposit_is_not_reported_as_a_repetition`.
 - **Test:** `a_sequence_and_a_reference_identify_a_deposit_under_any_idempotency_key`.

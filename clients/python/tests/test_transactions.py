@@ -105,6 +105,7 @@ def test_unsafe_arguments_are_not_sent(client, trader):
     for operation, message in [
         (bexley.Withdraw(0, 1, " "), "destination is empty"),
         (bexley.Withdraw(0, 1, "\u200b"), "invisible"),
+        (bexley.Withdraw(0, 1, "a\ufe0f"), "invisible"),
         (bexley.Lock(0, 1, time.time_ns() // 1000), "does not count from 1970"),
         (bexley.SetLockDeadline(time.time_ns() // 1000), "does not count from 1970"),
         (bexley.TradingKey(bytes(32), int(time.time()) + 60), "in the past"),
@@ -112,6 +113,11 @@ def test_unsafe_arguments_are_not_sent(client, trader):
     ]:
         with pytest.raises(GatewayError, match=message):
             trader.execute_operation(operation)
+    for reference in ["\ufeffwire", "wire\r", "é" * 65]:
+        with pytest.raises(GatewayError, match="reference"):
+            client.sign_deposit(
+                bexley.SigningKey.generate(), bexley.Deposit(0, 0, bytes(32), 1), reference
+            )
     client.intercept = None
     deadline = client.get_ledger_time() + bexley.DAY_US
     trader.execute_operation(bexley.Lock(0, 1, deadline))
@@ -325,6 +331,20 @@ def test_successor_of_a_lost_nonce_does_not_claim_another_payment(cluster, clien
         trader.execute_operation(WITHDRAWAL, nonce=1)
     trader.execute_operation(WITHDRAWAL, nonce=2)
     assert get_available(client, trader) == 700
+
+
+def test_repetition_with_a_nonce_ignores_a_changed_claim_about_a_lost_nonce(
+    cluster, client, trader, monkeypatch
+):
+    old_account = client.get_ledger_account(trader.account)
+    execute_without_answer(client, trader, is_relayed=False)
+    other = Trader(Client(cluster.gateway_url, cluster.genesis), trader.account, trader._key)
+    other.execute_operation(WITHDRAWAL)
+    with monkeypatch.context() as patch:
+        patch.setattr(client, "get_ledger_account", lambda _: old_account)
+        first = trader.execute_operation(WITHDRAWAL, nonce=1)
+    assert trader.execute_operation(WITHDRAWAL, nonce=1).digest == first.digest
+    assert get_available(client, trader) == 800
 
 
 def test_old_nonce_and_rules_version_do_not_replay_a_payment(client, trader, monkeypatch):

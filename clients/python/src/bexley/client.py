@@ -45,6 +45,7 @@ from .transactions import (
     SignedOwnerCommand,
     Transaction,
     check_operation,
+    check_reference,
     compute_transaction_digest,
     list_lookup_digests,
 )
@@ -416,6 +417,7 @@ class Client:
         if not reference:
             signature = issuer_key.sign_value(SigningDomain.DEPOSIT, self.chain_id, deposit)
             return SignedDeposit(deposit, issuer_key.public_key, signature)
+        check_reference(reference)
         operation = DepositOperation(deposit.owner_key, deposit.amount)
         command = IssuerCommand(deposit.asset, deposit.deposit_sequence, operation, reference)
         signature = issuer_key.sign_value(SigningDomain.ISSUER_COMMAND, self.chain_id, command)

@@ -71,6 +71,8 @@ class Trader:
         self._client, self._key = client, key
         client.refresh_log_clock(client.get_status())
         self._pending_commands: dict[OwnerOperation, list[SignedOwnerCommand]] = {}
+        # The nonces that were passed for a pending operation, and were signed without an expiry.
+        self._other_nonces: dict[OwnerOperation, set[int]] = {}
         # The success of each revocation whose second execution has no outcome yet.
         self._first_revocations: dict[OwnerOperation, VerifiedTransaction] = {}
         self._operation_lock = threading.Lock()
@@ -263,8 +265,14 @@ class Trader:
         if not attempts:
             attempts = self._pending_commands[key] = [self.sign_operation(operation, nonce)]
         elif nonce is not None and nonce != attempts[0].command.nonce:
-            if nonce < attempts[0].command.nonce or not self._is_nonce_lost(attempts):
+            other_nonces = self._other_nonces.setdefault(key, set())
+            if (
+                nonce < attempts[0].command.nonce
+                or nonce in other_nonces
+                or not self._is_nonce_lost(attempts)
+            ):
                 # It is another payment than the pending one, which stays pending.
+                other_nonces.add(nonce)
                 signed = self._sign_command(nonce, operation)
                 return self._client.submit_transaction(signed, ignore_lock_deadline=True)
             # Without an expiry, another process's equal payment would count as this one.
@@ -274,6 +282,7 @@ class Trader:
             )
             self._remove_attempts(key)
             attempts = self._pending_commands[key] = [signed]
+            self._other_nonces[key] = other_nonces
         try:
             command = self._select_command(operation, attempts)
         finally:
@@ -305,6 +314,7 @@ class Trader:
             self._client.pending_digests.update(digests)
 
     def _remove_attempts(self, key: OwnerOperation) -> None:
+        self._other_nonces.pop(key, None)
         for signed in self._pending_commands.pop(key, []):
             self._client.pending_digests.discard(compute_transaction_digest(signed))
 

@@ -1,5 +1,6 @@
 """The ledger transactions of owners and issuers. Amounts are atoms."""
 
+import re
 import unicodedata
 from dataclasses import dataclass, field, replace
 from typing import ClassVar
@@ -23,7 +24,13 @@ from .times import DAY_US, NANOSECOND_TIMES, LedgerTime, UnixTime
 FIRST_RULES_VERSION_WITH_EXPIRY = FIRST_RULES_VERSION_WITH_REFERENCE = 2
 _KEY_LIFETIME_US = 90 * DAY_US
 _MAX_LOCK_DURATION_US = 20 * 365 * DAY_US
-_MAX_DESTINATION_BYTES = 128
+_MAX_DESTINATION_BYTES = _MAX_REFERENCE_BYTES = 128
+# The characters that validators refuse.
+_INVISIBLE_CHARACTER = re.compile(
+    r"[\x00-\x1f\x7f-\x9f\xad\u034f\u061c\u115f\u1160\u17b4\u17b5\u180b-\u180f\u200b-\u200f"
+    r"\u2028-\u202e\u2060-\u206f\u2800\u3164\ufe00-\ufe0f\ufeff\uffa0\ufff0-\ufffb"
+    r"\U00013430-\U0001343f\U0001bca0-\U0001bca3\U0001d173-\U0001d17a\U000e0000-\U000e0fff]"
+)
 
 
 @dataclass(frozen=True)
@@ -234,6 +241,16 @@ def list_lookup_digests(
     return [compute_transaction_digest(transaction)]
 
 
+def check_reference(reference: str) -> None:
+    """Raises the error `transaction_failed` for a reference that validators refuse."""
+    if _INVISIBLE_CHARACTER.search(reference) or len(reference.encode()) > _MAX_REFERENCE_BYTES:
+        message = (
+            f"reference {reference!a} exceeds {_MAX_REFERENCE_BYTES} bytes, or has a control"
+            " character or an invisible one"
+        )
+        raise GatewayError("transaction_failed", message, "invalid_argument")
+
+
 def check_operation(
     operation: OwnerOperation | ExpiringOperation, genesis: GenesisHeader, now: UnixTime
 ) -> None:
@@ -245,8 +262,8 @@ def check_operation(
             return check_operation(inner_operation, genesis, now)
         case Withdraw(_, _, destination) if not destination.strip():
             message = "destination is empty, so the issuer could not pay the withdrawal"
-        case Withdraw(_, _, destination) if any(
-            unicodedata.category(character) in ("Cc", "Cf") for character in destination
+        case Withdraw(_, _, destination) if _INVISIBLE_CHARACTER.search(destination) or any(
+            unicodedata.category(character) == "Cf" for character in destination
         ):
             message = "destination has a control character or an invisible one"
         case Withdraw(_, _, destination) if len(destination.encode()) > _MAX_DESTINATION_BYTES:

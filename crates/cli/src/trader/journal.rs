@@ -198,7 +198,11 @@ impl Journal {
             Stage::Executed { height, .. } => bail!(
                 "these arguments were already used: the same command executed at height {height}, \
                  {age_s} s ago, so nothing was sent; set a new {} to execute it again",
-                if self.has_payment_id { "--deposit-sequence" } else { "--idempotency-key" }
+                if self.has_fixed_sequence {
+                    "--deposit-sequence or --nonce"
+                } else {
+                    "--idempotency-key"
+                }
             ),
         }
         Ok(stage)
@@ -208,11 +212,7 @@ impl Journal {
     /// without an expiry that read the same nonce sign the same bytes, which are only one of them.
     pub fn claim_digest(&self, digest: Digest, token: u64) -> Result<bool> {
         let token = PathBuf::from(token.to_string());
-        let is_first = ensure_link(&self.get_claim_path(digest), &token)? == token;
-        if !is_first && self.has_payment_id {
-            eprintln!("An earlier command has this deposit_sequence and reference; they pay once");
-        }
-        Ok(is_first || self.has_payment_id)
+        Ok(ensure_link(&self.get_claim_path(digest), &token)? == token)
     }
 
     pub fn is_claimed(&self, digest: Digest) -> bool {

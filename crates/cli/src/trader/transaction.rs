@@ -205,6 +205,8 @@ pub async fn submit_once(
             Stage::Unsigned => {
                 let (from_height, claim_token) = (client.get_next_height(), rand::random());
                 let (transaction, replaced) = (sign_transaction().await?, Vec::new());
+                // Once it is sent, the validators' refusal would not prove that it never executes.
+                transaction.check_text().context("nothing was sent")?;
                 let pending =
                     PendingTransaction { transaction, from_height, claim_token, replaced };
                 journal.write_stage(Stage::<_, ()>::Pending(&pending))?;
@@ -233,13 +235,15 @@ pub async fn submit_once(
         };
         let lock_digest = transaction.compute_lock_digest().filter(|_| journal.has_fixed_sequence);
         let deposit_account = journal.deposit_account.filter(|_| journal.has_fixed_sequence);
-        // The block may hold a replaced attempt, or one with another expiry, deadline or owner key.
+        let may_have_other_signer =
+            journal.has_fixed_sequence && transaction.get_issuer_authorization().is_some();
+        // The block may hold a replaced attempt, or one with another expiry, deadline or key.
         if let Ok(FinalTransaction { height, .. })
         | Err(ClientError::TransactionFailed { height: Some(height), .. }) = outcome
             && (!replaced.is_empty()
                 || lock_digest.is_some()
                 || (outcome.is_err() && deposit_account.is_some())
-                || (outcome.is_ok() && lookup_digest != digest))
+                || (outcome.is_ok() && (lookup_digest != digest || may_have_other_signer)))
         {
             let record = (client.find_sequence_consumer(&transaction, height).await)
                 .context(UNREAD_OUTCOME_MESSAGE)?
@@ -279,7 +283,14 @@ pub async fn submit_once(
             }
         }
         match outcome {
-            Ok(transaction @ FinalTransaction { height, effect }) if is_own => {
+            Ok(transaction @ FinalTransaction { height, effect })
+                if is_own || journal.has_payment_id =>
+            {
+                if !is_own {
+                    eprintln!(
+                        "An earlier command has this deposit_sequence and reference; they pay once"
+                    );
+                }
                 // If this write fails, a repetition still finds the pending transaction's outcome.
                 let stage = TransactionStage::Executed { height, outcome: (effect, digest) };
                 journal.write_stage(stage).ok();

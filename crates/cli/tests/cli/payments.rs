@@ -353,6 +353,38 @@ fn a_sequence_and_a_reference_identify_a_deposit_under_any_idempotency_key() {
 }
 
 #[test]
+fn a_reference_with_an_invisible_character_fails_and_leaves_its_idempotency_key_free() {
+    let test = start_with_account();
+    let deposit = "account deposit --asset 0 --amount 5 --key alice.key --idempotency-key a";
+    test.assert_call_failure(&format!("{deposit} --reference \u{feff}wire"), "nothing was sent");
+    test.call(&format!("{deposit} --reference wire"));
+    wait_for_balance(&test, 1005, 0);
+}
+
+#[test]
+fn a_deposit_that_is_repeated_under_a_new_issuer_key_reports_the_executed_digest() {
+    let test = start_with_account();
+    let deposit =
+        "account deposit --account 1 --asset 0 --amount 5 --deposit-sequence 1 --reference wire";
+    let first = test.call(deposit);
+    replace_keys(&test);
+    fs::remove_dir_all(test.get_path(".local")).unwrap();
+    assert_eq!(test.call(deposit), first);
+}
+
+#[test]
+fn an_uncredited_deposit_is_not_reported_as_a_repetition() {
+    let test = start_with_account();
+    let deposit = "account deposit --asset 0 --amount 5 --key alice.key --deposit-sequence 1";
+    test.call(deposit);
+    let arguments = format!("{deposit} --reference wire --directory net");
+    let output = test.create_command(&arguments).output().unwrap();
+    let message = String::from_utf8(output.stderr).unwrap();
+    assert!(message.contains("by another command") && !message.contains("pay once"), "{message}");
+    test.assert_call_failure(deposit, "new --deposit-sequence");
+}
+
+#[test]
 fn repeats_a_deposit_by_its_sequence_on_another_machine_after_an_owner_key_change() {
     let test = start_with_account();
     let account = get_account(&test)["account"].clone();
