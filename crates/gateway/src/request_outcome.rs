@@ -49,7 +49,8 @@ async fn wait_for_current_log(backend: &dyn Backend) -> Timestamp {
     min_log_time
 }
 
-/// `Absent` needs a log that has reached `min_log_time`.
+/// `Absent` and `Expired` need a log that has reached `min_log_time`: `request` may be an expired
+/// copy that looks up one with a later `expires_at`.
 async fn find_evidence(
     backend: &dyn Backend,
     request: Request,
@@ -63,11 +64,13 @@ async fn find_evidence(
     let retention_end = expires_at.add_us(backend.get_genesis().parameters.result_retention_us);
     if let Some(ack) = ack {
         LogEvidence::Executed(ack.into())
-    } else if position.book_generation > book_generation || position.log_time >= retention_end {
+    } else if position.book_generation > book_generation
+        || !(min_log_time..retention_end).contains(&position.log_time)
+    {
         LogEvidence::Inconclusive
     } else if position.book_generation == book_generation && position.log_time > expires_at {
         LogEvidence::Expired
-    } else if position.log_time < min_log_time || backend.get_staleness().is_log_stale {
+    } else if backend.get_staleness().is_log_stale {
         LogEvidence::Inconclusive
     } else {
         LogEvidence::Absent
@@ -81,10 +84,7 @@ pub async fn resolve_failure(
     error: ApiError,
 ) -> ApiResult<RequestAck> {
     use ErrorCode::{OutcomeUnknown, RequestRefused, RequestRejected};
-    let min_log_time = match error.code {
-        OutcomeUnknown => Timestamp(0),
-        _ => wait_for_current_log(backend).await,
-    };
+    let min_log_time = wait_for_current_log(backend).await;
     let (code, conclusion) = match find_evidence(backend, request, min_log_time).await {
         LogEvidence::Executed(ack) => return Ok(ack),
         LogEvidence::Expired if error.code != RequestRejected => {

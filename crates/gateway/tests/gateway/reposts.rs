@@ -140,3 +140,17 @@ fn a_gateway_that_lags_refuses_no_executed_request() {
         assert_eq!(answer["code"], "outcome_unknown");
     }
 }
+
+#[test]
+fn a_gateway_that_lags_denies_no_executed_request_to_an_expired_copy() {
+    for error in [SubmitError::Refused(RefusalReason::NoMatcherAvailable), SubmitError::Timeout] {
+        let gateway = TestGateway::start();
+        let mut copy = create_request(&gateway);
+        let mut cluster = gateway.cluster.lock();
+        (cluster.submit_error, cluster.delayed_request) = (Some(error), Some(copy.clone()));
+        cluster.staleness.is_log_stale = true;
+        copy.request.expires_at.0 = cluster.engine.get_position().log_time.0 - 1;
+        drop(cluster);
+        assert_eq!(post_request(&gateway, &copy)["code"], "outcome_unknown");
+    }
+}
