@@ -7,3 +7,5 @@
   more archives were paused took 6 s, and the next ones 0.02 s.
 - **Cost:** A client stays with an archive after an earlier one in the list has returned.
 - **Test:** Client `short_block_streams_do_not_each_wait_for_the_same_silent_archives`.
+- **Later bug:** A model tester found that the four readers of a range, which start at fixed nodes, overwrote those indexes. Now the first reader starts at
+  them, and the others store nothing (`a_block_range_does_not_replace_the_remembered_archive`).

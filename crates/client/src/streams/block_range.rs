@@ -45,7 +45,10 @@ impl Client {
         heights: Range<u64>,
     ) -> EventStream<Arc<SettlementBlock>> {
         let mut reader = ChainReader::new(self.clone(), None, FIRST_HEIGHT);
-        reader.set_first_node(index as usize);
+        // The first reader starts at the nodes that the client's last stream used.
+        if index > 0 {
+            reader.set_first_node(index as usize);
+        }
         EventStream::spawn(STRIPE_BLOCK_COUNT as usize, |sender| async move {
             for start in heights.clone().step_by((READER_COUNT * STRIPE_BLOCK_COUNT) as usize) {
                 reader.seek_height(BlockHeight(start));

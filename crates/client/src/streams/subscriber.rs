@@ -26,6 +26,8 @@ pub struct Subscriber {
     directory: Arc<Directory>,
     node_index: usize,
     archive_index: usize,
+    /// Whether later subscribers start at the nodes that this one dials.
+    shares_indexes: bool,
     /// Heights below this come from an archive, because the preferred node has pruned them.
     pruned_end: BlockHeight,
     failure_count: u32,
@@ -54,6 +56,7 @@ impl Subscriber {
         Self {
             node_index: directory.block_node_index.load(Relaxed),
             archive_index: directory.archive_index.load(Relaxed),
+            shares_indexes: true,
             directory,
             pruned_end: BlockHeight(0),
             failure_count: 0,
@@ -97,9 +100,9 @@ impl Subscriber {
         &self.source.as_ref().expect("a response was received").node
     }
 
-    /// Selects the node, and the archive, of the next subscription.
+    /// Selects the node, and the archive, of the next subscription. No later subscriber follows it.
     pub fn set_node_index(&mut self, index: usize) {
-        (self.node_index, self.archive_index) = (index, index);
+        (self.node_index, self.archive_index, self.shares_indexes) = (index, index, false);
     }
 
     pub fn record_progress(&mut self) {
@@ -160,12 +163,16 @@ impl Subscriber {
     fn select_node(&self, subscription: &Subscription) -> NodeEndpoint {
         let group = match get_from_height(subscription) {
             Some(_) if self.uses_archive => {
-                self.directory.archive_index.store(self.archive_index, Relaxed);
+                if self.shares_indexes {
+                    self.directory.archive_index.store(self.archive_index, Relaxed);
+                }
                 let (candidates, _) = self.directory.list_archive_candidates();
                 return candidates[self.archive_index % candidates.len()].clone();
             }
             Some(_) => {
-                self.directory.block_node_index.store(self.node_index, Relaxed);
+                if self.shares_indexes {
+                    self.directory.block_node_index.store(self.node_index, Relaxed);
+                }
                 NodeGroup::MatchersThenValidators
             }
             None => NodeGroup::Matchers,

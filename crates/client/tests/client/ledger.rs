@@ -166,6 +166,23 @@ async fn short_block_streams_do_not_each_wait_for_the_same_silent_archives() {
 }
 
 #[tokio::test]
+async fn a_block_range_does_not_replace_the_remembered_archive() {
+    use futures_util::StreamExt;
+    let cluster = MockCluster::start().await;
+    cluster.update(|state| state.commit_empty_blocks(140));
+    let client = cluster.connect().await;
+    cluster.set_fault(ALL_NODES, Fault::PrunedBelow(139));
+    let archive = VALIDATORS.start + 3;
+    cluster.set_fault([archive], Fault::None);
+    limit_time(client.stream_blocks(BlockHeight(3)).recv()).await;
+    cluster.set_fault(VALIDATORS.take(3), Fault::None);
+    // Two readers start, and only the second leaves the remembered archive.
+    limit_time(client.stream_block_range(BlockHeight(3)..BlockHeight(133)).count()).await;
+    limit_time(client.stream_blocks(BlockHeight(3)).recv()).await;
+    assert_eq!(cluster.read(|state| state.block_source), Some(archive));
+}
+
+#[tokio::test]
 async fn block_range_has_each_height_once_despite_pruned_and_forging_nodes() {
     use futures_util::StreamExt;
     let cluster = MockCluster::start().await;
