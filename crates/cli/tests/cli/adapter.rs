@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// Kills its process when it is dropped.
-struct ChildGuard(std::process::Child);
+pub struct ChildGuard(pub std::process::Child);
 
 impl Drop for ChildGuard {
     fn drop(&mut self) {

@@ -1,13 +1,16 @@
 //! A gateway process on a real cluster.
 
-use std::{fs, time::Duration};
+use std::{fs, io::Read, net::TcpStream, process::Command, time::Duration};
 
 use bexley_client::{get_wall_time, sign_owner_command, sign_request};
 use bexley_crypto::{CryptoProvider, NativeCrypto, derive_test_seed};
 use bexley_types::*;
 use serde_json::{Value, json};
 
-use crate::support::{TestCluster, wait_until};
+use crate::{
+    adapter::ChildGuard,
+    support::{EXECUTABLE, TIMEOUT, TestCluster, Workspace, wait_until},
+};
 
 const BUYER: AccountId = AccountId(1);
 
@@ -160,4 +163,22 @@ fn candles_survive_a_halt_and_a_cut_off_node_serves_nothing_as_current() {
         wait_until(path, || call_gateway(&test, path, None)["reason"] == "stale");
     }
     assert_eq!(get_health_code(&test, "gateway-0"), 503);
+}
+
+#[test]
+fn http_connections_leave_half_of_a_low_descriptor_limit_to_the_gateway() {
+    let test = TestCluster::generate(Workspace::new(), "--gateways 1");
+    let node = test.cluster.find_node("gateway-0").unwrap();
+    let mut command = Command::new("sh");
+    command.args(["-c", "ulimit -n 400; exec \"$0\" node --config \"$1\"", EXECUTABLE]);
+    let _gateway = ChildGuard(command.arg(test.cluster.get_config_path(node)).spawn().unwrap());
+    let address = node.url.as_ref().unwrap().trim_start_matches("http://");
+    wait_until("the gateway listens", || TcpStream::connect(address).is_ok());
+    let mut connections = Vec::from_iter((0..210).map(|_| TcpStream::connect(address).unwrap()));
+    // The gateway closes an idle connection after 30 s, so the first shows that this is not the cause.
+    let last = connections.last_mut().unwrap();
+    last.set_read_timeout(Some(TIMEOUT)).unwrap();
+    assert_eq!(last.read(&mut [0]).unwrap(), 0);
+    connections[0].set_nonblocking(true).unwrap();
+    assert!(connections[0].read(&mut [0]).is_err(), "the first connection is closed too");
 }

@@ -3,10 +3,17 @@
 use std::{
     collections::{HashMap, hash_map::Entry},
     net::IpAddr,
-    sync::Arc,
+    sync::{Arc, LazyLock},
 };
 
 use parking_lot::Mutex;
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+use crate::process::raise_descriptor_limit;
+
+/// All listeners share the process's descriptors, and a node that cannot open a file exits.
+static DESCRIPTOR_PERMITS: LazyLock<Semaphore> =
+    LazyLock::new(|| Semaphore::new(raise_descriptor_limit().min(Semaphore::MAX_PERMITS)));
 
 pub struct ConnectionLimit {
     max_total_count: usize,
@@ -24,6 +31,7 @@ struct ConnectionCounts {
 pub struct ConnectionPermit {
     source: IpAddr,
     counts: Arc<Mutex<ConnectionCounts>>,
+    _descriptor_permit: SemaphorePermit<'static>,
 }
 
 impl ConnectionLimit {
@@ -37,9 +45,10 @@ impl ConnectionLimit {
         if counts.total >= self.max_total_count || source_count >= self.max_source_count {
             return None;
         }
+        let _descriptor_permit = DESCRIPTOR_PERMITS.try_acquire().ok()?;
         counts.total += 1;
         counts.by_source.insert(source, source_count + 1);
-        Some(ConnectionPermit { source, counts: Arc::clone(&self.counts) })
+        Some(ConnectionPermit { source, counts: Arc::clone(&self.counts), _descriptor_permit })
     }
 }
 
