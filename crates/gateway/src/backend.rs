@@ -87,6 +87,11 @@ pub trait Backend: Send + Sync {
         source_id: u64,
     ) -> BoxFuture<'_, Result<RequestAck, ClientError>>;
 
+    /// Checks the signatures, as `submit_transaction` does.
+    fn verify_transaction(&self, _transaction: &Transaction) -> Result<(), ClientError> {
+        Ok(())
+    }
+
     fn submit_transaction(
         &self,
         transaction: Transaction,
@@ -162,9 +167,17 @@ impl NodeBackend {
         Some(ledger.epochs.pop()?.matcher_set).filter(|set| set.epoch > Epoch(0))
     }
 
-    async fn wait_for_other_matchers(&self, known: Option<MatcherSet>) {
-        while self.find_rotated_matchers().await.is_none_or(|set| Some(set) == known) {
+    /// Returns once the follower knows members or addresses that `known` lacks.
+    async fn wait_for_newer_anchor(&self, known: Anchor) {
+        loop {
             tokio::time::sleep(RECONNECT_DELAY).await;
+            let Anchor { handovers, address_records, matchers, .. } = self.read_anchor().await;
+            if handovers.len() > known.handovers.len()
+                || address_records != known.address_records
+                || (matchers.is_some() && matchers != known.matchers)
+            {
+                return;
+            }
         }
     }
 
@@ -172,12 +185,12 @@ impl NodeBackend {
     pub async fn connect_client(self: Arc<Self>) {
         while !self.client.initialized() {
             let anchor = self.read_anchor().await;
-            let matcher_change = self.wait_for_other_matchers(anchor.matchers.clone());
+            let anchor_change = self.wait_for_newer_anchor(anchor.clone());
             let options = ClientOptions { anchor: Some(anchor), ..ClientOptions::default() };
             let genesis = (*self.node.get_genesis()).clone();
             let result = tokio::select! {
                 result = Client::connect_with_options(genesis, options) => result,
-                () = matcher_change => continue,
+                () = anchor_change => continue,
             };
             match result {
                 Ok(client) => drop(self.client.set(client)),
@@ -306,12 +319,16 @@ impl Backend for NodeBackend {
         async { Ok(outcome?.await?) }.boxed()
     }
 
+    fn verify_transaction(&self, transaction: &Transaction) -> Result<(), ClientError> {
+        verify_transaction(&self.chain_id, transaction)
+    }
+
     fn submit_transaction(
         &self,
         transaction: Transaction,
     ) -> BoxFuture<'_, Result<FinalTransaction, ClientError>> {
         let submit = async {
-            verify_transaction(&self.chain_id, &transaction)?;
+            self.verify_transaction(&transaction)?;
             let (client, digest) = (self.get_client()?, transaction.compute_digest());
             let submission = client.submit_transaction(transaction);
             let from_height = BlockHeight(1);

@@ -2,11 +2,16 @@
 
 use std::fs;
 
+use bexley_client::{get_wall_time, sign_request};
 use bexley_cluster::reserve_ports;
-use bexley_types::Timestamp;
+use bexley_crypto::{CryptoProvider, NativeCrypto, derive_test_seed};
+use bexley_types::*;
 use serde_json::{Value, json};
 
-use crate::support::{TestCluster, wait_until};
+use crate::{
+    gateway::call_gateway,
+    support::{TestCluster, Workspace, wait_until},
+};
 
 fn read_anchor(test: &TestCluster) -> Option<Value> {
     let text = fs::read_to_string(test.cluster.open_anchor().path).ok()?;
@@ -81,4 +86,44 @@ fn an_archive_moves_after_it_has_left_the_matchers() {
             && read_anchor(&test)
                 .is_some_and(|anchor| anchor["address_records"].as_array().unwrap().len() == 1)
     });
+}
+
+#[test]
+fn an_empty_gateway_relays_to_the_addresses_that_its_follower_learns() {
+    let (mut test, ports) =
+        (TestCluster::generate(Workspace::new(), "--gateways 1"), reserve_ports(4).unwrap());
+    let mut manifest_nodes = test.cluster.manifest.nodes.clone();
+    let (gateway, members) = manifest_nodes.split_last_mut().unwrap();
+    // The peer addresses of genesis stay valid, so only the gateway's client needs the records.
+    for (node, port) in members.iter_mut().zip(ports.base_port..) {
+        let mut config = test.cluster.load_node_config(node).unwrap();
+        config.client_listen_address.set_port(port);
+        fs::write(test.cluster.get_config_path(node), config.render_toml().unwrap()).unwrap();
+        node.client_address = config.client_listen_address.to_string();
+    }
+    let directory = test.cluster.get_config_path(gateway).parent().unwrap().to_owned();
+    test.cluster.manifest.nodes = manifest_nodes;
+    let log_path = directory.join("node.log");
+    let read_log = || fs::read_to_string(&log_path).unwrap();
+    test.start_nodes(Some("gateway-0"));
+    wait_until("the gateway listens", || read_log().contains("the gateway is listening"));
+    test.cluster.manifest.nodes.iter().for_each(|node| test.start_nodes(Some(&node.name)));
+    let seed = derive_test_seed(test.cluster.manifest.account_seed, AccountId(0));
+    let signer = NativeCrypto.create_ed25519_signer(&seed);
+    let chain_id = test.cluster.genesis.compute_chain_id();
+    wait_until("the gateway relays a cancel", || {
+        let request = Request {
+            book_generation: BookGeneration(0),
+            account: AccountId(0),
+            public_key: signer.get_public_key(),
+            request_id: 0,
+            expires_at: get_wall_time().add_us(10 * SECOND_US),
+            actions: vec![Action::CancelAll { market: None }],
+        };
+        let signed = encode_value(&sign_request(&*signer, &chain_id, request));
+        call_gateway(&test, "requests", Some(signed))["results"].is_array()
+    });
+    let log = read_log();
+    let (_, later_log) = log.rsplit_once("a node announces its addresses").unwrap();
+    assert!(!later_log.contains("cannot connect to the cluster"), "it waited for the timeout");
 }

@@ -15,7 +15,6 @@ use bexley_types::{
     encode_value,
 };
 use std::{sync::Arc, time::Duration};
-use tokio::sync::SemaphorePermit;
 
 use super::{JsonResult, guard::STORAGE_READ_WEIGHT, relay::SignedBytes};
 use crate::{
@@ -153,30 +152,6 @@ async fn check_approval_count(state: &SharedState, transaction: &Transaction) ->
     Ok(())
 }
 
-/// A command with a future nonce can stay pending until the call's timeout. One with the next nonce
-/// needs no permit, so neither its successors nor other clients of the address can block it.
-async fn acquire_command_permit<'a>(
-    state: &SharedState,
-    client: &'a ClientConnection,
-    transaction: &Transaction,
-) -> ApiResult<Option<SemaphorePermit<'a>>> {
-    let Transaction::Owner { command, .. } = transaction else { return Ok(None) };
-    if let Ok(permit) = client.limits.command_permits.try_acquire() {
-        return Ok(Some(permit));
-    }
-    let selector = AccountSelector::Id(command.account);
-    let query = Query::GetAccount { selector, min_height: BlockHeight(0) };
-    let account = query_follower!(state, query, Response::Account { account, .. } => account);
-    if command.nonce <= account.map_or(0, |it| it.next_nonce) {
-        return Ok(None);
-    }
-    let message = format!(
-        "this address has max_weight_per_second pending commands, and nonce {} is above next_nonce",
-        command.nonce
-    );
-    Err(ApiError::new(ErrorCode::RateLimited, message))
-}
-
 /// After a lost answer the SDK downloads blocks for each transaction, which a burst makes too slow.
 async fn wait_for_indexed_outcome(state: &SharedState, transaction: &Transaction) -> RelayResult {
     loop {
@@ -209,7 +184,7 @@ pub async fn submit_transaction(
             result
         }
         None => {
-            let _permit = acquire_command_permit(&state, &client, &transaction).await?;
+            let _permit = client.limits.acquire_transaction_permit(&state, &transaction).await?;
             state.backend.wait_for_connection().await?;
             tokio::select! {
                 result = state.backend.submit_transaction(transaction.clone()) => result,
@@ -217,5 +192,10 @@ pub async fn submit_transaction(
             }
         }
     };
+    if let Ok(FinalTransaction { height, .. })
+    | Err(ClientError::TransactionFailed { height: Some(height), .. }) = result
+    {
+        client.limits.record_transaction_height(height);
+    }
     Ok(Json(result?.into()))
 }

@@ -1,29 +1,50 @@
 //! The requests that one WebSocket has submitted, and their answers.
 
 use bexley_api::{ApiError, ApiResult, ErrorCode, MessageBody, RequestAck, ServerMessage};
-use bexley_types::SignedRequest;
+use bexley_types::{Request, SignedRequest};
 use futures_util::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use tokio_tungstenite::tungstenite::Message;
 
 use crate::{
     Backend,
     api::{SignedBytes, get_submission_weight},
-    limits::{AddressLimits, RateLimit},
+    limits::{AddressLimits, ByteReservation, MAX_UNCOUNTED_BYTES, RateLimit},
     request_outcome::{create_source_id, relay_request, resolve_failure},
 };
 
 const MAX_PENDING_COUNT: usize = 4_096;
+/// The memory of a pending request's copies, or of its answer.
+const BYTES_PER_REQUEST: usize = 1 << 10;
+const BYTES_PER_ACTION: usize = 256;
+/// Orders may take a third of it, so cancels and the lookups of refused requests still have room.
+const MAX_UNRESERVED_BYTES: usize = 3 * MAX_UNCOUNTED_BYTES;
+
+/// A request's reservation, or else its bytes in `Submissions::unreserved_bytes`.
+type Memory = Result<ByteReservation, usize>;
 
 pub struct Submissions<'a> {
     backend: &'a dyn Backend,
     limits: &'a AddressLimits,
     source_id: u64,
-    answers: FuturesUnordered<BoxFuture<'a, Message>>,
+    answers: FuturesUnordered<BoxFuture<'a, (Message, Memory)>>,
+    /// Of the pending requests for which the address or the gateway had no bytes left.
+    unreserved_bytes: usize,
 }
 
 impl<'a> Submissions<'a> {
     pub fn new(backend: &'a dyn Backend, limits: &'a AddressLimits) -> Self {
-        Self { backend, limits, source_id: create_source_id(), answers: FuturesUnordered::new() }
+        Self {
+            backend,
+            limits,
+            source_id: create_source_id(),
+            answers: FuturesUnordered::new(),
+            unreserved_bytes: 0,
+        }
+    }
+
+    /// While it is true, the caller must submit nothing.
+    pub fn is_full(&self) -> bool {
+        self.unreserved_bytes >= MAX_UNRESERVED_BYTES
     }
 
     /// Returns the answer if `bytes` is malformed.
@@ -38,7 +59,8 @@ impl<'a> Submissions<'a> {
             Ok(signed) => signed,
             Err(error) => return Some(encode_answer(id, Err(error))),
         };
-        let admission = match admission {
+        let (memory, memory_admission) = self.reserve_memory(&signed.request);
+        let admission = match admission.and(memory_admission) {
             Ok(()) => self.limits.acquire_relay_permit(self.backend, &signed.request).await,
             Err(error) => Err(error),
         };
@@ -46,8 +68,21 @@ impl<'a> Submissions<'a> {
             Ok(permit) => relay_request(self.backend, signed, self.source_id, permit),
             Err(error) => resolve_failure(self.backend, signed.request, error).boxed(),
         };
-        self.answers.push(outcome.map(move |result| encode_answer(id, result)).boxed());
+        self.answers.push(outcome.map(move |result| (encode_answer(id, result), memory)).boxed());
         None
+    }
+
+    /// A refused request needs memory too, for its lookup.
+    fn reserve_memory(&mut self, request: &Request) -> (Memory, ApiResult<()>) {
+        let byte_count = BYTES_PER_REQUEST + BYTES_PER_ACTION * request.actions.len();
+        let error = match self.limits.reserve_request_bytes(byte_count) {
+            Ok(reservation) => return (Ok(reservation), Ok(())),
+            Err(error) => error,
+        };
+        let is_exempt = self.unreserved_bytes < MAX_UNCOUNTED_BYTES || request.is_cancel_only();
+        let byte_count = byte_count.min(MAX_UNCOUNTED_BYTES);
+        self.unreserved_bytes += byte_count;
+        (Err(byte_count), is_exempt.then_some(()).ok_or(error))
     }
 
     async fn admit_request(&mut self, budget: &RateLimit, weight: u32) -> ApiResult<()> {
@@ -65,11 +100,14 @@ impl<'a> Submissions<'a> {
         Ok(self.backend.wait_for_connection().await?)
     }
 
-    /// Returns every answer that is ready, or `None` if no request is pending. It is cancel-safe.
-    pub async fn receive_answers(&mut self) -> Option<Vec<Message>> {
+    /// Returns every answer that is ready, with the reservations to hold until they are written, or
+    /// `None` if no request is pending. It is cancel-safe.
+    pub async fn receive_answers(&mut self) -> Option<(Vec<Message>, Vec<Memory>)> {
         let mut answers = vec![self.answers.next().await?];
         answers.extend(std::iter::from_fn(|| self.answers.next().now_or_never().flatten()));
-        Some(answers)
+        self.unreserved_bytes -=
+            answers.iter().filter_map(|(_, it)| it.as_ref().err()).sum::<usize>();
+        Some(answers.into_iter().unzip())
     }
 }
 

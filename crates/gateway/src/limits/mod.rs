@@ -2,6 +2,7 @@
 
 mod bytes;
 mod rate;
+mod transactions;
 mod unlisted_keys;
 
 use std::{collections::HashMap, net::IpAddr, num::NonZeroU32, sync::Arc};
@@ -12,6 +13,7 @@ pub use bytes::{ByteReservation, MAX_UNCOUNTED_BYTES};
 use parking_lot::Mutex;
 pub use rate::RateLimit;
 use tokio::{runtime::Handle, sync::Semaphore};
+use transactions::TransactionLimit;
 use unlisted_keys::UnlistedKeyLimit;
 pub use unlisted_keys::{RelayPermit, are_keys_listed};
 
@@ -34,17 +36,21 @@ pub struct AddressLimits {
     pub pings: RateLimit,
     /// Paces the lookups of the requests that a limit refuses.
     lookups: RateLimit,
-    /// One for each relayed owner command that has no outcome yet.
-    pub command_permits: Semaphore,
+    /// One for each relayed transaction that has no outcome yet.
+    transaction_permits: Semaphore,
     read_permits: Arc<Semaphore>,
     byte_permits: Arc<Semaphore>,
+    /// Apart from `byte_permits`, so that no read causes the refusal of an order.
+    request_byte_permits: Arc<Semaphore>,
     shared: Arc<SharedLimits>,
 }
 
 struct SharedLimits {
     read_permits: Arc<Semaphore>,
     byte_permits: Arc<Semaphore>,
+    request_byte_permits: Arc<Semaphore>,
     read_runtime: Handle,
+    transactions: TransactionLimit,
     unlisted_keys: UnlistedKeyLimit,
 }
 
@@ -59,7 +65,9 @@ impl Limits {
         let shared = Arc::new(SharedLimits {
             read_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_READS)),
             byte_permits: Arc::new(Semaphore::new(bytes::MAX_TOTAL_BYTES)),
+            request_byte_permits: Arc::new(Semaphore::new(bytes::MAX_TOTAL_REQUEST_BYTES)),
             read_runtime,
+            transactions: TransactionLimit::new(max_weight_per_second.get() as usize),
             unlisted_keys: UnlistedKeyLimit::default(),
         });
         Self { addresses: Mutex::default(), max_weight_per_second, shared }
@@ -74,9 +82,10 @@ impl Limits {
             submissions: RateLimit::new(max_weight),
             pings: RateLimit::new(max_weight),
             lookups: RateLimit::new(max_weight.max(MIN_LOOKUP_WEIGHT_PER_SECOND)),
-            command_permits: Semaphore::new(max_weight.get() as usize),
+            transaction_permits: Semaphore::new(max_weight.get() as usize),
             read_permits: Arc::new(Semaphore::new(read_count as usize)),
             byte_permits: Arc::new(Semaphore::new(bytes::MAX_ADDRESS_BYTES)),
+            request_byte_permits: Arc::new(Semaphore::new(bytes::MAX_ADDRESS_BYTES)),
             shared: self.shared.clone(),
         };
         self.addresses.lock().entry(source).or_insert_with(|| create_limits().into()).clone()

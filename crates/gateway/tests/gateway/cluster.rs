@@ -47,6 +47,8 @@ pub struct ClusterState {
     pub is_log_readable: bool,
     /// Executed by the matchers. The follower executes its block once the test takes it from here.
     pub delayed_request: Option<SignedRequest>,
+    /// The follower commits it after answering that many `GetAccount` queries.
+    pub delayed_transaction: Option<(Transaction, usize)>,
     /// Counts the gateway's calls of `get_current_time`.
     pub clock_read_count: usize,
     pub staleness: Staleness,
@@ -80,6 +82,7 @@ impl MockCluster {
             is_ledger_readable: true,
             is_log_readable: true,
             delayed_request: None,
+            delayed_transaction: None,
             clock_read_count: 0,
             staleness: Staleness::default(),
             first_local_height: BlockHeight(0),
@@ -275,7 +278,17 @@ impl Backend for MockCluster {
     }
 
     fn query(&self, query: Query) -> BoxFuture<'_, Response> {
-        ready(self.lock().answer_query(query)).boxed()
+        let mut state = self.lock();
+        let reads_account = matches!(query, Query::GetAccount { .. });
+        let response = state.answer_query(query);
+        let is_due = |(_, read_count): &mut (_, usize)| {
+            *read_count -= usize::from(reads_account);
+            *read_count == 0
+        };
+        if let Some((transaction, _)) = state.delayed_transaction.take_if(is_due) {
+            state.commit_block(0, &[transaction]);
+        }
+        ready(response).boxed()
     }
 
     fn read_local_block(&self, height: BlockHeight) -> Option<SettlementBlock> {

@@ -1,6 +1,6 @@
 //! Order entry over the WebSocket.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, num::NonZeroU32};
 
 use bexley_types::*;
 use serde_json::{Value, json};
@@ -105,4 +105,31 @@ fn an_ack_does_not_wait_for_a_snapshot_on_its_connection() {
         ));
         assert_eq!(socket.read_unchecked()["type"], "ack");
     }
+}
+
+#[test]
+fn unanswered_requests_of_an_address_have_a_byte_limit_that_spares_a_cancel() {
+    let gateway = TestGateway::start_with(|_, settings| {
+        settings.max_weight_per_second = NonZeroU32::MAX;
+    });
+    let order = Action::Place(gateway.create_order(Side::Sell, 100, 1));
+    let mut cluster = gateway.cluster.lock();
+    let mut signed = cluster.create_request(SELLER, vec![order]);
+    signed.request.request_id = u64::MAX;
+    (cluster.unanswered_count, cluster.replayed_request_id) = (Some(0), Some(u64::MAX));
+    drop(cluster);
+    let borsh = hex::encode(encode_value(&signed));
+    let mut sockets = Vec::from_iter((0..14).map(|_| gateway.try_connect().unwrap()));
+    for (socket, request_count) in sockets.iter_mut().zip([4_000; 13].into_iter().chain([500])) {
+        for id in 1..=request_count {
+            socket.send_message(&json!({ "op": "submit", "id": id, "borsh": borsh }));
+        }
+        let cancel = vec![Action::CancelAll { market: None }];
+        socket.send_message(&create_submission(&gateway, 0, cancel));
+        let answer = std::iter::repeat_with(|| socket.read_unchecked()).find(|it| it["id"] == 0);
+        assert_eq!(answer.unwrap()["type"], "ack");
+    }
+    // 64 MiB at 1,280 bytes each, and then 32 KiB for the last connection.
+    let relayed_count = gateway.cluster.lock().unanswered_count.unwrap();
+    assert!((52_428..=52_428 + 26).contains(&relayed_count), "{relayed_count}");
 }

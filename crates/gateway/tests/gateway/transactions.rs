@@ -1,6 +1,6 @@
 //! The relay of transactions, and their lookup by digest.
 
-use std::{io::Write, num::NonZeroU32};
+use std::{io::Write, net::TcpStream, num::NonZeroU32};
 
 use bexley_types::*;
 use serde_json::{Value, json};
@@ -102,13 +102,15 @@ fn a_relayed_transaction_whose_answer_is_lost_gets_its_outcome_from_the_index() 
     assert_eq!(result["height"], "2");
 }
 
-#[test]
-fn the_limit_on_pending_commands_exempts_the_next_nonce_and_deposits() {
+/// Posts `future` on `max_weight_per_second` connections, which get no answer.
+fn fill_pending_limit(
+    create_future: impl FnOnce(&TestGateway) -> Transaction,
+) -> (TestGateway, Transaction, Vec<TcpStream>) {
     let gateway = TestGateway::start_with(|_, settings| {
         settings.max_weight_per_second = NonZeroU32::new(50).unwrap();
     });
     gateway.cluster.lock().loses_transaction_outcomes = true;
-    let [next, future] = [0, 1].map(|nonce| create_transfer(&gateway, nonce, 1));
+    let future = create_future(&gateway);
     let body = json!({ "borsh": hex::encode(encode_value(&future)) }).to_string();
     let head = "POST /v1/transactions HTTP/1.1\r\nHost: test\r\nContent-Type: application/json";
     let mut connections: Vec<_> = (0..50).map(|_| gateway.open_connection()).collect();
@@ -120,12 +122,51 @@ fn the_limit_on_pending_commands_exempts_the_next_nonce_and_deposits() {
     // Restores the budget of submissions.
     std::thread::sleep(std::time::Duration::from_secs(1));
     gateway.cluster.lock().remote_execution_height = Some(BlockHeight(52));
+    (gateway, future, connections)
+}
+
+fn create_deposit(gateway: &TestGateway, deposit_sequence: u64) -> Transaction {
+    let genesis = &gateway.cluster.lock().chain.genesis;
+    let (owner_key, amount) = (genesis.issuer.get_public_key(), Amount(7));
+    genesis.sign_deposit(Deposit { asset: AssetId(0), deposit_sequence, owner_key, amount })
+}
+
+#[test]
+fn the_limit_on_pending_commands_exempts_the_next_nonce_and_deposits() {
+    let (gateway, future, connections) = fill_pending_limit(|it| create_transfer(it, 1, 1));
     assert_eq!(gateway.relay_value("/v1/transactions", &future, 429)["code"], "rate_limited");
-    gateway.relay_value("/v1/transactions", &next, 200);
+    gateway.relay_value("/v1/transactions", &create_transfer(&gateway, 0, 1), 200);
     let deposit = gateway.cluster.lock().chain.create_deposit(AccountId(1), AssetId(0), Amount(7));
     gateway.relay_value("/v1/transactions", &deposit, 200);
     drop(connections);
+    let body = json!({ "borsh": hex::encode(encode_value(&future)) }).to_string();
     wait_until("a permit is free", || gateway.send_call("/v1/transactions", Some(&body)).0 == 200);
+}
+
+#[test]
+fn the_limit_on_pending_transactions_counts_deposits_and_unknown_accounts() {
+    let (gateway, future, _connections) = fill_pending_limit(|it| create_deposit(it, 1_000));
+    let operation = OwnerOperation::RevokeTradingKey { public_key: Ed25519PublicKey::ZERO };
+    let command = OwnerCommand::new(AccountId(1_000_000), 0, operation);
+    let unknown = gateway.cluster.lock().chain.genesis.sign_command(command);
+    for transaction in [future, unknown] {
+        gateway.relay_value("/v1/transactions", &transaction, 429);
+    }
+    let operation = GovernanceOperation::SetFeeAccount { account: AccountId(1) };
+    let proposal = gateway.cluster.lock().chain.create_proposal(operation);
+    for transaction in [proposal, create_transfer(&gateway, 0, 1)] {
+        gateway.relay_value("/v1/transactions", &transaction, 200);
+    }
+}
+
+#[test]
+fn the_limit_on_pending_commands_exempts_the_successor_of_one_that_the_follower_lacks() {
+    let (gateway, _, _connections) = fill_pending_limit(|it| create_transfer(it, 9, 1));
+    let [first, second] = [0, 1].map(|nonce| create_transfer(&gateway, nonce, 1));
+    gateway.relay_value("/v1/transactions", &first, 200);
+    // The follower gets the block once the gateway has read the old nonce for its limit.
+    gateway.cluster.lock().delayed_transaction = Some((first, 2));
+    gateway.relay_value("/v1/transactions", &second, 200);
 }
 
 #[test]
