@@ -238,3 +238,8 @@ vote logs of the quorum, and a store is not synced before an ack in any case. Th
 - The fills of an ack that it checked after the resolution goal were never looked up in the ledger. That goal now waits for the check.
 
 It also compared heights with the log's tip, which jumps at a forced closure. It now waits for the very block.
+
+## Planted bugs at `3e3e207`
+
+`no-batch-resend` failed none of 3,000 seeds. Since `d5e04f5`, the leader pulls the next batch without evidence that it exists, so it needs no resend of a short backlog.
+The patch now disables that pull too.
