@@ -13,6 +13,8 @@ A test that is changed after a failure could hide a bug. A model that wrote none
 | `2a6a917` | Two tests of Python's lookup batches became tests of one round of lookups. | They were weaker, and the reader extended them. The old case of 22 requests over HTTP is restored. The bound of 10 calls cannot hold if every execution must be found, so each request must have exactly one lookup, pipelined on one WebSocket. The [delay](busy-stream-lookups-expire-resends.md) that this adds has its own fix. |
 | `d53c547` | The simulator checks an ack or a batch share once some node stores the block that its sender had committed. | It was weaker, and the reader [tightened it](simulator-findings.md#model-review-of-that-change): it also waited for a voter's block. Now only a block that the sender committed while it did not vote may be stored later. |
 
+`an_order_log_archive_that_knows_only_stopped_nodes_catches_up` meant to stop the matchers, but the simulated operator started them again at once. They now stay down, which is stricter.
+
 The suites also ran beside other work, at load averages of 100 to 200. Two tests failed. `flood_passes` coincided with a suspension of the virtual
 machine, whose clock then stepped by 24 s: requests got `ExpiryTooFar` for as long, as [documented](../docs/consensus.md#clocks).
 `restarts_every_node_under_load_with_no_failed_order` got `Overloaded` while each block took seconds.

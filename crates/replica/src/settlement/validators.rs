@@ -9,6 +9,7 @@ use bexley_types::{
     BlockHeader, Epoch, HandoverProof, MonotonicTime, NodeKey, SECOND_US, SettlementBlock,
     ValidatorHandover, ValidatorSchedule,
 };
+use rand::seq::IndexedRandom;
 
 use super::SettlementChain;
 use crate::{
@@ -199,8 +200,8 @@ impl ValidatorTracker {
         }
     }
 
-    /// A voter tells its grid neighbors the epoch, and the leader also the archives, its followers and
-    /// `matchers`. A node that has missed a change may know only validators that are gone.
+    /// A voter tells its grid neighbors the epoch, and the leader also the archives, its followers,
+    /// `matchers` and one joining validator. A node that has missed a change may know only validators that are gone.
     pub fn announce_epoch(
         &mut self,
         context: &mut Context<'_>,
@@ -222,6 +223,9 @@ impl ValidatorTracker {
             recipients.extend(chain.list_archive_keys());
             recipients.extend(matchers);
             recipients.extend(context.environment.config.followers.iter().map(|it| it.node_key));
+            // `choose_peer` would prefer the members that have a link, and so need no announcement.
+            let added = self.schedule.as_ref().map_or(&[][..], |schedule| &schedule.change.added);
+            recipients.extend(added.choose(&mut context.environment.rng).map(|it| it.node_key));
         }
         if !recipients.is_empty() {
             context.send_message(recipients, &PeerMessage::ValidatorEpoch(epoch));

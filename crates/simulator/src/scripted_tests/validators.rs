@@ -5,11 +5,11 @@ use std::collections::BTreeSet;
 use bexley_replica::{ChainRecord, Record, Role};
 use bexley_types::{
     AccountId, Action, BlockHeight, Epoch, GovernanceOperation, NodeKey, RulesVersion, SECOND_US,
-    SnapshotId, Store, Tier, ValidatorChange, Vote, client_protocol::Query, decode_value,
+    SnapshotId, Store, Tier, ValidatorChange, View, Vote, client_protocol::Query, decode_value,
 };
 
-use super::{ARCHIVE, FIRST_SET, run_script};
-use crate::{checkers::RecordSummary, cluster::NodeId, simulation::Simulation};
+use super::{ARCHIVE, FIRST_SET, WAIT_TIMEOUT_US, run_script};
+use crate::{checkers::RecordSummary, cluster::NodeId, faults::Fault, simulation::Simulation};
 
 impl Simulation {
     pub(super) fn activate_newest_rules(&mut self) {
@@ -361,13 +361,74 @@ fn an_order_log_archive_that_knows_only_stopped_nodes_catches_up() {
         simulation.activate_newest_rules();
         simulation.retire_node(ARCHIVE);
         simulation.replace_members(&[0, 1, 2, 3]);
-        (0..4).chain(FIRST_SET).for_each(|node| simulation.retire_node(node));
+        (0..4).for_each(|node| simulation.retire_node(node));
+        // The operator would deploy a retired member of the active set again at once.
+        let until_us = simulation.get_now_us() + 2 * SECOND_US + WAIT_TIMEOUT_US;
+        FIRST_SET.into_iter().for_each(|node| simulation.crash_node(node, false, until_us));
         let height = simulation.checkers.chains.get_tip(Tier::Settlement).height;
         simulation.deploy_node(ARCHIVE);
         simulation.advance_time(2 * SECOND_US);
         simulation.wait_until(|it| {
             it.get_process(ARCHIVE).replica.get_status().settlement.height >= height
         });
-        [0].into_iter().chain(FIRST_SET).for_each(|node| simulation.deploy_node(node));
+        simulation.deploy_node(0);
+    });
+}
+
+#[test]
+fn joining_validators_that_know_only_stopped_nodes_take_over() {
+    run_script(false, |simulation| {
+        simulation.archives.insert(Tier::Settlement, vec![0]);
+        simulation.activate_newest_rules();
+        simulation.replace_members(&[0, 1, 2, 3]);
+        (0..4).for_each(|node| simulation.retire_node(node));
+        simulation.replace_validators();
+        simulation.deploy_node(0);
+    });
+}
+
+/// The vote checker's exception for an epoch's first views. The copy of the disk equals that of a first start.
+#[test]
+fn a_rolled_back_leader_signs_a_conflict_in_the_first_view_and_forks_nothing() {
+    run_script(false, |simulation| {
+        let find_first_vote = |it: &Simulation, node: NodeId| {
+            let contents = it.nodes[node].disk.lock_contents();
+            contents.iter_durable_records().find_map(|record| match *record {
+                RecordSummary::Vote(_, Vote::Notarize(block)) if block.view == View(1) => {
+                    Some(block)
+                }
+                _ => None,
+            })
+        };
+        for node in &mut simulation.nodes {
+            // A clock that is behind would give both blocks the timestamp of genesis.
+            node.clock_skew_us = 0;
+            node.backup = Some(node.disk.lock_contents().clone());
+        }
+        // The others would skip the view of a leader that starts later.
+        let start_validators = |it: &mut Simulation| {
+            for node in 0..4 {
+                it.deploy_node(node);
+                it.start_node(node).unwrap();
+            }
+        };
+        start_validators(simulation);
+        let (leader, lost_vote) = loop {
+            assert!(simulation.get_now_us() < WAIT_TIMEOUT_US, "view 1 has no proposal");
+            simulation.advance_time(1);
+            if let Some(first) = (0..4).find_map(|it| Some((it, find_first_vote(simulation, it)?)))
+            {
+                break first;
+            }
+        };
+        let now_us = simulation.get_now_us();
+        for node in 0..4 {
+            simulation.cut_power(node);
+        }
+        simulation.archives.insert(Tier::Settlement, vec![(leader + 1) % 4]);
+        simulation.fail_disk(leader, Fault::RolledBackDisk, now_us).unwrap();
+        start_validators(simulation);
+        simulation.wait_until(|it| find_first_vote(it, leader).is_some());
+        assert_ne!(find_first_vote(simulation, leader), Some(lost_vote));
     });
 }
