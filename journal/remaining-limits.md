@@ -8,7 +8,7 @@ code; none is a formal proof.
 | Limit | Why |
 |---|---|
 | No chain records where a force-closed order log ends. | The closure exists for a set that is dead or false. Only that set knows its last block, and the validators cannot wait for it. |
-| A node on an old copy of its disk, or one key on two machines, can sign a conflict. | The copy is a state that the node really had, so no local check tells it from a plain restart. Peers help only if one has seen a lost vote. In an epoch's first views it cannot wait for them, because nobody votes there until a quorum has resumed. |
+| A node on an old copy of its disk, or one key on two machines, can sign a conflict. | The copy is a state that the node really had, so no local check tells it from a plain restart. Peers help only if one has seen a lost vote. In an epoch's first views it cannot wait for them, because nobody votes there until a quorum has resumed. Simulator `a_rolled_back_leader_signs_a_conflict_in_the_first_view_and_forks_nothing` shows that conflict. |
 | A client that reaches no honest validator trusts a retired set. | A partition and a validator outage give it the same messages, and cancels must work in an outage. |
 | A quorum of retired validator keys can forge that epoch's blocks. | The forgery has the signatures that a true block has. Erasing the keys and keeping an anchor narrow it. |
 | Python's anchor does not expire. | The client writes it by itself, so a released program would refuse to start, even to cancel, after 30 idle days. Deleting the file would make it trust the older genesis. |
@@ -31,6 +31,7 @@ code; none is a formal proof.
 | A flood from a peer's own address can evict that peer's handshakes. | Before the handshake ends, the address is all that identifies the peer. |
 | A wiped matcher loads no snapshot while the validators are down. | Only they say which set is active, and a retired set could sign a false snapshot. |
 | Damage inside a history object is found only by a read, and after the loss of a catalog that object can take precedence over its replacement until then. | A listing has only names and sizes. The read's failure starts a listing, which finds the replacement, and no damaged byte is served. |
+| An order log that lacks pruned settlement blocks [needs an archive](progress-needs-an-archive.md). | It must execute each of them, and a validator that kept them for dead matchers would fill its disk. |
 | A long archive outage stops pruning, and then orders. | The alternative is to delete blocks that too few disks hold. |
 | Certified fills expire in a long partition between the tiers, and a forced closure voids some. | The validators cannot tell dead matchers from unreachable ones, and must refund locked funds. |
 | Refunds wait during a validator outage. | A clock that ran meanwhile would expire certified fills. |

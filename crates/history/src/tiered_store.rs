@@ -78,6 +78,10 @@ impl Store for TieredStore {
         self.local.unlist_snapshot(id);
     }
 
+    fn relist_snapshots(&self, tier: Tier) -> Vec<BlockHeight> {
+        self.local.relist_snapshots(tier)
+    }
+
     fn delete_snapshot(&self, id: SnapshotId) {
         self.local.delete_snapshot(id);
     }

@@ -177,11 +177,18 @@ impl Store for DiskStore {
         self.unlisted_snapshots.lock().push(id);
     }
 
+    fn relist_snapshots(&self, tier: Tier) -> Vec<BlockHeight> {
+        let (mut unlisted, mut snapshots) = (self.unlisted_snapshots.lock(), self.snapshots.lock());
+        let ids = unlisted.extract_if(.., |id| id.tier == tier);
+        ids.inspect(|id| _ = snapshots.entry(*id).or_default()).map(|id| id.height).collect()
+    }
+
     fn delete_snapshot(&self, id: SnapshotId) {
         if id != SnapshotId::GENESIS {
             let _removed = self.snapshots.lock().remove(&id);
             let is_older = |it: &mut SnapshotId| it.tier == id.tier && it.height < id.height;
-            for id in self.unlisted_snapshots.lock().extract_if(.., is_older).chain([id]) {
+            let older: Vec<_> = self.unlisted_snapshots.lock().extract_if(.., is_older).collect();
+            for id in older.into_iter().chain([id]) {
                 exit_on_error(remove_path(&self.get_snapshot_path(id)));
             }
             exit_on_error(sync_directory(&self.snapshot_directory));

@@ -68,9 +68,14 @@ pub trait Store: Send + Sync {
     }
 
     /// Removes a snapshot that failed to load from the list. A store whose reads can fail keeps its
-    /// data for the next start, until a later snapshot is deleted.
+    /// data for `relist_snapshots` and the next start, until a later snapshot is deleted.
     fn unlist_snapshot(&self, id: SnapshotId) {
         self.delete_snapshot(id);
+    }
+
+    /// Lists the unlisted snapshots of `tier` again, and returns their heights. It does not block.
+    fn relist_snapshots(&self, _: Tier) -> Vec<BlockHeight> {
+        Vec::new()
     }
 
     /// It may block.

@@ -152,6 +152,9 @@ impl<A: Application> Chain<A> {
             ChainCompletion::SnapshotRestored(restored) => {
                 self.install_download(context, application, restored.map(|boxed| *boxed));
             }
+            ChainCompletion::SnapshotsReloaded(reload) => {
+                self.install_reloaded_snapshot(context, application, *reload);
+            }
             ChainCompletion::BlocksRead(read) => self.history.handle_read_blocks(context, read),
             ChainCompletion::BlocksInserted(inserted) => {
                 self.history.handle_inserted_blocks(context, inserted);
@@ -187,6 +190,10 @@ impl<A: Application> Chain<A> {
         }
         self.checkpoints.poll::<A>(context);
         self.poll_download(context, application);
+        if self.accepts_blocks() {
+            let max_generation = self.synchronizer.get_started_generation();
+            self.checkpoints.poll_reload::<A>(context, &self.state, max_generation);
+        }
         self.history.poll(context, &self.state, &mut self.checkpoints);
     }
 

@@ -40,7 +40,7 @@ pub(crate) use checkpoints::{SnapshotLoader, apply_checkpoint_suspension};
 pub(crate) use self::history::Holders;
 use self::{
     backlog::Backlog,
-    checkpoints::{Checkpoints, SliceResult, SnapshotStride},
+    checkpoints::{Checkpoints, Reload, SliceResult, SnapshotStride},
     history::{BlocksInserted, BlocksRead, History},
     pacer::Pacer,
     proposer::Proposer,
@@ -69,6 +69,7 @@ pub(crate) enum ChainCompletion<A: Application> {
     DownloadStored,
     SnapshotRestored(Option<Box<(BlockHeader, State<A>)>>),
     SnapshotsDeleted,
+    SnapshotsReloaded(Box<Reload<A>>),
     BlocksRead(BlocksRead),
     BlocksInserted(BlocksInserted),
     CertificateVerified {

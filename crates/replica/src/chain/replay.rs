@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bexley_types::{BlockHeight, SECOND_US, Tier};
 
-use super::{Application, Chain, CommitSource, history::History};
+use super::{Application, Chain, CommitSource, checkpoints::Reload, history::History};
 use crate::{ChainRecord, context::Context};
 
 /// The limit on replayed blocks that await execution.
@@ -67,6 +67,24 @@ impl<A: Application> Chain<A> {
         self.replay_retried_at = context.now;
         let runs = context.environment.store.list_block_ranges(A::TIER);
         runs.iter().any(|run| run.contains(&self.get_height().next()))
+    }
+
+    /// Continues as a start would have, had its reads succeeded.
+    pub(super) fn install_reloaded_snapshot(
+        &mut self,
+        context: &mut Context<'_>,
+        application: &mut A,
+        reload: Reload<A>,
+    ) {
+        if let Some((header, state)) = self.checkpoints.finish_reload(context, reload)
+            && header.height > self.get_height()
+            && self.state.is_intact()
+            && self.find_restoring_download().is_none()
+        {
+            let tip = History::<A>::read_proven_block(context, &header);
+            self.install_state(context, application, header, state);
+            self.state.tip = self.state.tip.take().or(tip);
+        }
     }
 
     /// Returns whether it committed a block.

@@ -58,7 +58,7 @@ pub(crate) struct DiskContents {
     pub read_errors: Option<ReadErrors>,
     /// They are listed again at a start, or when the read errors end.
     unlisted_blocks: BTreeSet<(Tier, BlockHeight)>,
-    /// They are listed again at a start.
+    /// They are listed again at a start, or by `relist_snapshots`.
     unlisted_snapshots: BTreeMap<SnapshotId, Snapshot>,
     /// Numbers the appends to all three logs.
     write_count: u64,
@@ -81,10 +81,6 @@ impl DiskContents {
         if self.read_errors.take_if(|errors| errors.until_us <= now_us).is_some() {
             self.unlisted_blocks.clear();
         }
-    }
-
-    pub fn has_unlisted_snapshot(&self) -> bool {
-        !self.unlisted_snapshots.is_empty()
     }
 
     pub fn relist_unread_data(&mut self) {
@@ -353,6 +349,15 @@ impl Store for Disk {
         let mut contents = self.lock_contents();
         let entry = contents.snapshots.remove_entry(&id);
         contents.unlisted_snapshots.extend(entry);
+    }
+
+    fn relist_snapshots(&self, tier: Tier) -> Vec<BlockHeight> {
+        let contents = &mut *self.lock_contents();
+        let unlisted: Vec<_> =
+            contents.unlisted_snapshots.extract_if(.., |id, _| id.tier == tier).collect();
+        let heights = unlisted.iter().map(|(id, _)| id.height).collect();
+        contents.snapshots.extend(unlisted);
+        heights
     }
 
     fn delete_snapshot(&self, id: SnapshotId) {

@@ -1,7 +1,7 @@
 //! Archives that stay down after the other faults heal, until the last liveness goal.
 //!
 //! The goals need a running quorum, so an archive returns earlier if a committee has none without it.
-//! All return in the three cases in which `docs/guarantees.md` says that progress needs an archive.
+//! All return if only they hold a settlement block that the order log lacks, as `docs/guarantees.md` says.
 
 use bexley_types::{Epoch, Tier, compute_fault_limit, compute_readiness_threshold};
 
@@ -22,21 +22,10 @@ impl Simulation {
     }
 
     pub(super) fn restart_required_archives(&mut self) {
-        if !self.is_healed() {
+        if !self.is_healed() || self.conditions.stopped_archives.is_empty() {
             return;
         }
-        // If every member has skipped its snapshots, they must also know where an archive is.
-        let skipping_nodes = self.list_nodes(|node| {
-            node.process.is_some() && node.disk.lock_contents().has_unlisted_snapshot()
-        });
-        skipping_nodes.iter().for_each(|node| self.update_config(*node));
-        if self.conditions.stopped_archives.is_empty() {
-            return;
-        }
-        if self.is_next_embedded_block_unavailable()
-            || !skipping_nodes.is_empty()
-            || self.lacks_bootstrap_peer()
-        {
+        if self.is_next_embedded_block_unavailable() {
             self.end_archive_outage();
         }
         let stopped = self.conditions.stopped_archives.clone();
@@ -62,16 +51,6 @@ impl Simulation {
             && !(self.list_block_holders(Tier::Settlement, height).iter()).any(|holder| {
                 members.contains(holder) && !self.conditions.stopped_archives.contains(holder)
             })
-    }
-
-    /// A new validator knows only the validators of genesis and the archives.
-    fn lacks_bootstrap_peer(&self) -> bool {
-        let known =
-            self.operator.validator_sets[0].1.iter().chain(&self.archives[&Tier::Settlement]);
-        self.checkers.ledger.get_view().scheduled_validators.is_some()
-            && known
-                .map(|node| &self.nodes[*node])
-                .all(|it| it.is_byzantine || it.process.is_none())
     }
 
     fn is_required_for_quorum(&self, node: NodeId) -> bool {

@@ -181,6 +181,88 @@ fn a_chain_resumes_after_read_errors_at_the_start_of_every_node() {
     });
 }
 
+/// Every node but the archives starts during read errors, after it has pruned its first blocks.
+/// Returns whether both chains resume within 30 s, while the archives are down.
+fn check_resumption_without_archives(simulation: &mut Simulation, unlists_blocks: bool) -> bool {
+    simulation.store_every_snapshot();
+    simulation.archives.insert(TIER, vec![0]);
+    simulation.wait_for_pruning();
+    let members = [&[1, 2, 3], &FIRST_SET[..]].concat();
+    members.iter().for_each(|node| simulation.wait_for_ledger_pruning(*node));
+    [0, ARCHIVE].into_iter().for_each(|node| simulation.retire_node(node));
+    simulation.advance_time(SECOND_US);
+    let set_read_errors = |it: &mut Simulation, percent| {
+        for node in &members {
+            let (until_us, random) = (u64::MAX, Random::new(0));
+            it.nodes[*node].disk.lock_contents().read_errors =
+                Some(ReadErrors { percent, unlists_blocks, until_us, random });
+        }
+    };
+    set_read_errors(simulation, 100);
+    simulation.restart_nodes(&members);
+    // The first retry fails too.
+    simulation.advance_time(7 * SECOND_US);
+    for node in members.iter().filter(|_| unlists_blocks) {
+        let disk = &simulation.nodes[*node].disk;
+        for run in disk.list_block_ranges(TIER) {
+            (run.start.0..run.end.0).for_each(|it| _ = disk.read_block(TIER, BlockHeight(it)));
+        }
+    }
+    // As on a real node that is no archive, an unlisted block stays unlisted until a restart.
+    set_read_errors(simulation, 0);
+    let get_heights = |it: &Simulation| [it.get_ledger_height().0, it.get_log_height().0];
+    let halted_heights = get_heights(simulation);
+    simulation.advance_time(30 * SECOND_US);
+    get_heights(simulation).into_iter().zip(halted_heights).all(|(new, old)| new > old + 5)
+}
+
+#[test]
+fn members_load_the_snapshots_that_they_skipped_without_an_archive() {
+    run_script(false, |simulation| {
+        assert!(check_resumption_without_archives(simulation, false), "a chain stays halted");
+        [0, ARCHIVE].into_iter().for_each(|node| simulation.deploy_node(node));
+    });
+}
+
+/// A known issue: see `journal/progress-needs-an-archive.md`.
+#[test]
+#[should_panic(expected = "the members needed a restart")]
+fn members_read_their_unlisted_blocks_again_without_an_archive() {
+    run_script(false, |simulation| {
+        let has_resumed = check_resumption_without_archives(simulation, true);
+        simulation.restart_nodes(&[1, 2, 3]);
+        simulation.wait_for_new_block(1, TIER);
+        assert!(has_resumed, "the members needed a restart");
+    });
+}
+
+/// A known issue: see `journal/progress-needs-an-archive.md`.
+#[test]
+#[should_panic(expected = "the order log needed a settlement archive")]
+fn the_order_log_embeds_pruned_settlement_blocks_without_an_archive() {
+    run_script(false, |simulation| {
+        simulation.store_every_snapshot();
+        simulation.archives.insert(TIER, vec![0]);
+        simulation.advance_time(2 * SECOND_US);
+        let matchers = [&FIRST_SET[..], &[ARCHIVE]].concat();
+        let until_us = simulation.get_now_us() + 30 * SECOND_US;
+        matchers.iter().for_each(|node| simulation.crash_node(*node, false, until_us));
+        simulation.advance_time(29 * SECOND_US);
+        simulation.retire_node(0);
+        let (height, log_height) = (simulation.get_ledger_height(), simulation.get_log_height());
+        let is_log_current = |it: &mut Simulation| {
+            let content = it.checkers.chains.get_tip(Tier::OrderLog).as_order_log();
+            content.is_some_and(|content| content.settlement_height > height)
+        };
+        simulation.advance_time(60 * SECOND_US);
+        assert!(simulation.get_log_height().0 > log_height.0 + 5, "the order log is halted");
+        let has_resumed = is_log_current(simulation);
+        simulation.deploy_node(0);
+        simulation.wait_until(is_log_current);
+        assert!(has_resumed, "the order log needed a settlement archive");
+    });
+}
+
 #[test]
 fn validators_that_start_far_behind_commit_a_block_that_is_only_in_their_vote_logs() {
     run_script(false, |simulation| {

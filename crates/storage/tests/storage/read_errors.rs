@@ -110,3 +110,17 @@ fn an_unlisted_snapshot_stays_until_a_later_one_is_deleted() {
     store.delete_snapshot(newer);
     assert_eq!(open_store().list_snapshots(TIER), []);
 }
+
+#[test]
+fn a_relisted_snapshot_is_readable() {
+    let directory = tempdir().unwrap();
+    let id = SnapshotId { tier: Tier::Settlement, height: BlockHeight(1) };
+    let store = TestNode::open(directory.path()).store;
+    store.write_snapshot(id, &mut std::iter::once(vec![7]));
+    store.unlist_snapshot(id);
+    assert_eq!(store.relist_snapshots(Tier::OrderLog), []);
+    assert_eq!(store.read_snapshot_chunk(id, 0), None);
+    assert_eq!(store.relist_snapshots(id.tier), [id.height]);
+    assert_eq!(store.read_snapshot_chunk(id, 0), Some(vec![7]));
+    assert_eq!(store.relist_snapshots(id.tier), []);
+}

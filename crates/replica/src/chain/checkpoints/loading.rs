@@ -15,12 +15,15 @@ use crate::{
 /// The parts of an `Environment` that a load needs, which another thread may borrow.
 #[derive(Clone, Copy)]
 pub(crate) struct SnapshotLoader<'a> {
-    store: &'a dyn Store,
-    genesis: &'a Arc<GenesisHeader>,
-    crypto: &'a SharedCrypto,
+    pub(super) store: &'a dyn Store,
+    pub(super) genesis: &'a Arc<GenesisHeader>,
+    pub(super) crypto: &'a SharedCrypto,
 }
 
-fn iter_chunks(store: &dyn Store, id: SnapshotId) -> Option<impl Iterator<Item = Option<Vec<u8>>>> {
+pub(super) fn iter_chunks(
+    store: &dyn Store,
+    id: SnapshotId,
+) -> Option<impl Iterator<Item = Option<Vec<u8>>>> {
     let chunk_count = store.read_snapshot_manifest(id)?.len() as u32;
     Some((0..chunk_count).map(move |index| store.read_snapshot_chunk(id, index)))
 }
@@ -56,8 +59,21 @@ impl<'a> SnapshotLoader<'a> {
         is_archive: bool,
         max_generation: Option<BookGeneration>,
     ) -> Option<(BlockHeader, State<A>)> {
+        self.load_newest_candidate::<A>(
+            self.store.list_snapshots(A::TIER),
+            is_archive,
+            max_generation,
+        )
+    }
+
+    /// Like `load_newest_snapshot`, among the ascending `heights`.
+    pub(super) fn load_newest_candidate<A: Application>(
+        self,
+        mut heights: Vec<BlockHeight>,
+        is_archive: bool,
+        max_generation: Option<BookGeneration>,
+    ) -> Option<(BlockHeader, State<A>)> {
         let (store, tier) = (self.store, A::TIER);
-        let mut heights = store.list_snapshots(tier);
         heights.retain(|&height| {
             !is_archive
                 || height < store.get_durable_end(tier)

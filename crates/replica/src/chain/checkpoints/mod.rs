@@ -7,6 +7,7 @@
 mod leases;
 mod loading;
 mod local;
+mod reload;
 mod rules;
 mod scan;
 mod stride;
@@ -22,6 +23,7 @@ use self::{leases::SnapshotLeases, local::LocalSchedule, scan::SnapshotScan};
 pub(crate) use self::{loading::SnapshotLoader, rules::apply_checkpoint_suspension};
 pub(super) use self::{
     loading::restore_snapshot,
+    reload::Reload,
     rules::{advance_checkpoints, advance_suspended_checkpoints, is_book_start},
     scan::{ScanSchedule, SliceResult},
     stride::SnapshotStride,
@@ -48,6 +50,8 @@ pub(super) struct Checkpoints {
     /// The roots of the snapshots in the store.
     roots: BTreeMap<BlockHeight, Digest>,
     leases: SnapshotLeases,
+    /// When `poll_reload` last ended. `None` while its job runs.
+    reloaded_at: Option<MonotonicTime>,
     /// The newest checkpoint that this node only hashed.
     unstored: Option<Checkpoint>,
     captured_height: Option<BlockHeight>,
@@ -77,6 +81,7 @@ impl Checkpoints {
             local: LocalSchedule::new(tier, &context.environment.config),
             roots: roots.collect(),
             leases: SnapshotLeases::default(),
+            reloaded_at: Some(context.now),
             unstored: None,
             captured_height: None,
             skips_published: false,

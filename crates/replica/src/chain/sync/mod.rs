@@ -90,6 +90,11 @@ impl<A: Application> Synchronizer<A> {
         self.policy.require_book_starts_after(generation);
     }
 
+    /// See `SyncPolicy::started_generation`.
+    pub fn get_started_generation(&self) -> Option<BookGeneration> {
+        self.policy.get_started_generation()
+    }
+
     pub fn get_download(&self) -> Option<&Download> {
         self.download.as_ref()
     }

@@ -41,6 +41,10 @@ impl SyncPolicy {
         self.started_generation = self.started_generation.max(Some(generation));
     }
 
+    pub fn get_started_generation(&self) -> Option<BookGeneration> {
+        self.started_generation
+    }
+
     pub fn record_installation(&mut self, lag_us: u64) {
         self.installed_lag_us = Some(lag_us);
     }

@@ -1,0 +1,82 @@
+//! Reads the snapshots that a start skipped again, while commits stall. After read errors on every
+//! member, no peer has a snapshot to offer.
+
+use std::collections::BTreeMap;
+
+use bexley_types::{
+    BlockHeader, BlockHeight, BookGeneration, Digest, SECOND_US, SnapshotId, Store,
+    merkle::MerkleTree,
+};
+
+use super::{Checkpoints, SnapshotLoader, loading::iter_chunks};
+use crate::{
+    JobPriority,
+    chain::{Application, ChainCompletion, State, state::ChainState},
+    context::Context,
+};
+
+const RELOAD_INTERVAL_US: u64 = 5 * SECOND_US;
+
+pub(crate) struct Reload<A: Application> {
+    /// The roots of the snapshots that are listed again.
+    roots: BTreeMap<BlockHeight, Digest>,
+    /// The newest usable one of them, if it was above the committed block.
+    restored: Option<(BlockHeader, State<A>)>,
+}
+
+/// Returns the root if every chunk is readable, and otherwise unlists the snapshot.
+fn verify_snapshot(store: &dyn Store, id: SnapshotId) -> Option<Digest> {
+    let is_readable = iter_chunks(store, id).is_some_and(|mut it| it.all(|chunk| chunk.is_some()));
+    let manifest = store.read_snapshot_manifest(id).filter(|_| is_readable);
+    if manifest.is_none() {
+        store.unlist_snapshot(id);
+    }
+    manifest.map(|manifest| MerkleTree::new(manifest).get_root())
+}
+
+impl Checkpoints {
+    /// See `SnapshotLoader::load_newest_snapshot` for `max_generation`.
+    pub fn poll_reload<A: Application>(
+        &mut self,
+        context: &mut Context<'_>,
+        state: &ChainState,
+        max_generation: Option<BookGeneration>,
+    ) {
+        let Some(reloaded_at) = self.reloaded_at else { return };
+        if context.now.get_us_since(reloaded_at.max(state.committed_at)) < RELOAD_INTERVAL_US {
+            return;
+        }
+        let (tier, environment) = (self.tier, &context.environment);
+        let heights = environment.store.relist_snapshots(tier);
+        self.reloaded_at = heights.is_empty().then_some(context.now);
+        if heights.is_empty() {
+            return;
+        }
+        let (genesis, crypto) = (environment.genesis.clone(), environment.crypto.clone());
+        let (next_height, is_archive) = (state.get_height().next(), state.config.is_archive);
+        // Background jobs share one queue, so no snapshot is completed or deleted meanwhile.
+        context.run_job(JobPriority::Background, move |store| {
+            let find_root =
+                |height| Some((height, verify_snapshot(store, SnapshotId { tier, height })?));
+            let mut roots: BTreeMap<_, _> = heights.into_iter().filter_map(find_root).collect();
+            let candidates = roots.range(next_height..).map(|(height, _)| *height).collect();
+            let loader = SnapshotLoader { store, genesis: &genesis, crypto: &crypto };
+            let restored =
+                loader.load_newest_candidate::<A>(candidates, is_archive, max_generation);
+            let listed_heights = store.list_snapshots(tier);
+            roots.retain(|height, _| listed_heights.contains(height));
+            ChainCompletion::<A>::SnapshotsReloaded(Box::new(Reload { roots, restored }))
+        });
+    }
+
+    /// Returns the state that the job has restored.
+    pub fn finish_reload<A: Application>(
+        &mut self,
+        context: &Context<'_>,
+        reload: Reload<A>,
+    ) -> Option<(BlockHeader, State<A>)> {
+        self.reloaded_at = Some(context.now);
+        self.roots.extend(reload.roots);
+        reload.restored
+    }
+}
