@@ -78,7 +78,10 @@ impl RangeResult {
     /// `later` starts from a snapshot of this range's last block.
     pub fn append_range(&mut self, later: Self) {
         let (report, root, expected) = (&mut self.report, later.start_root, self.end_root);
-        if expected != Some(root) {
+        // A range that could not be read to its end has no root to compare.
+        let is_cut_short =
+            report.height < later.report.from_height && !report.violations.is_empty();
+        if expected != Some(root) && !is_cut_short {
             let message = format!("the stored checkpoint has root {root}, not {expected:?}");
             let violation = Violation::new(Check::Checkpoint, message);
             report.add_violations([violation.with_height(later.report.from_height)]);

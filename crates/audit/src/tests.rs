@@ -332,6 +332,11 @@ fn checks_checkpoint_roots() {
     let mut genuine = LedgerState { header, ..genesis.clone() };
     genuine.ledger.apply_finalized_block(&fixture.blocks[0]).unwrap();
     let forged = LedgerState { ledger: genesis.ledger.clone(), ..genuine.clone() };
+    let mut unread = audit_range(genesis.clone(), &[]);
+    unread.report.add_violations([Violation::new(Check::History, "a block is missing")]);
+    unread.append_range(audit_range(genuine.clone(), &fixture.blocks[1..]));
+    let mut violations = unread.report.violations.iter();
+    assert!(violations.all(|it| it.check != Check::Checkpoint), "{}", unread.report);
     let [genuine, forged] = [genuine, forged].map(|start| {
         let mut result = audit_range(genesis.clone(), &fixture.blocks[..1]);
         result.append_range(audit_range(start, &fixture.blocks[1..]));
