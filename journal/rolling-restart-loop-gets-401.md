@@ -1,0 +1,7 @@
+# The rolling restart's wait never ended on a metrics address other than loopback
+
+- **Found by:** a model tester.
+- **Cause:** The runbook's loop sent no token, and hid the 401.
+- **Fix:** It sends the token. Exempting the machine's own address would have opened the port to a local reverse proxy.
+- **Cost:** None.
+- **Test:** The runbook's test runs the loop on loopback only. The tester's script passed with another address.
