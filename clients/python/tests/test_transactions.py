@@ -347,6 +347,16 @@ def test_repetition_with_a_nonce_ignores_a_changed_claim_about_a_lost_nonce(
     assert get_available(client, trader) == 800
 
 
+def test_executed_command_is_found_although_it_could_no_longer_be_sent(client, trader, monkeypatch):
+    expires_at = client.get_log_time() + bexley.DAY_US
+    signed = trader.sign_operation(
+        bexley.TradingKey(SigningKey.generate().public_key, expires_at), 0
+    )
+    first = client.submit_transaction(signed)
+    monkeypatch.setattr(client, "get_log_time", lambda: expires_at + 1)
+    assert client.submit_transaction(signed).height == first.height
+
+
 def test_old_nonce_and_rules_version_do_not_replay_a_payment(client, trader, monkeypatch):
     account, get_json = client.get_account(trader.account), client.get_json
     earlier = trader.execute_operation(WITHDRAWAL)

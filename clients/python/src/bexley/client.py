@@ -39,6 +39,7 @@ from .transactions import (
     FIRST_RULES_VERSION_WITH_REFERENCE,
     Deposit,
     DepositOperation,
+    ExpiringOperation,
     IssuerCommand,
     SignedDeposit,
     SignedIssuerCommand,
@@ -358,12 +359,25 @@ class Client:
         With `ignore_lock_deadline`, it may be a repetition of a lock with another deadline, or of
         a `TradingKey` with another `expires_at`.
         """
-        if isinstance(transaction, SignedOwnerCommand):
-            check_operation(transaction.command.operation, self._genesis, self.get_log_time())
         digest, refusal = compute_transaction_digest(transaction), None
+        if isinstance(transaction, SignedOwnerCommand):
+            command = transaction.command
+            try:
+                check_operation(command.operation, self._genesis, self.get_log_time())
+            except GatewayError as error:
+                # With a used nonce, it may have executed earlier, or under rules version 1.
+                if (
+                    isinstance(command.operation, ExpiringOperation)
+                    or command.nonce >= self.get_ledger_account(command.account).next_nonce
+                ):
+                    raise
+                refusal = GatewayError("transaction_failed", str(error), "sequence_used")
         known_epoch = self._first_epochs.setdefault(digest, self._verifier.get_validator_epoch())
         try:
-            self._call_with_retries("/transactions", borsh=encode_borsh(transaction, Transaction))
+            if not refusal:
+                self._call_with_retries(
+                    "/transactions", borsh=encode_borsh(transaction, Transaction)
+                )
         except GatewayError as error:
             refusal = error
         timeout_s = min(self._timeout_s, _FAILURE_PROOF_TIMEOUT_S) if refusal else self._timeout_s

@@ -15,9 +15,11 @@ use std::{
 
 use bexley_crypto::{CryptoProvider, Ed25519Check, Ed25519Signer, NativeCrypto};
 use bexley_types::{
-    Block, BlockHeight, Deposit, FinalHeader, IssuerCommand, NodeKey, RulesVersion, Transaction,
-    TransactionEffect, TransactionError,
-    client_protocol::{CallError, MAX_CLIENT_FRAME_BYTES, Query, Response, Subscription},
+    AccountId, Block, BlockHeight, Deposit, FinalHeader, IssuerCommand, NodeKey, RulesVersion,
+    Transaction, TransactionEffect, TransactionError,
+    client_protocol::{
+        AccountSelector, CallError, MAX_CLIENT_FRAME_BYTES, Query, Response, Subscription,
+    },
     compute_fault_limit, encode_value,
 };
 pub use lookup::TransactionRecord;
@@ -102,6 +104,12 @@ impl Client {
         check_frame_size(&transaction)?;
         (self.check_transaction(&transaction))
             .map_err(|error| ClientError::TransactionFailed { height: None, error })?;
+        if let Transaction::Owner { command, .. } = &transaction
+            && let Err(code) = command.operation.check_arguments(self.get_ledger_time())
+        {
+            let nonce = command.expires_at.is_none().then_some(command.nonce);
+            self.refuse_unless_used(command.account, nonce, code.into()).await?;
+        }
         let submission = Submission {
             transaction,
             min_height: self.directory.settlement_height.get(),
@@ -151,7 +159,25 @@ impl Client {
         }
     }
 
-    /// Applies the validators' rules that need no account state.
+    /// Fails with `error`, unless `nonce` is that of a command without an expiry and is used. That
+    /// command may have executed at an earlier time, or under rules version 1.
+    async fn refuse_unless_used(
+        &self,
+        account: AccountId,
+        nonce: Option<u64>,
+        error: TransactionError,
+    ) -> Result<(), ClientError> {
+        if let Some(nonce) = nonce
+            && let Some(credentials) =
+                self.get_account_credentials(AccountSelector::Id(account)).await?
+            && nonce < credentials.next_nonce
+        {
+            return Ok(());
+        }
+        Err(ClientError::TransactionFailed { height: None, error })
+    }
+
+    /// Checks the signatures, and the arguments of an issuer's command.
     fn check_transaction(&self, transaction: &Transaction) -> Result<(), TransactionError> {
         let chain_id = self.get_chain_id();
         let (message, signatures) = match transaction {
@@ -163,7 +189,6 @@ impl Client {
                 (command.create_signing_message(chain_id), vec![(*issuer_key, *signature)])
             }
             Transaction::Owner { command, owner_key, signature } => {
-                command.operation.check_arguments(self.get_ledger_time())?;
                 (command.create_signing_message(chain_id), vec![(*owner_key, *signature)])
             }
             Transaction::Governance { proposal, approvals } => {

@@ -100,12 +100,16 @@ impl Trader {
     ) -> Result<Transaction, ClientError> {
         let (account, client) = (self.account, &self.client);
         let refuse = |error| ClientError::TransactionFailed { height: None, error };
-        operation.check_arguments(client.get_ledger_time()).map_err(|code| refuse(code.into()))?;
+        if let Err(code) = operation.check_arguments(client.get_ledger_time()) {
+            client.refuse_unless_used(account, nonce, code.into()).await?;
+        }
         if let OwnerOperation::AddTradingKey(TradingKey { expires_at: Some(time), .. }) = operation
             && time < get_wall_time()
         {
             let reason = format!("expires_at {time} is a Unix time in the past");
-            return Err(refuse(TransactionError::InvalidArgument { reason }));
+            client
+                .refuse_unless_used(account, nonce, TransactionError::InvalidArgument { reason })
+                .await?;
         }
         let credentials = (self.read_credentials().await?)
             .ok_or_else(|| ClientError::NotFound(format!("account {account}")))?;

@@ -135,6 +135,34 @@ async fn sends_no_operation_with_an_unsafe_argument() {
 }
 
 #[tokio::test]
+async fn finds_the_block_of_a_command_with_an_argument_that_only_rules_version_1_accepts() {
+    let cluster = MockCluster::start().await;
+    let client = cluster.connect().await;
+    let trader = create_trader(&cluster, client.clone());
+    let (signer, operation) = (
+        cluster.read(|state| state.chain.genesis.create_owner(AccountId(1))),
+        create_withdrawal("bank\n"),
+    );
+    let command = bexley_types::OwnerCommand {
+        account: AccountId(1),
+        nonce: 0,
+        operation: operation.clone(),
+        expires_at: None,
+    };
+    let signed = bexley_client::sign_owner_command(&*signer, client.get_chain_id(), command);
+    let result = client.submit_transaction(signed.clone()).await;
+    assert!(
+        matches!(result, Err(ClientError::TransactionFailed { height: None, .. })),
+        "{result:?}"
+    );
+    // The mock's rules fail it, which uses its nonce as well.
+    let error = cluster.update(|state| state.commit_transaction(signed.clone())).unwrap_err();
+    let expected = ClientError::TransactionFailed { height: Some(BlockHeight(1)), error };
+    assert_eq!(client.submit_transaction(signed.clone()).await, Err(expected));
+    assert_eq!(trader.sign_operation(operation, Some(0)).await, Ok(signed));
+}
+
+#[tokio::test]
 async fn takes_no_signed_value_and_no_absence_from_one_node() {
     let cluster = MockCluster::start().await;
     cluster.update(|state| state.commit_empty_blocks(1));
