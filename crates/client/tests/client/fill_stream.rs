@@ -309,6 +309,7 @@ async fn reads_no_whole_block_below_the_matchers_last_confirmation() {
     cluster.set_fault(ALL_NODES, Fault::OmitsReceiptsAt(11));
     commit_fill_pairs(&cluster, 1..2, 1);
     close_epoch_by_force(&cluster);
+    cluster.update(|state| state.book = Some(create_book(1)));
     expect_settled(&mut stream, 0, 3..5).await;
 }
 

@@ -2,10 +2,11 @@ use bexley_ledger::fixtures::TestChain;
 use bexley_types::{
     BatchRun, Block, BlockContent, BlockHeader, BlockHeight, Checkpoint, Digest, MemberIndex,
     ReceiptBatch, SECOND_US, SettlementContent, Timestamp, View,
+    client_protocol::{CallError, Response},
 };
 
 use super::{
-    Chain, Verdict,
+    Application, Chain, CommitSource, Verdict,
     backlog::{BlockPool, BranchError},
     checkpoints::{
         ScanSchedule, SnapshotStride, advance_checkpoints, advance_suspended_checkpoints,
@@ -15,8 +16,9 @@ use super::{
     sync::ChunkSpool,
 };
 use crate::{
-    ChainConfig,
+    Caller, ChainConfig, Output,
     completion::Completion,
+    executor::Command,
     settlement::{SettlementApplication, SettlementChain},
     tests::{Fixture, START},
 };
@@ -261,4 +263,35 @@ fn refuses_a_first_block_whose_parent_nobody_notarized() {
     };
     let verdict = verify_at_genesis(&[parent], Block::new(header, Vec::new()));
     assert!(matches!(verdict, Verdict::Invalid(_)));
+}
+
+/// The executor's thread can end a read between `install_state`'s handling of the old events and its
+/// installation. The test repeats those steps, because no input can fall between them.
+#[test]
+fn a_read_may_end_just_before_a_diverged_chain_installs_a_lower_snapshot() {
+    let mut fixture = Fixture::new();
+    let block = TestChain::from_genesis(Fixture::new().genesis).commit_block(1, &[], &[]).unwrap();
+    let header = BlockHeader::from_genesis(&fixture.genesis.header);
+    let [ledger, snapshot] = [(); 2].map(|()| fixture.genesis.create_ledger());
+    let context = &mut fixture.create_context();
+    let application = &mut SettlementApplication::new(context, &header, ledger, false).unwrap();
+    let config = context.environment.config.settlement.clone();
+    let mut chain: SettlementChain =
+        Chain::new(context, config, application, header.clone(), Vec::new());
+    chain.finish_startup(context, application);
+    chain.commit_block(context, application, block.into(), CommitSource::Replay);
+    assert_eq!(chain.executed_height, BlockHeight(1));
+    chain.mark_diverged("the test requires it");
+    let caller = Caller { connection_id: 0, call_id: 0 };
+    application.get_executor().submit_read(context, caller, |_| Response::BatchAccepted);
+    fixture.run_jobs();
+
+    chain.state.committed = Block::from_header(header.clone());
+    application.get_executor().run_commands_now([Command::Install(Box::new((header, snapshot)))]);
+    chain.handle_executor_events(&mut fixture.create_context(), application);
+    assert_eq!(chain.executed_height, BlockHeight(0));
+    let is_refusal = |output: &Output| {
+        matches!(output, Output::Respond { response: Response::Error(CallError::Syncing), .. })
+    };
+    assert!(fixture.outputs.iter().any(is_refusal), "the diverged state answered the read");
 }
