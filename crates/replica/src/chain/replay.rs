@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bexley_types::{BlockHeight, SECOND_US, Tier};
 
 use super::{Application, Chain, CommitSource, checkpoints::Reload, history::History};
-use crate::{ChainRecord, context::Context};
+use crate::{ChainRecord, ProvenBlock, context::Context};
 
 /// The limit on replayed blocks that await execution.
 const MAX_QUEUED_REPLAY_BLOCK_COUNT: u64 = 32;
@@ -76,14 +76,20 @@ impl<A: Application> Chain<A> {
         application: &mut A,
         reload: Reload<A>,
     ) {
-        if let Some((header, state)) = self.checkpoints.finish_reload(context, reload)
-            && header.height > self.get_height()
-            && self.state.is_intact()
-            && self.find_restoring_download().is_none()
+        let Some(restored) = self.checkpoints.finish_reload(context, reload) else { return };
+        let height = restored.header.height;
+        if height <= self.get_height()
+            || !self.state.is_intact()
+            || self.find_restoring_download().is_some()
         {
-            let tip = History::<A>::read_proven_block(context, &header);
-            self.install_state(context, application, header, state);
-            self.state.tip = self.state.tip.take().or(tip);
+            return;
+        }
+        self.install_state(context, application, restored.header, restored.state);
+        // Unlike a published snapshot, this one can be of a halted chain's last block.
+        if let Some(finalized) = restored.block.filter(|_| self.get_height() == height) {
+            let events = self.voter.handle_commit(context, &finalized);
+            self.state.tip = Some(ProvenBlock { block: finalized.block, proof: finalized.proof });
+            self.handle_voter_events(context, application, events);
         }
     }
 

@@ -4,7 +4,7 @@ use bexley_types::{
     AccountId, BlockHeight, Epoch, SECOND_US, SnapshotId, Store, Tier, client_protocol::Query,
 };
 
-use super::{ARCHIVE, FIRST_SET, STEP_US, run_script, run_sized_script};
+use super::{ARCHIVE, FIRST_SET, STEP_US, WAIT_TIMEOUT_US, run_script, run_sized_script};
 use crate::{
     cluster::{NodeId, ReadErrors},
     faults::Fault,
@@ -189,8 +189,17 @@ fn check_resumption_without_archives(simulation: &mut Simulation, unlists_blocks
     simulation.wait_for_pruning();
     let members = [&[1, 2, 3], &FIRST_SET[..]].concat();
     members.iter().for_each(|node| simulation.wait_for_ledger_pruning(*node));
-    [0, ARCHIVE].into_iter().for_each(|node| simulation.retire_node(node));
-    simulation.advance_time(SECOND_US);
+    // The chain halts at a checkpoint, so that no commit follows the snapshot of nodes 2 and 3.
+    let get_checkpoint_height =
+        |it: &Simulation| it.checkers.chains.get_tip(TIER).checkpoints.started_height;
+    let (height, deadline_us) =
+        (get_checkpoint_height(simulation), simulation.get_now_us() + WAIT_TIMEOUT_US);
+    while get_checkpoint_height(simulation) == height {
+        assert!(simulation.get_now_us() < deadline_us, "no checkpoint follows {height}");
+        simulation.advance_time(1);
+    }
+    [0, 1, ARCHIVE].into_iter().for_each(|node| simulation.retire_node(node));
+    simulation.advance_time(5 * SECOND_US);
     let set_read_errors = |it: &mut Simulation, percent| {
         for node in &members {
             let (until_us, random) = (u64::MAX, Random::new(0));

@@ -4,8 +4,8 @@
 use std::collections::BTreeMap;
 
 use bexley_types::{
-    BlockHeader, BlockHeight, BookGeneration, Digest, SECOND_US, SnapshotId, Store,
-    merkle::MerkleTree,
+    BlockHeader, BlockHeight, BookGeneration, Digest, FinalizedBlock, SECOND_US, SnapshotId, Store,
+    decode_value, merkle::MerkleTree,
 };
 
 use super::{Checkpoints, SnapshotLoader, loading::iter_chunks};
@@ -21,7 +21,14 @@ pub(crate) struct Reload<A: Application> {
     /// The roots of the snapshots that are listed again.
     roots: BTreeMap<BlockHeight, Digest>,
     /// The newest usable one of them, if it was above the committed block.
-    restored: Option<(BlockHeader, State<A>)>,
+    restored: Option<RestoredSnapshot<A>>,
+}
+
+pub(in crate::chain) struct RestoredSnapshot<A: Application> {
+    pub header: BlockHeader,
+    pub state: State<A>,
+    /// The stored block with `header`.
+    pub block: Option<FinalizedBlock<A::Payload>>,
 }
 
 /// Returns the root if every chunk is readable, and otherwise unlists the snapshot.
@@ -32,6 +39,29 @@ fn verify_snapshot(store: &dyn Store, id: SnapshotId) -> Option<Digest> {
         store.unlist_snapshot(id);
     }
     manifest.map(|manifest| MerkleTree::new(manifest).get_root())
+}
+
+/// A running voter learns of the snapshot's height only from its block, or from the commit of a
+/// later one. So this skips a height at which neither is stored, unless a generation starts there.
+fn restore_newest_snapshot<A: Application>(
+    loader: SnapshotLoader<'_>,
+    mut heights: Vec<BlockHeight>,
+    is_archive: bool,
+    max_generation: Option<BookGeneration>,
+) -> Option<RestoredSnapshot<A>> {
+    let (store, mut blocks) = (loader.store, BTreeMap::new());
+    let runs = store.list_block_ranges(A::TIER);
+    heights.retain(|&height| {
+        let block: Option<FinalizedBlock<A::Payload>> =
+            store.read_block(A::TIER, height).and_then(|bytes| decode_value(&bytes).ok());
+        blocks.extend(block.map(|block| (height, block)));
+        blocks.contains_key(&height)
+            || runs.iter().any(|run| run.contains(&height.next()))
+            || height == height.round_down_to_anchor()
+    });
+    let (header, state) = loader.load_newest_candidate::<A>(heights, is_archive, max_generation)?;
+    let block = blocks.remove(&header.height).filter(|it| *it.block.get_header() == header);
+    Some(RestoredSnapshot { header, state, block })
 }
 
 impl Checkpoints {
@@ -61,8 +91,7 @@ impl Checkpoints {
             let mut roots: BTreeMap<_, _> = heights.into_iter().filter_map(find_root).collect();
             let candidates = roots.range(next_height..).map(|(height, _)| *height).collect();
             let loader = SnapshotLoader { store, genesis: &genesis, crypto: &crypto };
-            let restored =
-                loader.load_newest_candidate::<A>(candidates, is_archive, max_generation);
+            let restored = restore_newest_snapshot(loader, candidates, is_archive, max_generation);
             let listed_heights = store.list_snapshots(tier);
             roots.retain(|height, _| listed_heights.contains(height));
             ChainCompletion::<A>::SnapshotsReloaded(Box::new(Reload { roots, restored }))
@@ -70,11 +99,11 @@ impl Checkpoints {
     }
 
     /// Returns the state that the job has restored.
-    pub fn finish_reload<A: Application>(
+    pub(in crate::chain) fn finish_reload<A: Application>(
         &mut self,
         context: &Context<'_>,
         reload: Reload<A>,
-    ) -> Option<(BlockHeader, State<A>)> {
+    ) -> Option<RestoredSnapshot<A>> {
         self.reloaded_at = Some(context.now);
         self.roots.extend(reload.roots);
         reload.restored
