@@ -6,7 +6,9 @@
 - **Fix:** At a change of the key, the gateway reads the account from its follower. If that lists both keys, and no expiry is too far
   ahead, the request is sent at once.
 - **Cost:** One query of the follower for each change of the key while a request is unanswered.
-- **What remains:** The wait still applies while the follower is syncing, or does not list one of the keys. Sending at once there
-  would let anyone block the owner's key again. A cancel on another connection does not wait.
-  `test_unlisted_key_does_not_block_a_cancel_in_a_backlog` is an expected failure.
-- **Tests:** `test_order_of_another_key_does_not_block_a_cancel_in_a_backlog`, `an_overlap_keeps_the_order_and_covers_one_key_change`.
+- **Second fix:** A request with an unlisted key between the two still made the cancel wait. Sending that one at once would let anyone block the
+  owner's key again. It is now refused unsent if its key is still unlisted after 250 ms, and the cancel then follows the order before it.
+- **Cost:** A key that only the matchers know yet can get that retryable refusal, behind another key's slow request on its connection.
+- **Limit:** A follower that is syncing lists no key, so the wait applies there. Such a gateway is not ready, and a cancel on another connection does not wait.
+- **Tests:** `test_order_of_another_key_does_not_block_a_cancel_in_a_backlog`, `test_unlisted_key_does_not_block_a_cancel_in_a_backlog`,
+  `an_overlap_keeps_the_order_and_covers_one_key_change`, `a_refusal_ends_only_the_waiting_requests_of_its_key`.

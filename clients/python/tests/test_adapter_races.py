@@ -108,17 +108,21 @@ def test_order_of_another_key_does_not_block_a_cancel_in_a_backlog(cluster):
         assert client.list_orders(10) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the cancel waits at the gateway")
 @pytest.mark.parametrize("cluster", ["--receipt-ttl-ms 20000"], indirect=True)
-def test_unlisted_key_does_not_block_a_cancel_in_a_backlog(cluster):
+@pytest.mark.parametrize("has_trading_key", [False, True])
+def test_unlisted_key_does_not_block_a_cancel_in_a_backlog(cluster, has_trading_key):
     client, owner = cluster.client, cluster.create_trader(10)
-    unlisted_trader = Trader(client, 10, SigningKey.generate())
+    unlisted_trader, first_trader = Trader(client, 10, SigningKey.generate()), owner
+    if has_trading_key:
+        first_trader = Trader(client, 10, key := SigningKey.generate())
+        owner.execute_operation(TradingKey(key.public_key))
+        client.wait_for_matchers()
     owner.place_order(10, Side.BUY, price_ticks=10000, quantity_lots=5000)
     with cluster.pause_nodes("validator"), client.open_order_stream() as stream:
         wait_until(lambda: has_backlog(cluster))
         cancel = owner.sign_actions([CancelAll()])
         order = Place(2, 10, Side.BUY, Gtc(), SelfTradeMode.CANCEL_MAKER, 10000, 5000)
-        for trader in (owner, unlisted_trader):
+        for trader in (first_trader, unlisted_trader, unlisted_trader):
             stream.submit_request(trader.sign_actions([order]))
         assert stream.submit_request(cancel).exception(TIMEOUT_S) is None
 

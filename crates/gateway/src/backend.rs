@@ -12,9 +12,9 @@ use bexley_client::{
 };
 use bexley_node::{NodeHandle, Staleness};
 use bexley_types::{
-    AccountId, BlockHeight, ChainId, Epoch, GenesisHeader, MAX_REQUEST_LIFETIME_US, MatcherSet,
-    Member, RequestAck, SettlementBlock, SignedAddressRecord, SignedRequest, Tier, Timestamp,
-    Transaction, ValidatorHandover, ValidatorSet,
+    Action, BlockHeight, ChainId, Epoch, GenesisHeader, MAX_REQUEST_LIFETIME_US, MatcherSet,
+    Member, Request, RequestAck, SettlementBlock, SignedAddressRecord, SignedRequest, Tier,
+    Timestamp, Transaction, ValidatorHandover, ValidatorSet,
     client_protocol::{CallError, NodeStatus, Query, Response},
     decode_value,
 };
@@ -27,8 +27,9 @@ use tokio::sync::{SetOnce, oneshot};
 
 use crate::{
     account_shares::AccountShares,
-    key_queues::{KeyChange, KeyQueues},
-    limits::are_keys_listed,
+    key_queues::{KeyChange, KeyPermit, KeyQueues},
+    limits::{is_key_unlisted, list_valid_keys},
+    request_outcome::may_be_replay,
     signatures::{verify_request, verify_transaction},
 };
 
@@ -39,6 +40,9 @@ const TRANSACTION_TIMEOUT: Duration = Duration::from_secs(90);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// A request that has waited longer in `KeyQueues` is refused, which bounds those queues.
 const MAX_KEY_QUEUE_DELAY: Duration = Duration::from_secs(10);
+/// How long a request with an unlisted key may delay the later ones in `KeyQueues`. A new key may be
+/// listed by then.
+const MAX_UNLISTED_KEY_DELAY: Duration = Duration::from_millis(250);
 
 /// Tests and benchmarks implement it without a cluster.
 pub trait Backend: Send + Sync {
@@ -210,10 +214,16 @@ impl NodeBackend {
         let (client, shares) = (self.get_client()?.clone(), self.account_shares.clone());
         let (queue_id, key) = ((source_id, signed.request.account), signed.request.public_key);
         let expires_at = signed.request.expires_at;
+        // A lookup ignores the actions, but needs one.
+        let identity =
+            Request { actions: vec![Action::CancelAll { market: None }], ..signed.request };
         let ((sender, receiver), queued_at) = (oneshot::channel(), Instant::now());
-        let relay = move |key_permit| {
+        let relay = move |key_permit: Option<KeyPermit>| {
             let share_permit = shares.acquire_permit(&signed.request);
-            if share_permit.is_none() || queued_at.elapsed() > MAX_KEY_QUEUE_DELAY {
+            if key_permit.is_none()
+                || share_permit.is_none()
+                || queued_at.elapsed() > MAX_KEY_QUEUE_DELAY
+            {
                 _ = sender.send(Err(SubmitError::Refused(RefusalReason::AccountQueueFull)));
                 return;
             }
@@ -226,7 +236,7 @@ impl NodeBackend {
         Ok(async move {
             let check_keys = async {
                 if let Some(change) = change {
-                    self.check_key_change(queue_id.1, change).boxed().await;
+                    self.check_key_change(identity, change).boxed().await;
                 }
                 std::future::pending().await
             };
@@ -237,17 +247,26 @@ impl NodeBackend {
         })
     }
 
-    /// Ends the wait between two valid keys. The SDK retries a refused order until it sees a cancel
-    /// behind it, so that cancel must not wait for the order's outcome.
-    async fn check_key_change(&self, account: AccountId, change: KeyChange) {
+    /// Ends the wait between two valid keys, and refuses a request with an unlisted key that keeps
+    /// waiting. The SDK retries a refused order until it sees a cancel behind it, so that cancel must
+    /// not wait for the order's outcome.
+    async fn check_key_change(&self, request: Request, change: KeyChange) {
         let log_time = self.get_status().log_position.map(|position| position.log_time);
         let now = get_wall_time().max(log_time.unwrap_or_default());
-        // The previous key must not expire while one of its requests can be unanswered.
-        let keys = [(change.keys[0], now.max(change.max_expires_at)), (change.keys[1], now)];
+        if is_key_unlisted(self, &request, now).await {
+            tokio::time::sleep(MAX_UNLISTED_KEY_DELAY).await;
+            if is_key_unlisted(self, &request, now).await {
+                return self.key_queues.refuse_key(change);
+            }
+        }
+        // The previous key must not expire while one of its requests can be unanswered. It can still
+        // be revoked, and the SDK then refuses the key of `request`, which a replay must not cause.
+        let (account, min_expiry) = (request.account, now.max(change.max_expires_at));
         if change.max_expires_at <= now.add_us(MAX_REQUEST_LIFETIME_US)
-            && are_keys_listed(self, account, &keys).await == Some(true)
+            && !may_be_replay(self, request).await
+            && let Some(keys) = list_valid_keys(self, account, min_expiry).await
         {
-            self.key_queues.allow_overlap(change);
+            self.key_queues.allow_overlap(change, keys);
         }
     }
 

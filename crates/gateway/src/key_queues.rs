@@ -7,10 +7,7 @@
 
 use std::{
     collections::{HashMap, VecDeque, hash_map::Entry},
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::{Arc, OnceLock},
 };
 
 use bexley_types::{AccountId, Ed25519PublicKey, Timestamp};
@@ -18,7 +15,10 @@ use parking_lot::{Mutex, MutexGuard};
 
 /// A `source_id` and an account.
 type QueueId = (u64, AccountId);
-type Relay = Box<dyn FnOnce(KeyPermit) + Send>;
+/// It refuses its request if it gets no permit.
+type Relay = Box<dyn FnOnce(Option<KeyPermit>) + Send>;
+/// The keys whose permits a request need not wait for.
+type OverlapKeys = Arc<OnceLock<Vec<Ed25519PublicKey>>>;
 
 #[derive(Clone, Default)]
 pub struct KeyQueues(Arc<Mutex<HashMap<QueueId, Queue>>>);
@@ -37,18 +37,17 @@ struct Queue {
 struct WaitingRelay {
     key: Ed25519PublicKey,
     /// Set for the first request after a change of the key.
-    may_overlap: Option<Arc<AtomicBool>>,
+    overlap_keys: Option<OverlapKeys>,
     relay: Relay,
 }
 
 /// A request whose key differs from that of the previous one in its queue.
 pub struct KeyChange {
-    /// The previous key and the request's.
-    pub keys: [Ed25519PublicKey; 2],
+    key: Ed25519PublicKey,
     /// Of the request and the earlier ones.
     pub max_expires_at: Timestamp,
     id: QueueId,
-    may_overlap: Arc<AtomicBool>,
+    overlap_keys: OverlapKeys,
 }
 
 /// Delays the requests of other keys until it is dropped.
@@ -70,23 +69,31 @@ impl KeyQueues {
         self.update_queue(id, |queue| {
             queue.max_expires_at = queue.max_expires_at.max(expires_at);
             let previous_key = queue.waiting.back().map(|previous| previous.key).or(queue.key);
-            change = previous_key.filter(|previous_key| *previous_key != key).map(|previous_key| {
-                KeyChange {
-                    keys: [previous_key, key],
-                    max_expires_at: queue.max_expires_at,
-                    id,
-                    may_overlap: Arc::default(),
-                }
+            change = previous_key.filter(|previous_key| *previous_key != key).map(|_| KeyChange {
+                key,
+                max_expires_at: queue.max_expires_at,
+                id,
+                overlap_keys: Arc::default(),
             });
-            let may_overlap = change.as_ref().map(|change| change.may_overlap.clone());
-            queue.waiting.push_back(WaitingRelay { key, may_overlap, relay });
+            let overlap_keys = change.as_ref().map(|change| change.overlap_keys.clone());
+            queue.waiting.push_back(WaitingRelay { key, overlap_keys, relay });
         });
         change
     }
 
-    /// Runs the relay of `change` directly after the previous one, even if that still has its permit.
-    pub fn allow_overlap(&self, change: KeyChange) {
-        self.update_queue(change.id, |_| change.may_overlap.store(true, Relaxed));
+    /// Runs the relay of `change` directly after the previous one, even if that still has its permit,
+    /// provided that the previous one has one of `keys`.
+    pub fn allow_overlap(&self, change: KeyChange, keys: Vec<Ed25519PublicKey>) {
+        self.update_queue(change.id, |_| _ = change.overlap_keys.set(keys));
+    }
+
+    /// Refuses the waiting requests of the queue and the key of `change`.
+    pub fn refuse_key(&self, change: KeyChange) {
+        let mut refused = VecDeque::new();
+        self.update_queue(change.id, |queue| {
+            (refused, queue.waiting) = queue.waiting.drain(..).partition(|it| it.key == change.key);
+        });
+        refused.into_iter().for_each(|waiting| (waiting.relay)(None));
     }
 
     fn update_queue(&self, id: QueueId, update: impl FnOnce(&mut Queue)) {
@@ -97,7 +104,9 @@ impl KeyQueues {
             return;
         }
         while let Some(relay) = queues.get_mut(&id).and_then(Queue::pop_ready) {
-            MutexGuard::unlocked(&mut queues, || relay(KeyPermit { queues: self.clone(), id }));
+            MutexGuard::unlocked(&mut queues, || {
+                relay(Some(KeyPermit { queues: self.clone(), id }))
+            });
         }
         if let Entry::Occupied(mut queue) = queues.entry(id) {
             queue.get_mut().is_relaying = false;
@@ -113,7 +122,8 @@ impl Queue {
         let WaitingRelay { key, relay, .. } = self.waiting.pop_front_if(|next| {
             self.permit_count == 0
                 || self.key == Some(next.key)
-                || next.may_overlap.as_ref().is_some_and(|flag| flag.load(Relaxed))
+                || (next.overlap_keys.as_ref().and_then(|keys| keys.get()).zip(self.key))
+                    .is_some_and(|(keys, key)| keys.contains(&key))
         })?;
         self.key = Some(key);
         self.permit_count += 1;
@@ -140,17 +150,38 @@ mod tests {
             let relay = Box::new(move |permit| sender.send((index, permit)).unwrap());
             changes.push(queues.enqueue_relay((0, AccountId(0)), key, Timestamp(0), relay));
         }
-        let mut permits = Vec::new();
+        let (mut permits, keys) =
+            (Vec::new(), vec![Ed25519PublicKey([1; 32]), Ed25519PublicKey([2; 32])]);
         for (index, expected) in [(3, &[0][..]), (1, &[1, 2, 3])] {
-            queues.allow_overlap(changes[index].take().unwrap());
+            queues.allow_overlap(changes[index].take().unwrap(), keys.clone());
             let (indexes, new_permits): (Vec<_>, Vec<_>) = receiver.try_iter().unzip();
             assert_eq!(indexes, expected);
             permits.extend(new_permits);
         }
         drop(permits);
         assert_eq!(receiver.try_recv().unwrap().0, 4);
-        queues.allow_overlap(changes[4].take().unwrap());
+        queues.allow_overlap(changes[4].take().unwrap(), keys);
         assert!(queues.0.lock().is_empty());
+    }
+
+    #[test]
+    fn a_refusal_ends_only_the_waiting_requests_of_its_key() {
+        let (queues, (sender, receiver)) = (KeyQueues::default(), std::sync::mpsc::channel());
+        let mut changes = Vec::new();
+        for (index, key) in [1, 2, 2, 3, 4].into_iter().enumerate() {
+            let (sender, key) = (sender.clone(), Ed25519PublicKey([key; 32]));
+            let relay = Box::new(move |permit| sender.send((index, permit)).unwrap());
+            changes.push(queues.enqueue_relay((0, AccountId(0)), key, Timestamp(0), relay));
+        }
+        // The last may overlap with key 1, but not with key 3, which then precedes it.
+        for index in [3, 4] {
+            queues.allow_overlap(changes[index].take().unwrap(), vec![Ed25519PublicKey([1; 32])]);
+        }
+        queues.refuse_key(changes[1].take().unwrap());
+        let mut relays = Vec::from_iter(receiver.try_iter());
+        relays.sort_by_key(|(index, _)| *index);
+        let results = Vec::from_iter(relays.iter().map(|(index, it)| (*index, it.is_some())));
+        assert_eq!(results, [(0, true), (1, false), (2, false), (3, true)]);
     }
 
     #[test]

@@ -77,6 +77,17 @@ async fn find_evidence(
     }
 }
 
+/// Returns whether a current log shows that `request` has executed or ended, so that anyone may have
+/// read it there. Unless it is stale, a log that cannot tell gives `true`.
+pub async fn may_be_replay(backend: &dyn Backend, request: Request) -> bool {
+    let min_log_time = wait_for_current_log(backend).await;
+    match find_evidence(backend, request, min_log_time).await {
+        LogEvidence::Absent => false,
+        LogEvidence::Inconclusive => !backend.get_staleness().is_log_stale,
+        LogEvidence::Executed(_) | LogEvidence::Expired => true,
+    }
+}
+
 /// Returns the first ack if `request` has executed, and a definite error only if it has not.
 pub async fn resolve_failure(
     backend: &dyn Backend,

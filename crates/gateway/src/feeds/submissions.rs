@@ -64,8 +64,10 @@ impl<'a> Submissions<'a> {
             Ok(()) => self.limits.acquire_relay_permit(self.backend, &signed.request).await,
             Err(error) => Err(error),
         };
+        // A lookup cannot execute, so it need not wait for the connection's other keys.
+        let source_id = if is_expired { create_source_id() } else { self.source_id };
         let outcome = match admission {
-            Ok(permit) => relay_request(self.backend, signed, self.source_id, permit),
+            Ok(permit) => relay_request(self.backend, signed, source_id, permit),
             Err(error) => resolve_failure(self.backend, signed.request, error).boxed(),
         };
         self.answers.push(outcome.map(move |result| (encode_answer(id, result), memory)).boxed());

@@ -15,7 +15,7 @@ pub use rate::RateLimit;
 use tokio::{runtime::Handle, sync::Semaphore};
 use transactions::TransactionLimit;
 use unlisted_keys::UnlistedKeyLimit;
-pub use unlisted_keys::{RelayPermit, are_keys_listed};
+pub use unlisted_keys::{RelayPermit, is_key_unlisted, list_valid_keys};
 
 use crate::Backend;
 

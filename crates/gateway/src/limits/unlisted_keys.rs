@@ -63,8 +63,7 @@ impl UnlistedKeyLimit {
         let key = (request.account, request.public_key);
         if !self.access_cache(|keys| keys.contains(&key)) {
             // A follower that cannot tell must not stop the relay.
-            let keys = [(request.public_key, get_wall_time())];
-            if are_keys_listed(backend, request.account, &keys).await == Some(false) {
+            if is_key_unlisted(backend, request, get_wall_time()).await {
                 let message = "the gateway's ledger does not list public_key for the account, \
                     and this address has too many unanswered requests";
                 return Err(ApiError::new(ErrorCode::RateLimited, message));
@@ -87,27 +86,30 @@ impl UnlistedKeyLimit {
     }
 }
 
-/// Each of `keys` has its least `expires_at`. Returns `None` if the follower is syncing or blocked.
-pub async fn are_keys_listed(
+/// Returns the keys of `account` that are valid until `min_expiry`, or `None` if the follower is
+/// syncing or blocked.
+pub async fn list_valid_keys(
     backend: &dyn Backend,
     account: AccountId,
-    keys: &[(Ed25519PublicKey, Timestamp)],
-) -> Option<bool> {
+    min_expiry: Timestamp,
+) -> Option<Vec<Ed25519PublicKey>> {
     let selector = AccountSelector::Id(account);
     let query = Query::GetAccount { selector, min_height: Default::default() };
     match timeout(LOOKUP_TIMEOUT, backend.query(query)).await {
         Ok(Response::Account { account: Some(view), .. }) => {
-            Some(keys.iter().all(|(public_key, min_expiry)| {
-                view.owner_key == *public_key
-                    || view.trading_keys.iter().any(|key| {
-                        key.public_key == *public_key
-                            && key.expires_at.is_none_or(|time| time >= *min_expiry)
-                    })
-            }))
+            let keys = view.trading_keys.iter();
+            let keys = keys.filter(|key| key.expires_at.is_none_or(|time| time >= min_expiry));
+            Some(keys.map(|key| key.public_key).chain([view.owner_key]).collect())
         }
         Ok(Response::Error(CallError::Syncing)) | Err(_) => None,
-        Ok(_) => Some(false),
+        Ok(_) => Some(Vec::new()),
     }
+}
+
+/// Returns `false` also if the follower cannot tell.
+pub async fn is_key_unlisted(backend: &dyn Backend, request: &Request, now: Timestamp) -> bool {
+    let keys = list_valid_keys(backend, request.account, now).await;
+    keys.is_some_and(|keys| !keys.contains(&request.public_key))
 }
 
 impl RelayPermit {
