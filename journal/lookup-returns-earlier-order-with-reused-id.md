@@ -15,8 +15,8 @@
   `test_request_without_an_effect_is_not_reported_as_filled`; client
   `reports_no_earlier_order_for_a_request_that_reused_its_id`, `reports_no_earlier_order_after_several_unanswered_attempts`.
 - **Later bug:** A model tester showed that both libraries kept an attempt that a lookup had decided. After its retention, Python misjudged a new
-  attempt, and the SDK returned the earlier order. They now keep only the excluded order (`test_decided_attempt_does_not_affect_a_later_one`,
-  `a_decided_attempt_does_not_affect_a_lookup_after_its_retention`).
+  attempt, and the SDK returned the earlier order. They now keep only the excluded order. Another client can place an equal one, so after
+  `result_retention_us` an equal order is unknown (`test_decided_attempt_does_not_affect_a_later_one`, `a_late_lookup_neither_reports_nor_denies_an_excluded_order`).
 - **Regression:** A model tester showed that Python stored that exclusion even if a new request for the ID had ended during the lookup, and then
   denied the new order for good. A lookup now repeats if the ID's requests have changed (`test_request_during_a_lookup_is_not_excluded`).
 - **The late lookup:** After `result_retention_us`, both took any closed order with the ID for the unanswered request's. A closed order does not name

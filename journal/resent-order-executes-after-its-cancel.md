@@ -14,3 +14,8 @@
 - **What remains:** An old gateway that still runs can refuse a request, and have a later one execute between the lookup and the resend's execution
   (`test_resend_keeps_the_order_if_the_old_gateway_relays_after_the_lookup`, expected to fail). Resending nothing lets the old copies execute after
   the program's new requests, and holding those until the expiry blocks cancels for 10 s at each failover. A fix needs a signed sequence number that execution checks.
+- **Also analysed, not built:** A request with the later one's `request_id` and a harmless action would stop the old gateway's copy for good. But the client
+  must then sign the later request anew. If it fails in between, it has destroyed a cancel. And whoever resends the original bytes gets the harmless
+  action's result, although the order executed under another ID.
+- **Later bug:** A model tester showed that a stream forgot a request once it had any answer, even one that left the outcome unknown. Its resend then passed
+  an acked cancel-all. The stream now keeps such a request until it expires (`test_request_with_an_unknown_outcome_does_not_follow_a_later_one`).

@@ -245,9 +245,13 @@ def test_decided_attempt_does_not_affect_a_later_one(gateway, client, trader, mo
     trader.submit_action(PLACE)
     for _ in range(2):
         lose_ack(gateway, client, signed := trader.sign_actions([PLACE]))
-        for delay_us in (1, bexley.DAY_US):
-            serve_order(gateway, time_us := signed.request.expires_at + delay_us)
+        for delay_us in (1, 2):
+            serve_order(gateway, signed.request.expires_at + delay_us)
             assert client.get_order(0, 9).order is None
+        # By now, another client may have placed an equal order.
+        serve_order(gateway, time_us := signed.request.expires_at + bexley.DAY_US)
+        with pytest.raises(RequestOutcomeUnknownError, match="did not execute"):
+            client.get_order(0, 9)
         monkeypatch.setattr(client, "get_log_time", lambda time_us=time_us: time_us)
 
 
@@ -499,6 +503,33 @@ def test_requests_are_resent_after_a_second_lost_stream(gateway, client, trader,
     for signed in requests:
         client.submit_request(signed)
     assert log.executed_indexes == [0, 1, 2]
+
+
+@pytest.mark.parametrize("is_resent", [False, True])
+def test_request_with_an_unknown_outcome_does_not_follow_a_later_one(
+    gateway, client, trader, monkeypatch, is_resent
+):
+    order, cancel = trader.sign_actions([PLACE]), trader.sign_actions([bexley.CancelAll()])
+    if is_resent:
+        with run_mock_stream(monkeypatch, list), client.open_order_stream() as stream:
+            future = stream.submit_request(order)
+        assert future.exception(TIMEOUT_S)
+
+    def refuse_order(connection):
+        error = create_error("rate_limited" if is_resent else "outcome_unknown")
+        for answer, message in zip([("error", error), ("ack", ACK)], connection, strict=False):
+            message_id = json.loads(message)["id"]
+            connection.send(json.dumps({"type": answer[0], "id": message_id, "data": answer[1]}))
+        list(connection)
+
+    with run_mock_stream(monkeypatch, refuse_order), client.open_order_stream() as stream:
+        error = stream.submit_request(order).exception(TIMEOUT_S)
+        assert isinstance(error, RequestOutcomeUnknownError)
+        stream.submit_request(cancel).result(TIMEOUT_S)
+    assert stream._has_ended.wait(TIMEOUT_S)
+    gateway.routes["/requests"] = MockOrderLog([order, cancel]).answer_request
+    with pytest.raises(RequestOutcomeUnknownError, match="not resent"):
+        client.submit_request(order)
 
 
 def test_resends_of_many_accounts_share_one_lookup_stream(gateway, client, monkeypatch):

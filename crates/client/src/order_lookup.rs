@@ -45,8 +45,15 @@ enum Execution {
 #[derive(Default)]
 struct UnansweredOrders {
     attempts: BTreeMap<AttemptKey, RequestValidity>,
-    /// The closed order that a lookup excluded, because no attempt with its ID had executed.
-    earlier_orders: BTreeMap<(AccountId, ClientOrderId), OrderView>,
+    earlier_orders: BTreeMap<(AccountId, ClientOrderId), EarlierOrder>,
+}
+
+/// A closed order that a lookup excluded, because no attempt with its ID had executed.
+#[derive(Clone, Copy)]
+struct EarlierOrder {
+    view: OrderView,
+    /// After it, an equal order is likely enough to be a later one of another client.
+    excluded_until: Timestamp,
 }
 
 #[derive(Default)]
@@ -130,7 +137,7 @@ impl OrderLookups {
     fn list_attempts(
         &self,
         (account, id): (AccountId, ClientOrderId),
-    ) -> (Vec<RequestValidity>, Option<OrderView>) {
+    ) -> (Vec<RequestValidity>, Option<EarlierOrder>) {
         let UnansweredOrders { attempts, earlier_orders } = &*self.unanswered.lock();
         let attempts = attempts.range(get_attempt_range(account, id)).map(|(_, it)| *it);
         (attempts.collect(), earlier_orders.get(&(account, id)).copied())
@@ -141,7 +148,7 @@ impl OrderLookups {
         &self,
         (account, id): (AccountId, ClientOrderId),
         decided: &[RequestValidity],
-        earlier_order: Option<OrderView>,
+        earlier_order: Option<EarlierOrder>,
     ) {
         let UnansweredOrders { attempts, earlier_orders } = &mut *self.unanswered.lock();
         let remove =
@@ -150,11 +157,11 @@ impl OrderLookups {
         let is_current = decided.iter().filter_map(remove).filter(|it| it.retry_result.is_none());
         match (is_current.count(), earlier_order) {
             (0, Some(_)) => {}
-            (_, Some(view)) => {
+            (_, Some(order)) => {
                 if earlier_orders.len() >= MAX_UNRESOLVED_ORDER_COUNT {
                     earlier_orders.pop_first();
                 }
-                earlier_orders.insert((account, id), view);
+                earlier_orders.insert((account, id), order);
             }
             (_, None) => _ = earlier_orders.remove(&(account, id)),
         }
@@ -225,21 +232,27 @@ impl Client {
         let (position, order) = self.run_with_timeout(condition.into(), poll).await??;
         let placements =
             Vec::from_iter(attempts.iter().copied().filter(|it| it.action_index.is_some()));
-        let is_earlier_order = match &order {
+        let earlier_order = match order {
             Some(view) if !placements.is_empty() => {
-                self.is_earlier_order(account, position.log_height, view, &placements).await?
+                let retention_us = self.get_genesis().parameters.result_retention_us;
+                let excluded_until = position.log_time.add_us(retention_us);
+                (self.is_earlier_order(account, position.log_height, &view, &placements).await?)
+                    .then_some(EarlierOrder { view, excluded_until })
             }
-            Some(_) => order == excluded_order,
-            None => false,
+            _ => excluded_order.filter(|it| Some(it.view) == order),
         };
+        if earlier_order.is_some_and(|it| position.log_time >= it.excluded_until) {
+            let reason = "this client's request did not execute, and the closed order with its ID \
+                          may be the earlier one or an equal later one";
+            return Err(ClientError::OrderOutcomeUnknown { reason });
+        }
         if order.is_none() {
             let first_attempt =
                 attempts.iter().min_by_key(|it| (it.book_generation, it.expires_at));
             self.check_absence(position, first_attempt.copied(), called_at.elapsed()).await?;
         }
-        let earlier_order = order.filter(|_| is_earlier_order);
         self.directory.order_lookups.record_decision(key, &attempts, earlier_order);
-        Ok(order.filter(|_| !is_earlier_order))
+        Ok(order.filter(|_| earlier_order.is_none()))
     }
 
     /// Returns whether `view` is a closed order, and no request in `attempts` has executed. It fails

@@ -254,9 +254,9 @@ class Client:
             resolved = self._resolve_lookup(attempts, lookup) if attempts else lookup
             is_resting = lookup.order and lookup.order.status == "resting"
             if resolved and not (is_resting and any(can_execute(it, lookup) for it in changes)):
-                earlier = None if resolved.order else lookup.order
+                excluded = None if resolved.order else lookup
                 if not attempts or unresolved.record_decision(
-                    account, client_order_id, attempts, earlier
+                    account, client_order_id, attempts, excluded
                 ):
                     unresolved.remove_expired_changes(account, client_order_id, lookup)
                     return resolved
@@ -582,7 +582,13 @@ class Client:
         """Returns `None` while one of `attempts` can still execute."""
         order, requests = lookup.order, [signed.request for signed in attempts.requests]
         if not requests:
-            return replace(lookup, order=None) if order == attempts.earlier_order else lookup
+            if not order or order != attempts.earlier_order:
+                return lookup
+            if lookup.time_us < attempts.decided_at + self._genesis.parameters.result_retention_us:
+                return replace(lookup, order=None)
+            message = f"it did not execute, and this is an earlier or an equal later order: {order}"
+            cause = GatewayError("not_found", message)
+            raise RequestOutcomeUnknownError([order.client_order_id], cause)
         has_retry = len(requests) > 1 or attempts.retry_results
         if order and attempts.is_id_reused is False and not has_retry:
             return lookup

@@ -45,7 +45,7 @@ class OrderStream:
         """`on_error` returns the exception for the request's future.
 
         A request is not sent if `check_resend` returns its ack or raises its exception.
-        `on_end` gets the requests from the first unanswered one, before their futures fail.
+        `on_end` gets the requests from the first unresolved one, before their futures fail.
         """
         try:
             self._connection = connect_stream(url, timeout_s)
@@ -55,7 +55,7 @@ class OrderStream:
         self._check_resend = check_resend
         self._ids = itertools.count()
         self._pending: dict[int, tuple[SignedRequest, Future[RequestAck]]] = {}
-        # The requests from the oldest pending one.
+        # The requests from the oldest that is pending, or unexpired with an unknown outcome.
         self._sent: OrderedDict[int, SentRequest] = OrderedDict()
         # The log heights seen since an answer of the matchers became due, or `None` if none is.
         self._unanswered_heights: set[int] | None = None
@@ -159,14 +159,20 @@ class OrderStream:
                 self._expect_answer()
             else:
                 self._unanswered_heights = None
-            signed, future = self._remove_pending(message["id"])
-            future.set_exception(self._on_error(signed, error))
+            signed, future = self._pending[message["id"]]
+            failure = self._on_error(signed, error)
+            self._sent[message["id"]].is_unresolved = failure.code == "outcome_unknown"
+            self._remove_pending(message["id"])
+            future.set_exception(failure)
 
     def _remove_pending(self, message_id: int) -> tuple[SignedRequest, Future[RequestAck]]:
         with self._lock:
             entry = self._pending.pop(message_id)
-            while self._sent and next(iter(self._sent)) not in self._pending:
-                self._sent.popitem(last=False)
+            while self._sent:
+                oldest_id, oldest = next(iter(self._sent.items()))
+                if oldest_id in self._pending or oldest.may_be_resent():
+                    break
+                del self._sent[oldest_id]
             return entry
 
     def __enter__(self) -> Self:

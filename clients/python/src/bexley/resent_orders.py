@@ -12,9 +12,11 @@ from dataclasses import dataclass, field
 
 from .actions import Request
 from .errors import GatewayError
+from .times import UnixTime
 from .views import RequestAck
 
 _MAX_ENTRY_COUNT = 1 << 16
+_MAX_REQUEST_LIFETIME_S = 60
 # A gateway keeps relaying after a stream ends, and refuses an order 250 ms after its cancel.
 _LOOKUP_DELAY_S = 1
 _LOOKUP_LIFETIME_S = 1
@@ -29,6 +31,13 @@ class SentRequest:
     request: Request
     ack: RequestAck | None = None
     sent_at: float = field(default_factory=time.monotonic)
+    # Whether its answer was an error that leaves its outcome unknown.
+    is_unresolved: bool = False
+
+    def may_be_resent(self) -> bool:
+        """`sent_at` bounds the time while the order log's clock is ahead of the local one."""
+        is_recent = time.monotonic() - self.sent_at < _MAX_REQUEST_LIFETIME_S
+        return self.is_unresolved and is_recent and UnixTime.now() <= self.request.expires_at
 
 
 @dataclass

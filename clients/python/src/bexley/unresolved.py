@@ -30,6 +30,8 @@ class OrderAttempts:
     is_id_reused: bool | None = None
     # Set instead of `requests` once a lookup has found that none of them executed.
     earlier_order: Order | None = None
+    # The log time of that lookup.
+    decided_at: int = 0
 
     def add_request(self, signed: SignedRequest) -> "OrderAttempts":
         if signed in self.requests:
@@ -124,17 +126,20 @@ class UnresolvedRequests:
         account: int,
         client_order_id: int,
         decided: OrderAttempts,
-        earlier_order: Order | None,
+        excluded: OrderLookup | None,
     ) -> bool:
-        """Replaces `decided` by `earlier_order`, which the next lookup would also find. Returns
-        `False`, changing nothing, if a request for the order has ended since `find_by_order`."""
+        """Replaces `decided` by the order of `excluded`, which the next lookup would also find.
+        Returns `False`, changing nothing, if the entry has changed since `find_by_order`."""
         key = (account, client_order_id)
         with self._lock:
             if self._orders.get(key) != decided:
                 return False
-            del self._orders[key]
-            if earlier_order:
-                self._orders[key] = OrderAttempts(is_id_reused=True, earlier_order=earlier_order)
+            if not (excluded and excluded.order):
+                del self._orders[key]
+            elif decided.requests:
+                self._orders[key] = OrderAttempts(
+                    is_id_reused=True, earlier_order=excluded.order, decided_at=excluded.time_us
+                )
             return True
 
     def list_changes(self, account: int, client_order_id: int) -> list[Request]:

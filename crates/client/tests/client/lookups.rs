@@ -243,14 +243,15 @@ async fn start_with_closed_order(status: OrderStatus, filled_lots: u64) -> (Mock
 }
 
 #[tokio::test]
-async fn a_decided_attempt_does_not_affect_a_lookup_after_its_retention() {
+async fn a_late_lookup_neither_reports_nor_denies_an_excluded_order() {
     let (cluster, client) = start_with_closed_order(OrderStatus::Filled, 1).await;
     submit_unanswered_order(&client, 1, 0).await;
     cluster.update(|state| state.acked_requests.clear());
-    for clock_lead_s in [0, 3_600] {
-        cluster.update(|state| state.clock_lead_s = clock_lead_s);
-        assert_eq!(client.find_order(AccountId(0), ClientOrderId(0)).await, Ok(None));
-    }
+    assert_eq!(client.find_order(AccountId(0), ClientOrderId(0)).await, Ok(None));
+    // By now, another client may have placed an equal order.
+    cluster.update(|state| state.clock_lead_s = 3_600);
+    let result = client.find_order(AccountId(0), ClientOrderId(0)).await;
+    assert!(matches!(result, Err(ClientError::OrderOutcomeUnknown { .. })), "{result:?}");
     // An equal order of a later request is not the excluded one.
     cluster.set_fault(MATCHERS, Fault::None);
     create_trader_of(&cluster, &client, AccountId(0)).place_order(create_order(0)).await.unwrap();
