@@ -19,6 +19,8 @@
   `result_retention_us` an equal order is unknown (`test_decided_attempt_does_not_affect_a_later_one`, `a_late_lookup_neither_reports_nor_denies_an_excluded_order`).
 - **Regression:** A model tester showed that Python stored that exclusion even if a new request for the ID had ended during the lookup, and then
   denied the new order for good. A lookup now repeats if the ID's requests have changed (`test_request_during_a_lookup_is_not_excluded`).
+- **Later bug:** A model tester showed that the ack of a resent attempt also ended the later attempts, so its order passed for theirs. It now ends only
+  earlier ones (`test_late_ack_does_not_decide_a_later_attempt`, `a_late_ack_does_not_decide_a_later_attempt`).
 - **The late lookup:** After `result_retention_us`, both took any closed order with the ID for the unanswered request's. A closed order does not name
   its request, and the matchers have no result by then, so the outcome is now unknown, unless a retained attempt placed the order or Python generated the ID.
   That also withholds the late lookup of a chosen ID that was used once. Naming the request needs a field in the engine's snapshot, which is a

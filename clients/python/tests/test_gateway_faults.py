@@ -291,6 +291,31 @@ def test_order_with_a_forgotten_amend_is_not_reported_as_missing(
     assert [client.get_order(0, 9).order for _ in range(2)] == [None, None]
 
 
+def test_late_ack_does_not_decide_a_later_attempt(gateway, client, trader):
+    first = trader.sign_actions([PLACE])
+    later_request = replace(first.request, request_id=1, expires_at=first.request.expires_at + 1)
+    for signed in (first, replace(first, request=later_request)):
+        lose_ack(gateway, client, signed)
+    gateway.routes["/requests"] = ACK | {"results": [{"type": "order", "filled_lots": "1"}]}
+    client.submit_request(first)
+    gateway.routes["/requests"] = create_error("request_rejected")
+    serve_order(gateway, later_request.expires_at + 1)
+    assert client.get_order(0, 9).order is None
+
+
+@pytest.mark.parametrize("has_executed", [False, True])
+def test_order_is_not_excluded_after_an_unanswered_amend(gateway, client, trader, has_executed):
+    lose_ack(gateway, client, amend := trader.sign_actions([bexley.AmendTotal(9, 0, 2, 2)]))
+    lose_ack(gateway, client, requote := trader.sign_actions([bexley.Cancel(9, 0), PLACE]))
+    executed = [encode_borsh(amend).hex()] if has_executed else []
+    gateway.routes["/requests"] = lambda body: (
+        ACK if body["borsh"] in executed else create_error("request_rejected")
+    )
+    serve_order(gateway, requote.request.expires_at + 1)
+    with pytest.raises(RequestOutcomeUnknownError) if has_executed else contextlib.nullcontext():
+        assert client.get_order(0, 9).order is None
+
+
 def test_owner_command_waits_for_no_ack(gateway, trader):
     trader.submit_action(bexley.CancelAll())
     gateway.routes["/accounts/0"] = create_account(KEY.public_key)
@@ -582,6 +607,18 @@ def test_resend_asks_no_other_gateway_in_a_validator_outage(
     gateway.status = {"is_ready": False, "is_settlement_stale": True}
     client.submit_request(requests[0])
     assert not second_gateway.calls
+
+
+def test_resend_gets_its_ack_although_another_lookup_fails(gateway, client, trader, monkeypatch):
+    requests, log = lose_answers(gateway, client, trader, monkeypatch)
+    log.executed_indexes.append(0)
+
+    def answer_request(body):
+        answer = log.answer_request(body)
+        return create_error("invalid_argument") if "code" in answer else answer
+
+    gateway.routes["/requests"] = answer_request
+    assert client.submit_request(requests[0]).log_height == 1
 
 
 def test_expired_resends_share_a_failed_lookup(gateway, client, trader, monkeypatch):

@@ -108,7 +108,7 @@ impl OrderLookups {
         }
     }
 
-    /// An order that has filled or rests supersedes the other attempts with its ID.
+    /// An order that has filled or rests supersedes the attempts with its ID before `request`.
     pub fn record_ack(&self, request: &Request, ack: &RequestAck) {
         let UnansweredOrders { attempts, earlier_orders } = &mut *self.unanswered.lock();
         if attempts.is_empty() && earlier_orders.is_empty() {
@@ -124,6 +124,8 @@ impl OrderLookups {
                 continue;
             }
             earlier_orders.remove(&(request.account, id));
+            let key = (request.account, id, request.expires_at, request.request_id);
+            let range = if attempts.contains_key(&key) { *range.start()..=key } else { range };
             let removed = attempts.extract_if(range, |_, attempt| {
                 // A rejection does not replace the record of an accepted order.
                 attempt.retry_result = attempt.retry_result.filter(Result::is_ok).or(Some(*result));
@@ -230,13 +232,11 @@ impl Client {
         };
         let condition = "the order log, which is halted or cut off, to reach this machine's time";
         let (position, order) = self.run_with_timeout(condition.into(), poll).await??;
-        let placements =
-            Vec::from_iter(attempts.iter().copied().filter(|it| it.action_index.is_some()));
         let earlier_order = match order {
-            Some(view) if !placements.is_empty() => {
+            Some(view) if attempts.iter().any(|it| it.action_index.is_some()) => {
                 let retention_us = self.get_genesis().parameters.result_retention_us;
                 let excluded_until = position.log_time.add_us(retention_us);
-                (self.is_earlier_order(account, position.log_height, &view, &placements).await?)
+                (self.is_earlier_order(account, position.log_height, &view, &attempts).await?)
                     .then_some(EarlierOrder { view, excluded_until })
             }
             _ => excluded_order.filter(|it| Some(it.view) == order),
@@ -271,7 +271,9 @@ impl Client {
         let mismatch = Err(ClientError::OrderOutcomeUnknown { reason });
         // A retry that did nothing can replace the record of an attempt that filled.
         let (mut has_executed, mut is_ineffective) = (false, false);
-        for attempt in attempts.iter().rev() {
+        let (placements, changes): (Vec<_>, Vec<&_>) =
+            attempts.iter().partition(|it| it.action_index.is_some());
+        for attempt in placements.into_iter().rev() {
             let result = match self.read_execution(account, log_height, *attempt).await? {
                 // The ack is of a different request with the same `request_id`.
                 Execution::At(_, None) => {
@@ -294,7 +296,17 @@ impl Client {
                 (has_executed, is_ineffective) = (true, is_ineffective || is_match);
             }
         }
-        if has_executed && !is_ineffective { mismatch } else { Ok(!has_executed) }
+        if has_executed {
+            return if is_ineffective { Ok(false) } else { mismatch };
+        }
+        for change in changes {
+            if self.read_execution(account, log_height, *change).await? != Execution::Absent {
+                let reason =
+                    "no order was placed, but an amend or cancel may have closed an earlier one";
+                return Err(ClientError::OrderOutcomeUnknown { reason });
+            }
+        }
+        Ok(true)
     }
 
     async fn read_execution(

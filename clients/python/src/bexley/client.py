@@ -247,14 +247,17 @@ class Client:
             lookup = decode_json(views.OrderLookup, body)
             changes = unresolved.list_changes(account, client_order_id)
             if not lookup.order:
-                for request in changes:
-                    self._check_retention(request, lookup)
+                for signed in changes:
+                    self._check_retention(signed.request, lookup)
             if not attempts:
                 self._check_generation(account, client_order_id, lookup)
             resolved = self._resolve_lookup(attempts, lookup) if attempts else lookup
             is_resting = lookup.order and lookup.order.status == "resting"
-            if resolved and not (is_resting and any(can_execute(it, lookup) for it in changes)):
-                excluded = None if resolved.order else lookup
+            excluded = lookup if resolved and lookup.order and not resolved.order else None
+            has_live_change = any(can_execute(it.request, lookup) for it in changes)
+            if resolved and not (has_live_change and (is_resting or excluded)):
+                if excluded and attempts and attempts.requests:
+                    self._check_unchanged(changes, attempts, lookup)
                 if not attempts or unresolved.record_decision(
                     account, client_order_id, attempts, excluded
                 ):
@@ -506,6 +509,8 @@ class Client:
                 signed.request, fetch_acks, lambda: self._clock.get_log_time()
             )
         except GatewayError as error:
+            if ack := self._resent_orders.find_ack(signed.request):
+                return ack
             raise self._record_request_error(signed, error) from None
 
     def _fetch_acks(self, requests: list[Request]) -> None:
@@ -564,7 +569,8 @@ class Client:
             self._schedules.record_failure(request, self._book_generation)
         if error.code in _AMBIGUOUS_ERROR_CODES:
             self.unresolved_requests.add_request(signed)
-        if request in self.unresolved_requests:
+        # Another request's lookup may have found its ack.
+        if request in self.unresolved_requests or self._resent_orders.find_ack(request):
             return RequestOutcomeUnknownError(request.list_client_order_ids(), error)
         return error
 
@@ -653,17 +659,32 @@ class Client:
             raise mismatch
         return not has_executed
 
+    def _check_unchanged(
+        self, changes: list[SignedRequest], absent: OrderAttempts, lookup: views.OrderLookup
+    ) -> None:
+        """Raises if one of the expired `changes` may have closed the order of `lookup`."""
+        for signed in (it for it in changes if it not in absent.requests):
+            self._check_retention(signed.request, lookup)
+            if self._fetch_retained_ack(signed):
+                message = f"an amend or cancel executed, but no order was placed: {lookup.order}"
+                cause = GatewayError("not_found", message)
+                raise RequestOutcomeUnknownError(signed.request.list_client_order_ids(), cause)
+
+    def _fetch_retained_ack(self, expired: SignedRequest) -> views.RequestAck | None:
+        """A resend of an expired request executes nothing, and gets its retained ack."""
+        try:
+            return self._retry_call(lambda: self._post_request(expired, _LAST_ATTEMPT_TIMEOUT_S))
+        except GatewayError as error:
+            if error.code in _DEFINITE_ERROR_CODES:
+                return None
+            order_ids = expired.request.list_client_order_ids()
+            raise RequestOutcomeUnknownError(order_ids, error) from error
+
     def _fetch_order_results(
         self, expired: SignedRequest, order_id: int
     ) -> list[views.ActionResult]:
-        """A resend of an expired request executes nothing, and gets its retained ack."""
-        try:
-            ack = self._retry_call(lambda: self._post_request(expired, _LAST_ATTEMPT_TIMEOUT_S))
-        except GatewayError as error:
-            if error.code in _DEFINITE_ERROR_CODES:
-                return []
-            order_ids = expired.request.list_client_order_ids()
-            raise RequestOutcomeUnknownError(order_ids, error) from error
+        if not (ack := self._fetch_retained_ack(expired)):
+            return []
         return [
             result
             for action, result in zip(expired.request.actions, ack.results, strict=False)

@@ -150,6 +150,11 @@ class ResentOrders:
                 group.requests[index].ack = ack
                 group.min_resend_index = max(group.min_resend_index, index)
 
+    def find_ack(self, request: Request) -> RequestAck | None:
+        with self._lock:
+            entries = self._entries.get(_get_key(request), [])
+            return next(filter(None, (group.requests[index].ack for group, index in entries)), None)
+
     def check_resend(
         self,
         request: Request,

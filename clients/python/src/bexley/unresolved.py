@@ -2,7 +2,6 @@
 
 import threading
 from collections import OrderedDict
-from collections.abc import Mapping
 from dataclasses import dataclass, field, replace
 from typing import TypeVar
 
@@ -25,7 +24,7 @@ class OrderAttempts:
     # Whether `requests` lacks some between its first and its last.
     is_truncated: bool = False
     # By `request_id`, the result of a later request in which the order neither filled nor rested.
-    retry_results: Mapping[int, ActionResult] = field(default_factory=dict)
+    retry_results: dict[int, ActionResult] = field(default_factory=dict)
     # Whether an earlier order had the same ID, or `None` if this client cannot tell.
     is_id_reused: bool | None = None
     # Set instead of `requests` once a lookup has found that none of them executed.
@@ -41,11 +40,20 @@ class OrderAttempts:
             del requests[1]
         return replace(self, requests=tuple(requests), is_truncated=self.is_truncated or is_full)
 
-    def add_retry_result(self, result: ActionResult) -> "OrderAttempts":
-        """A rejection does not replace the record of an accepted order."""
+    def apply_result(self, request: Request, result: ActionResult) -> "OrderAttempts":
+        """An order that has filled or rests supersedes the attempts before its `request`."""
+        request_ids = [it.request.request_id for it in self.requests]
+        index = [*request_ids, request.request_id].index(request.request_id)
+        earlier, later = self.requests[:index], self.requests[index + 1 :]
+        if result.filled_lots or result.resting_lots:
+            earlier = ()
+        # A rejection does not replace the record of an accepted order.
         accepted = {key: it for key, it in self.retry_results.items() if it.type != "error"}
-        results = {it.request.request_id: result for it in self.requests}
-        return replace(self, retry_results=results | accepted)
+        results = self.retry_results | {it.request.request_id: result for it in earlier} | accepted
+        is_id_reused = True if later else self.is_id_reused
+        return replace(
+            self, requests=earlier + later, retry_results=results, is_id_reused=is_id_reused
+        )
 
 
 def can_execute(request: Request, lookup: OrderLookup) -> bool:
@@ -94,7 +102,6 @@ class UnresolvedRequests:
                 _store_entry(self._order_changes, key, changes.add_request(signed))
 
     def record_ack(self, request: Request, ack: RequestAck) -> None:
-        """An order that has filled or rests supersedes the other attempts with its ID."""
         with self._lock:
             self._requests.pop((request.account, request.request_id), None)
             for action, result in zip(request.actions, ack.results, strict=False):
@@ -103,13 +110,8 @@ class UnresolvedRequests:
                 key = (request.account, action.client_order_id)
                 _store_entry(self._acked_orders, key, True)
                 attempts = self._orders.pop(key, None)
-                if not attempts or result.filled_lots or result.resting_lots:
-                    continue
-                others = tuple(
-                    it for it in attempts.requests if it.request.request_id != request.request_id
-                )
-                if others:
-                    self._orders[key] = replace(attempts, requests=others).add_retry_result(result)
+                if attempts and (attempts := attempts.apply_result(request, result)).requests:
+                    self._orders[key] = attempts
 
     def find_by_order(self, account: int, client_order_id: int) -> OrderAttempts | None:
         with self._lock:
@@ -142,10 +144,10 @@ class UnresolvedRequests:
                 )
             return True
 
-    def list_changes(self, account: int, client_order_id: int) -> list[Request]:
+    def list_changes(self, account: int, client_order_id: int) -> list[SignedRequest]:
         """Returns the unresolved requests that amend or cancel the order."""
         changes = self._order_changes.get((account, client_order_id), OrderAttempts())
-        return [signed.request for signed in changes.requests if signed.request in self]
+        return [signed for signed in changes.requests if signed.request in self]
 
     def remove_expired_changes(
         self, account: int, client_order_id: int, lookup: OrderLookup

@@ -292,6 +292,37 @@ async fn an_absence_is_unknown_after_the_retention_of_an_amend() {
     }
 }
 
+#[tokio::test]
+async fn an_order_is_not_excluded_after_an_unanswered_amend_has_executed() {
+    let (cluster, client) = start_with_closed_order(OrderStatus::Filled, 1).await;
+    let (client_order_id, market) = (ClientOrderId(0), MarketId(0));
+    let amend = Action::Amend { client_order_id, market, price_ticks: 2, quantity_lots: 2 };
+    submit_unanswered_action(&client, amend, 1, 0).await;
+    submit_unanswered_order(&client, 2, 0).await;
+    cluster.update(|state| state.acked_requests = vec![(0, AccountId(0), 1)]);
+    let result = client.find_order(AccountId(0), client_order_id).await;
+    assert!(matches!(result, Err(ClientError::OrderOutcomeUnknown { .. })), "{result:?}");
+    cluster.update(|state| state.acked_requests.clear());
+    assert_eq!(client.find_order(AccountId(0), client_order_id).await, Ok(None));
+}
+
+#[tokio::test]
+async fn a_late_ack_does_not_decide_a_later_attempt() {
+    let (cluster, client) = start_with_closed_order(OrderStatus::Filled, 1).await;
+    let mut first = create_request(0, 1);
+    (first.request.actions, first.request.expires_at) =
+        (vec![Action::Place(create_order(0))], get_wall_time());
+    let submit_first = async |expected_error| {
+        while client.submit_request(first.clone()).await.err() != expected_error {}
+    };
+    limit_time(submit_first(Some(SubmitError::Timeout))).await;
+    submit_unanswered_order(&client, 2, 0).await;
+    cluster.set_fault(MATCHERS, Fault::None);
+    limit_time(submit_first(None)).await;
+    cluster.update(|state| state.acked_requests = vec![(0, AccountId(0), 1)]);
+    assert_eq!(client.find_order(AccountId(0), ClientOrderId(0)).await, Ok(None));
+}
+
 /// Looks an order up whose `gtc` retry self-trade prevention cancelled without a fill.
 async fn find_after_self_trade_retry(
     first_effect: Option<OrderEffect>,
