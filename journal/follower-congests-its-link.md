@@ -11,3 +11,15 @@
   A lost link still causes a replacement at once.
 - **Tests:** That seed (`BEXLEY_SCRIPT_SEED=5`); replica `keeps_a_silent_publisher_while_a_former_ones_announcements_arrive`,
   `a_response_to_one_of_two_equal_requests_is_not_measured`.
+
+## A relapse once the follower was ready
+
+- **Found by:** an independent model tester, on real processes whose link had 1.5 times the steady traffic.
+- **Symptom:** After an outage of 15 s, the lag fell to 4 s and rose to 14 s again, for over two minutes in about half of the runs.
+- **Cause:** A node is ready at a lag of 7 s, and subscribed from then on. Announcements took two thirds of the link, so the histories fell behind, and
+  announcements over 128 blocks ahead were dropped on arrival.
+- **Fix:** A follower that is catching up subscribes once a history has reached the tip within 0.5 s. With the tester's script, the lag then rose again in
+  none of six runs, against three of six beside them.
+- **First attempt:** It waited only for a history that reached the tip. That one takes up to 3 s, which left a gap that caused the same relapse.
+- **Cost:** Over a round trip of more than 0.5 s, a follower that was far behind keeps polling until a history is empty, which adds up to a round trip to its lag.
+- **Test:** Replica `a_ready_follower_subscribes_only_once_its_histories_are_fast`.

@@ -175,7 +175,9 @@ impl<A: Application> Chain<A> {
         self.history.poll_repair(context, &self.state, application);
         self.synchronizer.poll_continuation(context, &self.state);
         self.backlog.begin_fetch_round();
-        let is_in_bulk_transfer = self.synchronizer.is_in_bulk_transfer(context.now, &self.state);
+        let is_follower = self.voter.get_committee().is_none();
+        let is_in_bulk_transfer =
+            self.synchronizer.poll_bulk_transfer(context.now, &self.state, is_follower);
         if !self.commit_next_block(context, application) {
             self.poll_proposals(context, application);
             if !is_in_bulk_transfer {
@@ -185,7 +187,7 @@ impl<A: Application> Chain<A> {
         } else if !self.is_executor_full() {
             context.schedule_poll(context.now);
         }
-        if self.voter.get_committee().is_none() && !is_in_bulk_transfer {
+        if is_follower && !is_in_bulk_transfer {
             self.synchronizer.poll_subscription(context, &self.state);
         }
         self.checkpoints.poll::<A>(context);

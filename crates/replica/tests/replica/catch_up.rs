@@ -61,3 +61,47 @@ fn stops_before_the_first_block_of_rules_that_it_lacks() {
     let expected = format!("block 3 executes under rules version {}", activation.version);
     assert!(node.stop_reason.unwrap().starts_with(&expected));
 }
+
+/// On a slow link, announcements would leave too little bandwidth for the remaining histories.
+#[test]
+fn a_ready_follower_subscribes_only_once_its_histories_are_fast() {
+    const SLOW_US: u64 = SECOND_US * 11 / 10;
+    let mut chain = create_chain();
+    let mut node = start_matcher(&chain);
+    let blocks: Vec<_> = (0..8).map(|_| chain.commit_block(1, &[], &[]).unwrap()).collect();
+    // Answers the next request for blocks, and returns whether the node has subscribed meanwhile.
+    let send_history = |node: &mut TestNode, last_height: usize, tip_height: usize, latency_us| {
+        let SettlementBlock { block, proof, .. } = blocks[tip_height - 1].clone();
+        let tip = Some(ProvenBlock { block, proof });
+        loop {
+            let request = node.messages.drain(..).find_map(|(peer, message)| match message {
+                PeerMessage::Settlement(ChainMessage::GetHistory { from_height }) => {
+                    Some((peer, from_height))
+                }
+                _ => None,
+            });
+            let Some((peer, from_height)) = request else {
+                node.advance_time(SECOND_US / 100);
+                continue;
+            };
+            node.advance_time(latency_us);
+            let has_subscribed = node.messages.iter().any(|(_, message)| {
+                matches!(message, PeerMessage::Settlement(ChainMessage::Subscribe { .. }))
+            });
+            let requested = blocks[..last_height].iter().skip(from_height.0 as usize - 1);
+            let encoded_blocks = requested.map(encode_value).collect();
+            let history = ChainMessage::History { from_height, encoded_blocks, tip: tip.clone() };
+            node.receive_message(peer, &PeerMessage::Settlement(history));
+            if from_height != BlockHeight(u64::MAX) {
+                assert_eq!(node.get_status().settlement.height.0, last_height as u64);
+                return has_subscribed;
+            }
+        }
+    };
+    send_history(&mut node, 2, 5, 0);
+    assert!(!send_history(&mut node, 5, 5, SLOW_US));
+    assert!(node.replica.get_readiness().is_settlement_ready);
+    assert!(!send_history(&mut node, 6, 6, SLOW_US), "the follower subscribed too early");
+    send_history(&mut node, 7, 7, 0);
+    assert!(send_history(&mut node, 8, 8, SLOW_US), "the follower has not subscribed");
+}

@@ -128,7 +128,7 @@ pub fn seal_first_epoch(chain: &mut TestChain, node: &mut TestNode, last_block: 
 
 /// A node that is in no committee.
 pub struct TestNode {
-    replica: Box<dyn Replica>,
+    pub replica: Box<dyn Replica>,
     store: Arc<MemoryStore>,
     now: Now,
     /// Each sent message, once per recipient.

@@ -27,6 +27,8 @@ pub(super) const TIP_REQUEST_HEIGHT: BlockHeight = BlockHeight(u64::MAX);
 const MAX_COMMIT_AGE_US: u64 = 2 * SECOND_US;
 /// A catch-up counts as in progress for this long after a history that ends below its peer's tip.
 const PROGRESS_TIMEOUT_US: u64 = 10 * SECOND_US;
+/// While a slower history arrives, more blocks become final than a link can fetch beside announcements.
+const MAX_FAST_HISTORY_US: u64 = 500 * MILLISECOND_US;
 /// After this many requests without a commit, half of the next ones go to the fallback peers.
 const FALLBACK_REQUEST_COUNT: u32 = 4;
 /// Limits the f + 1 responders of `get_contact_time`, because requests leave one at a time.
@@ -46,6 +48,8 @@ pub(super) struct CatchUp {
     partial_history: Option<RangeInclusive<BlockHeight>>,
     /// The arrival time of the last history, if its peer has more.
     partial_history_at: Option<MonotonicTime>,
+    /// The arrival time of the last history, if it had blocks and took over `MAX_FAST_HISTORY_US`.
+    slow_history_at: Option<MonotonicTime>,
     is_urgent: bool,
     prefers_archive: bool,
     /// A follower's sync peers may all have left their committee and stopped.
@@ -129,6 +133,14 @@ impl CatchUp {
 
     pub fn is_in_progress(&self, now: MonotonicTime) -> bool {
         self.partial_history_at.is_some_and(|it| now.get_us_since(it) < PROGRESS_TIMEOUT_US)
+    }
+
+    /// Returns whether the last history was slow. If so, the next request does not wait for commits to stall.
+    pub fn continue_after_slow_history(&mut self, now: MonotonicTime) -> bool {
+        let is_slow =
+            self.slow_history_at.is_some_and(|it| now.get_us_since(it) < PROGRESS_TIMEOUT_US);
+        self.is_urgent |= is_slow;
+        is_slow
     }
 
     /// Returns whether a tip that was requested at `min_time` or later has been processed. If not, the
@@ -239,6 +251,8 @@ impl CatchUp {
         if request.is_some() {
             self.is_unanswered = false;
             let sent_at = self.requests.get_answered_request_time();
+            let is_slow = now.get_us_since(sent_at) > MAX_FAST_HISTORY_US;
+            self.slow_history_at = (is_slow && !history.encoded_blocks.is_empty()).then_some(now);
             if !state.fallback_peers.contains(&sender) {
                 self.tip_requested_at = self.tip_requested_at.max(Some(sent_at));
             }

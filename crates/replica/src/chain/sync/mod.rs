@@ -63,6 +63,7 @@ pub(super) struct Synchronizer<A> {
     invalid_proofs: Budget<NodeKey>,
     /// Whether this node, while it follows without voting, needs payloads with announcements.
     subscribes_to_payloads: bool,
+    is_in_bulk_transfer: bool,
     policy: SyncPolicy,
     application: PhantomData<A>,
 }
@@ -77,6 +78,7 @@ impl<A: Application> Synchronizer<A> {
             announcements_in_flight: Vec::new(),
             invalid_proofs: Budget::new(INVALID_PROOFS_PER_SECOND),
             subscribes_to_payloads: true,
+            is_in_bulk_transfer: false,
             policy: SyncPolicy::default(),
             application: PhantomData,
         }
@@ -134,10 +136,20 @@ impl<A: Application> Synchronizer<A> {
 
     /// Returns whether histories or a snapshot are bringing a syncing node up to date. Announcements
     /// and pulls would deliver the same blocks again, and take the link's bandwidth from them.
-    pub fn is_in_bulk_transfer(&self, now: MonotonicTime, state: &ChainState) -> bool {
-        state.lifecycle != Lifecycle::Ready
-            && (self.catch_up.is_in_progress(now)
-                || self.download.as_ref().is_some_and(Download::is_active))
+    /// A follower is ready some seconds behind the tip, and continues until the histories are short.
+    pub fn poll_bulk_transfer(
+        &mut self,
+        now: MonotonicTime,
+        state: &ChainState,
+        is_follower: bool,
+    ) -> bool {
+        let is_unfinished = self.catch_up.is_in_progress(now)
+            || self.download.as_ref().is_some_and(Download::is_active);
+        self.is_in_bulk_transfer = match is_follower && self.is_in_bulk_transfer {
+            true => is_unfinished || self.catch_up.continue_after_slow_history(now),
+            false => is_unfinished && state.lifecycle != Lifecycle::Ready,
+        };
+        self.is_in_bulk_transfer
     }
 
     /// Only a node that is in no committee subscribes.
