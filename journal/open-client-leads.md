@@ -5,6 +5,9 @@ Model testers named these without running them.
 - **`ExpiryTooFar` could reorder a key's requests.** It was read, not reproduced. The SDK treats it like an invalid key, and ends a request that
   failed in the log once its successor has an ack. A reorder needs a block that is dated before the request's admission, a lifetime within that
   difference of 60 s, and a matcher that then fails before it answers. The clients sign for 10 s.
+- **A request with an invalid signature can get a retained ack.** It was reproduced on a real matcher. After its expiry, a copy of an executed request with a damaged
+  signature got that request's ack, and before it `InvalidSignature`. A matcher answers what it must inspect before it checks the signature. Nothing executes, a valid
+  request with that ID gets the same ack, and `GetRequestAck` returns it to anyone. A check would only let replays cost a signature each.
 - **The adapter prices a `MARKET` order from one matcher's book.** It was read, not reproduced, since it needs a matcher that lies. A false book
   can move the cap as far as the price band, and enlarge a sell by `quoteOrderQty`. f + 1 matchers rarely agree on a busy book, so requiring
   that would refuse ordinary orders.

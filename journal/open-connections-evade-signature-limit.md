@@ -1,10 +1,15 @@
-# Many connections of one address evade its limit on invalid signatures (open)
+# Many connections of one address evaded its limit on invalid signatures
 
 - **Found by:** an independent model tester.
 - **Symptom:** With 6,000 connections that each sent 256 invalid requests every 8.5 s, a matcher refused 87 of 95 other orders as
   `Overloaded`. Cancels still executed.
-- **Cause:** Only a connection that is charged pauses, and for at most 8 s, so each gets one burst in that time.
-- **Why it is open:** Two fixes were rejected without being built. Pausing every connection of the address would let one client stop its
-  neighbors' cancels, which `pauses_the_cause_and_its_reconnections_but_no_other_connection` forbids. A longer pause, or closing the
-  connection, leaves each new connection its first burst. A lower `max_client_connections_per_address` bounds the rate.
-- **Test:** `many_connections_of_one_address_share_its_limit` is an expected failure.
+- **Cause:** Only a connection that is charged pauses, and for at most 8 s, so each got one burst in that time.
+- **Fix:** While an address has a backlog of invalid signatures, each of its connections may have one pending request, and one more for each of its acks.
+  An invalid signature takes one back. With 4,000 connections, a real matcher then checked 10,144 invalid requests instead of 577,020, and refused
+  none of 162 other orders instead of 20 of 59.
+- **Rejected:** Pausing every connection of the address would let one client stop its neighbors' cancels. A longer pause, or closing the
+  connection, leaves each new connection its first burst.
+- **Cost:** Beside such a flood, a connection without acks needs a few round trips to fill its pipeline. Each request takes two more uncontended locks.
+- **Limit:** What the node reads before it has found the first 32 invalid signatures is not limited.
+- **Tests:** Node `many_connections_of_one_address_share_its_limit`, `acks_raise_a_connections_limit_until_its_address_recovers` and
+  `an_address_with_invalid_signatures_gets_one_request_per_connection_until_an_ack`.

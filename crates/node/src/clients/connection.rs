@@ -93,6 +93,12 @@ impl CallHandler<'_> {
                 outcome => break outcome,
             };
             let is_request = self.handle_frame(&frame);
+            if is_request && self.throttle.add_request() {
+                let request = self.queries.pop();
+                self.submit_queries();
+                self.throttle.wait_for_request_capacity().await;
+                self.queries.extend(request);
+            }
             group_bytes += size_of_val(&frame) + frame.len();
             // One buffer can hold thousands of other frames, and each may cause a pause.
             if !(is_request && reader.has_buffered_frame()) {
@@ -147,7 +153,10 @@ impl CallHandler<'_> {
             }
             Call::Query(query) => {
                 let (outbox, throttle) = (self.sender.outbox.clone(), self.throttle.clone());
-                self.queries.push((query, Destination::Connection { outbox, throttle, call_id }));
+                self.queries.push((
+                    query,
+                    Destination::Connection { outbox, throttle, call_id, is_request },
+                ));
             }
             Call::Subscribe(subscription) => {
                 let outcome = self.subscriptions.start_subscription(

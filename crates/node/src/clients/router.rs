@@ -17,26 +17,40 @@ use bexley_types::{
 use parking_lot::Mutex;
 use tokio::{sync::oneshot, time::Instant};
 
-use super::{Outbox, Throttle, throttle::find_wasted_cost};
+use super::{
+    Outbox, Throttle,
+    throttle::{RequestOutcome, find_wasted_cost},
+};
 use crate::{LimitSettings, NodeRole, context::NodeContext, disk_space::DiskSpaceMonitor};
 
 /// The `connection_id` of paced reads and of queries from within the process, which have only the node-wide limit.
 pub(crate) const LOCAL_CONNECTION_ID: u64 = 0;
 
 pub(crate) enum Destination {
-    Connection { outbox: Arc<Outbox>, throttle: Arc<Throttle>, call_id: u64 },
+    Connection { outbox: Arc<Outbox>, throttle: Arc<Throttle>, call_id: u64, is_request: bool },
     Local(oneshot::Sender<Response>),
 }
 
 impl Destination {
     fn send_response(self, response: Response, received_at: Instant, wasted_cost: Option<usize>) {
         match self {
-            Self::Connection { outbox, throttle, call_id } => match wasted_cost {
-                Some(cost) => {
-                    throttle.send_charged_response(&outbox, (call_id, received_at), cost, response);
+            Self::Connection { outbox, throttle, call_id, is_request } => {
+                let outcome = RequestOutcome::new(&response, wasted_cost.is_some());
+                match wasted_cost {
+                    Some(cost) => {
+                        throttle.send_charged_response(
+                            &outbox,
+                            (call_id, received_at),
+                            cost,
+                            response,
+                        );
+                    }
+                    None => outbox.push_response(call_id, &response),
                 }
-                None => outbox.push_response(call_id, &response),
-            },
+                if is_request {
+                    throttle.finish_request(outcome);
+                }
+            }
             // The caller may have stopped waiting.
             Self::Local(sender) => _ = sender.send(response),
         }

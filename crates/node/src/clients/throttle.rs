@@ -3,6 +3,9 @@
 //! Each adds to its address's backlog. Their answers are then delayed, which slows a client that
 //! waits for them and delays no other call, so a gateway's users do not suffer for each other. If the
 //! backlog still grows, the node stops reading the connections that added to it, and new ones.
+//!
+//! A connection sends a whole burst before its first answer pauses it. So while an address has sent many
+//! invalid signatures, each of its connections may have only one pending request more than it has had acks.
 
 use std::{collections::HashMap, net::IpAddr, sync::Arc, time::Duration};
 
@@ -13,7 +16,8 @@ use bexley_types::{
 use parking_lot::Mutex;
 use tokio::{
     runtime::Handle,
-    time::{Instant, sleep_until},
+    sync::Notify,
+    time::{Instant, sleep_until, timeout},
 };
 
 use super::Outbox;
@@ -30,28 +34,56 @@ const MAX_BACKLOG: Duration = Duration::from_secs(10);
 /// An invalid signature makes its whole group of checks cost four times as much.
 const INVALID_SIGNATURE_COST: usize = 1_024;
 
-/// The time at which each address's backlog is empty.
 #[derive(Default)]
-pub(super) struct AddressBacklogs(Mutex<BacklogTable>);
+pub(super) struct AddressBacklogs {
+    total: Mutex<BacklogTable>,
+    /// Counts only the requests with an invalid signature.
+    invalid_requests: Mutex<BacklogTable>,
+}
 
+/// The time at which each address's backlog is empty.
 #[derive(Default)]
 struct BacklogTable {
     drained_at: HashMap<IpAddr, Instant>,
     length_after_cleanup: usize,
 }
 
-impl AddressBacklogs {
-    fn add_cost(&self, source: IpAddr, cost: usize, now: Instant) -> Duration {
-        let mut table = self.0.lock();
-        if table.drained_at.len() > 2 * table.length_after_cleanup {
-            table.drained_at.retain(|_, drained_at| *drained_at > now);
-            table.length_after_cleanup = table.drained_at.len();
+impl BacklogTable {
+    fn add_cost(&mut self, source: IpAddr, cost: usize, now: Instant) -> Duration {
+        if self.drained_at.len() > 2 * self.length_after_cleanup {
+            self.drained_at.retain(|_, drained_at| *drained_at > now);
+            self.length_after_cleanup = self.drained_at.len();
         }
-        let drained_at = table.drained_at.entry(source).or_insert(now);
+        let drained_at = self.drained_at.entry(source).or_insert(now);
         let added = Duration::from_secs(cost as u64) / COST_PER_SECOND;
         let backlog = (drained_at.saturating_duration_since(now) + added).min(MAX_BACKLOG);
         *drained_at = now + backlog;
         backlog
+    }
+}
+
+#[derive(Default)]
+struct RequestCounts {
+    pending: usize,
+    /// The acks of executed requests, less the invalid signatures.
+    credit: usize,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum RequestOutcome {
+    Executed,
+    InvalidSignature,
+    Other,
+}
+
+impl RequestOutcome {
+    /// `is_wasted` tells a replay from an execution.
+    pub(super) fn new(response: &Response, is_wasted: bool) -> Self {
+        match response {
+            Response::Request(Ok(_)) if !is_wasted => Self::Executed,
+            Response::Request(Err(RequestError::InvalidSignature)) => Self::InvalidSignature,
+            _ => Self::Other,
+        }
     }
 }
 
@@ -60,6 +92,8 @@ pub(crate) struct Throttle {
     backlogs: Arc<AddressBacklogs>,
     pub source: IpAddr,
     paused_until: Mutex<Instant>,
+    requests: Mutex<RequestCounts>,
+    request_answered: Notify,
     runtime: Handle,
 }
 
@@ -67,7 +101,8 @@ impl Throttle {
     /// A new connection starts with its address's pause, so reconnecting evades nothing.
     pub(super) fn new(backlogs: Arc<AddressBacklogs>, source: IpAddr) -> Self {
         let (paused_until, runtime) = (Mutex::new(Instant::now()), Handle::current());
-        let throttle = Self { backlogs, source, paused_until, runtime };
+        let (requests, request_answered) = Default::default();
+        let throttle = Self { backlogs, source, paused_until, requests, request_answered, runtime };
         throttle.add_cost(0);
         throttle
     }
@@ -75,7 +110,7 @@ impl Throttle {
     /// Returns the delay of the answer.
     fn add_cost(&self, cost: usize) -> Duration {
         let now = Instant::now();
-        let backlog = self.backlogs.add_cost(self.source, cost, now);
+        let backlog = self.backlogs.total.lock().add_cost(self.source, cost, now);
         *self.paused_until.lock() = now + backlog.saturating_sub(PAUSE_BACKLOG);
         backlog.saturating_sub(FREE_BACKLOG).min(MAX_ANSWER_DELAY)
     }
@@ -89,6 +124,46 @@ impl Throttle {
         if paused_until > Instant::now() {
             sleep_until(paused_until).await;
         }
+    }
+
+    /// Counts a pending request. Returns whether it must `wait_for_request_capacity` before its submission.
+    pub(super) fn add_request(&self) -> bool {
+        self.requests.lock().pending += 1;
+        self.find_request_delay().is_some()
+    }
+
+    /// Returns how long the newest request waits, unless an earlier one is answered.
+    fn find_request_delay(&self) -> Option<Duration> {
+        let RequestCounts { pending, credit } = *self.requests.lock();
+        if pending <= credit + 1 {
+            return None;
+        }
+        let backlog =
+            self.backlogs.invalid_requests.lock().add_cost(self.source, 0, Instant::now());
+        (backlog > PAUSE_BACKLOG).then(|| backlog - PAUSE_BACKLOG)
+    }
+
+    pub(super) async fn wait_for_request_capacity(&self) {
+        while let Some(delay) = self.find_request_delay() {
+            _ = timeout(delay, self.request_answered.notified()).await;
+        }
+        self.wait_until_readable().await;
+    }
+
+    /// Ends a pending request. It follows any charge, so that a waiting request sees the pause.
+    pub(super) fn finish_request(&self, outcome: RequestOutcome) {
+        let mut counts = self.requests.lock();
+        counts.pending -= 1;
+        match outcome {
+            RequestOutcome::Executed => counts.credit += 1,
+            RequestOutcome::InvalidSignature => {
+                counts.credit = counts.credit.saturating_sub(1);
+                let mut table = self.backlogs.invalid_requests.lock();
+                table.add_cost(self.source, INVALID_SIGNATURE_COST, Instant::now());
+            }
+            RequestOutcome::Other => {}
+        }
+        self.request_answered.notify_one();
     }
 
     /// Charges `cost` for a call that executed nothing, and answers it now or later.
@@ -136,7 +211,6 @@ pub(super) fn find_wasted_cost(
 #[cfg(test)]
 mod tests {
     use bexley_types::RequestAck;
-    use tokio::time::timeout;
 
     use super::*;
 
@@ -178,16 +252,37 @@ mod tests {
         );
     }
 
-    /// A known issue: see `journal/open-connections-evade-signature-limit.md`.
+    /// Submits up to 256 requests without waiting, answers them, and returns their count.
+    fn submit_burst(throttle: &Throttle, outcome: RequestOutcome) -> usize {
+        let submitted_count = (0..256).take_while(|_| !throttle.add_request()).count();
+        (0..submitted_count).for_each(|_| throttle.finish_request(outcome));
+        if submitted_count < 256 {
+            throttle.finish_request(RequestOutcome::Other);
+        }
+        submitted_count
+    }
+
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "exceeds the limit of one address")]
     async fn many_connections_of_one_address_share_its_limit() {
-        const BURST_COST: usize = 256 * INVALID_SIGNATURE_COST;
         let backlogs = Arc::default();
         let connections = [1; 100].map(|octet| create_throttle(&backlogs, octet));
-        let readable = connections.iter().filter(|throttle| !throttle.is_paused());
-        let burst_count = readable.inspect(|throttle| _ = throttle.add_cost(BURST_COST)).count();
-        assert!(burst_count < 10, "burst_count {burst_count} exceeds the limit of one address");
+        let counts = connections.map(|it| submit_burst(&it, RequestOutcome::InvalidSignature));
+        assert_eq!((counts[0], &counts[1..]), (256, &[1; 99][..]));
+        assert_eq!(submit_burst(&create_throttle(&backlogs, 2), RequestOutcome::Other), 256);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn acks_raise_a_connections_limit_until_its_address_recovers() {
+        use RequestOutcome::{Executed, InvalidSignature, Other};
+        let backlogs = Arc::default();
+        let [flooder, neighbor] = [1, 1].map(|octet| create_throttle(&backlogs, octet));
+        submit_burst(&flooder, InvalidSignature);
+        let outcomes = [Other, Executed, Executed, Executed, InvalidSignature, Other];
+        assert_eq!(outcomes.map(|it| submit_burst(&neighbor, it)), [1, 1, 2, 4, 8, 1]);
+        assert_eq!([(); 2].map(|()| neighbor.add_request()), [false, true]);
+        let start_time = Instant::now();
+        neighbor.wait_for_request_capacity().await;
+        assert_eq!(start_time.elapsed(), MAX_BACKLOG - PAUSE_BACKLOG);
     }
 
     #[test]

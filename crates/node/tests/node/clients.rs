@@ -80,6 +80,29 @@ async fn refuses_over_each_limit_but_admits_cancels() {
 }
 
 #[tokio::test]
+async fn an_address_with_invalid_signatures_gets_one_request_per_connection_until_an_ack() {
+    let files = NodeFiles::create(NodeRole::Matcher);
+    let mut node = files.start().await;
+    let [mut flooder, mut client, mut other] =
+        [node.connect().await, node.connect().await, node.connect().await];
+    let mut refusals = Vec::new();
+    for request_id in 100..356 {
+        let caller = admit_request(&mut node, &mut flooder, request_id, false).await;
+        let response = Response::Request(Err(RequestError::InvalidSignature));
+        refusals.push(Output::Respond { caller, response });
+    }
+    node.emit_outputs(refusals).await;
+    let caller = admit_request(&mut node, &mut client, 1, true).await;
+    client.assert_idle().await;
+    client.send_call(2, Call::Query(create_request(2, true))).await;
+    other.assert_idle().await;
+    admit_request(&mut node, &mut other, 3, true).await;
+    node.emit_outputs([Output::Respond { caller, response: create_ack(1) }]).await;
+    assert_eq!(node.receive_query().await.1, create_request(2, true));
+    admit_request(&mut node, &mut client, 4, true).await;
+}
+
+#[tokio::test]
 async fn refuses_malformed_and_oversized_frames() {
     let files = NodeFiles::create(NodeRole::Validator);
     let node = files.start().await;
