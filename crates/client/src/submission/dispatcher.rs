@@ -614,7 +614,8 @@ impl<'a> Dispatcher<'a> {
 
     fn complete_request(&mut self, call_id: u64, outcome: RequestOutcome) {
         let pending = self.requests.remove(&call_id).expect("the request is pending");
-        self.sequencer.remove_request(call_id, &pending);
+        let is_refused = matches!(outcome, Err(SubmitError::Refused(_)));
+        self.sequencer.remove_request(call_id, &pending, is_refused);
         if outcome == Err(SubmitError::Timeout) {
             self.hold_key(&pending);
         }

@@ -9,6 +9,7 @@ mod link;
 mod log_time;
 mod pending;
 mod probes;
+mod recent_ids;
 mod router;
 mod sequencer;
 mod steering;

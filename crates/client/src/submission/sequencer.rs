@@ -5,6 +5,9 @@
 //! interleaving of streams executes them in order. An account can therefore move to another matcher
 //! at any time, by resending its pending requests there. See `journal/account-order.md`.
 //!
+//! A copy of a request breaks that chain, because the matcher may know its ID from the original. So
+//! the requests of each source that are no known copies form a second chain.
+//!
 //! Liveness: a refusal makes the matcher refuse the successors too. The account is then put on
 //! hold, and once its attempts are answered, it resends from its oldest request (go-back-N).
 
@@ -16,9 +19,10 @@ use bexley_types::{
 };
 use foldhash::HashMap;
 
-use super::{conflicts::ConflictIndex, pending::PendingRequest};
+use super::{conflicts::ConflictIndex, pending::PendingRequest, recent_ids::RecentIds};
 use crate::RefusalReason;
 
+#[derive(Clone, Copy)]
 struct StartedRequest {
     request_id: u64,
     may_run_ahead: bool,
@@ -38,10 +42,31 @@ enum Hold {
 pub struct Sequencer {
     /// The pending requests that have left the backlogs, by account and `call_id`.
     started: BTreeMap<(AccountId, u64), StartedRequest>,
+    /// Those of them that are no known copies, by account, `source_id` and `call_id`.
+    originals: BTreeMap<(AccountId, Option<u64>, u64), StartedRequest>,
+    recent_ids: RecentIds,
     /// The started requests that may not run ahead.
     ordered: ConflictIndex,
     /// Each with the last refusal that caused it.
     holds: HashMap<AccountId, (Hold, Option<RefusalReason>)>,
+}
+
+/// Appends the IDs of `earlier`, back to its last request that may not run ahead. Returns that one's
+/// `call_id`, or 0 without one, or `None` if the IDs exceed `MAX_PREDECESSOR_COUNT`.
+fn append_predecessors<'a>(
+    request_ids: &mut Vec<u64>,
+    earlier: impl DoubleEndedIterator<Item = (u64, &'a StartedRequest)>,
+) -> Option<u64> {
+    for (call_id, request) in earlier.rev() {
+        if request_ids.len() == MAX_PREDECESSOR_COUNT {
+            return None;
+        }
+        request_ids.push(request.request_id);
+        if !request.may_run_ahead {
+            return Some(call_id);
+        }
+    }
+    Some(0)
 }
 
 impl Sequencer {
@@ -62,12 +87,24 @@ impl Sequencer {
             self.ordered.add_request(request);
         }
         let started = StartedRequest { request_id: request.request_id, may_run_ahead };
+        let pending_keys = self.started.iter().map(|((account, _), it)| (*account, it.request_id));
+        let key = (request.account, request.request_id);
+        if self.recent_ids.insert_key(key, pending_keys, pending.started_at) {
+            self.originals.insert((request.account, pending.source_id, call_id), started);
+        }
         self.started.insert((request.account, call_id), started);
         pending.may_run_ahead = may_run_ahead;
     }
 
-    pub fn remove_request(&mut self, call_id: u64, pending: &PendingRequest) {
-        self.started.remove(&(pending.get_account(), call_id));
+    /// A later copy of a request that `is_refused` counts as an original.
+    pub fn remove_request(&mut self, call_id: u64, pending: &PendingRequest, is_refused: bool) {
+        let account = pending.get_account();
+        self.started.remove(&(account, call_id));
+        if let Some(original) = self.originals.remove(&(account, pending.source_id, call_id))
+            && is_refused
+        {
+            self.recent_ids.remove_key((account, original.request_id));
+        }
         if !pending.may_run_ahead {
             self.ordered.remove_request(&pending.request.request);
         }
@@ -82,21 +119,21 @@ impl Sequencer {
         self.started.range((account, call_id + 1)..=(account, u64::MAX)).next().is_some()
     }
 
-    /// Returns the ID of the previous request that may not run ahead, and those of the cancels
+    /// Returns the ID of each chain's previous request that may not run ahead, and those of the cancels
     /// after it. Returns `None` while they exceed `MAX_PREDECESSOR_COUNT`.
     pub fn list_predecessor_ids(&self, call_id: u64, pending: &PendingRequest) -> Option<Vec<u64>> {
         let (account, mut request_ids) = (pending.get_account(), Vec::new());
         if pending.may_run_ahead {
             return Some(request_ids);
         }
-        for (_, earlier) in self.started.range((account, 0)..(account, call_id)).rev() {
-            if request_ids.len() == MAX_PREDECESSOR_COUNT {
-                return None;
-            }
-            request_ids.push(earlier.request_id);
-            if !earlier.may_run_ahead {
-                break;
-            }
+        let earlier = self.started.range((account, 0)..(account, call_id));
+        let first_call_id =
+            append_predecessors(&mut request_ids, earlier.map(|(key, it)| (key.1, it)))?;
+        let source_key = |call_id| (account, pending.source_id, call_id);
+        // The second chain ends at the same request if that is one of its own.
+        if !self.originals.contains_key(&source_key(first_call_id)) {
+            let earlier = self.originals.range(source_key(0)..source_key(first_call_id));
+            append_predecessors(&mut request_ids, earlier.map(|(key, it)| (key.2, it)))?;
         }
         // An older matcher answers the marker with `PredecessorMissing`, which clears it.
         if pending.blocks_cancel

@@ -89,6 +89,39 @@ async fn cancel_in_a_burst_passes_only_orders_that_it_cannot_remove() {
 }
 
 #[tokio::test]
+async fn a_copy_of_an_earlier_request_lets_no_later_one_pass() {
+    for origin in ["pending", "acked", "another client's"] {
+        let cluster = MockCluster::start().await;
+        let client = connect_without_refusals(&cluster).await;
+        cluster.set_fault(MATCHERS, Fault::RefusesSomeOnce(RequestError::SettlementBacklog));
+        let create_order = |request_id| {
+            let mut signed = create_request(0, request_id);
+            signed.request.actions = vec![create_place(request_id)];
+            signed
+        };
+        let relay_order = |request_id, source_id| {
+            let (sender, receiver) = tokio::sync::oneshot::channel();
+            let on_outcome = move |outcome| _ = sender.send(outcome);
+            client.enqueue_relayed_request(create_order(request_id), source_id, on_outcome);
+            limit_time(receiver)
+        };
+        let copy_source_id = u64::from(origin == "another client's");
+        match origin {
+            "pending" => drop(relay_order(1, 0)),
+            "acked" => drop(relay_order(1, 0).await),
+            _ => drop(cluster.connect().await.submit_request(create_order(1)).await),
+        }
+        // The matcher refuses request 50 once, and knows the ID of the request after it.
+        for outcome in [relay_order(50, 0), relay_order(1, copy_source_id), relay_order(2, 0)] {
+            outcome.await.unwrap().expect(origin);
+        }
+        let mut ids = list_executed_ids(&cluster);
+        ids.retain(|id| *id != 1);
+        assert_eq!(ids, [50, 2], "{origin}");
+    }
+}
+
+#[tokio::test]
 async fn slow_submission_task_refuses_the_overdue_orders_ahead_of_a_cancel() {
     // More than the task takes in one step, and less than a link's window, so no backlog forms.
     const ORDER_COUNT: u64 = 10_000;
