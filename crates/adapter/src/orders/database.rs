@@ -288,11 +288,17 @@ impl Batch<'_> {
             }
             self.writes.remove(&tables.records, encode_key(record.key));
             self.writes.remove(&tables.open_keys, encode_key(record.key));
+            self.set_metadata(&format_upgrade_key(record.key), &next_order_id);
             (record.key.1, next_order_id) = (next_order_id, next_order_id + 1);
             self.set_record(None, &record)?;
         }
         Ok(())
     }
+}
+
+/// The metadata name of the ID that an order of format 1 got. That format lists no order's trades.
+pub fn format_upgrade_key((market, native_id): NativeKey) -> String {
+    format!("upgraded_order_id/{market}/{native_id}")
 }
 
 fn exit_on_failure(path: &Path, error: impl Display) -> ! {

@@ -18,7 +18,10 @@ use tokio::sync::{broadcast, watch};
 
 use super::{
     BLOCK_END_INDEX, BookState, NativeKey, OrderEvent, OrderKey, OrderRecord, OrderTerms, OwnFill,
-    ViewPosition, database::Database, events::list_events, get_generation,
+    ViewPosition,
+    database::{Database, format_upgrade_key},
+    events::list_events,
+    get_generation,
 };
 use crate::{
     error::{ApiError, ApiResult, Code},
@@ -219,6 +222,9 @@ impl OrderStore {
             return Ok(order_id);
         }
         let key = (fill.market, OwnFill::new(fill, self.account).native_id);
+        if let Some(order_id) = self.find_metadata(&format_upgrade_key(key))? {
+            return Ok(order_id);
+        }
         Ok(self.find_record(key)?.map_or(key.1, |record| record.key.1))
     }
 

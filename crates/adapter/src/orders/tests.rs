@@ -320,6 +320,16 @@ fn format_1_is_upgraded() {
         assert_eq!(store.find_named_record(0, "b").unwrap(), Some(open_record));
         assert_eq!(store.iter_records(0, 0..=u64::MAX).count(), 3);
     }
+    let store = OrderStore::open(directory.path(), "chain", ACCOUNT).unwrap();
+    let fill = create_fill(NATIVE_ID, 1, 5, "settled");
+    let order_id = store.get_fill_order_id(&fill).unwrap();
+    // The second view is that of a later order with the same ID.
+    for (status, log_height) in [("cancelled", 2), ("resting", 3)] {
+        let view = create_view(NATIVE_ID, status, 0);
+        store.apply_view(&view, (log_height, 0), 10_000).unwrap();
+    }
+    assert_eq!(store.iter_records(0, 0..=u64::MAX).count(), 4);
+    assert_eq!(store.get_fill_order_id(&fill).unwrap(), order_id);
 }
 
 #[test]

@@ -268,7 +268,15 @@ impl Session {
         }
         let deadline = Instant::now() + CALL_TIMEOUT;
         while !self.topics[&key].is_active {
-            match self.upstream.receive_message().await {
+            let message = tokio::select! {
+                // A polled stream's call would time out while it is suspended.
+                Some((name, event)) = self.events.next() => {
+                    self.handle_event(&name, event?);
+                    continue;
+                }
+                message = self.upstream.receive_message() => message,
+            };
+            match message {
                 // No other subscription of this connection is unanswered.
                 Err(error)
                     if error.gateway_code == Some(ErrorCode::RateLimited)
