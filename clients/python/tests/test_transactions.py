@@ -327,8 +327,11 @@ def test_successor_of_a_lost_nonce_does_not_claim_another_payment(cluster, clien
     other = Trader(Client(cluster.gateway_url, cluster.genesis), trader.account, trader._key)
     for _ in range(2):
         other.execute_operation(WITHDRAWAL)
-    with pytest.raises(TransactionOutcomeUnknownError):
+    with pytest.raises(TransactionOutcomeUnknownError) as failure:
         trader.execute_operation(WITHDRAWAL, nonce=1)
+    # The caller may have stored that nonce for this payment, so nothing may advise paying again.
+    assert failure.value.reason is None
+    assert client.find_transaction(failure.value.digest)
     trader.execute_operation(WITHDRAWAL, nonce=2)
     assert get_available(client, trader) == 700
 

@@ -37,6 +37,7 @@ from .transactions import (
     SignedOwnerCommand,
     TradingKey,
     compute_transaction_digest,
+    list_lookup_digests,
     remove_deadline,
 )
 from .verifier import VerifiedTransaction
@@ -295,6 +296,8 @@ class Trader:
         except GatewayError as error:
             if error.code == "transaction_failed":
                 self._remove_attempts(key)
+            elif nonce is not None and error.reason == "sequence_used":
+                self._check_no_equal_command(nonce, operation)
             raise
         self._remove_attempts(key)
         if is_new_payment and verified.digest not in map(compute_transaction_digest, attempts):
@@ -302,6 +305,19 @@ class Trader:
             message = f"transaction {verified.digest.hex()} used nonce {command.command.nonce}"
             raise GatewayError("transaction_failed", message, "sequence_used")
         return verified
+
+    def _check_no_equal_command(self, nonce: int, operation: OwnerOperation) -> None:
+        """An equal command with a passed `nonce` may be the caller's, from another process."""
+        for digest in list_lookup_digests(self._sign_command(nonce, operation), True):
+            try:
+                verified = self._client.find_transaction(digest)
+            except BexleyError as error:
+                raise TransactionOutcomeUnknownError(digest, error) from error
+            if verified:
+                cause = BexleyError(
+                    f"it is equal, and used nonce {nonce} in block {verified.height}"
+                )
+                raise TransactionOutcomeUnknownError(verified.digest, cause)
 
     def _is_nonce_lost(self, attempts: list[SignedOwnerCommand]) -> bool:
         """Returns whether the gateway claims that another transaction has used their nonce."""

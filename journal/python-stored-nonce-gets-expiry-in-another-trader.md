@@ -1,0 +1,8 @@
+# Python advised paying again for a stored nonce that had paid
+
+- **Found by:** a model tester.
+- **Symptom:** A `Trader` with a lost, equal payment repeated another worker's stored nonce. It reported `sequence_used`, whose advice then paid twice.
+- **Cause:** It took the nonce for the successor of its own lost one, and signed it with an expiry, so that [no other payment counts as its own](python-repeated-nonce-pays-twice.md).
+- **Fix:** Only the caller knows which of the two it is. If an equal payment has used the nonce, the outcome is unknown, with that payment's digest and no `reason`.
+- **Cost:** One more lookup after that refusal.
+- **Test:** `test_successor_of_a_lost_nonce_does_not_claim_another_payment`.
