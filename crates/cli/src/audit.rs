@@ -156,8 +156,9 @@ fn create_proof_writer(directory: PathBuf) -> Result<Box<ProofHandler<'static>>>
         .and_then(|mut file| {
             file.write_all(&content)?;
             if let Ok(metadata) = path.metadata() {
-                // A user who is not root may be unable to keep the owner or the group.
-                _ = fchown(&file, Some(metadata.uid()), Some(metadata.gid()));
+                // A user who is not root may be able to keep only the group, or neither.
+                _ = fchown(&file, None, Some(metadata.gid()));
+                _ = fchown(&file, Some(metadata.uid()), None);
                 file.as_file().set_permissions(metadata.permissions())?;
             }
             file.as_file().sync_all()?;

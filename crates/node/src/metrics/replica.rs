@@ -10,7 +10,10 @@ use super::{NodeMetrics, registry::MetricRegistry};
 const HELP: &str = "Reported by the replica; see docs/monitoring.md";
 
 /// These start at 0, because Prometheus sees no increase in a series' first sample.
-const ALERTING_COUNTERS: [&str; 7] = [
+const ALERTING_COUNTERS: [&str; 10] = [
+    "damaged_blocks_total",
+    "malformed_frames_total",
+    "throttled_frames_total",
     "settlement_views_skipped_total",
     "order_log_views_skipped_total",
     "receipts_rejected_total",

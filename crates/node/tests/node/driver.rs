@@ -92,6 +92,7 @@ async fn exports_replica_and_process_metrics() {
     for expected in [
         "\nbexley_fills_applied_total 5\n",
         "\nbexley_receipts_rejected_total 0\n",
+        "\nbexley_damaged_blocks_total 0\n",
         "\nbexley_matcher_epoch 7\n",
         "\nbexley_stage_match_seconds_bucket{le=\"0.001\"} 0\n",
         "\nbexley_stage_match_seconds_bucket{le=\"0.00125\"} 1\n",
