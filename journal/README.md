@@ -180,6 +180,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [amend-total-zero-does-not-cancel](amend-total-zero-does-not-cancel.md) | An amend to a total of 0 left the order filling |
 | [archive-refill-test-is-wrong](archive-refill-test-is-wrong.md) | The runbooks' test for a complete archive was wrong |
 | [archive-stop-fails-audit-after-closure](archive-stop-fails-audit-after-closure.md) | An archive that stopped during an audit failed it |
+| [audit-blames-checkpoint-after-missing-block](audit-blames-checkpoint-after-missing-block.md) | An audit that lacked a block also reported a wrong checkpoint |
 | [audit-fails-on-restarting-archive](audit-fails-on-restarting-archive.md) | The audit reported a hole in an intact archive |
 | [audit-fails-on-stale-catalog](audit-fails-on-stale-catalog.md) | The audit reported a block that the archive held |
 | [audit-ignores-anchor](audit-ignores-anchor.md) | Audit and exports accepted a chain that retired keys extended |
@@ -200,7 +201,9 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [changed-tests](changed-tests.md) | Independent checks of changed tests |
 | [chunked-order-weighs-161](chunked-order-weighs-161.md) | A chunked order had the weight of 161 |
 | [closed-generation-denies-adapter-order](closed-generation-denies-adapter-order.md) | The adapter denied an order that rested in a new generation |
+| [closed-klines-omit-fills-when-chain-is-ahead](closed-klines-omit-fills-when-chain-is-ahead.md) | Closed klines omitted fills while the chains were ahead of the gateway's clock |
 | [closed-orders-awaiting-removal](closed-orders-awaiting-removal.md) | Orders that awaited removal changed their status, and moved the reference price |
+| [command-order-gets-past-order-id](command-order-gets-past-order-id.md) | Another client's new order could get an `orderId` in the past |
 | [commands-trust-one-ledger](commands-trust-one-ledger.md) | One node could mislead `market` and `admin` commands |
 | [compact-batch-is-not-canonical](compact-batch-is-not-canonical.md) | A compact request batch had several encodings |
 | [concurrent-quote-buys-expire](concurrent-quote-buys-expire.md) | Concurrent buys by `quoteOrderQty` expired |
@@ -222,9 +225,11 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [empty-batches-bypass-share](empty-batches-bypass-share.md) | Empty request batches did not count toward a matcher's share |
 | [empty-first-batch-delays-orders](empty-first-batch-delays-orders.md) | The empty first batch of a late set counts as a backlog (open) |
 | [empty-frames-delay-other-clients](empty-frames-delay-other-clients.md) | Empty frames on many connections delayed other clients |
+| [empty-gateway-dials-genesis-addresses](empty-gateway-dials-genesis-addresses.md) | A gateway with an empty data directory dialed only the addresses of genesis |
 | [empty-history-objects](empty-history-objects.md) | Empty history objects stayed unnoticed, and hid their replacements |
 | [equal-deposits-merge](equal-deposits-merge.md) | Two equal deposits were credited once |
 | [equal-payments-merge-under-rules-1](equal-payments-merge-under-rules-1.md) | Equal payments of two clients merge under rules version 1 |
+| [executed-v1-withdrawal-reported-failed](executed-v1-withdrawal-reported-failed.md) | A repeated command could fail for an argument with which it had executed |
 | [expiring-key-blocks-owner-cancels](expiring-key-blocks-owner-cancels.md) | A trading key that became invalid in a failover blocked the owner's cancels |
 | [export-actions-skips-generation](export-actions-skips-generation.md) | `export actions` omitted a closed generation |
 | [export-ends-at-stale-archive](export-ends-at-stale-archive.md) | Audit and exports ended at a stale archive |
@@ -236,6 +241,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [failed-sync-damages-block-log](failed-sync-damages-block-log.md) | A restart after a failed sync sealed blocks that were not on the disk |
 | [failed-sync-damages-gateway-index](failed-sync-damages-gateway-index.md) | A gateway refused its index after a failed sync |
 | [failed-write-at-start-exits-1](failed-write-at-start-exits-1.md) | A failed write at startup exited with status 1 |
+| [failure-counters-absent](failure-counters-absent.md) | Three counters of failures were absent until their first event |
 | [fast-gateway-clock-reorders-cancel](fast-gateway-clock-reorders-cancel.md) | A fast local clock let a cancel pass its order |
 | [fill-commands-hang-without-stores](fill-commands-hang-without-stores.md) | Fill commands hung while every history store was down |
 | [fill-dated-after-matcher-stall](fill-dated-after-matcher-stall.md) | A fill before a matcher stall got the time of the stall's end |
@@ -261,12 +267,15 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [halt-and-reopen-in-one-block](halt-and-reopen-in-one-block.md) | A short halt cancelled no order, or all of them in one block |
 | [halted-orders-block-new-orders](halted-orders-block-new-orders.md) | Orders that a halt had cancelled counted against an account's limit |
 | [history-store-checks](history-store-checks.md) | The checks of the history store had gaps |
+| [http-connections-exhaust-descriptors](http-connections-exhaust-descriptors.md) | HTTP connections made a gateway exit |
 | [hung-disk-raises-no-alert](hung-disk-raises-no-alert.md) | A hung disk raised no alert |
 | [hung-store-blocks-start](hung-store-blocks-start.md) | A history directory that did not answer blocked the start |
 | [idempotency-key-issuer-rotation](idempotency-key-issuer-rotation.md) | A repeated deposit credited twice after a key change |
 | [idle-generation-pauses-pruning](idle-generation-pauses-pruning.md) | Pruning paused after a forced closure until the first fill |
 | [invalid-key-request-executes-late](invalid-key-request-executes-late.md) | A request with a key that was not valid yet could execute after a later one |
+| [invisible-reference-stays-outcome-unknown](invisible-reference-stays-outcome-unknown.md) | A reference with an invisible character left a payment unknown for good |
 | [invisible-withdrawal-destination](invisible-withdrawal-destination.md) | A withdrawal destination could hold invisible characters |
+| [joining-validator-knows-no-peer](joining-validator-knows-no-peer.md) | A joining validator that knew no running node never joined |
 | [joining-validator-skips-unarchived-blocks](joining-validator-skips-unarchived-blocks.md) | Replacing members during an archive outage lost final blocks |
 | [kill-at-first-start-blocks-restart](kill-at-first-start-blocks-restart.md) | A kill during the creation of a database blocked every start |
 | [klines-reset-after-gateway-restart](klines-reset-after-gateway-restart.md) | A restart reopened every candle |
@@ -287,6 +296,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [lookup-forgets-fills-after-repeated-ioc](lookup-forgets-fills-after-repeated-ioc.md) | A repeated `ioc` hid a filled order |
 | [lookup-hides-filled-order-after-retry](lookup-hides-filled-order-after-retry.md) | A lookup reported no order for one that had filled |
 | [lookup-ignores-unanswered-amend](lookup-ignores-unanswered-amend.md) | Python's lookup did not wait for an unanswered amend |
+| [lookup-on-cut-off-gateway-denies-executed-request](lookup-on-cut-off-gateway-denies-executed-request.md) | A gateway that was just cut off denied an executed request |
 | [lookup-returns-earlier-order-with-reused-id](lookup-returns-earlier-order-with-reused-id.md) | After an unknown outcome, a lookup returned an earlier order with the same ID |
 | [lookup-trusts-retired-block](lookup-trusts-retired-block.md) | A lookup by digest trusted a block of retired validators |
 | [lost-disk-raises-rollback-alert](lost-disk-raises-rollback-alert.md) | The lost-disk runbook raised a permanent critical alert |
@@ -296,6 +306,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [lying-validator-denies-filled-order](lying-validator-denies-filled-order.md) | One validator could deny a filled order after a forced closure |
 | [lying-validator-hides-final-transaction](lying-validator-hides-final-transaction.md) | One validator could hide a final transaction |
 | [malformed-request-exhausts-open-copy-budget](malformed-request-exhausts-open-copy-budget.md) | An invalid request used up the limit on marked orders |
+| [many-market-streams-close-adapter-socket](many-market-streams-close-adapter-socket.md) | The adapter closed a socket that subscribed to many markets |
 | [market-sell-refused-above-min-notional](market-sell-refused-above-min-notional.md) | `MARKET` orders were valued at their slippage cap |
 | [member-address-accepts-url](member-address-accepts-url.md) | A member record took an address that nobody can dial |
 | [member-record-claims-another-node-key](member-record-claims-another-node-key.md) | A joiner's record could replace another validator |
@@ -309,7 +320,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [old-rotation-record-skips-rotation](old-rotation-record-skips-rotation.md) | An old record made a new rotation report success without rotating |
 | [one-distant-matcher-stalls-order-log](one-distant-matcher-stalls-order-log.md) | One dead and one distant member stalled a chain again and again |
 | [open-client-leads](open-client-leads.md) | Leads about the clients that led to no fix |
-| [open-connections-evade-signature-limit](open-connections-evade-signature-limit.md) | Many connections of one address evade its limit on invalid signatures (open) |
+| [open-connections-evade-signature-limit](open-connections-evade-signature-limit.md) | Many connections of one address evaded its limit on invalid signatures |
 | [open-copy-blocks-cancels](open-copy-blocks-cancels.md) | A refused order that a hung matcher held blocked its account's cancels |
 | [order-after-countdown-has-no-switch](order-after-countdown-has-no-switch.md) | An order just after a countdown had no switch |
 | [order-log-archive-never-syncs](order-log-archive-never-syncs.md) | A wiped order log archive never synchronized after a forced closure |
@@ -329,6 +340,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [pipelined-cancel-refused-for-allowance](pipelined-cancel-refused-for-allowance.md) | In a burst past the allowance, an order executed and its cancel was refused |
 | [power-loss-empties-finished-export](power-loss-empties-finished-export.md) | A power loss emptied a finished export |
 | [power-loss-forgets-acked-order](power-loss-forgets-acked-order.md) | After a power loss, the adapter denied an acked order |
+| [progress-needs-an-archive](progress-needs-an-archive.md) | Two stalls that need an archive |
 | [proof-fill-needs-two-nodes](proof-fill-needs-two-nodes.md) | Old fills needed more than one archive |
 | [proof-json-numbers-break-jq](proof-json-numbers-break-jq.md) | jq and JavaScript made a valid proof fail |
 | [proposal-approvals-stall-gateway](proposal-approvals-stall-gateway.md) | Proposals with 1,700 approvals stalled a gateway |
@@ -342,14 +354,19 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [python-find-transaction-reuses-deposit-sequence](python-find-transaction-reuses-deposit-sequence.md) | Python reused a `deposit_sequence` that a lookup had shown as used |
 | [python-forgets-unanswered-attempts](python-forgets-unanswered-attempts.md) | Python forgot a request's unanswered attempts |
 | [python-key-addition-fails-forever](python-key-addition-fails-forever.md) | Python could not add a key whose pending command had lost its nonce |
+| [python-lookup-forgets-unanswered-amend](python-lookup-forgets-unanswered-amend.md) | A lookup denied an order that an unanswered amend had filled |
 | [python-next-nonce-merges-equal-payments](python-next-nonce-merges-equal-payments.md) | Python took another payment for its own |
 | [python-nonce-repeat-gets-expiry](python-nonce-repeat-gets-expiry.md) | Python confused a payment by nonce with an equal pending one |
 | [python-order-stream-stale-generation](python-order-stream-stale-generation.md) | Python's order stream stayed in an ended generation |
 | [python-proxy-json-error-hides-order](python-proxy-json-error-hides-order.md) | Python took a proxy's error for the gateway's |
 | [python-refuses-new-owner-key](python-refuses-new-owner-key.md) | Python refused a new owner key |
+| [python-repeated-nonce-pays-twice](python-repeated-nonce-pays-twice.md) | Python could sign other bytes for a repeated call with a nonce |
 | [python-repeated-revocation-reports-failure](python-repeated-revocation-reports-failure.md) | An executed revocation was reported as failed after two unknown outcomes |
+| [python-resend-reports-executed-order-as-refused](python-resend-reports-executed-order-as-refused.md) | Python failed the resend of an order whose ack it had found |
+| [python-resends-exceed-rate-limit](python-resends-exceed-rate-limit.md) | Python's resends exceeded the gateway's rate limit |
 | [python-single-gateway-no-resend](python-single-gateway-no-resend.md) | Python did not resend to its only gateway |
 | [python-stays-on-stale-gateway](python-stays-on-stale-gateway.md) | Python stayed on a stale gateway |
+| [python-stored-nonce-gets-expiry-in-another-trader](python-stored-nonce-gets-expiry-in-another-trader.md) | Python advised paying again for a stored nonce that had paid |
 | [python-subscription-failover-unknown-cursor](python-subscription-failover-unknown-cursor.md) | A failover ended Python's subscription |
 | [python-subscription-hangs-on-large-snapshot](python-subscription-hangs-on-large-snapshot.md) | Python's subscription hung on a large snapshot |
 | [python-unverified-time-and-validators](python-unverified-time-and-validators.md) | The Python client verified less than the SDK |
@@ -370,6 +387,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [renewal-ends-requote-in-backlog](renewal-ends-requote-in-backlog.md) | In a settlement backlog, a later cancel ended a requote |
 | [reopened-market-reverses-trade-ids](reopened-market-reverses-trade-ids.md) | After a tick change is undone, the adapter's trade IDs went back |
 | [repeated-deposit-fails-under-another-key](repeated-deposit-fails-under-another-key.md) | A repeated deposit failed under another idempotency key |
+| [repeated-deposit-prints-unknown-digest](repeated-deposit-prints-unknown-digest.md) | A deposit that was repeated under a new issuer key printed a digest that no block held |
 | [repeated-forced-rotation-discards-books](repeated-forced-rotation-discards-books.md) | Repeating an interrupted forced rotation discarded the books again |
 | [repeated-key-commands-report-failure](repeated-key-commands-report-failure.md) | A repeated key command denied a change that had succeeded |
 | [repeated-revocation-leaves-key-valid](repeated-revocation-leaves-key-valid.md) | A repeated revocation left the key valid |
@@ -394,13 +412,16 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [retired-archive-refuses-start](retired-archive-refuses-start.md) | A retired archive did not start without its old key |
 | [retired-order-log-archive-never-resyncs](retired-order-log-archive-never-resyncs.md) | A wiped order log archive that was no member never caught up |
 | [retry-hides-fill-after-retention](retry-hides-fill-after-retention.md) | A retry made a forgotten fill read as no order |
+| [retry-lets-cancel-all-pass-order](retry-lets-cancel-all-pass-order.md) | A copy of an earlier request let a cancel-all pass an order |
 | [reused-native-id-rewrites-cancelled-order](reused-native-id-rewrites-cancelled-order.md) | An ID reused within one block rewrote the cancelled order |
 | [reused-request-id-executes-later](reused-request-id-executes-later.md) | A request that was answered as a retry could execute later |
 | [revoked-key-blocks-owner-cancels](revoked-key-blocks-owner-cancels.md) | A revoked key's requests blocked the owner's cancels |
 | [revoked-key-trades-after-matcher-pause](revoked-key-trades-after-matcher-pause.md) | A revoked key traded when all matchers resumed from a pause |
 | [revoked-key-trades-after-matcher-stall](revoked-key-trades-after-matcher-stall.md) | Orders executed on an old ledger after a matcher stall |
+| [revoked-key-trades-beside-isolated-validator](revoked-key-trades-beside-isolated-validator.md) | One isolated validator ended the wait after a matcher stall |
 | [revoked-key-trades-during-slow-replay](revoked-key-trades-during-slow-replay.md) | A revoked key traded while matchers awaited their first history |
 | [revoked-key-trades-during-slow-state-sync](revoked-key-trades-during-slow-state-sync.md) | A revoked key traded during a slow state sync |
+| [rolling-restart-loop-gets-401](rolling-restart-loop-gets-401.md) | The rolling restart's wait never ended on a metrics address other than loopback |
 | [rotate-reports-replaced-change](rotate-reports-replaced-change.md) | A rotation command reported a change that governance had replaced |
 | [sdk-get-order-none-for-filled-order](sdk-get-order-none-for-filled-order.md) | `get_order` returned `None` for an order that had filled |
 | [sdk-ignores-ledger-archives](sdk-ignores-ledger-archives.md) | Clients ignored the archives on the ledger |
@@ -409,6 +430,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [sealed-set-keeps-its-backlog](sealed-set-keeps-its-backlog.md) | A sealed set did not deliver its backlog after its successor was closed |
 | [second-disconnect-drops-resent-cancels](second-disconnect-drops-resent-cancels.md) | After two lost streams, Python resent only the last request |
 | [second-key-cancel-expires-in-backlog](second-key-cancel-expires-in-backlog.md) | In a settlement backlog, a cancel expired behind another key's order |
+| [self-trade-retry-misleads-lookup](self-trade-retry-misleads-lookup.md) | A retry that self-trade prevention cancelled misled the lookup |
 | [set-owner-key-repeat-says-failed](set-owner-key-repeat-says-failed.md) | A repeated `set-owner-key` reported a failure |
 | [settled-fill-announced-void](settled-fill-announced-void.md) | A restarted gateway could announce a settled fill as void |
 | [settled-fill-replayed-in-new-receipt](settled-fill-replayed-in-new-receipt.md) | A matcher quorum could settle one fill ID twice |
@@ -416,8 +438,9 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [silent-gateway-stream-unnoticed](silent-gateway-stream-unnoticed.md) | The adapter did not notice a silent gateway stream for 60 s |
 | [silent-market-omitted-receipt](silent-market-omitted-receipt.md) | A node could hide a market's last fills from a stream |
 | [simulated-catch-up-faults](simulated-catch-up-faults.md) | Random seeds with read errors, slow links and lost archives |
+| [skipped-snapshots-halt-chain](skipped-snapshots-halt-chain.md) | Snapshots that every member skipped at its start halted a chain |
 | [slow-history-store-delays-current-reads](slow-history-store-delays-current-reads.md) | A slow history store delayed every read of its archive |
-| [slow-syncs-refuse-orders](slow-syncs-refuse-orders.md) | Orders get `Overloaded` while every sync takes over a second (open) |
+| [slow-syncs-refuse-orders](slow-syncs-refuse-orders.md) | Orders got `Overloaded` for as long as syncs were slow |
 | [split-vote-after-clock-correction](split-vote-after-clock-correction.md) | Trading resumed a view timeout after the matchers' clocks were corrected |
 | [stale-confirmation-allows-pruning](stale-confirmation-allows-pruning.md) | Nodes pruned on confirmations of any age |
 | [stale-gateway-fails-executed-transaction](stale-gateway-fails-executed-transaction.md) | A lagging gateway failed an executed transaction |
@@ -443,11 +466,15 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [tier-partition-hides-final-withdrawal](tier-partition-hides-final-withdrawal.md) | A gateway denied what the validators had finalized |
 | [tier-partition-refuses-orders](tier-partition-refuses-orders.md) | Matchers refused orders throughout a partition between the tiers |
 | [timed-out-forced-rotation-discards-books](timed-out-forced-rotation-discards-books.md) | Repeating a forced rotation that had timed out discarded the books again |
+| [trade-queries-omit-fills-after-log-time-reset](trade-queries-omit-fills-after-log-time-reset.md) | The adapter omitted trades after a forced closure had set the log's time back |
 | [transient-eio-deletes-blocks](transient-eio-deletes-blocks.md) | One failed read let pruning delete an intact block |
 | [truncated-fill-log-served-as-ready](truncated-fill-log-served-as-ready.md) | A gateway was ready with a truncated fill log |
 | [truncated-object-hangs-mover](truncated-object-hangs-mover.md) | An object that was truncated during a read stopped the mover |
 | [unauthorized-keys-stall-gateway](unauthorized-keys-stall-gateway.md) | Generated keys made other users' cancels through a gateway expire |
 | [unlock-claims-other-receipt](unlock-claims-other-receipt.md) | An unlock reported another unlock's receipt |
+| [unread-answers-grow-gateway](unread-answers-grow-gateway.md) | WebSocket requests and their unread answers had no bound on their memory |
+| [unresolved-receipts-metric-stays-high](unresolved-receipts-metric-stays-high.md) | `bexley_unresolved_receipts` stayed high after everything had settled |
+| [upgraded-adapter-moves-old-trade](upgraded-adapter-moves-old-trade.md) | On a database of 0.1.0, the adapter moved an old trade to a later order |
 | [used-sequence-advice-pays-twice](used-sequence-advice-pays-twice.md) | The advice after `sequence_used` paid twice |
 | [user-stream-stays-open-while-stale](user-stream-stays-open-while-stale.md) | The user data stream stayed open without a gateway |
 | [validator-stranded-after-missed-change](validator-stranded-after-missed-change.md) | A validator that knew only retired nodes never caught up |

@@ -1,4 +1,4 @@
-# What the fixes of 0.3.0 and 0.3.1 cost
+# What the fixes of 0.3.0 to 0.3.2 cost
 
 Each bug's entry has its own cost in availability or format. This one compares the whole release with `4b35992` on the order path.
 
@@ -22,3 +22,6 @@ and 979 to 1,050 s. That noise is too large to show or exclude a cost in latency
 
 The first method then compared 0.3.1 (`ce5aab1`) with 0.3.0 (`3bbe460`) on a quiet host. Final p99 was 161.8, 141.3 and 147.5 ms against
 148.5, 150.5 and 145.4 ms, and every audit passed. So no cost in latency shows. Capacity and memory were not measured again.
+
+A draft of 0.3.2 (`3e3e207`) had a final p99 of 192.5, 274.4 and 197.6 ms, against 185.3, 185.3 and 203.8 ms for `4b35992`. The slow run waited 100 s for
+its virtual CPUs, and the others 30 to 52 s. The draft's median is 7% higher, and within the range of `4b35992`.
