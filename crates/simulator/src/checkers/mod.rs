@@ -240,10 +240,11 @@ impl Checkers {
         };
         let is_recovered =
             self.votes.check_message(sender, &self.committees[&(tier, epoch)], message)?;
-        let tip = self.chains.get_tip(tier);
+        let (tip, contents) = (self.chains.get_tip(tier), sender.disk.lock_contents());
         require!(
             !(is_recovered && tier == Tier::Settlement && tip.ends_epoch() && tip.epoch < epoch)
-                || sender.disk.lock_contents().has_durable_state(tier, tip.height),
+                || contents.has_durable_state(tier, tip.height)
+                || contents.damaged_durable_blocks.contains(&(tier, tip.height)),
             DurableVotes,
             "node {} votes in epoch {epoch} before the previous one's last block is durable",
             sender.node

@@ -42,7 +42,8 @@ pub(crate) struct ReadErrors {
     /// As after `EIO`, a block is no longer listed once its read has failed.
     pub unlists_blocks: bool,
     pub until_us: u64,
-    pub random: Random,
+    /// Indexed by tier, because a starting matcher reads the snapshots of each tier on its own thread.
+    pub generators: [Random; 2],
 }
 
 #[derive(Clone, Default)]
@@ -60,6 +61,8 @@ pub(crate) struct DiskContents {
     unlisted_blocks: BTreeSet<(Tier, BlockHeight)>,
     /// They are listed again at a start, or by `relist_snapshots`.
     unlisted_snapshots: BTreeMap<SnapshotId, Snapshot>,
+    /// The blocks that were durable when a read found their damage, and removed them.
+    pub damaged_durable_blocks: BTreeSet<(Tier, BlockHeight)>,
     /// Numbers the appends to all three logs.
     write_count: u64,
     /// The records and the blocks with a lower `write_index` are durable.
@@ -88,13 +91,13 @@ impl DiskContents {
         self.snapshots.append(&mut self.unlisted_snapshots);
     }
 
-    fn draw_read_error(&mut self) -> Option<&ReadErrors> {
+    fn draw_read_error(&mut self, tier: Tier) -> Option<&ReadErrors> {
         let errors = self.read_errors.as_mut()?;
-        errors.random.draw_bool(errors.percent).then_some(errors)
+        errors.generators[tier as usize].draw_bool(errors.percent).then_some(errors)
     }
 
     fn read_snapshot(&mut self, id: SnapshotId) -> Option<&Snapshot> {
-        let is_readable = id == SnapshotId::GENESIS || self.draw_read_error().is_none();
+        let is_readable = id == SnapshotId::GENESIS || self.draw_read_error(id.tier).is_none();
         self.snapshots.get(&id).filter(|_| is_readable)
     }
 
@@ -224,6 +227,7 @@ impl DiskContents {
 
     pub fn erase_blocks_and_snapshots(&mut self) {
         self.blocks = Default::default();
+        self.damaged_durable_blocks.clear();
         self.unlisted_snapshots.clear();
         self.snapshots.retain(|id, _| *id == SnapshotId::GENESIS);
     }
@@ -267,9 +271,12 @@ impl Store for Disk {
         {
             return None;
         }
-        if let Some(&ReadErrors { unlists_blocks, .. }) = contents.draw_read_error() {
+        if let Some(&ReadErrors { unlists_blocks, .. }) = contents.draw_read_error(tier) {
             contents.unlisted_blocks.extend(unlists_blocks.then_some((tier, height)));
             return None;
+        }
+        if contents.has_durable_block(tier, height) && !contents.has_intact_block(tier, height) {
+            contents.damaged_durable_blocks.insert((tier, height));
         }
         let blocks = &mut contents.blocks[tier as usize];
         let bytes = blocks.get(&height)?.bytes.as_deref().map(<[u8]>::to_vec);
@@ -364,5 +371,26 @@ impl Store for Disk {
         let mut contents = self.lock_contents();
         contents.snapshots.remove(&id);
         contents.unlisted_snapshots.retain(|it, _| it.tier != id.tier || it.height > id.height);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn read_errors_of_one_tier_do_not_depend_on_reads_of_the_other() {
+        let list_results = |other_read_count: usize| {
+            let disk = Disk::new_shared(&[]);
+            let [id, other_id] = [Tier::Settlement, Tier::OrderLog]
+                .map(|tier| SnapshotId { tier, height: BlockHeight(1) });
+            disk.write_snapshot(id, &mut std::iter::empty());
+            let generators = [0, 1].map(Random::new);
+            disk.lock_contents().read_errors =
+                Some(ReadErrors { percent: 50, unlists_blocks: false, until_us: 1, generators });
+            (0..other_read_count).for_each(|_| _ = disk.read_snapshot_manifest(other_id));
+            Vec::from_iter((0..64).map(|_| disk.read_snapshot_manifest(id).is_some()))
+        };
+        assert_eq!(list_results(0), list_results(1));
     }
 }

@@ -33,9 +33,10 @@ impl Simulation {
         let (unlists_blocks, restarts) = (self.random.draw_bool(50), self.random.draw_bool(50));
         self.print_trace(format_args!("percent={percent} unlists_blocks={unlists_blocks}"));
         for node in self.choose_target_nodes() {
-            let random = Random::new(self.random.draw_integer(0..u64::MAX));
+            let seed = self.random.draw_integer(0..u64::MAX);
+            let generators = [seed, !seed].map(Random::new);
             self.nodes[node].disk.lock_contents().read_errors =
-                Some(ReadErrors { percent, unlists_blocks, until_us, random });
+                Some(ReadErrors { percent, unlists_blocks, until_us, generators });
             if restarts {
                 self.crash_node(node, false, self.get_now_us());
             }

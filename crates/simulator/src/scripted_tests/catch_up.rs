@@ -173,9 +173,9 @@ fn a_chain_resumes_after_read_errors_at_the_start_of_every_node() {
         let (nodes, until_us) =
             (simulation.list_nodes(|_| true), simulation.get_now_us() + SECOND_US);
         for node in &simulation.nodes {
-            let random = Random::new(0);
+            let generators = [0, 1].map(Random::new);
             node.disk.lock_contents().read_errors =
-                Some(ReadErrors { percent: 100, unlists_blocks: false, until_us, random });
+                Some(ReadErrors { percent: 100, unlists_blocks: false, until_us, generators });
         }
         simulation.restart_nodes(&nodes);
     });
@@ -202,9 +202,9 @@ fn check_resumption_without_archives(simulation: &mut Simulation, unlists_blocks
     simulation.advance_time(5 * SECOND_US);
     let set_read_errors = |it: &mut Simulation, percent| {
         for node in &members {
-            let (until_us, random) = (u64::MAX, Random::new(0));
+            let (until_us, generators) = (u64::MAX, [0, 1].map(Random::new));
             it.nodes[*node].disk.lock_contents().read_errors =
-                Some(ReadErrors { percent, unlists_blocks, until_us, random });
+                Some(ReadErrors { percent, unlists_blocks, until_us, generators });
         }
     };
     set_read_errors(simulation, 100);
@@ -286,9 +286,9 @@ fn validators_that_start_far_behind_commit_a_block_that_is_only_in_their_vote_lo
         let until_us = simulation.get_now_us() + 3 * SECOND_US;
         for node in 0..4 {
             simulation.cut_power(node);
-            let random = Random::new(0);
+            let generators = [0, 1].map(Random::new);
             simulation.nodes[node].disk.lock_contents().read_errors =
-                Some(ReadErrors { percent: 100, unlists_blocks: false, until_us, random });
+                Some(ReadErrors { percent: 100, unlists_blocks: false, until_us, generators });
             simulation.deploy_node(node);
         }
     });
