@@ -9,5 +9,5 @@
 - **Limit:** A cancel-all names no order, and fills none.
 - **Tests:** `test_order_with_a_forgotten_amend_is_not_reported_as_missing`, `an_absence_is_unknown_after_the_retention_of_an_amend`.
 - **Later bug:** A model tester showed that a lost `Place` of the same ID made both exclude the order that an unanswered amend had filled. They now read
-  those requests' acks before an exclusion, and report an unknown outcome if one executed (`test_order_is_not_excluded_after_an_unanswered_amend`,
+  those requests' acks before an exclusion, and report an unknown outcome if one succeeded (`test_order_is_not_excluded_after_an_unanswered_amend`,
   `an_order_is_not_excluded_after_an_unanswered_amend_has_executed`).

@@ -303,16 +303,17 @@ def test_late_ack_does_not_decide_a_later_attempt(gateway, client, trader):
     assert client.get_order(0, 9).order is None
 
 
-@pytest.mark.parametrize("has_executed", [False, True])
-def test_order_is_not_excluded_after_an_unanswered_amend(gateway, client, trader, has_executed):
+@pytest.mark.parametrize("result_type", [None, "error", "order"])
+def test_order_is_not_excluded_after_an_unanswered_amend(gateway, client, trader, result_type):
     lose_ack(gateway, client, amend := trader.sign_actions([bexley.AmendTotal(9, 0, 2, 2)]))
     lose_ack(gateway, client, requote := trader.sign_actions([bexley.Cancel(9, 0), PLACE]))
-    executed = [encode_borsh(amend).hex()] if has_executed else []
+    executed = [encode_borsh(amend).hex()] if result_type else []
+    ack, has_effect = ACK | {"results": [{"type": result_type}]}, result_type == "order"
     gateway.routes["/requests"] = lambda body: (
-        ACK if body["borsh"] in executed else create_error("request_rejected")
+        ack if body["borsh"] in executed else create_error("request_rejected")
     )
     serve_order(gateway, requote.request.expires_at + 1)
-    with pytest.raises(RequestOutcomeUnknownError) if has_executed else contextlib.nullcontext():
+    with pytest.raises(RequestOutcomeUnknownError) if has_effect else contextlib.nullcontext():
         assert client.get_order(0, 9).order is None
 
 

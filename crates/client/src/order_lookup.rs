@@ -37,6 +37,7 @@ struct RequestValidity {
 /// What the matchers' retained results show about a request for one order.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Execution {
+    /// With the result of its `Place`, or if it has none, that of any action that succeeded.
     At(BlockHeight, Option<ActionResult>),
     Absent,
     Unknown,
@@ -300,7 +301,8 @@ impl Client {
             return if is_ineffective { Ok(false) } else { mismatch };
         }
         for change in changes {
-            if self.read_execution(account, log_height, *change).await? != Execution::Absent {
+            let execution = self.read_execution(account, log_height, *change).await?;
+            if matches!(execution, Execution::At(_, Some(_)) | Execution::Unknown) {
                 let reason =
                     "no order was placed, but an amend or cancel may have closed an earlier one";
                 return Err(ClientError::OrderOutcomeUnknown { reason });
@@ -324,7 +326,10 @@ impl Client {
             match ack {
                 Some(ack) => Ok(Execution::At(
                     ack.log_height,
-                    request.action_index.and_then(|index| ack.results.get(index).copied()),
+                    match request.action_index {
+                        Some(index) => ack.results.get(index).copied(),
+                        None => ack.results.into_iter().find(Result::is_ok),
+                    },
                 )),
                 None if position.log_height < min_log_height => {
                     Err(ClientError::UnexpectedResponse { expected: "at min_log_height or above" })

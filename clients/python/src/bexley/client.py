@@ -665,7 +665,8 @@ class Client:
         """Raises if one of the expired `changes` may have closed the order of `lookup`."""
         for signed in (it for it in changes if it not in absent.requests):
             self._check_retention(signed.request, lookup)
-            if self._fetch_retained_ack(signed):
+            ack = self._fetch_retained_ack(signed)
+            if ack and any(result.type != "error" for result in ack.results):
                 message = f"an amend or cancel executed, but no order was placed: {lookup.order}"
                 cause = GatewayError("not_found", message)
                 raise RequestOutcomeUnknownError(signed.request.list_client_order_ids(), cause)
