@@ -8,6 +8,3 @@ Model testers named these without running them.
 - **A request with an invalid signature can get a retained ack.** It was reproduced on a real matcher. After its expiry, a copy of an executed request with a damaged
   signature got that request's ack, and before it `InvalidSignature`. A matcher answers what it must inspect before it checks the signature. Nothing executes, a valid
   request with that ID gets the same ack, and `GetRequestAck` returns it to anyone. A check would only let replays cost a signature each.
-- **The adapter prices a `MARKET` order from one matcher's book.** It was read, not reproduced, since it needs a matcher that lies. A false book
-  can move the cap as far as the price band, and enlarge a sell by `quoteOrderQty`. f + 1 matchers rarely agree on a busy book, so requiring
-  that would refuse ordinary orders.

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use bexley_types::{
-    Amount, BlockHeight, Digest, FillId, LedgerTime, MarketId, Tier, Timestamp,
-    client_protocol::{LedgerView, OrderBookView, Query, Response},
+    Amount, BlockHeight, Digest, FillId, LedgerTime, MarketId, Side, Tier, Timestamp,
+    client_protocol::{LedgerView, OrderBookView, PriceLevelView, Query, Response},
 };
 use tokio::time::sleep;
 
@@ -36,6 +36,55 @@ fn find_bounded_value<T: Copy + Ord>(values: &mut [T], fault_limit: usize) -> Op
     values.sort_unstable();
     let value = values[values.len().checked_sub(fault_limit + 1)?];
     (values[fault_limit] <= value).then_some(value)
+}
+
+fn select_median<T: Ord>(values: impl Iterator<Item = T>) -> T {
+    let mut values = Vec::from_iter(values);
+    values.sort_unstable();
+    values.swap_remove(values.len() / 2)
+}
+
+/// Returns the levels whose total quantity up to each price is the median of those of `sides`.
+fn compute_median_levels(side: Side, sides: &[&[PriceLevelView]]) -> Vec<PriceLevelView> {
+    let indexed_sides = sides.iter().enumerate();
+    let mut entries =
+        Vec::from_iter(indexed_sides.flat_map(|(index, it)| it.iter().map(move |it| (*it, index))));
+    entries.sort_unstable_by_key(|(level, _)| level.price_ticks);
+    if side == Side::Buy {
+        entries.reverse();
+    }
+    let (mut totals, mut previous_lots, mut levels) = (vec![0_u64; sides.len()], 0, Vec::new());
+    for group in entries.chunk_by(|left, right| left.0.price_ticks == right.0.price_ticks) {
+        for (level, index) in group {
+            totals[*index] = totals[*index].saturating_add(level.quantity_lots);
+        }
+        let total_lots = select_median(totals.iter().copied());
+        let quantity_lots = total_lots - std::mem::replace(&mut previous_lots, total_lots);
+        if quantity_lots > 0 {
+            levels.push(PriceLevelView { price_ticks: group[0].0.price_ticks, quantity_lots });
+        }
+    }
+    levels
+}
+
+/// Returns `None` unless most of `books` exist.
+fn compute_median_book(
+    market: MarketId,
+    books: &[Option<OrderBookView>],
+    max_level_count: usize,
+) -> Option<OrderBookView> {
+    let iter_books = || books.iter().map(Option::as_ref);
+    let compute_levels = |side, get_levels: fn(&OrderBookView) -> &[PriceLevelView]| {
+        let sides = Vec::from_iter(iter_books().map(|it| it.map_or(&[][..], get_levels)));
+        compute_median_levels(side, &sides).into_iter().take(max_level_count).collect()
+    };
+    Some(OrderBookView {
+        market,
+        next_fill_sequence: select_median(iter_books().map(|it| Some(it?.next_fill_sequence)))?,
+        reference_price_ticks: select_median(iter_books().map(|it| it?.reference_price_ticks)),
+        bids: compute_levels(Side::Buy, |book| &book.bids),
+        asks: compute_levels(Side::Sell, |book| &book.asks),
+    })
 }
 
 impl Client {
@@ -105,6 +154,26 @@ impl Client {
         Ok((position, book))
     }
 
+    /// Returns the book that f + 1 matchers agree on, or else the median of 2f + 1. Its depth at each
+    /// price then lies between those of two honest matchers. It includes this client's acked requests.
+    pub async fn get_median_order_book(
+        &self,
+        market: MarketId,
+        max_level_count: u32,
+    ) -> Result<Option<OrderBookView>, ClientError> {
+        let min_log_height = self.get_order_book(market, 0).await?.0.log_height;
+        let query = Query::GetOrderBook { market, max_level_count, min_log_height };
+        let parse = |response| Ok(self.parse_book(response, min_log_height)?.1);
+        let decide = |books: &mut Vec<_>, fault_limit: usize| {
+            if books.iter().filter(|it| Some(*it) == books.last()).count() > fault_limit {
+                return books.pop();
+            }
+            (books.len() > 2 * fault_limit)
+                .then(|| compute_median_book(market, books, max_level_count as usize))
+        };
+        self.directory.read_until_decided(Tier::OrderLog, query, parse, decide).await
+    }
+
     /// Returns an ID that was the next fill of `market` during this call, according to honest
     /// matchers, or `None` if it has no book.
     pub async fn get_next_fill_id(&self, market: MarketId) -> Result<Option<FillId>, ClientError> {
@@ -133,6 +202,26 @@ impl Client {
 
 #[cfg(test)]
 mod tests {
+    use super::*;
+
+    #[test]
+    fn the_median_depth_lies_between_those_of_two_honest_books() {
+        let create_levels = |levels: &[(u64, u64)]| {
+            let create_level =
+                |&(price_ticks, quantity_lots)| PriceLevelView { price_ticks, quantity_lots };
+            Vec::from_iter(levels.iter().map(create_level))
+        };
+        let honest = [create_levels(&[(10, 4), (9, 4)]), create_levels(&[(9, 3), (8, 7)])];
+        for (side, false_levels, expected) in [
+            (Side::Buy, &[][..], &[(9, 3), (8, 5)][..]),
+            (Side::Buy, &[(1, u64::MAX), (99, u64::MAX)], &[(10, 4), (9, 4), (8, 2)]),
+            (Side::Sell, &[(1, 99)], &[(8, 7), (9, 3)]),
+        ] {
+            let sides = [&honest[0][..], &honest[1], &create_levels(false_levels)];
+            assert_eq!(compute_median_levels(side, &sides), create_levels(expected));
+        }
+    }
+
     #[test]
     fn a_bounded_value_has_more_than_f_values_on_each_side() {
         for (values, expected) in [
@@ -142,7 +231,7 @@ mod tests {
             (&[900, 5, 6], Some(6)),
             (&[0, 6, 5], Some(5)),
         ] {
-            assert_eq!(super::find_bounded_value(&mut values.to_vec(), 1), expected);
+            assert_eq!(find_bounded_value(&mut values.to_vec(), 1), expected);
         }
     }
 }

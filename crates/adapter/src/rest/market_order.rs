@@ -25,7 +25,7 @@ pub async fn resolve_market_order(
     quote_tick_lots: Option<u128>,
 ) -> ApiResult<()> {
     let level_count = if quote_tick_lots.is_some() { MAX_LEVEL_COUNT } else { 1 };
-    let (_, book) = state.client.get_order_book(MarketId(listing.id), level_count).await?;
+    let book = state.client.get_median_order_book(MarketId(listing.id), level_count).await?;
     let create_error = || ApiError::new(Code::NoDepth, "No orders on book for symbol.");
     let book = book.ok_or_else(create_error)?;
     let (side, levels) = match terms.side {

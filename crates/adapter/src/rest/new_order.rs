@@ -101,7 +101,7 @@ impl OrderRequest {
         if quantity_lots > max_quantity_lots {
             return Err(ActionError::KeyLimitExceeded { market, max_quantity_lots }.into());
         }
-        let (_, book) = state.client.get_order_book(market, 1).await?;
+        let book = state.client.get_median_order_book(market, 1).await?;
         match book.and_then(|book| find_band_edge(state, listing, &book, side)) {
             Some(edge_ticks) if !is_within_cap(side, price_ticks, edge_ticks) => {
                 Err(ActionError::OutsidePriceBand { edge_ticks }.into())

@@ -5,8 +5,12 @@ use std::{
     process::Stdio,
 };
 
+use bexley_client::get_wall_time;
+use bexley_terminal::files::read_json;
 use bexley_types::client_protocol::Response;
+use hmac::{Hmac, KeyInit, Mac};
 use serde_json::Value;
+use sha2::Sha256;
 
 use crate::{
     forging_proxy::ProxiedCluster,
@@ -35,6 +39,20 @@ fn start_adapter(test: &TestCluster) -> (ChildGuard, String) {
     (process, address.to_owned())
 }
 
+/// Calls `/api/v3/order` with the credentials in the state directory `adapter`.
+pub fn call_signed(test: &TestCluster, url: &str, method: &str, parameters: &str) -> Value {
+    let credentials: Value = read_json(&test.get_path("adapter/credentials.json")).unwrap();
+    let [api_key, secret] = ["apiKey", "secret"].map(|key| credentials[key].as_str().unwrap());
+    let query = format!("{parameters}&recvWindow=60000&timestamp={}", get_wall_time().0 / 1000);
+    let mac = Hmac::<Sha256>::new_from_slice(secret.as_bytes()).unwrap().chain_update(&query);
+    let signature = hex::encode(mac.finalize().into_bytes());
+    let request = ureq::http::Request::builder().method(method).header("X-MBX-APIKEY", api_key);
+    let request = request.uri(format!("{url}/api/v3/order?{query}&signature={signature}"));
+    let config = ureq::Agent::config_builder().http_status_as_error(false).proxy(None).build();
+    let response = config.new_agent().run(request.body(()).unwrap()).unwrap();
+    serde_json::from_reader(response.into_body().into_reader()).unwrap()
+}
+
 fn read_symbols(address: &str) -> Value {
     let mut stream = std::net::TcpStream::connect(address).unwrap();
     stream.write_all(b"GET /api/v3/exchangeInfo HTTP/1.0\r\n\r\n").unwrap();
@@ -61,5 +79,29 @@ fn adapter_ignores_one_false_ledger_and_account() {
     for node in &cluster.test.cluster.manifest.nodes {
         cluster.set_faulty_node(node.node_key);
         assert_eq!(read_symbols(&address), expected);
+    }
+}
+
+#[test]
+fn adapter_sizes_a_market_order_despite_one_false_book() {
+    let cluster = ProxiedCluster::start("--gateways 1");
+    cluster.test.place_order(1, "buy", 1_000);
+    let (_adapter, address) = start_adapter(&cluster.test);
+    cluster.set_forgery(|response| {
+        if let Response::OrderBook { book: Some(book), .. } = response {
+            book.bids.iter_mut().for_each(|level| level.price_ticks /= 2);
+        }
+    });
+    let (url, nodes) = (format!("http://{address}"), &cluster.test.cluster.manifest.nodes);
+    for node in nodes.iter().filter(|node| node.name.starts_with("matcher")) {
+        cluster.set_faulty_node(node.node_key);
+        let parameters = "symbol=COIN0USD&side=SELL&type=MARKET&quoteOrderQty=0.001";
+        let mut order = Value::Null;
+        wait_until("the adapter takes the order", || {
+            order = call_signed(&cluster.test, &url, "POST", parameters);
+            assert!(order["code"].as_i64().is_none_or(|code| code >= -1021), "{order}");
+            order["code"].is_null()
+        });
+        assert_eq!(order["origQty"], "0.010", "{order}");
     }
 }

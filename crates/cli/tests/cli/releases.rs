@@ -12,16 +12,13 @@ use std::{
     process::{Child, Command},
 };
 
-use bexley_client::get_wall_time;
 use bexley_cluster::NodeEntry;
 use bexley_node::NodeRole;
-use bexley_terminal::files::read_json;
 use bexley_types::RulesVersion;
-use hmac::{Hmac, KeyInit, Mac};
 use serde_json::{Value, json};
-use sha2::Sha256;
 
 use crate::{
+    adapter::call_signed,
     gateway::{call_gateway, wait_for_json},
     support::{TestCluster, Workspace, wait_until},
 };
@@ -254,16 +251,5 @@ fn check_adapter_and_trade(test: &TestCluster, expected_fill_sequence: u64) {
 
 /// Only the adapter's database holds the order's name.
 fn get_adapter_order(test: &TestCluster, url: &str) -> Value {
-    let credentials: Value = read_json(&test.get_path("adapter/credentials.json")).unwrap();
-    let [api_key, secret] = ["apiKey", "secret"].map(|key| credentials[key].as_str().unwrap());
-    let time_ms = get_wall_time().0 / 1000;
-    let query =
-        format!("symbol=COIN0USD&origClientOrderId=fixture&recvWindow=60000&timestamp={time_ms}");
-    let mac = Hmac::<Sha256>::new_from_slice(secret.as_bytes()).unwrap().chain_update(&query);
-    let signature = hex::encode(mac.finalize().into_bytes());
-    let config = ureq::Agent::config_builder().http_status_as_error(false).proxy(None).build();
-    let request =
-        config.new_agent().get(format!("{url}/api/v3/order?{query}&signature={signature}"));
-    let response = request.header("X-MBX-APIKEY", api_key).call().unwrap();
-    serde_json::from_reader(response.into_body().into_reader()).unwrap()
+    call_signed(test, url, "GET", "symbol=COIN0USD&origClientOrderId=fixture")
 }
