@@ -19,9 +19,10 @@ follows, of about two blocks. Three bugs extended it:
 |---|---|---|
 | A refusal in the hold shrank the SDK's window to 16 requests. It grew by 3% per round trip, so the client refused most orders itself while the matchers took all. | After 1 s without a refusal, the window doubles every 250 ms. | Client `restores_the_window_without_acks_after_the_matchers_held_orders` |
 | The stall counted toward an order's `max_burst_duration`, contrary to the SDK's manual. The hold then ended every order that had waited. | Time without a usable matcher is subtracted. | Client `an_outage_does_not_count_toward_the_refusal_of_an_order` |
-| Each log block after over 3 s counted as a stall, and started a new hold. With 3.3 s per sync, none of 60 simulated blocks held an order. | A matcher is not cut off while [several validators](revoked-key-trades-beside-isolated-validator.md) answer it. 51 to 56 of 60 blocks then did. | Simulator `orders_execute_while_every_sync_is_slow` |
+| Each log block after over 3 s counted as a stall, and started a new hold. With 3.3 s per sync, none of 60 simulated blocks held an order. | A matcher is not cut off while [f + 1 validators](revoked-key-trades-beside-isolated-validator.md) answer it. 51 to 56 of 60 blocks then did. | Simulator `orders_execute_while_every_sync_is_slow` |
 
 - **Cost:** A window that an overload left too small now recovers faster, so the next burst reaches the matcher sooner. That was not measured.
 - **Limit:** Slow syncs can still refuse orders, and so fail that CI test. The SDK gives up on orders after a hold of 2 s. A matcher also refuses what has
   waited 1.5 s for its window, as the orders of a long stall do when blocks take seconds. Both refusals are retryable.
+  A matcher asks at most about 15 validators in 3 s, so in a large committee each log block that slow still starts a hold, if settlement is as slow.
 - **Rejected:** Measuring the block interval from fewer than four blocks would shorten the hold. Two stalls in a row would then let a revoked key trade.

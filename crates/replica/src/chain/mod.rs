@@ -424,9 +424,9 @@ impl<A: Application> Chain<A> {
         self.synchronizer.require_tip_since(min_time)
     }
 
-    /// See `CatchUp::get_contact_time`.
+    /// See `CatchUp::contact_time`.
     pub fn get_contact_time(&self) -> Option<MonotonicTime> {
-        self.synchronizer.get_contact_time(&self.state)
+        self.synchronizer.get_contact_time()
     }
 
     /// See `History::set_holders`.

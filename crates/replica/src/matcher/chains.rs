@@ -44,6 +44,8 @@ pub(super) struct Chains {
     /// While settlement blocks from during a stall may be arriving: the start of a measurement of their
     /// pace, and the newest timestamp then.
     backlog_sample: Option<(MonotonicTime, Timestamp)>,
+    /// Whether the log has advanced for `SETTLEMENT_OUTAGE_US` without a settlement block, outside any wait.
+    is_settlement_down: bool,
     tip_updated_at: MonotonicTime,
 }
 
@@ -92,6 +94,7 @@ impl Chains {
             books,
             resumed_at: None,
             backlog_sample: None,
+            is_settlement_down: false,
             tip_updated_at: context.now,
         })
     }
@@ -128,8 +131,13 @@ impl Chains {
         let header = self.ledger.get_view().finalized_block.get_header();
         // Silence during the stall says nothing about the validators.
         let may_answer = now < resumed_at.add_us(SETTLEMENT_OUTAGE_US);
-        // Until several of them have answered, the node keeps asking.
-        let min_time = if may_answer && answered_at < resumed_at { now } else { resumed_at };
+        let outage_us =
+            self.order_log.get_committed_at().get_us_since(settlement.get_committed_at());
+        self.is_settlement_down =
+            outage_us > SETTLEMENT_OUTAGE_US && (self.is_settlement_down || !may_answer);
+        // The node keeps asking until f + 1 have answered, unless it traded without them before the stall.
+        let awaits_responders = may_answer && answered_at < resumed_at && !self.is_settlement_down;
+        let min_time = if awaits_responders { now } else { resumed_at };
         // On a slow link, a backlog has no faster pace than the chain. It precedes any answer.
         let awaits_tip = self.backlog_sample.is_some() && !settlement.require_tip_since(min_time);
         self.backlog_sample = match was_paused || (is_silent && now < known_at) {

@@ -1,11 +1,11 @@
 //! After a matcher stall, orders wait for the settlement blocks that became final meanwhile.
 
 use bexley_types::{
-    AccountId, Action, BlockHeader, BlockHeight, LogPayload, OrderLogBlock, SECOND_US, Store, Tier,
-    Timestamp, client_protocol::Query, decode_value,
+    AccountId, Action, BlockHeader, BlockHeight, LogPayload, MarketId, OrderLogBlock, SECOND_US,
+    Side, Store, Tier, Timestamp, client_protocol::Query, compute_fault_limit, decode_value,
 };
 
-use super::{ARCHIVE, FIRST_SET, run_script};
+use super::{ARCHIVE, FIRST_SET, STEP_US, run_script, run_sized_script};
 use crate::{cluster::NodeId, faults::Condition, simulation::Simulation};
 
 impl Simulation {
@@ -15,7 +15,8 @@ impl Simulation {
     }
 
     fn read_log_block(&self, height: BlockHeight) -> OrderLogBlock {
-        decode_value(&self.nodes[ARCHIVE].disk.read_block(Tier::OrderLog, height).unwrap()).unwrap()
+        let archive = self.archives[&Tier::OrderLog][0];
+        decode_value(&self.nodes[archive].disk.read_block(Tier::OrderLog, height).unwrap()).unwrap()
     }
 
     /// Returns the timestamp of an order log block without its proposer's clock skew.
@@ -71,19 +72,56 @@ fn check_matcher_stall(paused_count: usize, backlog_interval_us: u64, reconnect_
 /// That validator answers with an old tip. Whether it does so just after the stall depends on the timing.
 #[test]
 fn no_order_executes_after_a_stall_in_which_only_an_isolated_validator_answered() {
-    (0..4).for_each(|step| check_isolated_validator(20 * SECOND_US + step * SECOND_US / 3));
+    (0..4).for_each(|step| check_isolated_validators(4, 20 * SECOND_US + step * SECOND_US / 3));
 }
 
-fn check_isolated_validator(stall_us: u64) {
-    run_script(false, |simulation| {
+#[test]
+fn no_order_executes_after_a_stall_in_which_only_f_of_31_validators_answered() {
+    check_isolated_validators(31, 20 * SECOND_US);
+}
+
+/// The matchers stall, cut off together with f validators.
+fn check_isolated_validators(validator_count: usize, stall_us: u64) {
+    run_sized_script((validator_count as u64, 4), false, |simulation| {
         simulation.advance_time(2 * SECOND_US);
         // The current view still gets its proposal.
         let paused_at = simulation.get_wall_time().add_us(SECOND_US);
         let resume_at_us = simulation.get_now_us() + stall_us;
-        simulation.delay_syncs(&FIRST_SET, resume_at_us);
-        (1..4).for_each(|node| simulation.nodes[node].partition_side = 1);
+        simulation.delay_syncs(&[0, 1, 2, 3].map(|index| validator_count + index), resume_at_us);
+        for node in compute_fault_limit(validator_count)..validator_count {
+            simulation.nodes[node].partition_side = 1;
+        }
         simulation.conditions.partition_until_us = resume_at_us + 3 * SECOND_US;
+        (0..simulation.nodes.len()).for_each(|node| simulation.refresh_links(node));
         check_orders_await_the_ledger(simulation, paused_at);
+    });
+}
+
+/// A cancel-all behind a held order could expire in the longer wait.
+#[test]
+fn one_validators_answer_ends_the_wait_if_the_others_were_down_before_the_stall() {
+    run_script(false, |simulation| {
+        simulation.advance_time(2 * SECOND_US);
+        (1..4).for_each(|node| simulation.retire_node(node));
+        simulation.advance_time(10 * SECOND_US);
+        simulation.pause_nodes(&FIRST_SET[2..], simulation.get_now_us() + 7 * SECOND_US);
+        simulation.advance_time(8 * SECOND_US);
+        let first_height = simulation.checkers.chains.get_tip(Tier::OrderLog).height.next();
+        for _ in 0..35 {
+            let order = simulation.create_order(MarketId(0), Side::Buy, 1);
+            // With a cancel, it also enters the log in a settlement backlog.
+            let actions = vec![Action::CancelAll { market: None }, Action::Place(order)];
+            let signed = simulation.sign_request(AccountId(1), actions);
+            simulation.send_query(Query::SubmitRequest(signed));
+            simulation.advance_time(STEP_US);
+        }
+        let last_height = simulation.checkers.chains.get_tip(Tier::OrderLog).height;
+        (1..4).for_each(|node| simulation.deploy_node(node));
+        simulation.advance_time(10 * SECOND_US);
+        let has_order = (first_height.0..=last_height.0).any(|height| {
+            simulation.read_log_block(BlockHeight(height)).payloads.iter().any(has_orders)
+        });
+        assert!(has_order, "no order has executed 4.5 s after the stall");
     });
 }
 

@@ -31,8 +31,6 @@ const PROGRESS_TIMEOUT_US: u64 = 10 * SECOND_US;
 const MAX_FAST_HISTORY_US: u64 = 500 * MILLISECOND_US;
 /// After this many requests without a commit, half of the next ones go to the fallback peers.
 const FALLBACK_REQUEST_COUNT: u32 = 4;
-/// Limits the f + 1 responders of `get_contact_time`, because requests leave one at a time.
-const MAX_RESPONDER_COUNT: usize = 4;
 
 #[derive(Default)]
 pub(super) struct CatchUp {
@@ -60,8 +58,11 @@ pub(super) struct CatchUp {
     tip_received_at: Option<MonotonicTime>,
     /// The time of the newest request that a peer other than a fallback peer has answered.
     tip_requested_at: Option<MonotonicTime>,
-    /// The distinct sync peers that answered last, newest first, each with the time of its request.
+    /// The f + 1 distinct sync peers that answered last, newest first, each with the time of its request.
     responders: VecDeque<(NodeKey, MonotonicTime)>,
+    /// The time since which f + 1 sync peers have each answered a request. Fewer may be cut off from
+    /// their quorum together with this node.
+    pub contact_time: Option<MonotonicTime>,
     /// The committed height at the last request, and the number of requests at that height.
     requests_at_height: (BlockHeight, u32),
     /// The highest verified height that a fallback peer has supplied.
@@ -151,12 +152,13 @@ impl CatchUp {
         is_answered && self.verification_count == 0
     }
 
-    /// Returns the time since which several sync peers have each answered a request. One alone may be cut
-    /// off from its quorum together with this node.
-    pub fn get_contact_time(&self, state: &ChainState) -> Option<MonotonicTime> {
-        let count = MAX_RESPONDER_COUNT.min(compute_fault_limit(state.sync_peers.len()) + 1);
-        let request_times = self.responders.iter().take(count).map(|(_, sent_at)| *sent_at);
-        request_times.min().filter(|_| self.responders.len() >= count)
+    fn record_responder(&mut self, peer: NodeKey, sent_at: MonotonicTime, state: &ChainState) {
+        let count = compute_fault_limit(state.sync_peers.len()) + 1;
+        self.responders.retain(|(other, _)| *other != peer);
+        self.responders.push_front((peer, sent_at));
+        self.responders.truncate(count);
+        let request_times = self.responders.iter().map(|(_, sent_at)| *sent_at);
+        self.contact_time = request_times.min().filter(|_| self.responders.len() == count);
     }
 
     fn has_recent_tip(&self, now: MonotonicTime) -> bool {
@@ -257,9 +259,7 @@ impl CatchUp {
                 self.tip_requested_at = self.tip_requested_at.max(Some(sent_at));
             }
             if state.sync_peers.contains(&sender) {
-                self.responders.retain(|(peer, _)| *peer != sender);
-                self.responders.push_front((sender, sent_at));
-                self.responders.truncate(MAX_RESPONDER_COUNT);
+                self.record_responder(sender, sent_at, state);
             }
             let had_recent_tip = self.has_recent_tip(now);
             self.tip_received_at = (history.from_height == TIP_REQUEST_HEIGHT).then_some(now);

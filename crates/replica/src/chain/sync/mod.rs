@@ -168,9 +168,9 @@ impl<A: Application> Synchronizer<A> {
         self.catch_up.require_tip_since(min_time)
     }
 
-    /// See `CatchUp::get_contact_time`.
-    pub fn get_contact_time(&self, state: &ChainState) -> Option<MonotonicTime> {
-        self.catch_up.get_contact_time(state)
+    /// See `CatchUp::contact_time`.
+    pub fn get_contact_time(&self) -> Option<MonotonicTime> {
+        self.catch_up.contact_time
     }
 
     /// Asks for history if commits have stalled.
