@@ -9,7 +9,7 @@ use runner::{expand_includes, parse_include, read_blocks, run_in_directory};
 
 use crate::support::{TIMEOUT, Workspace};
 
-pub const ROLLING_RESTART: &str = "# include operations.md: until curl";
+pub const ROLLING_RESTART: &str = "# include operations.md: until echo";
 /// `clients/python/tests/test_adapter_rest.py` reads this block and runs it.
 const ADAPTER_SELECTOR: &str = "adapter.md: bexley adapter";
 /// `.ci/run` runs this block's command itself.
