@@ -11,4 +11,4 @@
 - **Cost:** A key that only the matchers know yet can get that retryable refusal, behind another key's slow request on its connection.
 - **Limit:** A follower that is syncing lists no key, so the wait applies there. Such a gateway is not ready, and a cancel on another connection does not wait.
 - **Tests:** `test_order_of_another_key_does_not_block_a_cancel_in_a_backlog`, `test_unlisted_key_does_not_block_a_cancel_in_a_backlog`,
-  `an_overlap_keeps_the_order_and_covers_one_key_change`, `a_refusal_ends_only_the_waiting_requests_of_its_key`.
+  `an_overlap_keeps_the_order_and_covers_one_key_change`, `a_refusal_ends_only_its_waiting_request`.

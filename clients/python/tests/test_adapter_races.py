@@ -127,6 +127,23 @@ def test_unlisted_key_does_not_block_a_cancel_in_a_backlog(cluster, has_trading_
         assert stream.submit_request(cancel).exception(TIMEOUT_S) is None
 
 
+@pytest.mark.parametrize("cluster", ["--receipt-ttl-ms 20000"], indirect=True)
+def test_repeated_request_of_another_key_does_not_block_a_cancel_in_a_backlog(cluster):
+    client, owner, key = cluster.client, cluster.create_trader(10), SigningKey.generate()
+    owner.execute_operation(TradingKey(key.public_key))
+    client.wait_for_matchers()
+    owner.place_order(10, Side.BUY, price_ticks=10000, quantity_lots=5000)
+    with cluster.pause_nodes("validator"), client.open_order_stream() as stream:
+        wait_until(lambda: has_backlog(cluster))
+        ack = client.submit_request(executed := owner.sign_actions([CancelAll(9)]))
+        order = Place(2, 10, Side.BUY, Gtc(), SelfTradeMode.CANCEL_MAKER, 10000, 5000)
+        stream.submit_request(Trader(client, 10, key).sign_actions([order]))
+        repetitions = [stream.submit_request(executed) for _ in range(2)]
+        stream.submit_request(owner.sign_actions([CancelAll()])).result(TIMEOUT_S)
+        assert [future.result(TIMEOUT_S) for future in repetitions] == [ack, ack]
+        assert client.list_orders(10) == []
+
+
 def test_delayed_renewal_keeps_a_later_deadline_of_the_owner(cluster, adapter, tmp_path):
     def wait_for_ledger_clock(duration_s):
         end_us = cluster.client.get_status().ledger_clock_us + duration_s * 10**6

@@ -247,8 +247,8 @@ impl NodeBackend {
         })
     }
 
-    /// Ends the wait between two valid keys, and refuses a request with an unlisted key that keeps
-    /// waiting. The SDK retries a refused order until it sees a cancel behind it, so that cancel must
+    /// Ends the wait between two valid keys, and refuses a request that keeps waiting with an unlisted
+    /// key, or that has ended. The SDK retries a refused order until it sees a cancel behind it, so that cancel must
     /// not wait for the order's outcome.
     async fn check_key_change(&self, request: Request, change: KeyChange) {
         let log_time = self.get_status().log_position.map(|position| position.log_time);
@@ -256,14 +256,17 @@ impl NodeBackend {
         if is_key_unlisted(self, &request, now).await {
             tokio::time::sleep(MAX_UNLISTED_KEY_DELAY).await;
             if is_key_unlisted(self, &request, now).await {
-                return self.key_queues.refuse_key(change);
+                return self.key_queues.refuse_request(change);
             }
         }
-        // The previous key must not expire while one of its requests can be unanswered. It can still
-        // be revoked, and the SDK then refuses the key of `request`, which a replay must not cause.
+        // If the previous key is revoked, the SDK refuses the key of `request`, which a replay must
+        // not cause. The lookup after the refusal finds its ack.
         let (account, min_expiry) = (request.account, now.max(change.max_expires_at));
+        if may_be_replay(self, request).await {
+            return self.key_queues.refuse_request(change);
+        }
+        // The previous key must not expire while one of its requests can be unanswered.
         if change.max_expires_at <= now.add_us(MAX_REQUEST_LIFETIME_US)
-            && !may_be_replay(self, request).await
             && let Some(keys) = list_valid_keys(self, account, min_expiry).await
         {
             self.key_queues.allow_overlap(change, keys);

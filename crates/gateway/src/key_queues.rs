@@ -36,14 +36,13 @@ struct Queue {
 
 struct WaitingRelay {
     key: Ed25519PublicKey,
-    /// Set for the first request after a change of the key.
+    /// Set unless the request could be relayed at once.
     overlap_keys: Option<OverlapKeys>,
     relay: Relay,
 }
 
-/// A request whose key differs from that of the previous one in its queue.
+/// A request that waits behind a change of the key in its queue.
 pub struct KeyChange {
-    key: Ed25519PublicKey,
     /// Of the request and the earlier ones.
     pub max_expires_at: Timestamp,
     id: QueueId,
@@ -68,9 +67,8 @@ impl KeyQueues {
         let mut change = None;
         self.update_queue(id, |queue| {
             queue.max_expires_at = queue.max_expires_at.max(expires_at);
-            let previous_key = queue.waiting.back().map(|previous| previous.key).or(queue.key);
-            change = previous_key.filter(|previous_key| *previous_key != key).map(|_| KeyChange {
-                key,
+            let is_waiting = !queue.waiting.is_empty() || queue.key.is_some_and(|it| it != key);
+            change = is_waiting.then(|| KeyChange {
                 max_expires_at: queue.max_expires_at,
                 id,
                 overlap_keys: Arc::default(),
@@ -87,13 +85,19 @@ impl KeyQueues {
         self.update_queue(change.id, |_| _ = change.overlap_keys.set(keys));
     }
 
-    /// Refuses the waiting requests of the queue and the key of `change`.
-    pub fn refuse_key(&self, change: KeyChange) {
-        let mut refused = VecDeque::new();
+    /// Refuses the request of `change`, if it still waits.
+    pub fn refuse_request(&self, change: KeyChange) {
+        let is_match = |it: &WaitingRelay| {
+            it.overlap_keys.as_ref().is_some_and(|keys| Arc::ptr_eq(keys, &change.overlap_keys))
+        };
+        let mut refused = None;
         self.update_queue(change.id, |queue| {
-            (refused, queue.waiting) = queue.waiting.drain(..).partition(|it| it.key == change.key);
+            refused =
+                queue.waiting.iter().position(is_match).and_then(|it| queue.waiting.remove(it));
         });
-        refused.into_iter().for_each(|waiting| (waiting.relay)(None));
+        if let Some(WaitingRelay { relay, .. }) = refused {
+            relay(None);
+        }
     }
 
     fn update_queue(&self, id: QueueId, update: impl FnOnce(&mut Queue)) {
@@ -165,7 +169,7 @@ mod tests {
     }
 
     #[test]
-    fn a_refusal_ends_only_the_waiting_requests_of_its_key() {
+    fn a_refusal_ends_only_its_waiting_request() {
         let (queues, (sender, receiver)) = (KeyQueues::default(), std::sync::mpsc::channel());
         let mut changes = Vec::new();
         for (index, key) in [1, 2, 2, 3, 4].into_iter().enumerate() {
@@ -177,7 +181,9 @@ mod tests {
         for index in [3, 4] {
             queues.allow_overlap(changes[index].take().unwrap(), vec![Ed25519PublicKey([1; 32])]);
         }
-        queues.refuse_key(changes[1].take().unwrap());
+        for index in [2, 1] {
+            queues.refuse_request(changes[index].take().unwrap());
+        }
         let mut relays = Vec::from_iter(receiver.try_iter());
         relays.sort_by_key(|(index, _)| *index);
         let results = Vec::from_iter(relays.iter().map(|(index, it)| (*index, it.is_some())));
