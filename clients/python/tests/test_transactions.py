@@ -350,10 +350,25 @@ def test_repetition_with_a_nonce_ignores_a_changed_claim_about_a_lost_nonce(
     assert get_available(client, trader) == 800
 
 
-def test_executed_command_is_found_although_it_could_no_longer_be_sent(client, trader, monkeypatch):
+def test_check_for_an_equal_payment_leaves_it_pending_in_its_trader(cluster, client, trader):
+    execute_without_answer(client, trader, is_relayed=False)
+    other = Trader(Client(cluster.gateway_url, cluster.genesis), trader.account, trader._key)
+    other.execute_operation(WITHDRAWAL)
+    wait_until(lambda: client.get_ledger_account(trader.account).next_nonce == 1)
+    second = Trader(client, trader.account, trader._key)
+    digest = execute_without_answer(client, second, is_relayed=True)
+    with pytest.raises(TransactionOutcomeUnknownError):
+        trader.execute_operation(WITHDRAWAL, nonce=1)
+    assert second.execute_operation(WITHDRAWAL).digest == digest
+
+
+@pytest.mark.parametrize("nonce", [0, None])
+def test_executed_command_is_found_although_it_could_no_longer_be_sent(
+    client, trader, monkeypatch, nonce
+):
     expires_at = client.get_log_time() + bexley.DAY_US
     signed = trader.sign_operation(
-        bexley.TradingKey(SigningKey.generate().public_key, expires_at), 0
+        bexley.TradingKey(SigningKey.generate().public_key, expires_at), nonce
     )
     first = client.submit_transaction(signed)
     monkeypatch.setattr(client, "get_log_time", lambda: expires_at + 1)

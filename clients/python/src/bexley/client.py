@@ -39,7 +39,6 @@ from .transactions import (
     FIRST_RULES_VERSION_WITH_REFERENCE,
     Deposit,
     DepositOperation,
-    ExpiringOperation,
     IssuerCommand,
     SignedDeposit,
     SignedIssuerCommand,
@@ -369,10 +368,7 @@ class Client:
                 check_operation(command.operation, self._genesis, self.get_log_time())
             except GatewayError as error:
                 # With a used nonce, it may have executed earlier, or under rules version 1.
-                if (
-                    isinstance(command.operation, ExpiringOperation)
-                    or command.nonce >= self.get_ledger_account(command.account).next_nonce
-                ):
+                if command.nonce >= self.get_ledger_account(command.account).next_nonce:
                     raise
                 refusal = GatewayError("transaction_failed", str(error), "sequence_used")
         known_epoch = self._first_epochs.setdefault(digest, self._verifier.get_validator_epoch())
@@ -407,6 +403,13 @@ class Client:
 
     def find_transaction(self, digest: bytes) -> VerifiedTransaction | None:
         """`None` is the gateway's claim, and the transaction can still execute after it."""
+        verified = self.peek_transaction(digest)
+        if verified and verified.transaction:
+            self.record_final_transaction(verified.transaction)
+        return verified
+
+    def peek_transaction(self, digest: bytes) -> VerifiedTransaction | None:
+        """Like `find_transaction`, but the transaction stays pending in its `Trader`."""
         known_epoch = self._first_epochs.get(digest, self._verifier.get_validator_epoch())
         try:
             verified = self._retry_call(lambda: self._fetch_outcome([digest]))
@@ -416,8 +419,6 @@ class Client:
             raise
         if verified.validator_epoch < known_epoch:
             self._confirm_retired_block(digest, verified, known_epoch)
-        if verified.transaction:
-            self.record_final_transaction(verified.transaction)
         return verified
 
     def submit_deposit(self, issuer_key: SigningKey, deposit: Deposit) -> VerifiedTransaction:

@@ -310,7 +310,7 @@ class Trader:
         """An equal command with a passed `nonce` may be the caller's, from another process."""
         for digest in list_lookup_digests(self._sign_command(nonce, operation), True):
             try:
-                verified = self._client.find_transaction(digest)
+                verified = self._client.peek_transaction(digest)
             except BexleyError as error:
                 raise TransactionOutcomeUnknownError(digest, error) from error
             if verified:
