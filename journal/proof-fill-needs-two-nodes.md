@@ -8,4 +8,5 @@
 - **Test:** Cli `reads_old_fills_from_a_single_archive`.
 - **Still open:** A tester found that the commands fail once that archive has had no peer for 5 s. It then refuses to serve its ledger, which
   a client needs to connect. Serving it would undo [the refusal of stale data](stale-data.md), and a client without a ledger was not built.
+  Such a client could verify only the fills of the genesis set, because no other query returns a later matcher set. A full fix needs a new query.
   `audit` and `export fills` work. `proves_an_old_fill_from_an_archive_that_is_stale_and_has_no_peer` is an expected failure.

@@ -6,6 +6,8 @@
 - **Fix:** A listing defers each object that ends over 4,096 blocks above the newest local snapshot. The node therefore syncs like any
   other, and the next snapshot starts another listing.
 - **Second fix:** The replay's own snapshots raised that limit (replay-advances-adoption-limit, from a model tester). Only a snapshot above it does now.
+- **Third fix:** A running node replayed the adopted store in one call, and handled no input meanwhile, not even a peer's snapshot. It now replays 256 blocks per poll.
+  That was reproduced on a replica with an in-memory store, not on a cluster: `a_running_node_replays_a_long_history_in_several_polls`.
 - **Rejected:** Never replaying moved blocks. If no peer has a snapshot, they are the only way back to the state.
 - **Cost:** Without a snapshot, the deferral lasts five minutes. The node can then replay the store, at the latest at its next start.
 - **Test:** `adopts_a_long_history_only_after_a_snapshot`, `adopts_a_long_history_if_no_snapshot_arrives`,

@@ -35,7 +35,7 @@ impl<A: Application> Chain<A> {
         application: &mut A,
     ) -> bool {
         if std::mem::take(&mut self.resumes_replay) || self.take_replay_retry(context) {
-            self.replay_stored_blocks(context, application);
+            self.resume_replay(context, application);
         }
         let Some(next) = self.find_next_final_block(context.now, application) else { return false };
         if self.is_executor_full() {

@@ -9,6 +9,7 @@ use crate::{ChainRecord, ProvenBlock, context::Context};
 
 /// The limit on replayed blocks that await execution.
 const MAX_QUEUED_REPLAY_BLOCK_COUNT: u64 = 32;
+const MAX_REPLAY_BLOCKS_PER_POLL: usize = 256;
 const REPLAY_RETRY_INTERVAL_US: u64 = 5 * SECOND_US;
 
 /// What a chain holds from its creation until it has replayed the stored blocks.
@@ -52,9 +53,30 @@ impl<A: Application> Chain<A> {
     }
 
     pub(super) fn replay_stored_blocks(&mut self, context: &mut Context<'_>, application: &mut A) {
-        while self.replay_next_block(context, application) {}
+        self.replay_blocks(context, application, usize::MAX);
+    }
+
+    /// Continues in the next poll, so that a running node handles its inputs during a long replay.
+    pub(super) fn resume_replay(&mut self, context: &mut Context<'_>, application: &mut A) {
+        if self.accepts_blocks()
+            && self.replay_blocks(context, application, MAX_REPLAY_BLOCKS_PER_POLL)
+        {
+            self.resumes_replay = true;
+            context.schedule_poll(context.now);
+        }
+    }
+
+    /// Returns whether it committed `max_count` blocks.
+    fn replay_blocks(
+        &mut self,
+        context: &mut Context<'_>,
+        application: &mut A,
+        max_count: usize,
+    ) -> bool {
+        let is_limited = (0..max_count).all(|_| self.replay_next_block(context, application));
         self.checkpoints.set_skips_published(false);
         self.checkpoints.poll::<A>(context);
+        is_limited
     }
 
     /// Returns whether commits have stalled before a stored block. A read error may have ended the

@@ -105,3 +105,20 @@ fn a_ready_follower_subscribes_only_once_its_histories_are_fast() {
     send_history(&mut node, 7, 7, 0);
     assert!(send_history(&mut node, 8, 8, SLOW_US), "the follower has not subscribed");
 }
+
+/// An archive without a snapshot adopts its whole history store while it runs.
+#[test]
+fn a_running_node_replays_a_long_history_in_several_polls() {
+    const BLOCK_COUNT: u64 = 1_000;
+    let (mut chain, store) = (create_chain(), std::sync::Arc::<MemoryStore>::default());
+    let mut node = TestNode::start(&chain, ReplicaConfig::new(Role::Validator), store.clone());
+    let blocks: Vec<_> =
+        (0..BLOCK_COUNT).map(|_| encode_value(&chain.commit_block(1, &[], &[]).unwrap())).collect();
+    store.insert_blocks(Tier::Settlement, BlockHeight(1), &blocks);
+    node.now.monotonic = node.now.monotonic.add_us(6 * SECOND_US);
+    node.replica.poll(node.now, &mut Vec::new());
+    let height = node.get_status().settlement.height;
+    assert!((1..BLOCK_COUNT).contains(&height.0), "one poll reached height {height}");
+    node.advance_time(0);
+    assert_eq!(node.get_status().settlement.height.0, BLOCK_COUNT);
+}

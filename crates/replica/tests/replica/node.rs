@@ -130,7 +130,7 @@ pub fn seal_first_epoch(chain: &mut TestChain, node: &mut TestNode, last_block: 
 pub struct TestNode {
     pub replica: Box<dyn Replica>,
     store: Arc<MemoryStore>,
-    now: Now,
+    pub now: Now,
     /// Each sent message, once per recipient.
     pub messages: Vec<(NodeKey, PeerMessage)>,
     pub log_blocks: Vec<OrderLogBlock>,
