@@ -242,9 +242,12 @@ It also compared heights with the log's tip, which jumps at a forced closure. It
 ## Planted bugs at `3e3e207`
 
 `no-batch-resend` failed none of 3,000 seeds. Since `d5e04f5`, the leader pulls the next batch without evidence that it exists, so it needs no resend of a short backlog.
-The patch now disables that pull too.
+The patch now disables that pull too. At `7f831de`, the script caught all 28.
 
 ## Seeds from 2705000000
+
+Two of 28,500 seeds failed. The builds changed with the fixes, and the last 7,500 seeds ran at `0375a3c`, as did 3,000 more with `--rotate-validators`.
+A temporary variant, in which read errors were frequent and always restarted whole tiers, passed 6,500 seeds.
 
 | Seed | Cause |
 |---|---|
