@@ -21,5 +21,7 @@
 - **Fix:** A follower that is catching up subscribes once a history has reached the tip within 0.5 s. With the tester's script, the lag then rose again in
   none of six runs, against three of six beside them.
 - **First attempt:** It waited only for a history that reached the tip. That one takes up to 3 s, which left a gap that caused the same relapse.
-- **Cost:** Over a round trip of more than 0.5 s, a follower that was far behind keeps polling until a history is empty, which adds up to a round trip to its lag.
+- **Regression:** Over a round trip of 0.6 s, a follower then never subscribed, and one paused member stalled its polling for up to 26 s
+  (distant-follower-stalls-on-paused-member, from a model tester). It now also subscribes after ten histories that reach the tip.
+- **Cost:** Such a follower polls for ten more round trips after a catch-up.
 - **Test:** Replica `a_ready_follower_subscribes_only_once_its_histories_are_fast`.

@@ -7,6 +7,9 @@
 - **Fix:** While an address has a backlog of invalid signatures, each of its connections may have one pending request, and one more for each of its acks.
   An invalid signature takes one back. With 4,000 connections, a real matcher then checked 10,144 invalid requests instead of 577,020, and refused
   none of 162 other orders instead of 20 of 59.
+- **Regression:** Each waiting request also waited out its connection's pause. Three retries of a neighbor thus delayed its cancel by 22 s
+  (refusals-delay-cancel-beside-flood, from a model tester). Only a connection with an invalid signature now pauses within one socket read:
+  `only_an_invalid_signature_pauses_the_requests_that_are_already_read`.
 - **Rejected:** Pausing every connection of the address would let one client stop its neighbors' cancels. A longer pause, or closing the
   connection, leaves each new connection its first burst.
 - **Cost:** Beside such a flood, a connection without acks needs a few round trips to fill its pipeline. Each request takes two more uncontended locks.

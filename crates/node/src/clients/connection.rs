@@ -87,6 +87,8 @@ impl CallHandler<'_> {
     async fn read_calls(mut self, mut reader: FrameReader) {
         let context = &self.service.context;
         let mut group_bytes = 0;
+        // A pause that begins while one read's requests await capacity applies after the next read.
+        let mut was_paused_before_wait = None;
         let outcome = loop {
             let frame = match reader.read_frame().await {
                 Ok(Some(frame)) => frame,
@@ -94,6 +96,7 @@ impl CallHandler<'_> {
             };
             let is_request = self.handle_frame(&frame);
             if is_request && self.throttle.add_request() {
+                was_paused_before_wait.get_or_insert(self.throttle.is_paused());
                 let request = self.queries.pop();
                 self.submit_queries();
                 self.throttle.wait_for_request_capacity().await;
@@ -106,6 +109,9 @@ impl CallHandler<'_> {
                 if group_bytes >= YIELD_BYTES {
                     group_bytes = 0;
                     tokio::task::yield_now().await;
+                }
+                if was_paused_before_wait.take() == Some(false) {
+                    continue;
                 }
                 if reader.count_buffered_frames() > MAX_PAUSED_FRAME_COUNT
                     && self.throttle.is_paused()

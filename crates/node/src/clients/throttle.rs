@@ -67,6 +67,7 @@ struct RequestCounts {
     pending: usize,
     /// The acks of executed requests, less the invalid signatures.
     credit: usize,
+    has_invalid_signature: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -134,7 +135,7 @@ impl Throttle {
 
     /// Returns how long the newest request waits, unless an earlier one is answered.
     fn find_request_delay(&self) -> Option<Duration> {
-        let RequestCounts { pending, credit } = *self.requests.lock();
+        let RequestCounts { pending, credit, .. } = *self.requests.lock();
         if pending <= credit + 1 {
             return None;
         }
@@ -147,7 +148,10 @@ impl Throttle {
         while let Some(delay) = self.find_request_delay() {
             _ = timeout(delay, self.request_answered.notified()).await;
         }
-        self.wait_until_readable().await;
+        // Any other charge would delay each request of a neighbor by the flood's whole pause.
+        if self.requests.lock().has_invalid_signature {
+            self.wait_until_readable().await;
+        }
     }
 
     /// Ends a pending request. It follows any charge, so that a waiting request sees the pause.
@@ -157,6 +161,7 @@ impl Throttle {
         match outcome {
             RequestOutcome::Executed => counts.credit += 1,
             RequestOutcome::InvalidSignature => {
+                counts.has_invalid_signature = true;
                 counts.credit = counts.credit.saturating_sub(1);
                 let mut table = self.backlogs.invalid_requests.lock();
                 table.add_cost(self.source, INVALID_SIGNATURE_COST, Instant::now());
@@ -283,6 +288,25 @@ mod tests {
         let start_time = Instant::now();
         neighbor.wait_for_request_capacity().await;
         assert_eq!(start_time.elapsed(), MAX_BACKLOG - PAUSE_BACKLOG);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_an_invalid_signature_pauses_the_requests_that_are_already_read() {
+        let pause = MAX_BACKLOG - PAUSE_BACKLOG;
+        for (outcome, expected) in
+            [(RequestOutcome::Other, Duration::ZERO), (RequestOutcome::InvalidSignature, pause)]
+        {
+            let backlogs = Arc::default();
+            let [flooder, throttle] = [1, 1].map(|octet| create_throttle(&backlogs, octet));
+            submit_burst(&flooder, RequestOutcome::InvalidSignature);
+            flooder.add_cost(256 * INVALID_SIGNATURE_COST);
+            assert_eq!([(); 2].map(|()| throttle.add_request()), [false, true]);
+            throttle.add_cost(1);
+            throttle.finish_request(outcome);
+            let start_time = Instant::now();
+            throttle.wait_for_request_capacity().await;
+            assert_eq!(start_time.elapsed(), expected);
+        }
     }
 
     #[test]

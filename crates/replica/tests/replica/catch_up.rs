@@ -67,8 +67,7 @@ fn stops_before_the_first_block_of_rules_that_it_lacks() {
 fn a_ready_follower_subscribes_only_once_its_histories_are_fast() {
     const SLOW_US: u64 = SECOND_US * 11 / 10;
     let mut chain = create_chain();
-    let mut node = start_matcher(&chain);
-    let blocks: Vec<_> = (0..8).map(|_| chain.commit_block(1, &[], &[]).unwrap()).collect();
+    let blocks: Vec<_> = (0..20).map(|_| chain.commit_block(1, &[], &[]).unwrap()).collect();
     // Answers the next request for blocks, and returns whether the node has subscribed meanwhile.
     let send_history = |node: &mut TestNode, last_height: usize, tip_height: usize, latency_us| {
         let SettlementBlock { block, proof, .. } = blocks[tip_height - 1].clone();
@@ -98,12 +97,18 @@ fn a_ready_follower_subscribes_only_once_its_histories_are_fast() {
             }
         }
     };
-    send_history(&mut node, 2, 5, 0);
-    assert!(!send_history(&mut node, 5, 5, SLOW_US));
-    assert!(node.replica.get_readiness().is_settlement_ready);
-    assert!(!send_history(&mut node, 6, 6, SLOW_US), "the follower subscribed too early");
-    send_history(&mut node, 7, 7, 0);
-    assert!(send_history(&mut node, 8, 8, SLOW_US), "the follower has not subscribed");
+    // Over a long round trip no history is fast, and the tenth ends the catch-up.
+    for (last_height, last_latency_us) in [(7, 0), (14, SLOW_US)] {
+        let mut node = start_matcher(&create_chain());
+        send_history(&mut node, 2, 5, 0);
+        for height in 5..last_height {
+            assert!(!send_history(&mut node, height, height, SLOW_US), "subscribed at {height}");
+            assert!(node.replica.get_readiness().is_settlement_ready);
+        }
+        send_history(&mut node, last_height, last_height, last_latency_us);
+        let height = last_height + 1;
+        assert!(send_history(&mut node, height, height, SLOW_US), "no subscription at {height}");
+    }
 }
 
 /// An archive without a snapshot adopts its whole history store while it runs.

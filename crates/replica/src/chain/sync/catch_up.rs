@@ -29,6 +29,8 @@ const MAX_COMMIT_AGE_US: u64 = 2 * SECOND_US;
 const PROGRESS_TIMEOUT_US: u64 = 10 * SECOND_US;
 /// While a slower history arrives, more blocks become final than a link can fetch beside announcements.
 const MAX_FAST_HISTORY_US: u64 = 500 * MILLISECOND_US;
+/// Over a long round trip, no history is fast.
+const MAX_SLOW_HISTORY_COUNT: u32 = 10;
 /// After this many requests without a commit, half of the next ones go to the fallback peers.
 const FALLBACK_REQUEST_COUNT: u32 = 4;
 
@@ -48,6 +50,8 @@ pub(super) struct CatchUp {
     partial_history_at: Option<MonotonicTime>,
     /// The arrival time of the last history, if it had blocks and took over `MAX_FAST_HISTORY_US`.
     slow_history_at: Option<MonotonicTime>,
+    /// The histories with blocks since the last one that ended below its peer's tip.
+    complete_history_count: u32,
     is_urgent: bool,
     prefers_archive: bool,
     /// A follower's sync peers may all have left their committee and stopped.
@@ -136,12 +140,14 @@ impl CatchUp {
         self.partial_history_at.is_some_and(|it| now.get_us_since(it) < PROGRESS_TIMEOUT_US)
     }
 
-    /// Returns whether the last history was slow. If so, the next request does not wait for commits to stall.
+    /// Returns whether the last history was slow, and the next may be faster. If so,
+    /// the next request does not wait for commits to stall.
     pub fn continue_after_slow_history(&mut self, now: MonotonicTime) -> bool {
         let is_slow =
             self.slow_history_at.is_some_and(|it| now.get_us_since(it) < PROGRESS_TIMEOUT_US);
-        self.is_urgent |= is_slow;
-        is_slow
+        let continues = is_slow && self.complete_history_count < MAX_SLOW_HISTORY_COUNT;
+        self.is_urgent |= continues;
+        continues
     }
 
     /// Returns whether a tip that was requested at `min_time` or later has been processed. If not, the
@@ -292,6 +298,8 @@ impl CatchUp {
             (self.productive_peer, self.next_request_at) = (Some(peer), MonotonicTime(0));
             self.is_urgent = tip_height > last_height;
             self.partial_history_at = self.is_urgent.then_some(now);
+            self.complete_history_count =
+                if self.is_urgent { 0 } else { self.complete_history_count.saturating_add(1) };
             self.partial_history =
                 last_height.filter(|_| self.is_urgent).map(|last_height| from_height..=last_height);
         }
