@@ -98,6 +98,8 @@ pub struct Dispatcher<'a> {
     /// The last check of the links, if none was usable.
     outage_seen_at: Option<Instant>,
     log_times: LogTimeSamples,
+    /// Whether a matcher has answered `SettlementBacklog` since the last ack of a request without a cancel.
+    has_settlement_backlog: bool,
     /// The origins of requests that ended as `Timeout` before their expiry, each with that time. Until
     /// then such a request could execute after a later one, so those of its origins are refused.
     /// That applies only within its generation, so one of a future generation blocks no current cancel.
@@ -132,6 +134,7 @@ impl<'a> Dispatcher<'a> {
             outage_duration: Duration::ZERO,
             outage_seen_at: None,
             held_keys: BTreeMap::new(),
+            has_settlement_backlog: false,
         }
     }
 
@@ -224,6 +227,9 @@ impl<'a> Dispatcher<'a> {
         }
         self.last_call_id += 1;
         pending.started_at = now;
+        if self.has_settlement_backlog {
+            pending.backlog_countdown = self.router.thresholds.rejection_count;
+        }
         let permits_overtaking = self.router.directory.options.permits_cancel_overtaking;
         self.sequencer.add_request(self.last_call_id, &mut pending, permits_overtaking);
         self.router.offer_request(&mut self.sequencer, self.last_call_id, &mut pending, now);
@@ -458,6 +464,16 @@ impl<'a> Dispatcher<'a> {
                 | RequestError::Overloaded))
         );
         pending.backlog_countdown = pending.backlog_countdown.saturating_sub(1);
+        match response {
+            Response::Request(Err(RequestError::SettlementBacklog)) => {
+                self.has_settlement_backlog = true
+            }
+            Response::Request(Ok(_)) if self.has_settlement_backlog => {
+                self.has_settlement_backlog =
+                    pending.request.request.actions.iter().any(Action::is_cancel);
+            }
+            _ => {}
+        }
         self.probes.record_latency(now - pending.submitted_at);
         let account = pending.get_account();
         let answer = match response {

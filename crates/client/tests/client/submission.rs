@@ -493,3 +493,34 @@ async fn one_overloaded_matcher_does_not_end_a_requote_in_a_settlement_backlog()
         limit_time(requote).await.unwrap();
     }
 }
+
+#[tokio::test]
+async fn one_overloaded_matcher_does_not_end_a_requote_that_starts_in_a_retry_delay() {
+    let cluster = MockCluster::start().await;
+    let options =
+        ClientOptions { max_burst_duration: Duration::MAX, ..create_long_timeout_options() };
+    let client = cluster.connect_with(options).await;
+    cluster.set_fault(MATCHERS, Fault::RefusesOrders(RequestError::SettlementBacklog));
+    cluster.set_fault([0], Fault::RefusesOrders(RequestError::Overloaded));
+    let (order, cancel) =
+        (Action::Place(crate::ordering::create_order(0)), Action::CancelAll { market: None });
+    let submit_actions = |account, request_id, actions| {
+        let mut signed = create_request(account, request_id);
+        signed.request.actions = actions;
+        client.submit_request(signed)
+    };
+    // Its ack shows that the client has had a refusal for the backlog.
+    drop(submit_actions(5, 0, vec![order]));
+    limit_time(submit_actions(5, 1, vec![cancel, order])).await.unwrap();
+    (0..4).for_each(|account| drop(submit_actions(account, 0, vec![order])));
+    // The delay between retries then exceeds the time for which a cancel waits.
+    tokio::time::sleep(Duration::from_millis(1_400)).await;
+    let requotes = [0, 1, 2, 3].map(|account| {
+        let requote = submit_actions(account, 1, vec![cancel, order]);
+        drop(submit_actions(account, 2, vec![cancel]));
+        requote
+    });
+    for requote in requotes {
+        limit_time(requote).await.unwrap();
+    }
+}
