@@ -16,5 +16,7 @@
   deleted. A 33rd offset would make JavaScript merge IDs. The order of two runs within a second exists only in deleted fills. These
   options were analysed, not built. `ids_ascend_after_32_changes_of_the_market` and `ids_ascend_after_several_deleted_changes_in_one_second`
   are expected failures.
+- **Also analysed, not built:** From the 33rd run on, a step of 2^40 would ascend too, because generations never descend. That adds fewer than 256 runs, so it only
+  moves the limit. And the fills cannot tell 33 changes from two markets that were open together, whose released IDs it would change.
 - **Also checked:** The IDs ascended in one run with a forced closure and two changes of the market, and an expired fill starts no run.
 - **Tests:** `test_trade_ids_ascend_after_a_market_is_reopened`, and those in `crates/adapter/src/trade_ids/tests.rs`.

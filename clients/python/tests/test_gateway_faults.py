@@ -421,6 +421,30 @@ def test_order_stream_ends_if_the_log_grows_without_an_answer_to_a_cancel(
     assert not gateway.list_calls("/requests")
 
 
+def test_order_stream_receives_while_its_send_buffer_is_full(gateway, trader, monkeypatch):
+    signed, request_count = trader.sign_actions([PLACE] * 256), 1_500
+    borsh, futures = encode_borsh(signed), []
+    monkeypatch.setattr("bexley.order_stream.encode_borsh", lambda _: borsh)
+
+    def answer_before_reading(connection):
+        sent_count = 0
+        while not sent_count or sent_count < len(futures):
+            sent_count = len(futures)
+            time.sleep(0.5)
+        # Like a gateway, it reads nothing more until the client has taken the first answer.
+        for index, message in enumerate(connection):
+            answer = json.dumps({"type": "ack", "id": json.loads(message)["id"], "data": ACK})
+            connection.send(answer if index else answer.ljust(32 << 20))
+
+    with (
+        run_mock_stream(monkeypatch, answer_before_reading),
+        bexley.OrderStream(gateway.url, 30) as stream,
+    ):
+        for _ in range(request_count):
+            futures.append(stream.submit_request(signed))
+        assert all(future.result(TIMEOUT_S) for future in futures)
+
+
 def test_order_stream_ends_if_its_gateway_stops_reading(gateway, genesis, monkeypatch):
     client = Client(gateway.url, genesis, timeout_s=3)
     signed, has_failed = Trader(client, 0, KEY).sign_actions([PLACE]), threading.Event()

@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import json
+import selectors
 import socket
 import threading
 import time
@@ -49,7 +50,9 @@ class OrderStream:
         """
         try:
             self._connection = connect_stream(url, timeout_s)
-        except (OSError, WebSocketException) as error:
+            self._write_selector = selectors.DefaultSelector()
+            self._write_selector.register(self._connection.socket, selectors.EVENT_WRITE)
+        except (OSError, ValueError, WebSocketException) as error:
             raise GatewayError("connection_failed", f"{url}: {error}") from error
         self._on_ack, self._on_error, self._on_end = on_ack, on_error, on_end
         self._check_resend = check_resend
@@ -62,7 +65,7 @@ class OrderStream:
         # By message ID, the monotonic time at which each unfinished send or ping started.
         self._send_starts: dict[int, float] = {}
         self._has_ended = threading.Event()
-        self._lock = threading.Lock()
+        self._lock, self._send_lock = threading.Lock(), threading.Lock()
         threading.Thread(target=self._receive_answers, daemon=True).start()
         threading.Thread(target=self._monitor_gateway, args=[should_fail_over], daemon=True).start()
         threading.Thread(target=self._monitor_sends, args=[timeout_s], daemon=True).start()
@@ -90,7 +93,7 @@ class OrderStream:
             self._expect_answer()
         self._send_starts[message_id] = time.monotonic()
         try:
-            self._connection.send(json.dumps({"op": "submit", "id": message_id, "borsh": borsh}))
+            self._send_message(json.dumps({"op": "submit", "id": message_id, "borsh": borsh}))
         except (OSError, WebSocketException):
             self.close()  # The receiving thread then fails every pending future.
         finally:
@@ -99,6 +102,16 @@ class OrderStream:
 
     def close(self) -> None:
         self._connection.close()
+
+    def _send_message(self, text: str) -> None:
+        """A blocked `send` would stop the library's receiving thread too, and a gateway reads
+        nothing while its own write blocks. So it first waits for space in the socket's buffer."""
+        with self._send_lock:
+            while not (
+                self._write_selector.select(_SEND_CHECK_INTERVAL_S) or self._has_ended.is_set()
+            ):
+                pass
+            self._connection.send(text)
 
     def _expect_answer(self) -> None:
         if self._unanswered_heights is None:

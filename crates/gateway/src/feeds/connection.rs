@@ -97,9 +97,7 @@ impl Connection<'_> {
                 _ = queue.recv_many(&mut deliveries, MAX_DELIVERIES_PER_WRITE), if !is_reading => {
                     self.send_deliveries(&mut deliveries).await?;
                 }
-                message = self.socket.read_message(), if !self.submissions.is_full() => {
-                    self.handle_message(message?).await?;
-                }
+                message = self.socket.read_message() => self.handle_message(message?).await?,
                 _ = replay_delay, if !is_reading && !self.replays.is_empty() => self.start_page_read(),
                 Some(result) = OptionFuture::from(self.page_read.as_mut()) => self.send_page(result).await?,
                 _ = ping_timer.tick() => self.write_messages([Message::Ping(Default::default())]).await?,

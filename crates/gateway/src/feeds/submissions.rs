@@ -16,8 +16,10 @@ const MAX_PENDING_COUNT: usize = 4_096;
 /// The memory of a pending request's copies, or of its answer.
 const BYTES_PER_REQUEST: usize = 1 << 10;
 const BYTES_PER_ACTION: usize = 256;
-/// Orders may take a third of it, so cancels and the lookups of refused requests still have room.
-const MAX_UNRESERVED_BYTES: usize = 3 * MAX_UNCOUNTED_BYTES;
+/// While a connection has less without a reservation, it takes an order, a lookup, and a cancel.
+const MAX_UNRESERVED_ORDER_BYTES: usize = MAX_UNCOUNTED_BYTES;
+const MAX_UNRESERVED_LOOKUP_BYTES: usize = 2 * MAX_UNCOUNTED_BYTES;
+const MAX_UNRESERVED_CANCEL_BYTES: usize = 4 * MAX_UNCOUNTED_BYTES;
 
 /// A request's reservation, or else its bytes in `Submissions::unreserved_bytes`.
 type Memory = Result<ByteReservation, usize>;
@@ -42,12 +44,7 @@ impl<'a> Submissions<'a> {
         }
     }
 
-    /// While it is true, the caller must submit nothing.
-    pub fn is_full(&self) -> bool {
-        self.unreserved_bytes >= MAX_UNRESERVED_BYTES
-    }
-
-    /// Returns the answer if `bytes` is malformed.
+    /// Returns the answer if `bytes` is malformed, or if there is no memory even for its lookup.
     pub async fn submit_request(&mut self, id: u32, bytes: SignedBytes) -> Option<Message> {
         let signed = bytes.decode_value::<SignedRequest>();
         // An expired copy only looks an ack up, and must leave the budget to the resends after it.
@@ -59,7 +56,10 @@ impl<'a> Submissions<'a> {
             Ok(signed) => signed,
             Err(error) => return Some(encode_answer(id, Err(error))),
         };
-        let (memory, memory_admission) = self.reserve_memory(&signed.request);
+        let (memory, memory_admission) = match self.reserve_memory(&signed.request) {
+            Ok(reserved) => reserved,
+            Err(error) => return Some(encode_answer(id, Err(error))),
+        };
         let admission = match admission.and(memory_admission) {
             Ok(()) => self.limits.acquire_relay_permit(self.backend, &signed.request).await,
             Err(error) => Err(error),
@@ -74,17 +74,32 @@ impl<'a> Submissions<'a> {
         None
     }
 
-    /// A refused request needs memory too, for its lookup.
-    fn reserve_memory(&mut self, request: &Request) -> (Memory, ApiResult<()>) {
+    /// Returns the memory, and whether `request` may be relayed. A refused one needs memory too, for
+    /// its lookup. Waiting for that instead would stop the connection's pings and cancels.
+    fn reserve_memory(&mut self, request: &Request) -> ApiResult<(Memory, ApiResult<()>)> {
         let byte_count = BYTES_PER_REQUEST + BYTES_PER_ACTION * request.actions.len();
         let error = match self.limits.reserve_request_bytes(byte_count) {
-            Ok(reservation) => return (Ok(reservation), Ok(())),
+            Ok(reservation) => return Ok((Ok(reservation), Ok(()))),
             Err(error) => error,
         };
-        let is_exempt = self.unreserved_bytes < MAX_UNCOUNTED_BYTES || request.is_cancel_only();
+        let max_relay_bytes = match request.is_cancel_only() {
+            true => MAX_UNRESERVED_CANCEL_BYTES,
+            false => MAX_UNRESERVED_ORDER_BYTES,
+        };
+        let admission = if self.unreserved_bytes < max_relay_bytes {
+            Ok(())
+        } else if self.unreserved_bytes < MAX_UNRESERVED_LOOKUP_BYTES {
+            Err(error)
+        } else {
+            let message = format!(
+                "this call was not relayed, but another copy may have executed: {}",
+                error.message
+            );
+            return Err(ApiError { code: ErrorCode::OutcomeUnknown, message, ..error });
+        };
         let byte_count = byte_count.min(MAX_UNCOUNTED_BYTES);
         self.unreserved_bytes += byte_count;
-        (Err(byte_count), is_exempt.then_some(()).ok_or(error))
+        Ok((Err(byte_count), admission))
     }
 
     async fn admit_request(&mut self, budget: &RateLimit, weight: u32) -> ApiResult<()> {

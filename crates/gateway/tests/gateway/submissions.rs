@@ -133,3 +133,27 @@ fn unanswered_requests_of_an_address_have_a_byte_limit_that_spares_a_cancel() {
     let relayed_count = gateway.cluster.lock().unanswered_count.unwrap();
     assert!((52_428..=52_428 + 26).contains(&relayed_count), "{relayed_count}");
 }
+
+#[test]
+fn a_connection_without_memory_is_still_read_while_its_lookups_wait() {
+    let gateway = TestGateway::start_with(|_, settings| {
+        settings.max_weight_per_second = NonZeroU32::MAX;
+    });
+    let order = Action::Place(gateway.create_order(Side::Sell, 100, 1));
+    let mut cluster = gateway.cluster.lock();
+    let mut signed = cluster.create_request(SELLER, vec![order; MAX_ACTIONS_PER_REQUEST]);
+    signed.request.request_id = u64::MAX;
+    (cluster.unanswered_count, cluster.replayed_request_id) = (Some(0), Some(u64::MAX));
+    // The follower never reaches the gateway's clock, so no lookup ends.
+    cluster.delayed_request = Some(signed.clone());
+    drop(cluster);
+    let (borsh, mut socket) = (hex::encode(encode_value(&signed)), gateway.try_connect().unwrap());
+    let cancel = create_submission(&gateway, 0, vec![Action::CancelAll { market: None }]);
+    for id in 1..=1_050 {
+        socket.send_message(&json!({ "op": "submit", "id": id, "borsh": borsh }));
+    }
+    assert_eq!(socket.read_typed("error")["data"]["code"], "outcome_unknown");
+    socket.send_message(&cancel);
+    let answer = std::iter::repeat_with(|| socket.read_unchecked()).find(|it| it["id"] == 0);
+    assert_eq!(answer.unwrap()["type"], "ack");
+}
