@@ -72,7 +72,7 @@ pub async fn list_candles(
     let market = state.check_market(market).await?;
     let (interval_s, now_s) = (parameters.interval_s, get_wall_time().0 / SECOND_US);
     // The chains' time can be ahead of this clock.
-    let times_s = parameters.select_times_s(now_s.max(state.index.get_closed_time_s(market)))?;
+    let times_s = parameters.select_times_s(now_s.max(state.index.get_newest_candle_s(market)))?;
     let get_end_s = |candle: &Candle| candle.start_time_us.0 / SECOND_US + u64::from(interval_s);
     let is_pending = |candle: &Candle| !candle.is_closed && get_end_s(candle) <= now_s;
     let mut candles = read_candles(&state, market, interval_s, times_s.clone()).await?;

@@ -43,8 +43,13 @@ impl Index {
 
     /// A fill never counts in a candle before its market's open one, even after a restart.
     pub fn get_closed_time_s(&self, market: MarketId) -> u64 {
+        (self.get_closed_time().0 / SECOND_US).max(self.get_newest_candle_s(market))
+    }
+
+    /// Returns the start of the market's newest 1 s candle, or 0.
+    pub fn get_newest_candle_s(&self, market: MarketId) -> u64 {
         let open = self.state.lock().written.open_candles.find_candle(market, 1);
-        (self.get_closed_time().0 / SECOND_US).max(open.map_or(0, |candle| candle.start_s))
+        open.map_or(0, |candle| candle.start_s)
     }
 
     pub async fn wait_until_closed(&self, time_s: u64) {
