@@ -630,8 +630,8 @@ impl<'a> Dispatcher<'a> {
 
     fn complete_request(&mut self, call_id: u64, outcome: RequestOutcome) {
         let pending = self.requests.remove(&call_id).expect("the request is pending");
-        let is_refused = matches!(outcome, Err(SubmitError::Refused(_)));
-        self.sequencer.remove_request(call_id, &pending, is_refused);
+        let has_failed = matches!(outcome, Err(SubmitError::Refused(_) | SubmitError::Rejected(_)));
+        self.sequencer.remove_request(call_id, &pending, has_failed);
         if outcome == Err(SubmitError::Timeout) {
             self.hold_key(&pending);
         }

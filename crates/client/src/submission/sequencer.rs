@@ -96,12 +96,12 @@ impl Sequencer {
         pending.may_run_ahead = may_run_ahead;
     }
 
-    /// A later copy of a request that `is_refused` counts as an original.
-    pub fn remove_request(&mut self, call_id: u64, pending: &PendingRequest, is_refused: bool) {
+    /// A later copy of a request that `has_failed` counts as an original.
+    pub fn remove_request(&mut self, call_id: u64, pending: &PendingRequest, has_failed: bool) {
         let account = pending.get_account();
         self.started.remove(&(account, call_id));
         if let Some(original) = self.originals.remove(&(account, pending.source_id, call_id))
-            && is_refused
+            && has_failed
         {
             self.recent_ids.remove_key((account, original.request_id));
         }

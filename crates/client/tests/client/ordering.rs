@@ -90,10 +90,9 @@ async fn cancel_in_a_burst_passes_only_orders_that_it_cannot_remove() {
 
 #[tokio::test]
 async fn a_copy_of_an_earlier_request_lets_no_later_one_pass() {
-    for origin in ["pending", "acked", "another client's"] {
+    for origin in ["pending", "acked", "another client's", "looked up"] {
         let cluster = MockCluster::start().await;
         let client = connect_without_refusals(&cluster).await;
-        cluster.set_fault(MATCHERS, Fault::RefusesSomeOnce(RequestError::SettlementBacklog));
         let create_order = |request_id| {
             let mut signed = create_request(0, request_id);
             signed.request.actions = vec![create_place(request_id)];
@@ -105,9 +104,15 @@ async fn a_copy_of_an_earlier_request_lets_no_later_one_pass() {
             client.enqueue_relayed_request(create_order(request_id), source_id, on_outcome);
             limit_time(receiver)
         };
+        if origin == "looked up" {
+            let rejection = RequestError::Expired { log_time: get_wall_time() };
+            cluster.set_fault(MATCHERS, Fault::RefusesRequests(rejection));
+            relay_order(50, 1).await.unwrap().unwrap_err();
+        }
+        cluster.set_fault(MATCHERS, Fault::RefusesSomeOnce(RequestError::SettlementBacklog));
         let copy_source_id = u64::from(origin == "another client's");
         match origin {
-            "pending" => drop(relay_order(1, 0)),
+            "pending" | "looked up" => drop(relay_order(1, 0)),
             "acked" => drop(relay_order(1, 0).await),
             _ => drop(cluster.connect().await.submit_request(create_order(1)).await),
         }
