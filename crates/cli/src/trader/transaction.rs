@@ -206,7 +206,11 @@ pub async fn submit_once(
                 let (from_height, claim_token) = (client.get_next_height(), rand::random());
                 let (transaction, replaced) = (sign_transaction().await?, Vec::new());
                 // Once it is sent, the validators' refusal would not prove that it never executes.
-                transaction.check_text().context("nothing was sent")?;
+                // The signer has checked a command with a chosen nonce, unless it may have executed.
+                if !(journal.has_fixed_sequence && matches!(transaction, Transaction::Owner { .. }))
+                {
+                    transaction.check_text().context("nothing was sent")?;
+                }
                 let pending =
                     PendingTransaction { transaction, from_height, claim_token, replaced };
                 journal.write_stage(Stage::<_, ()>::Pending(&pending))?;

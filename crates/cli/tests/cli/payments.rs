@@ -373,6 +373,15 @@ fn a_deposit_that_is_repeated_under_a_new_issuer_key_reports_the_executed_digest
 }
 
 #[test]
+fn a_withdrawal_with_a_used_nonce_is_looked_up_whatever_its_destination() {
+    let test = TestCluster::start("");
+    let withdrawal = "account withdraw --account 2 --asset 0 --amount 1 --nonce 0 --destination";
+    test.assert_call_failure(&format!("{withdrawal} \u{feff}bank"), "invisible");
+    test.call(&format!("{withdrawal} bank"));
+    test.assert_call_failure(&format!("{withdrawal} \u{feff}bank"), "already used");
+}
+
+#[test]
 fn an_uncredited_deposit_is_not_reported_as_a_repetition() {
     let test = start_with_account();
     let deposit = "account deposit --asset 0 --amount 5 --key alice.key --deposit-sequence 1";
