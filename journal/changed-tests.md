@@ -16,7 +16,10 @@ A test that is changed after a failure could hide a bug. A model that wrote none
 `an_order_log_archive_that_knows_only_stopped_nodes_catches_up` meant to stop the matchers, but the simulated operator started them again at once. They now stay down, which is stricter.
 
 After seed 2705014576, the simulator's check of a new epoch's first vote also accepts [a block that was damaged after its sync](simulator-findings.md#seeds-from-2705000000).
-Only its author has checked that change so far.
+Another model developer read that change: it exempts only a block that was durable when a read found its damage. A new planted bug fails the same 33 of 150 seeds with it.
+
+The fuzz target `gateway_calls` hung once a timeout [awaited a current log](lookup-on-cut-off-gateway-denies-executed-request.md). Its backend compared the mock's fixed log with
+the real clock, and was never stale. It now uses the mock's clock, as the gateway's tests do.
 
 The suites also ran beside other work, at load averages of 100 to 200. Two tests failed. `flood_passes` coincided with a suspension of the virtual
 machine, whose clock then stepped by 24 s: requests got `ExpiryTooFar` for as long, as [documented](../docs/consensus.md#clocks).

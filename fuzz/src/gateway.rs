@@ -51,6 +51,10 @@ impl Backend for FixedBackend {
         self.cluster.get_staleness()
     }
 
+    fn get_current_time(&self) -> Timestamp {
+        self.cluster.get_current_time()
+    }
+
     fn query(&self, query: Query) -> BoxFuture<'_, Response> {
         self.cluster.query(query)
     }
