@@ -170,6 +170,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [adapter-reports-unexecuted-order-as-new](adapter-reports-unexecuted-order-as-new.md) | An order that never executed read `NEW` after a forced rotation |
 | [adapter-reselects-closed-generation-gateway](adapter-reselects-closed-generation-gateway.md) | The adapter never moved to a healthy gateway that had deleted fills |
 | [adapter-retries-dead-pooled-connections](adapter-retries-dead-pooled-connections.md) | The adapter spent 8 s on each dead pooled connection |
+| [adapter-sizes-market-order-from-one-book](adapter-sizes-market-order-from-one-book.md) | One matcher could enlarge the adapter's `MARKET` order |
 | [adapter-start-fails-on-stale-first-gateway](adapter-start-fails-on-stale-first-gateway.md) | The adapter exited if its first gateway was stale or syncing |
 | [adapter-trusts-one-ledger](adapter-trusts-one-ledger.md) | The adapter trusted one node's ledger |
 | [alerts-omit-drops-and-history-store](alerts-omit-drops-and-history-store.md) | No alert covered dropped clients or the history store |
@@ -188,6 +189,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [audit-shares-signature-code](audit-shares-signature-code.md) | The audit verified signatures with the nodes' own code |
 | [backward-page-skips-on-lagging-gateway](backward-page-skips-on-lagging-gateway.md) | Backward pages skipped items after a failover |
 | [balance-proof-waits-for-checkpoint-holder](balance-proof-waits-for-checkpoint-holder.md) | Balance proofs waited for the validators that stored the checkpoint |
+| [batch-burst-ends-order-stream](batch-burst-ends-order-stream.md) | A burst of large requests deadlocked Python's order stream |
 | [busy-stream-lookups-expire-resends](busy-stream-lookups-expire-resends.md) | Python's order stream detected a hung gateway too late, or never |
 | [byte-order-mark-refused](byte-order-mark-refused.md) | A key or genesis file with a byte order mark was refused |
 | [cancel-after-renaming-amend-is-unknown](cancel-after-renaming-amend-is-unknown.md) | Calls behind an unanswered amend did not see its new name |

@@ -25,3 +25,6 @@ The first method then compared 0.3.1 (`ce5aab1`) with 0.3.0 (`3bbe460`) on a qui
 
 A draft of 0.3.2 (`3e3e207`) had a final p99 of 192.5, 274.4 and 197.6 ms, against 185.3, 185.3 and 203.8 ms for `4b35992`. The slow run waited 100 s for
 its virtual CPUs, and the others 30 to 52 s. The draft's median is 7% higher, and within the range of `4b35992`.
+
+In the overload above, a later draft (`7cab7c3`) acked 107,519, 113,039 and 105,116 actions a second, against 94,054, 101,561 and 98,997 for `4b35992`. It refuses less
+and queues more: its final p50 was 705 to 856 ms, against 430 to 494 ms.
