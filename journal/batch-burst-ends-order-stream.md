@@ -7,3 +7,5 @@
 - **Fix:** The stream waits for space in the socket's buffer before it calls `send`. The gateway answers an excess instead of leaving it unread.
 - **Cost:** One more system call for each request.
 - **Test:** `test_order_stream_receives_while_its_send_buffer_is_full`.
+- **Regression:** A future's callback that submitted after the connection had closed waited for good, and left every future unresolved (callback-hangs-ended-order-stream, from a
+  model tester). The wait now ends with the socket: `test_callback_can_submit_after_the_order_stream_has_lost_its_connection`.

@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import json
+import queue
 import socket
 import threading
 import time
@@ -443,6 +444,29 @@ def test_order_stream_receives_while_its_send_buffer_is_full(gateway, trader, mo
         for _ in range(request_count):
             futures.append(stream.submit_request(signed))
         assert all(future.result(TIMEOUT_S) for future in futures)
+
+
+def test_callback_can_submit_after_the_order_stream_has_lost_its_connection(
+    gateway, trader, monkeypatch
+):
+    signed, has_callback, later = trader.sign_actions([PLACE]), threading.Event(), queue.Queue()
+
+    def answer_and_close(connection):
+        message_id = json.loads(connection.recv())["id"]
+        has_callback.wait(TIMEOUT_S)
+        connection.send(json.dumps({"type": "ack", "id": message_id, "data": ACK}))
+
+    def submit_again(_):
+        wait_until(lambda: stream._connection.socket.fileno() < 0)
+        later.put(stream.submit_request(signed))
+
+    with (
+        run_mock_stream(monkeypatch, answer_and_close),
+        bexley.OrderStream(gateway.url, 30) as stream,
+    ):
+        stream.submit_request(signed).add_done_callback(submit_again)
+        has_callback.set()
+        assert later.get(timeout=TIMEOUT_S).exception(TIMEOUT_S).code == "connection_failed"
 
 
 def test_order_stream_ends_if_its_gateway_stops_reading(gateway, genesis, monkeypatch):

@@ -107,10 +107,10 @@ class OrderStream:
         """A blocked `send` would stop the library's receiving thread too, and a gateway reads
         nothing while its own write blocks. So it first waits for space in the socket's buffer."""
         with self._send_lock:
-            while not (
-                self._write_selector.select(_SEND_CHECK_INTERVAL_S) or self._has_ended.is_set()
-            ):
-                pass
+            # The selector never reports a closed socket, and a callback delays `_has_ended`.
+            while self._connection.socket.fileno() >= 0 and not self._has_ended.is_set():
+                if self._write_selector.select(_SEND_CHECK_INTERVAL_S):
+                    break
             self._connection.send(text)
 
     def _expect_answer(self) -> None:
@@ -157,6 +157,8 @@ class OrderStream:
                 signed, future = self._pending.popitem()[1]
                 failure = GatewayError("connection_failed", message)
                 future.set_exception(self._on_error(signed, failure))
+            with self._send_lock:
+                self._write_selector.close()
 
     def _resolve_future(self, message: dict[str, Any]) -> None:
         if message["type"] == "ack":
