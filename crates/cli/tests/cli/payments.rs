@@ -376,7 +376,14 @@ fn a_deposit_that_is_repeated_under_a_new_issuer_key_reports_the_executed_digest
 fn a_withdrawal_with_a_used_nonce_is_looked_up_whatever_its_destination() {
     let test = TestCluster::start("");
     let withdrawal = "account withdraw --account 2 --asset 0 --amount 1 --nonce 0 --destination";
-    test.assert_call_failure(&format!("{withdrawal} \u{feff}bank"), "invisible");
+    for character in ['\u{feff}', '\u{1d173}'] {
+        let output = test
+            .create_command(&format!("{withdrawal} {character}bank --directory net"))
+            .output()
+            .unwrap();
+        let message = String::from_utf8(output.stderr).unwrap();
+        assert!(message.contains("invisible") && !message.contains("unknown"), "{message}");
+    }
     test.call(&format!("{withdrawal} bank"));
     test.assert_call_failure(&format!("{withdrawal} \u{feff}bank"), "already used");
 }

@@ -116,9 +116,17 @@ impl Trader {
         if credentials.owner_key != self.signer.get_public_key() {
             return Err(refuse(TransactionError::Unauthorized));
         }
-        let nonce = nonce.unwrap_or(credentials.next_nonce);
-        let command = OwnerCommand { account, nonce, expires_at, operation };
-        Ok(sign_owner_command(self.signer.as_ref(), client.get_chain_id(), command))
+        let command = OwnerCommand {
+            account,
+            nonce: nonce.unwrap_or(credentials.next_nonce),
+            expires_at,
+            operation,
+        };
+        let transaction = sign_owner_command(self.signer.as_ref(), client.get_chain_id(), command);
+        if let Err(code) = transaction.check_text() {
+            client.refuse_unless_used(account, nonce, code.into()).await?;
+        }
+        Ok(transaction)
     }
 
     /// Makes `new_owner` the owner key, and revokes every trading key. This trader cannot sign
