@@ -294,20 +294,25 @@ async fn an_absence_is_unknown_after_the_retention_of_an_amend() {
 
 #[tokio::test]
 async fn an_order_is_not_excluded_after_an_unanswered_amend_has_executed() {
-    let (cluster, client) = start_with_closed_order(OrderStatus::Filled, 1).await;
-    let (client_order_id, market) = (ClientOrderId(0), MarketId(0));
-    let amend = Action::Amend { client_order_id, market, price_ticks: 2, quantity_lots: 2 };
-    submit_unanswered_action(&client, amend, 1, 0).await;
-    submit_unanswered_order(&client, 2, 0).await;
-    cluster.update(|state| {
-        state.acked_requests = vec![(0, AccountId(0), 1)];
-        state.retained_results = vec![Ok(ActionEffect::Order(OrderEffect::default()))];
-    });
-    let result = client.find_order(AccountId(0), client_order_id).await;
-    assert!(matches!(result, Err(ClientError::OrderOutcomeUnknown { .. })), "{result:?}");
-    let failure = Err(ActionError::OrderNotResting { client_order_id });
-    cluster.update(|state| state.retained_results = vec![failure]);
-    assert_eq!(client.find_order(AccountId(0), client_order_id).await, Ok(None));
+    for has_failed in [false, true] {
+        let (cluster, client) = start_with_closed_order(OrderStatus::Filled, 1).await;
+        let (client_order_id, market) = (ClientOrderId(0), MarketId(0));
+        let amend = Action::Amend { client_order_id, market, price_ticks: 2, quantity_lots: 2 };
+        submit_unanswered_action(&client, amend, 1, 0).await;
+        submit_unanswered_order(&client, 2, 0).await;
+        cluster.update(|state| {
+            state.acked_requests = vec![(0, AccountId(0), 1)];
+            state.retained_results = vec![Ok(ActionEffect::Order(OrderEffect::default()))];
+        });
+        let result = client.find_order(AccountId(0), client_order_id).await;
+        assert!(matches!(result, Err(ClientError::OrderOutcomeUnknown { .. })), "{result:?}");
+        let failure = Err(ActionError::OrderNotResting { client_order_id });
+        cluster.update(|state| match has_failed {
+            true => state.retained_results = vec![failure],
+            false => state.acked_requests.clear(),
+        });
+        assert_eq!(client.find_order(AccountId(0), client_order_id).await, Ok(None));
+    }
 }
 
 #[tokio::test]
