@@ -318,6 +318,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [new-key-order-executes-after-its-cancel](new-key-order-executes-after-its-cancel.md) | An order with a new key executed after its cancel |
 | [no-resend-while-validator-clocks-lag](no-resend-while-validator-clocks-lag.md) | Matchers resent nothing while the validators' clocks were behind |
 | [old-binary-deletes-snapshots](old-binary-deletes-snapshots.md) | An older binary deleted the snapshots of newer rules |
+| [old-gateway-places-resent-order-after-cancel-all](old-gateway-places-resent-order-after-cancel-all.md) | An old gateway can place a resent order after the cancel-all that followed it (open) |
 | [old-payment-never-resolves](old-payment-never-resolves.md) | Searches of old blocks could not finish |
 | [old-rotation-record-skips-rotation](old-rotation-record-skips-rotation.md) | An old record made a new rotation report success without rotating |
 | [one-distant-matcher-stalls-order-log](one-distant-matcher-stalls-order-log.md) | One dead and one distant member stalled a chain again and again |

@@ -11,6 +11,8 @@
   (cancel-all-expires-beside-one-validator). One answer is therefore still enough if the log had advanced for 5 s without a settlement block before the stall,
   since the matchers [traded on that ledger](tier-partition-refuses-orders.md) anyway.
 - **Cost:** Unless a recent settlement block arrives, orders resume 5 s instead of 2 s after a stall while at most f validators answer, and such cancel-alls can expire.
+  A restart forgets that the validators were down: with three of four down, orders resumed 10.5 s instead of 7.3 s after two matchers had restarted, and 8 of 8 cancel-alls
+  expired (cancel-all-expires-after-matcher-restart, from a model tester). The wait stays, because a revoked key that trades is worse.
   Requests leave one at a time, so a large committee always takes the 5 s then.
 - **Tests:** Simulator `no_order_executes_after_a_stall_in_which_only_an_isolated_validator_answered`,
   `no_order_executes_after_a_stall_in_which_only_f_of_31_validators_answered` and `one_validators_answer_ends_the_wait_if_the_others_were_down_before_the_stall`.
