@@ -21,6 +21,8 @@ use crate::{
 /// A page of handovers costs a peer as much as this many other requests.
 const REQUESTS_PER_PAGE: usize = 8;
 const ANNOUNCEMENT_INTERVAL_US: u64 = 2 * SECOND_US;
+/// The joining validators that get each announcement. A leader may have to dial each.
+const JOINER_FANOUT: usize = 16;
 const USELESS_PAGES_PER_SECOND: u64 = 2;
 
 pub(crate) enum TrackerCompletion {
@@ -201,7 +203,7 @@ impl ValidatorTracker {
     }
 
     /// A voter tells its grid neighbors the epoch, and the leader also the archives, its followers,
-    /// `matchers` and one joining validator. A node that has missed a change may know only validators that are gone.
+    /// `matchers` and some joining validators. A node that has missed a change may know only validators that are gone.
     pub fn announce_epoch(
         &mut self,
         context: &mut Context<'_>,
@@ -225,7 +227,8 @@ impl ValidatorTracker {
             recipients.extend(context.environment.config.followers.iter().map(|it| it.node_key));
             // `choose_peer` would prefer the members that have a link, and so need no announcement.
             let added = self.schedule.as_ref().map_or(&[][..], |schedule| &schedule.change.added);
-            recipients.extend(added.choose(&mut context.environment.rng).map(|it| it.node_key));
+            let sample = added.choose_multiple(&mut context.environment.rng, JOINER_FANOUT);
+            recipients.extend(sample.map(|it| it.node_key));
         }
         if !recipients.is_empty() {
             context.send_message(recipients, &PeerMessage::ValidatorEpoch(epoch));

@@ -38,8 +38,12 @@ impl Simulation {
     }
 
     fn schedule_replacements(&mut self, removed: Vec<NodeKey>) -> Vec<NodeId> {
+        self.schedule_change(removed.len(), removed)
+    }
+
+    fn schedule_change(&mut self, added_count: usize, removed: Vec<NodeKey>) -> Vec<NodeId> {
         let epoch = self.checkers.get_validators().get_epoch().next();
-        let members: Vec<_> = (0..removed.len())
+        let members: Vec<_> = (0..added_count)
             .map(|_| self.add_node(Role::Validator, self.nodes.len() as u64))
             .collect();
         let added = members.iter().map(|node| self.create_record(*node, epoch)).collect();
@@ -383,6 +387,23 @@ fn joining_validators_that_know_only_stopped_nodes_take_over() {
         simulation.replace_members(&[0, 1, 2, 3]);
         (0..4).for_each(|node| simulation.retire_node(node));
         simulation.replace_validators();
+        simulation.deploy_node(0);
+    });
+}
+
+#[test]
+fn many_joining_validators_that_know_only_stopped_nodes_take_over_within_20_s() {
+    run_script(false, |simulation| {
+        simulation.archives.insert(Tier::Settlement, vec![0]);
+        simulation.activate_newest_rules();
+        simulation.replace_members(&[0, 1, 2, 3]);
+        (0..4).for_each(|node| simulation.retire_node(node));
+        let removed = simulation.checkers.get_validators().iter_node_keys().collect();
+        let (members, start_us) =
+            (simulation.schedule_change(32, removed), simulation.get_now_us());
+        simulation.activate_validators(&members);
+        let duration_us = simulation.get_now_us() - start_us;
+        assert!(duration_us < 20 * SECOND_US, "duration_us={duration_us}");
         simulation.deploy_node(0);
     });
 }
