@@ -75,3 +75,6 @@ stalled in both, and then held orders until their ledger was known to be current
 
 A third run, on 0.3.1 before its last fixes, had its data on tmpfs, and the matchers and the load at a priority 15 higher. The scenario was
 unchanged, and **passed**: 200,582 receipts were in flight at the seal, and all 753,858 orders got an ack.
+
+A fourth run, on 0.3.2 and an otherwise idle machine, had its data on the disk and no raised priority. It **failed** the same check: 75 of 861,081 orders got
+`Overloaded`, all in one second. Every receipt settled once, and the audit passed. The cause was not examined.
