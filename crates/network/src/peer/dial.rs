@@ -63,7 +63,7 @@ impl PeerTransport {
             }
         }
         while let Some((peer_key, addresses)) =
-            self.resolver.as_ref().and_then(Resolver::take_resolution)
+            self.resolver.as_mut().and_then(Resolver::take_resolution)
         {
             if self.get_dial_address(peer_key, DialState::Resolving).is_some() {
                 self.connect_peer(peer_key, addresses);
