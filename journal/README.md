@@ -220,6 +220,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [deposit-sequence-repeat-fails-after-owner-key-change](deposit-sequence-repeat-fails-after-owner-key-change.md) | A repeated deposit counted as another after an owner key change |
 | [directory-ignores-set-archives](directory-ignores-set-archives.md) | `--directory` read only the retired archives |
 | [distant-finalization-halts-chain](distant-finalization-halts-chain.md) | A chain halted after every member had started over 512 blocks behind |
+| [down-joiners-starve-name-lookups](down-joiners-starve-name-lookups.md) | Names that did not resolve delayed the dials of every other peer |
 | [dropped-finalization](dropped-finalization.md) | A validator dropped a finalization while it checked another |
 | [duplicate-json-field-accepted](duplicate-json-field-accepted.md) | A signed file could hold one field twice |
 | [duplicate-market-by-queued-proposals](duplicate-market-by-queued-proposals.md) | Queued proposals listed a duplicate market |
@@ -244,6 +245,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [failed-sync-damages-gateway-index](failed-sync-damages-gateway-index.md) | A gateway refused its index after a failed sync |
 | [failed-write-at-start-exits-1](failed-write-at-start-exits-1.md) | A failed write at startup exited with status 1 |
 | [failure-counters-absent](failure-counters-absent.md) | Three counters of failures were absent until their first event |
+| [fast-clock-gateway-refuses-reads](fast-clock-gateway-refuses-reads.md) | A gateway whose clock is fast refuses books and orders (open) |
 | [fast-gateway-clock-reorders-cancel](fast-gateway-clock-reorders-cancel.md) | A fast local clock let a cancel pass its order |
 | [fill-commands-hang-without-stores](fill-commands-hang-without-stores.md) | Fill commands hung while every history store was down |
 | [fill-dated-after-matcher-stall](fill-dated-after-matcher-stall.md) | A fill before a matcher stall got the time of the stall's end |

@@ -170,7 +170,9 @@ def amend_after_unseen_change(cluster, adapter, total_quantity_lots):
     return response
 
 
-NEEDS_RULES_3 = pytest.mark.xfail(raises=AssertionError, reason="AmendTotal must name a price")
+NEEDS_RULES_3 = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="AmendTotal must name a price"
+)
 
 
 @pytest.mark.parametrize(
@@ -348,7 +350,7 @@ def test_user_stream_is_closed_without_a_gateway(cluster, adapter):
             socket.recv(TIMEOUT_S / 3)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="an account has one scheduled cancel")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an account has one scheduled cancel")
 def test_switch_leaves_the_order_of_another_client(cluster, adapter):
     adapter.extra_arguments = "--cancel-after-s 10"
     adapter.restart()
