@@ -7,4 +7,4 @@
 - **Fix:** These reads need equal answers from f + 1 matchers. The validators are asked only if the matchers are silent or behind, so
   a cancel needs no validator, and a poll does not reach hundreds of them. A catalog never replaces a newer one.
 - **Test:** `adapter_ignores_one_false_ledger_and_account`.
-- **Cost:** Each refresh asks every matcher. The book that caps a `MARKET` order is still one matcher's claim.
+- **Cost:** Each refresh asks every matcher. The book that caps a `MARKET` order remained one matcher's claim until a later fix.

@@ -36,9 +36,19 @@ code; none is a formal proof.
 | Certified fills expire in a long partition between the tiers, and a forced closure voids some. | The validators cannot tell dead matchers from unreachable ones, and must refund locked funds. |
 | Refunds wait during a validator outage. | A clock that ran meanwhile would expire certified fills. |
 | A false matcher quorum can misprice locked funds. | Validators settle without rerunning the match, by design. The audit detects it. |
+| A restart from R survivors loses a final block if R − f of them are false. | A quorum that finalized it shares only R − f members with the survivors. |
+| Old blocks need one honest archive. | Nothing proves that a disk will keep a block. More confirming archives are a setting. |
+| A threshold of governors can install any members. | The ledger cannot tell a wanted set from a hostile one. |
+| A gateway can withhold a request, or serve a false page. | It is the client's only path, and the page is its code. The Rust SDK needs no gateway. |
+| A request's result is kept only for `result_retention_us`, and `certified` events are not replayed. | Both would be state without a bound. Final fills remain. |
+| Matchers choose the order of concurrent requests. | No clock that all parties trust orders them. |
+| Quorums whose clocks are both ahead expire orders early. | They have no other source of time. |
+| Orders are refused in an overload, a backlog or a handover, or on a full disk. | Queues are finite, and a refusal is retryable. |
 | Rules version 1 has unbounded blocks, and its clients misread later values. | Released blocks must replay exactly, and released programs cannot change. |
 
 ## A fix needs another design
+
+These are open. A fix is possible, none was built, and only the row that names one has an expected failure.
 
 | Limit | What it would take |
 |---|---|
@@ -52,12 +62,16 @@ code; none is a formal proof.
 | A Byzantine matcher that forges batches [delays final fills](bad-receipt-isolation.md) by a pull, measured as 8 to 16% of p99. A relay that drops a batch, or forwards a false certificate, costs one retry. | Redundant relays for each batch and vote, which multiply every validator's traffic. |
 | One address can read 50 MB/s from a node, and 100 colluding accounts [slow acks](flood-latency.md). | Fees, or identities that cost something. Any fixed limit is either below an honest bulk reader's need or above a small link's capacity. |
 | The ledger accepts [a validator record with another's node key](member-record-claims-another-node-key.md), if a threshold of governors signs it. | A second signature in the released proposal format. Those governors can remove that validator anyway. |
+| A restart forgets the debts of [allowances](../docs/limits.md#allowances). | Debts in the replicated state, which is a change of execution. |
+| A seal or a closure that invalidates one batch defers the other batches of that block. | A change of execution. |
+| The adapter's `cancelReplace` is not atomic, and one URL must not balance over several gateways. | An action that replaces an order; and a height on every answer that the adapter combines. |
+| The gateway, adapter and metrics have no TLS, and key files are not encrypted. | New features. A reverse proxy and disk encryption supply them. |
 | A gateway's index keeps every fill by default. | Statements and the adapter's trade history need them all. `fill_retention_hours` bounds it. |
 | A repeated `revoke-key` [finds only a recent revocation](repeated-key-commands-report-failure.md). | An index of old transactions on each node. The error says that the key is absent, which is true. |
 | Release `4b35992` deletes a downloaded snapshot of rules version 3 that the node had not installed yet. | Decoding a download before it is stored, since only its content shows its rules. The node has executed nothing on it, and downloads it again. |
 | The custom vector code could accept a bad signature. | No defect is known. Tests compare it with three libraries, and the audit [verifies again](audit-shares-signature-code.md) with reference libraries. |
 
-## Suspicions that were wrong
+## Other suspicions
 
 | Suspicion | Finding |
 |---|---|

@@ -205,7 +205,7 @@ In seeds 1310046962 and 1310063872, the validators split in the same way, along 
 - An archive cannot tell that it lacks the last blocks of a closed generation unless a peer lists them.
 - More than `f` members that lose their vote logs, and reach no validator quorum before their epoch starts, need
   fresh keys.
-- Settlement checkpoints, and so pruning, pause until a new generation's first batch.
+- Settlement checkpoints, and so pruning, paused until a new generation's first batch. That has been fixed since.
 
 ## 100,000 seeds at `d09fb2f`
 
