@@ -8,6 +8,7 @@ use bexley_types::{
 };
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
+use tokio_util::sync::CancellationToken;
 
 use crate::{
     ClientError, ClientOptions, SubmitError, VerificationError, Verifier, directory::Directory,
@@ -105,7 +106,7 @@ impl Client {
         request: SignedRequest,
         on_outcome: impl FnOnce(Result<RequestAck, SubmitError>) + Send + 'static,
     ) {
-        self.submissions.enqueue(request, None, Box::new(on_outcome));
+        self.submissions.enqueue(request, None, None, Box::new(on_outcome));
     }
 
     /// Like [`Self::enqueue_request`], for a request from an untrusted source such as a connection.
@@ -118,7 +119,20 @@ impl Client {
         source_id: u64,
         on_outcome: impl FnOnce(Result<RequestAck, SubmitError>) + Send + 'static,
     ) {
-        self.submissions.enqueue(request, Some(source_id), Box::new(on_outcome));
+        self.submissions.enqueue(request, Some(source_id), None, Box::new(on_outcome));
+    }
+
+    /// Like [`Self::enqueue_relayed_request`]. Once `withdrawal` is cancelled, `request` ends as
+    /// `Refused` instead of waiting for a retry. That applies only if it contains no cancel, has no
+    /// unanswered attempt, and is its account's last pending request with this `source_id`.
+    pub fn enqueue_withdrawable_request(
+        &self,
+        request: SignedRequest,
+        source_id: u64,
+        withdrawal: CancellationToken,
+        on_outcome: impl FnOnce(Result<RequestAck, SubmitError>) + Send + 'static,
+    ) {
+        self.submissions.enqueue(request, Some(source_id), Some(withdrawal), Box::new(on_outcome));
     }
 
     /// Like [`Self::enqueue_request`]: the request is queued by this call, not by the first poll.

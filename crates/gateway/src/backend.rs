@@ -24,6 +24,7 @@ use futures_util::{
     stream::{self, BoxStream},
 };
 use tokio::sync::{SetOnce, oneshot};
+use tokio_util::sync::CancellationToken;
 
 use crate::{
     account_shares::AccountShares,
@@ -204,7 +205,8 @@ impl NodeBackend {
         }
     }
 
-    /// The request holds its part of its account's share even if the caller stops waiting.
+    /// The request holds its part of its account's share even if the caller stops waiting. Dropping
+    /// the future withdraws it, so the SDK does not retry a refused order of a closed connection.
     fn enqueue_request(
         &self,
         signed: SignedRequest,
@@ -218,6 +220,8 @@ impl NodeBackend {
         let identity =
             Request { actions: vec![Action::CancelAll { market: None }], ..signed.request };
         let ((sender, receiver), queued_at) = (oneshot::channel(), Instant::now());
+        let withdrawal = CancellationToken::new();
+        let withdrawal_guard = withdrawal.clone().drop_guard();
         let relay = move |key_permit: Option<KeyPermit>| {
             let share_permit = shares.acquire_permit(&signed.request);
             if key_permit.is_none()
@@ -227,13 +231,14 @@ impl NodeBackend {
                 _ = sender.send(Err(SubmitError::Refused(RefusalReason::AccountQueueFull)));
                 return;
             }
-            client.enqueue_relayed_request(signed, source_id, move |outcome| {
+            client.enqueue_withdrawable_request(signed, source_id, withdrawal, move |outcome| {
                 drop((share_permit, key_permit));
                 _ = sender.send(outcome);
             });
         };
         let change = self.key_queues.enqueue_relay(queue_id, key, expires_at, Box::new(relay));
         Ok(async move {
+            let _withdrawal_guard = withdrawal_guard;
             let check_keys = async {
                 if let Some(change) = change {
                     self.check_key_change(identity, change).boxed().await;

@@ -1,72 +1,7 @@
 #!/usr/bin/env python3
-"""In a settlement backlog, an order that was resent before a cancel-all executes after it.
+"""A gateway retries the order of a closed stream, which executes after the cancel-all that followed its resend."""
 
-The first gateway keeps retrying the order of an ended stream. The second refuses the resend, to let the cancel-all pass.
---control: the new stream reaches the same gateway.
-"""
+from resent_order import INIT_ARGUMENTS, check_resent_order
+from support import run_scenario
 
-import signal
-import socket
-import threading
-import time
-from types import SimpleNamespace
-from urllib.parse import urlsplit
-
-from bexley import CancelAll, Client, Gtc, Place, SelfTradeMode, Side, SigningKey, Trader
-from support import ACCOUNT_SEED, IS_CONTROL, log_message, run_scenario
-
-VALIDATORS = [f"validator-{index}" for index in range(4)]
-
-
-def start_proxy(route):
-    """Like a load balancer, it forwards each new connection to `route.url`."""
-    listener = socket.create_server(("127.0.0.1", 0))
-
-    def copy_bytes(source, destination):
-        try:
-            while data := source.recv(65536):
-                destination.sendall(data)
-            destination.shutdown(socket.SHUT_WR)
-        except OSError:
-            pass
-
-    def accept_connections():
-        while True:
-            downstream = listener.accept()[0]
-            upstream = socket.create_connection(("127.0.0.1", urlsplit(route.url).port))
-            route.sockets += [downstream, upstream]
-            for pair in [(downstream, upstream), (upstream, downstream)]:
-                threading.Thread(target=copy_bytes, args=pair, daemon=True).start()
-
-    threading.Thread(target=accept_connections, daemon=True).start()
-    return f"http://127.0.0.1:{listener.getsockname()[1]}"
-
-
-def check_cluster(cluster):
-    route = SimpleNamespace(url=cluster.gateway_urls[0], sockets=[])
-    client = Client(start_proxy(route), cluster.genesis)
-    trader = Trader(client, 0, SigningKey.derive_test_key(ACCOUNT_SEED, 0))
-    trader.submit_action(CancelAll())
-    cluster.signal_nodes(VALIDATORS, signal.SIGSTOP)
-    time.sleep(13)
-    route.sockets = []
-    stream = client.open_order_stream()
-    order = trader.sign_actions([Place(9, 0, Side.BUY, Gtc(), SelfTradeMode.CANCEL_MAKER, 100, 1)])
-    future = stream.submit_request(order)
-    time.sleep(0.3)
-    route.url = cluster.gateway_urls[0 if IS_CONTROL else 1]
-    for connection in route.sockets[:2]:
-        connection.shutdown(socket.SHUT_RDWR)
-    log_message("the first attempt:", future.exception(10))
-    time.sleep(1)
-    with client.open_order_stream() as stream:
-        resend = stream.submit_request(order)
-        cancel_ack = stream.submit_request(trader.sign_actions([CancelAll()])).result(10)
-        log_message(f"the cancel-all has an ack at height {cancel_ack.log_height}; the resend:", resend.exception(10))
-    cluster.signal_nodes(VALIDATORS, signal.SIGCONT)
-    time.sleep(9)
-    orders = cluster.list_resting_orders(0)
-    return orders, f"orders that rest after the cancel-all: {[it['client_order_id'] for it in orders]}"
-
-
-run_scenario(check_cluster, "--gateways 2 --receipt-ttl-ms 20000")
+run_scenario(lambda cluster: check_resent_order(cluster, is_half_open=False), INIT_ARGUMENTS)

@@ -236,7 +236,7 @@ mod tests {
             actions: vec![Action::Unlock { asset: AssetId(0), amount: Amount(1) }],
         };
         let signed = SignedRequest { request, signature: Ed25519Signature::ZERO };
-        Box::new(PendingRequest::new((signed, None, Box::new(drop)), Timestamp(0), now))
+        Box::new(PendingRequest::new((signed, None, None, Box::new(drop)), Timestamp(0), now))
     }
 
     #[test]

@@ -14,6 +14,7 @@ use bexley_types::{
     client_protocol::{CallError, Response, ServerFrame},
 };
 use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
 
 use super::{
     RequestOutcome, Submission,
@@ -100,6 +101,8 @@ pub struct Dispatcher<'a> {
     log_times: LogTimeSamples,
     /// Whether a matcher has answered `SettlementBacklog` since the last ack of a request without a cancel.
     has_settlement_backlog: bool,
+    /// Whether any request has had a `withdrawal`. Other clients skip a scan in each tick.
+    has_withdrawable_requests: bool,
     /// The origins of requests that ended as `Timeout` before their expiry, each with that time. Until
     /// then such a request could execute after a later one, so those of its origins are refused.
     /// That applies only within its generation, so one of a future generation blocks no current cancel.
@@ -135,6 +138,7 @@ impl<'a> Dispatcher<'a> {
             outage_seen_at: None,
             held_keys: BTreeMap::new(),
             has_settlement_backlog: false,
+            has_withdrawable_requests: false,
         }
     }
 
@@ -181,6 +185,7 @@ impl<'a> Dispatcher<'a> {
             }
             let mut pending = Box::new(PendingRequest::new(submission, wall_time, now));
             pending.earlier_outage_duration = self.outage_duration;
+            self.has_withdrawable_requests |= pending.withdrawal.is_some();
             self.router.retain_route(&pending);
             self.route_request(pending, now);
         }
@@ -294,6 +299,7 @@ impl<'a> Dispatcher<'a> {
             self.apply_timeouts(now);
         }
         self.end_blocking_rejections();
+        self.end_withdrawn_orders();
         self.refuse_held_orders(now);
         self.backlogs.promote_accounts(now);
         match is_scan_due || self.router.links.iter().any(|link| link.has_new_failure) {
@@ -358,6 +364,37 @@ impl<'a> Dispatcher<'a> {
             source_ids.insert(pending.source_id);
             if pending.is_rejected_relay() && keys.len() > 1 && source_ids.len() > 1 {
                 self.complete_request(call_id, Err(pending.create_expiry_error()));
+            }
+        }
+    }
+
+    /// Ends the withdrawn orders that wait for a retry. Their source may have resent them through
+    /// another client, whose later cancel does not wait for these copies.
+    ///
+    /// An order stays while a later request of its account and source does, since that one would
+    /// otherwise execute before the resend.
+    fn end_withdrawn_orders(&mut self) {
+        if !self.has_withdrawable_requests {
+            return;
+        }
+        let outage = self.outage_seen_at.map(|_| RefusalReason::NoMatcherAvailable);
+        let mut remaining_sources = foldhash::HashSet::default();
+        for call_id in self.sequencer.list_held_call_ids().into_iter().rev() {
+            let pending = &self.requests[&call_id];
+            let account = pending.get_account();
+            let Some(reason) = self.sequencer.get_refusal(account).or(outage.as_ref()) else {
+                continue;
+            };
+            let source = (account, pending.source_id);
+            if !remaining_sources.contains(&source)
+                && pending.withdrawal.as_ref().is_some_and(CancellationToken::is_cancelled)
+                && !pending.may_have_executed()
+                && !pending.request.request.actions.iter().any(Action::is_cancel)
+                && self.backlogs.find_link_index(account).is_none()
+            {
+                self.complete_request(call_id, Err(SubmitError::Refused(reason.clone())));
+            } else {
+                remaining_sources.insert(source);
             }
         }
     }

@@ -25,6 +25,7 @@ use std::{
 
 use bexley_types::{MAX_ACTIONS_PER_REQUEST, RequestAck, RequestError, SignedRequest};
 use tokio::{sync::mpsc, time::Instant};
+use tokio_util::sync::CancellationToken;
 
 use self::dispatcher::Dispatcher;
 use crate::{RefusalReason, SubmitError, directory::Directory};
@@ -39,8 +40,8 @@ const COALESCING_DELAY: Duration = Duration::from_millis(1);
 
 type RequestOutcome = Result<RequestAck, SubmitError>;
 type OutcomeCallback = Box<dyn FnOnce(RequestOutcome) + Send>;
-/// The second field is the `source_id` of a relayed request.
-type Submission = (SignedRequest, Option<u64>, OutcomeCallback);
+/// The second and third fields are the `source_id` and the `withdrawal` of a relayed request.
+type Submission = (SignedRequest, Option<u64>, Option<CancellationToken>, OutcomeCallback);
 
 #[derive(Clone)]
 pub(crate) struct SubmissionQueue {
@@ -72,6 +73,7 @@ impl SubmissionQueue {
         &self,
         request: SignedRequest,
         source_id: Option<u64>,
+        withdrawal: Option<CancellationToken>,
         on_outcome: OutcomeCallback,
     ) {
         let action_count = request.request.actions.len();
@@ -87,7 +89,7 @@ impl SubmissionQueue {
             return on_outcome(Err(SubmitError::Refused(RefusalReason::QueueFull)));
         }
         if let Err(mpsc::error::SendError(((.., on_outcome), _))) =
-            self.sender.send(((request, source_id, on_outcome), Instant::now()))
+            self.sender.send(((request, source_id, withdrawal, on_outcome), Instant::now()))
         {
             // The runtime has shut down.
             on_outcome(Err(SubmitError::Refused(RefusalReason::NoMatcherAvailable)));

@@ -10,6 +10,7 @@ use bexley_types::{
     Timestamp,
 };
 use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
 
 use super::{OutcomeCallback, RequestOutcome, Submission, link::LinkTag};
 use crate::{RefusalReason, SubmitError, options::compute_backoff};
@@ -52,6 +53,8 @@ pub struct PendingRequest {
     pub request: SignedRequest,
     /// Set for a relayed request.
     pub source_id: Option<u64>,
+    /// Cancelled once the source no longer waits for the outcome.
+    pub withdrawal: Option<CancellationToken>,
     pub on_outcome: OutcomeCallback,
     pub submitted_at: Instant,
     /// The dispatcher's `outage_duration` at `submitted_at`.
@@ -100,7 +103,7 @@ fn can_become_valid(error: &RequestError) -> bool {
 
 impl PendingRequest {
     pub fn new(
-        (request, source_id, on_outcome): Submission,
+        (request, source_id, withdrawal, on_outcome): Submission,
         wall_time: Timestamp,
         now: Instant,
     ) -> Self {
@@ -109,6 +112,7 @@ impl PendingRequest {
         Self {
             request,
             source_id,
+            withdrawal,
             on_outcome,
             submitted_at: now,
             earlier_outage_duration: Duration::ZERO,

@@ -32,7 +32,7 @@ impl SignedBytes {
     }
 }
 
-/// Relays a `SignedRequest` to the matchers, retrying until its `expires_at`. It is idempotent
+/// Relays a `SignedRequest` to the matchers, retrying until its `expires_at` while the call is open. It is idempotent
 #[utoipa::path(
     post, path = "/v1/requests", tag = "relay", request_body = SignedBytes,
     responses((status = OK, body = RequestAck))

@@ -71,6 +71,8 @@ pub async fn serve_connection(state: SharedState, client: Arc<ClientConnection>,
         next_replay_at: None,
     };
     let Err(closure) = connection.run_loop(deliveries).await;
+    // This withdraws the refused orders, which must not wait for the close frame's timeout.
+    drop(connection.submissions);
     for &topic in connection.positions.keys() {
         connection.state.feeds.hub.remove_subscriber(topic, &connection.queue);
     }
