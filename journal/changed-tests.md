@@ -29,3 +29,20 @@ In a later run at a load of 250, `runs_the_benchmarking_examples` failed in `scr
 that log. The likely cause is that another test took the free ports that `prepare` had chosen. It now uses its reserved ports, and prints the log.
 
 CI runs only one of the planted bugs, because each needs its own build of the simulator.
+
+## A second check
+
+An audit found further changes with no recorded check. Another model, which wrote none of them, read each. It ran only the test that it tightened.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| `739c8c8` | Once the archives are being replaced, any honest one may hold a block before it is pruned, instead of the first. | Accepted. The ledger then lists twice as many archives as must confirm, and the guarantee names one honest archive. Seeds without a replacement keep the old check, and every archive must still end with every block. It is looser than needed after the old archives have retired, when it could name the first again. |
+| `7e1a5aa` | A wiped validator needs no floor in an epoch after that of its proof. | Accepted. The exemption applies only if the checker's own record has no lost vote of that epoch, so it cannot hide a double vote. It trusts the proof's record, as it does a readiness nonce: a false proof shows only when the node had voted. |
+| `85198c5`, `338f288` | The fault test's model computes the ledger's age as rules version 3 does. | Needed for an exact comparison of acks, but **not independent**. The algorithm and its constants are copied from `LedgerAge`, and no document specifies them. The model detects a node that diverges, but not a wrong rule. Only the matching tests [of that rule](fills-expire-early-when-settlement-time-is-ahead.md) do. |
+| `fe4a729` | An archive may lack the ancestors of a destroyed block in a sealed epoch. | Accepted [again](lost-sealed-block-stops-refill.md). It needs a forced closure and no honest copy, and ends at the epoch's start or a block that the archive holds. |
+| `fa48c2e` | Two tests of a matcher stall exempt the blocks that were proposed before the pause. | Accepted. Their ledger was current when they were proposed. Voters refuse an old timestamp, so a later block cannot claim the exemption, and some later block must still hold an order. |
+| `1f4ae15` | The ping test's limit is 2 a second instead of 100, and the gateway's tests use `/dev/shm`. | Accepted. A client that awaits each pong could not exceed 100 on a loaded machine. The same closure is asserted, now with a timeout. |
+| `7c15af8` | `adapter_calls` reconnects its market stream. | The old target was wrong, but the new one is **looser than needed**. It reconnects after any error, even if no forged response was delivered. A message that closes the stream only after earlier subscriptions thus passes. One that closes every connection still fails. It was not tightened. |
+| `42b0700` | A mock's book restarts at fill 1 after a forced closure. | Accepted. A real book does, and no assertion changed. |
+| `85198c5` | `no_order_survives_a_short_halt` runs under rules version 2. | It was weaker, and the reader **tightened it**: the test of version 3 did not check that the orders' funds are released. With a planted leak of those reservations, only the new assertion of that test fails. |
+| `0d8a063` | Two tests assert the log height 0 instead of an empty store. | Stricter. A lagging node now commits blocks before it stores them, so an empty store no longer shows a refusal. |

@@ -1,6 +1,6 @@
 # Attempts to repeat unexplained failures
 
-A model developer ran the clusters on the release build of `d09fb2f`. Other work shared the 32 cores and the disk, at load averages of 90 to 520.
+Unless a section names another, a model developer ran the clusters on the release build of `d09fb2f`. Other work shared the 32 cores and the disk, at load averages of 90 to 520.
 Nothing was changed as a result.
 
 ## A stall after a long pause
@@ -42,6 +42,47 @@ fills was 367 ms, and settlement skipped no view. That is a twentieth of the loa
 
 Three validators' anonymous memory grew from 23 to 33 MiB, by 1 to 2 MiB in the last five minutes. The archive's rose from 35 to 146 MiB in the
 minute of its first move to the history store, and stayed there. The growth to 604 MiB at peak load was not rerun.
+
+## A gateway's memory under unread responses
+
+1,000 unread responses once raised a gateway's memory from 112 to 969 MiB. That repeats on `332a956`, and is bounded. One account had 10,000 orders, a response
+of 2.2 MB. Each connection asked for them once, with a receive buffer of 4 KiB, and read nothing for 14 s. The rows of each gateway ran in this order, at load averages of 240 to 650.
+
+| Gateway | Connections | Addresses | Status 200 in each round | Resident MiB after each round |
+|---|--:|--:|--:|---|
+| First, from 123 MiB | 1,000 | 1 | 29 | 973, 1,009 |
+| | 1,000, at 50 a second | 1 | 58 | 1,013 |
+| | 4,000 | 1 | 29 | 1,051 |
+| | 1,000 | 16 | 238 | 1,624, 1,652 |
+| | 4,000 | 64 | 476 | 2,040, 2,068, 2,068 |
+| Second, from 120 MiB | 3, then 10 | 1 | All | 502, 536 |
+| | 1,000 | 1 | 29 | 590, 598 |
+
+29 and 238 responses are the [limits](../docs/gateway.md#limits) of 64 MiB for an address and 512 MiB in all. Twice as many passed in a round that outlasted the first
+ones' timeout. The others got 429 or 503, except up to 88 that had no answer yet. Another address was served at the end of each round, except in those with 64 addresses, where it got 503.
+
+Most of the first step is [mapping ahead](../docs/clusters.md#sizing): when its peak first passes 128 MiB, a gateway maps twice that peak, up to 640 MiB. Three responses
+triggered it on the second gateway, and the 1,000 then added 54 MiB. The limits count only the bodies, so allow about 2 GiB for a gateway that many addresses flood.
+
+## A wiped validator on a saturated machine
+
+[Two runs ended](checkpoint-pacing.md#state-sync) before a wiped validator voted, after 44 and 53 s. On `332a956`, one of six validators was wiped six times, with 2 million
+accounts, 10,000 actions a second, data on tmpfs, and load averages of 350 to 450. It voted within 32 blocks of the others after 45, 22, 21, 15, 26 and 11 s.
+The load had ended before the last of them did.
+
+The slowest took 27 s to download and restore its snapshot, and 15 s to replay 1,734 blocks. So a saturated machine alone gives such times, and no trial hung.
+The original load was five times as high, and was not rerun.
+
+## A wiped matcher that reaches no archive
+
+[With seed 3](fault-findings.md#mistakes-in-the-test) of `tests/faults/run --size small`, such a matcher did no state sync. That repeats on `332a956`, and the run passes: the matcher
+stayed at height 0 for the fault's 8 s, and replayed the blocks once the archives returned.
+
+It is slow, but does not hang. In a copy of the test that held the fault until the matcher was ready, six wipes took 5, 10, 14, 17, 18 and 26 s, each with a state sync.
+The first download began after 2.5 to 10 s. Six wipes that could reach the archives took 1.1 to 1.9 s, by replay.
+
+By the code, a syncing node sends every second history request to an archive and the others to a random peer, and waits 1.25 s for each that is silent.
+Three of this cluster's four validators are archives, so one request in eight reaches the fourth. The order log then starts the same search.
 
 ## Six simulator seeds
 

@@ -226,5 +226,6 @@ fn a_short_halt_cancels_every_order_and_removes_them_over_several_blocks() {
             [[(20, 1)], [(27, 1)]]
         );
         assert_eq!(exchange.get_order_status(ALICE, 9_999), Some(OrderStatus::Cancelled));
+        assert_eq!([BASE, QUOTE].map(|asset| exchange.get_claims(ALICE, asset)), [(0, 0); 2]);
     }
 }
