@@ -79,7 +79,7 @@ The original load was five times as high, and was not rerun.
 stayed at height 0 for the fault's 8 s, and replayed the blocks once the archives returned.
 
 It is slow, but does not hang. In a copy of the test that held the fault until the matcher was ready, six wipes took 5, 10, 14, 17, 18 and 26 s, each with a state sync.
-The first download began after 2.5 to 10 s. Six wipes that could reach the archives took 1.1 to 1.9 s, by replay.
+The first download began after 2.5 to 10 s. Six wipes that could reach the archives took 1.1 to 1.9 s.
 
 By the code, a syncing node sends every second history request to an archive and the others to a random peer, and waits 1.25 s for each that is silent.
 Three of this cluster's four validators are archives, so one request in eight reaches the fourth. The order log then starts the same search.
