@@ -471,6 +471,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [tier-partition-hides-final-withdrawal](tier-partition-hides-final-withdrawal.md) | A gateway denied what the validators had finalized |
 | [tier-partition-refuses-orders](tier-partition-refuses-orders.md) | Matchers refused orders throughout a partition between the tiers |
 | [timed-out-forced-rotation-discards-books](timed-out-forced-rotation-discards-books.md) | Repeating a forced rotation that had timed out discarded the books again |
+| [tip-response-with-block-aborts-matchers](tip-response-with-block-aborts-matchers.md) | One malformed answer aborted a matcher, or an order log archive |
 | [trade-queries-omit-fills-after-log-time-reset](trade-queries-omit-fills-after-log-time-reset.md) | The adapter omitted trades after a forced closure had set the log's time back |
 | [transient-eio-deletes-blocks](transient-eio-deletes-blocks.md) | One failed read let pruning delete an intact block |
 | [truncated-fill-log-served-as-ready](truncated-fill-log-served-as-ready.md) | A gateway was ready with a truncated fill log |

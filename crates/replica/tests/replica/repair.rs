@@ -40,14 +40,21 @@ fn accepts_only_the_proven_parent_of_the_next_block() {
 /// Epoch 0 is sealed after the batches 1 to 3, epoch 1 is closed, and an archive has no block of
 /// either. Returns how many blocks it inserts of a log that epoch 0's keys sign over `batch_nonces`.
 fn count_inserted_log_blocks(batch_nonces: &[u128]) -> usize {
+    count_inserted_blocks_of_epoch(batch_nonces, Epoch(0))
+}
+
+/// The last supplied block claims `epoch`.
+fn count_inserted_blocks_of_epoch(batch_nonces: &[u128], epoch: Epoch) -> usize {
     let (mut chain, store) = (create_chain(), Arc::<MemoryStore>::default());
     let mut config = ReplicaConfig::new(Role::Matcher);
     config.order_log.is_archive = true;
     let mut node = TestNode::start(&chain, config, store.clone());
-    let [sealed, supplied] = [&[1, 2, 3], batch_nonces].map(|nonces| {
+    let [sealed, mut supplied] = [&[1, 2, 3], batch_nonces].map(|nonces| {
         let batches = nonces.iter().map(|nonce| RequestBatch::new(*nonce, Vec::new()));
         create_log(&chain, &Vec::from_iter(batches.map(LogPayload::Requests)))
     });
+    let last = &mut supplied.last_mut().unwrap().block;
+    *last = Block::new(BlockHeader { epoch, ..last.get_header().clone() }, Vec::new());
     seal_first_epoch(&mut chain, &mut node, &sealed[2].block);
     let closure = chain.create_proposal(GovernanceOperation::CloseEpoch {
         epoch: Epoch(1),
@@ -75,4 +82,31 @@ fn accepts_no_block_of_a_closed_generation_that_contradicts_a_seal() {
     assert_eq!(count_inserted_log_blocks(&[1, 4]), 0, "a block that no child links to the seal");
     assert_eq!(count_inserted_log_blocks(&[1, 2, 4]), 0, "another block at the sealed height");
     assert_eq!(count_inserted_log_blocks(&[1, 2, 4, 5]), 0, "a block above the sealed height");
+}
+
+#[test]
+fn refuses_an_ancestor_that_claims_the_largest_epoch() {
+    assert_eq!(count_inserted_blocks_of_epoch(&[1, 2, 3], Epoch(u64::MAX)), 0);
+}
+
+#[test]
+fn ignores_a_block_in_the_answer_to_a_tip_request() {
+    let config = ReplicaConfig::new(Role::Matcher);
+    let mut node = TestNode::start(&create_chain(), config, Arc::default());
+    let from_height = BlockHeight(u64::MAX);
+    let peer = (0..100).find_map(|_| {
+        node.advance_both_clocks(SECOND_US / 10);
+        node.messages.drain(..).find_map(|(peer, message)| match message {
+            PeerMessage::Settlement(ChainMessage::GetHistory { from_height: height }) => {
+                (height == from_height).then_some(peer)
+            }
+            _ => None,
+        })
+    });
+    let history =
+        ChainMessage::History { from_height, encoded_blocks: vec![Vec::new()], tip: None };
+    let peer = peer.expect("a stalled matcher asks for the tip");
+    node.receive_message(peer, &PeerMessage::Settlement(history));
+    node.advance_time(SECOND_US);
+    assert_eq!(node.get_status().settlement.height, BlockHeight(0));
 }

@@ -34,6 +34,9 @@ impl Simulation {
                     Some(bytes) => self.forge_encoded_block::<P>(bytes),
                     None => self.forge_block(tip.as_mut()?),
                 }
+                if encoded_blocks.is_empty() {
+                    encoded_blocks.push(Vec::new());
+                }
                 "byzantine.false_history"
             }
             ChainMessage::Manifest { chunk_digests, .. } => {

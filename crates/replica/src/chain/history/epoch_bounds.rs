@@ -39,14 +39,19 @@ impl EpochBounds {
         }
     }
 
+    /// `epoch` may come from an unverified header.
+    fn get_next_start(&self, epoch: Epoch) -> Option<&EpochStart> {
+        self.0.get((epoch.0 as usize).checked_add(1)?)
+    }
+
     pub fn is_sealed(&self, epoch: Epoch) -> bool {
-        matches!(self.0.get(epoch.0 as usize + 1), Some(EpochStart::Handover { .. }))
+        matches!(self.get_next_start(epoch), Some(EpochStart::Handover { .. }))
     }
 
     /// Returns whether a final block counts without a descendant: a seal names it, or its epoch was
     /// closed without one. Returns `None` if no later epoch is known.
     pub fn is_trusted_alone(&self, header: &BlockHeader) -> Option<bool> {
-        Some(match *self.0.get(header.epoch.0 as usize + 1)? {
+        Some(match *self.get_next_start(header.epoch)? {
             EpochStart::Handover { final_log_digest, .. } => {
                 header.compute_digest() == final_log_digest
             }

@@ -282,7 +282,8 @@ impl<A: Application> Synchronizer<A> {
         if self.find_stalled_download_height() == Some(*from_height) {
             encoded_blocks.truncate(1);
         } else {
-            let accepts_blocks = state.is_intact() && !self.is_downloading();
+            let accepts_blocks =
+                state.is_intact() && !self.is_downloading() && *from_height != TIP_REQUEST_HEIGHT;
             encoded_blocks.truncate(if accepts_blocks { MAX_HISTORY_BLOCK_COUNT } else { 0 });
         }
         if encoded_blocks.is_empty() && *from_height <= height {

@@ -65,7 +65,7 @@ pub(super) fn verify_history<P: Payload>(
             is_valid
         })
     };
-    let blocks = (encoded_blocks.iter().zip(from_height.0..))
+    let blocks = (encoded_blocks.iter().zip(from_height.0..=u64::MAX))
         .map_while(|(bytes, height)| {
             let FinalizedBlock::<P> { block, proof, payloads } = decode_value(bytes).ok()?;
             let proven = ProvenBlock { block, proof };
