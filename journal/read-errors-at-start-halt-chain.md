@@ -5,5 +5,5 @@
 - **Cause:** A failed read ended the replay for good. The node then asked only its peers, which serve no block above their own committed one.
 - **Fix:** After 5 s without a commit, a node resumes the replay if its store lists the next block.
 - **Cost:** One read every 5 s on a stalled node. It can block for 2 s if the block is in a history store that is down.
-- **Limit:** After `EIO`, only an archive lists a block again without a restart, and no node does for an open segment that its start could not read.
+- **Related:** See [unlisted-blocks-halt-chain](unlisted-blocks-halt-chain.md) for blocks that got `EIO`.
 - **Test:** Simulator `a_chain_resumes_after_read_errors_at_the_start_of_every_node`.

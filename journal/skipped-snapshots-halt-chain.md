@@ -8,6 +8,6 @@
 - **First attempt:** It did not tell the voter of the installed height. In seed 2705010620, the snapshot was of the halted chain's last block, so no commit followed, and
   the member never voted again. The voter now gets the snapshot's stored block. A snapshot without that block or its child is only listed.
 - **Cost:** A stalled node reads a damaged snapshot every 5 s, up to the damage. During the load, it holds the old state too.
-- **Limit:** See [progress-needs-an-archive](progress-needs-an-archive.md) for blocks that got `EIO`.
+- **Related:** See [unlisted-blocks-halt-chain](unlisted-blocks-halt-chain.md) for blocks that got `EIO`.
 - **Test:** Simulator `members_load_the_snapshots_that_they_skipped_without_an_archive`; storage `a_relisted_snapshot_is_readable`. The random seeds no longer end an archive
   outage, or restart a node, for a skipped snapshot.

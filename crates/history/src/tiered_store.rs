@@ -46,6 +46,14 @@ impl Store for TieredStore {
         self.local.insert_blocks(tier, first_height, encoded_blocks);
     }
 
+    fn has_unlisted_blocks(&self, tier: Tier) -> bool {
+        self.local.has_unlisted_blocks(tier)
+    }
+
+    fn relist_blocks(&self, tier: Tier) -> bool {
+        self.local.relist_blocks(tier)
+    }
+
     fn record_rules_version(&self, version: RulesVersion) {
         self.local.record_rules_version(version);
     }

@@ -135,6 +135,15 @@ impl Store for DiskStore {
         exit_on_error(self.get_block_log(tier).insert_blocks(first_height, encoded_blocks));
     }
 
+    fn has_unlisted_blocks(&self, tier: Tier) -> bool {
+        self.get_block_log(tier).has_unlisted_blocks()
+    }
+
+    fn relist_blocks(&self, tier: Tier) -> bool {
+        let log = self.get_block_log(tier);
+        log.retry_lost_blocks() | exit_on_error(log.retry_unread_segments())
+    }
+
     fn record_rules_version(&self, version: RulesVersion) {
         exit_on_error(self.chain_id_file.lock().record_rules_version(version));
     }

@@ -42,6 +42,17 @@ pub trait Store: Send + Sync {
     /// ones. It discards no other block. It blocks.
     fn insert_blocks(&self, tier: Tier, first_height: BlockHeight, encoded_blocks: &[Vec<u8>]);
 
+    /// Returns whether a failed read has left stored blocks unlisted. It does not block.
+    fn has_unlisted_blocks(&self, _: Tier) -> bool {
+        false
+    }
+
+    /// Reads those blocks again, and lists the intact ones, which may advance `get_durable_end`.
+    /// Returns whether it listed any. It blocks.
+    fn relist_blocks(&self, _: Tier) -> bool {
+        false
+    }
+
     /// Makes a binary that lacks the rules `version` refuse this store. It blocks only if `version` is new.
     fn record_rules_version(&self, _version: RulesVersion) {}
 

@@ -159,6 +159,13 @@ impl<A: Application> Chain<A> {
             ChainCompletion::BlocksInserted(inserted) => {
                 self.history.handle_inserted_blocks(context, inserted);
             }
+            ChainCompletion::BlocksRelisted { has_new_blocks } => {
+                self.history.handle_relisted_blocks(context, &self.state, has_new_blocks);
+                if has_new_blocks {
+                    self.resumes_replay = true;
+                    self.checkpoints.reconsider_snapshots();
+                }
+            }
             ChainCompletion::SnapshotsDeleted => {}
         }
     }

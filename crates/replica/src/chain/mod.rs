@@ -72,6 +72,9 @@ pub(crate) enum ChainCompletion<A: Application> {
     SnapshotsReloaded(Box<Reload<A>>),
     BlocksRead(BlocksRead),
     BlocksInserted(BlocksInserted),
+    BlocksRelisted {
+        has_new_blocks: bool,
+    },
     CertificateVerified {
         certificate: VoteCertificate,
         is_valid: bool,

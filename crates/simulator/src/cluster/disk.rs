@@ -57,8 +57,11 @@ pub(crate) struct DiskContents {
     /// The tier's blocks below the height are in a history store, which is down until the time.
     pub history_outage: Option<(Tier, BlockHeight, u64)>,
     pub read_errors: Option<ReadErrors>,
-    /// They are listed again at a start, or when the read errors end.
+    /// They are listed again at a start, or by `relist_blocks`.
     unlisted_blocks: BTreeSet<(Tier, BlockHeight)>,
+    /// An open segment that a start could not read. Only `relist_blocks` adds it to `blocks`.
+    unread_blocks: [BTreeMap<BlockHeight, StoredBlock>; 2],
+    pub is_open_segment_unreadable: bool,
     /// They are listed again at a start, or by `relist_snapshots`.
     unlisted_snapshots: BTreeMap<SnapshotId, Snapshot>,
     /// The blocks that were durable when a read found their damage, and removed them.
@@ -81,9 +84,13 @@ impl DiskContents {
 
     pub fn end_read_faults(&mut self, now_us: u64) {
         self.history_outage.take_if(|(.., until_us)| *until_us <= now_us);
-        if self.read_errors.take_if(|errors| errors.until_us <= now_us).is_some() {
-            self.unlisted_blocks.clear();
-        }
+        self.read_errors.take_if(|errors| errors.until_us <= now_us);
+    }
+
+    /// Makes the blocks from `first_height` on an open segment that the next start cannot read.
+    #[cfg(test)]
+    pub fn hide_open_segment(&mut self, tier: Tier, first_height: BlockHeight) {
+        self.unread_blocks[tier as usize] = self.blocks[tier as usize].split_off(&first_height);
     }
 
     pub fn relist_unread_data(&mut self) {
@@ -319,6 +326,31 @@ impl Store for Disk {
             contents.blocks[tier as usize].insert(height, block);
             contents.unlisted_blocks.remove(&(tier, height));
         }
+    }
+
+    fn has_unlisted_blocks(&self, tier: Tier) -> bool {
+        let contents = self.lock_contents();
+        contents.unlisted_blocks.iter().any(|it| it.0 == tier)
+            || !contents.unread_blocks[tier as usize].is_empty()
+    }
+
+    fn relist_blocks(&self, tier: Tier) -> bool {
+        let contents = &mut *self.lock_contents();
+        let mut unlisted = std::mem::take(&mut contents.unlisted_blocks);
+        let unlisted_count = unlisted.len();
+        unlisted.retain(|it| it.0 != tier || contents.draw_read_error(tier).is_some());
+        let mut has_new_blocks = unlisted.len() < unlisted_count;
+        contents.unlisted_blocks = unlisted;
+        if !contents.unread_blocks[tier as usize].is_empty()
+            && !contents.is_open_segment_unreadable
+            && contents.draw_read_error(tier).is_none()
+        {
+            for (height, block) in std::mem::take(&mut contents.unread_blocks[tier as usize]) {
+                contents.blocks[tier as usize].entry(height).or_insert(block);
+            }
+            has_new_blocks = true;
+        }
+        has_new_blocks
     }
 
     fn list_snapshots(&self, tier: Tier) -> Vec<BlockHeight> {

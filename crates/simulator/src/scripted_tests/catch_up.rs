@@ -181,9 +181,20 @@ fn a_chain_resumes_after_read_errors_at_the_start_of_every_node() {
     });
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum BlockFailure {
+    Listed,
+    Unlisted,
+    /// The blocks are in an open segment that the start cannot read.
+    UnreadSegment,
+    /// The same, and the snapshots become readable 10 s before that segment.
+    LateUnreadSegment,
+}
+
 /// Every node but the archives starts during read errors, after it has pruned its first blocks.
-/// Returns whether both chains resume within 30 s, while the archives are down.
-fn check_resumption_without_archives(simulation: &mut Simulation, unlists_blocks: bool) -> bool {
+/// Both chains must resume within 30 s, while the archives are down.
+fn check_resumption_without_archives(simulation: &mut Simulation, failure: BlockFailure) {
+    let unlists_blocks = failure == BlockFailure::Unlisted;
     simulation.store_every_snapshot();
     simulation.archives.insert(TIER, vec![0]);
     simulation.wait_for_pruning();
@@ -208,7 +219,17 @@ fn check_resumption_without_archives(simulation: &mut Simulation, unlists_blocks
         }
     };
     set_read_errors(simulation, 100);
-    simulation.restart_nodes(&members);
+    members.iter().for_each(|node| simulation.retire_node(*node));
+    if matches!(failure, BlockFailure::UnreadSegment | BlockFailure::LateUnreadSegment) {
+        for node in 1..4 {
+            let mut contents = simulation.nodes[node].disk.lock_contents();
+            let write_count = contents.get_write_count();
+            contents.sync_blocks(write_count);
+            contents.hide_open_segment(TIER, BlockHeight(0));
+            contents.is_open_segment_unreadable = failure == BlockFailure::LateUnreadSegment;
+        }
+    }
+    members.iter().for_each(|node| simulation.deploy_node(*node));
     // The first retry fails too.
     simulation.advance_time(7 * SECOND_US);
     for node in members.iter().filter(|_| unlists_blocks) {
@@ -217,32 +238,39 @@ fn check_resumption_without_archives(simulation: &mut Simulation, unlists_blocks
             (run.start.0..run.end.0).for_each(|it| _ = disk.read_block(TIER, BlockHeight(it)));
         }
     }
-    // As on a real node that is no archive, an unlisted block stays unlisted until a restart.
     set_read_errors(simulation, 0);
+    if failure == BlockFailure::LateUnreadSegment {
+        simulation.advance_time(10 * SECOND_US);
+        for node in &simulation.nodes {
+            node.disk.lock_contents().is_open_segment_unreadable = false;
+        }
+    }
     let get_heights = |it: &Simulation| [it.get_ledger_height().0, it.get_log_height().0];
     let halted_heights = get_heights(simulation);
     simulation.advance_time(30 * SECOND_US);
-    get_heights(simulation).into_iter().zip(halted_heights).all(|(new, old)| new > old + 5)
+    let mut heights = get_heights(simulation).into_iter().zip(halted_heights);
+    assert!(heights.all(|(new, old)| new > old + 5), "a chain stays halted");
+    [0, ARCHIVE].into_iter().for_each(|node| simulation.deploy_node(node));
 }
 
 #[test]
 fn members_load_the_snapshots_that_they_skipped_without_an_archive() {
-    run_script(false, |simulation| {
-        assert!(check_resumption_without_archives(simulation, false), "a chain stays halted");
-        [0, ARCHIVE].into_iter().for_each(|node| simulation.deploy_node(node));
-    });
+    run_script(false, |it| check_resumption_without_archives(it, BlockFailure::Listed));
 }
 
-/// A known issue: see `journal/progress-needs-an-archive.md`.
 #[test]
-#[should_panic(expected = "the members needed a restart")]
 fn members_read_their_unlisted_blocks_again_without_an_archive() {
-    run_script(false, |simulation| {
-        let has_resumed = check_resumption_without_archives(simulation, true);
-        simulation.restart_nodes(&[1, 2, 3]);
-        simulation.wait_for_new_block(1, TIER);
-        assert!(has_resumed, "the members needed a restart");
-    });
+    run_script(false, |it| check_resumption_without_archives(it, BlockFailure::Unlisted));
+}
+
+#[test]
+fn members_read_their_open_segments_again_without_an_archive() {
+    run_script(false, |it| check_resumption_without_archives(it, BlockFailure::UnreadSegment));
+}
+
+#[test]
+fn members_load_a_listed_snapshot_once_its_block_is_readable() {
+    run_script(false, |it| check_resumption_without_archives(it, BlockFailure::LateUnreadSegment));
 }
 
 /// A known issue: see `journal/progress-needs-an-archive.md`.

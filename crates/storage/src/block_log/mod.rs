@@ -44,6 +44,10 @@ struct LogState {
     heights: RangeSet<u64>,
     /// The heights whose read failed. Their files are kept until they are replaced or pruned.
     lost_heights: RangeSet<u64>,
+    /// The path and the first height of each `.unread` file.
+    unread_segments: Vec<(PathBuf, u64)>,
+    /// The heights that this process has pruned, which it does not copy from those files again.
+    pruned_heights: RangeSet<u64>,
     durable_end: u64,
     /// Appended but not yet written, oldest first.
     queued_blocks: VecDeque<(u64, Arc<Vec<u8>>)>,
@@ -133,6 +137,16 @@ impl LogState {
         self.remove_appended_heights(range.start.saturating_add(offsets.len() as u64)..end);
     }
 
+    /// An insertion is durable at once, so this includes those that no unsynced block precedes.
+    fn extend_durable_end(&mut self) {
+        let (start, end) = (self.durable_end, self.heights.last().map_or(0, |range| range.end));
+        if start < end
+            && !self.inserted_heights.gaps(&(start..end)).any(|gap| self.heights.overlaps(&gap))
+        {
+            self.durable_end = end;
+        }
+    }
+
     fn get_lowest_queued_height(&self) -> u64 {
         self.queued_blocks.iter().map(|(height, _)| *height).min().unwrap_or(u64::MAX)
     }
@@ -176,7 +190,14 @@ impl BlockLog {
     }
 
     pub fn hide_blocks(&self, heights: &Range<BlockHeight>) {
-        self.state.lock().remove_heights(heights.start.0..heights.end.0);
+        let (range, mut state) = (heights.start.0..heights.end.0, self.state.lock());
+        state.pruned_heights.extend((!range.is_empty()).then(|| range.clone()));
+        state.remove_heights(range);
+    }
+
+    pub fn has_unlisted_blocks(&self) -> bool {
+        let state = self.state.lock();
+        !state.lost_heights.is_empty() || !state.unread_segments.is_empty()
     }
 
     pub fn read_block(&self, BlockHeight(height): BlockHeight) -> Option<Vec<u8>> {
@@ -184,19 +205,23 @@ impl BlockLog {
     }
 
     /// Reads each run of lost blocks up to its first failure, and lists the intact ones again.
-    pub fn retry_lost_blocks(&self) {
+    /// Returns whether there was one.
+    pub fn retry_lost_blocks(&self) -> bool {
         let mut state = self.state.lock();
         let runs = state.lost_heights.clone();
         // An index that was rebuilt during a read error lacks intact blocks.
         let evicted: Vec<_> = state.cached_segments.extract_if(.., |_| !runs.is_empty()).collect();
         drop((state, evicted));
         let is_readable = |it: &u64| self.read_block_in(|state| &state.lost_heights, *it).is_some();
+        let mut has_new_blocks = false;
         for height in runs.into_iter().flat_map(|run| run.take_while(is_readable)) {
             let mut state = self.state.lock();
             if state.lost_heights.contains(&height) {
                 state.add_heights(height..height + 1);
+                has_new_blocks = true;
             }
         }
+        has_new_blocks
     }
 
     fn read_block_in(

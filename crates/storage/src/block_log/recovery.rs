@@ -27,6 +27,10 @@ fn scan_segment(file: DiskFile, first_height: u64) -> Result<SegmentScan> {
     SegmentIndex::rebuild_index(Arc::new(file), first_height, MAX_BLOCKS_PER_SEGMENT)
 }
 
+fn scan_unread_segment(path: &Path, first_height: u64) -> Result<SegmentScan> {
+    scan_segment(DiskFile::open_for_reading(path)?, first_height)
+}
+
 impl BlockLog {
     fn new(data_directory: &Path, tier: Tier) -> Self {
         let directory = data_directory.join(format!("{}_blocks", get_tier_name(tier)));
@@ -48,7 +52,9 @@ impl BlockLog {
         }
         for name in list_file_names(&log.directory)? {
             if let Some(first_height) = parse_unread_name(&name) {
-                log.copy_unread_segment(&log.directory.join(name), first_height)?;
+                let path = log.directory.join(name);
+                log.state.lock().unread_segments.push((path.clone(), first_height));
+                log.copy_unread_segment(scan_unread_segment(&path, first_height)?)?;
             }
         }
         sync_directory(&log.directory)?;
@@ -128,14 +134,34 @@ impl BlockLog {
         }
     }
 
-    /// Inserts the readable blocks of `path` that the log lacks. Deletes the file only if it was
-    /// read completely.
-    fn copy_unread_segment(&self, path: &Path, first_height: u64) -> Result<()> {
-        let SegmentScan { index, mut is_partial, .. } =
-            scan_segment(DiskFile::open_for_reading(path)?, first_height)?;
-        let missing: RangeSet<u64> = (index.offsets.iter().zip(first_height..))
+    /// Repeats the copies that the start could not complete, and returns whether it inserted a block.
+    /// Only a failed write is an error.
+    pub fn retry_unread_segments(&self) -> Result<bool> {
+        let segments = self.state.lock().unread_segments.clone();
+        let mut has_new_blocks = false;
+        for (path, first_height) in segments {
+            match scan_unread_segment(&path, first_height) {
+                Ok(scan) => has_new_blocks |= self.copy_unread_segment(scan)?,
+                Err(error) => tracing::warn!(%error, "cannot read an unread segment"),
+            }
+        }
+        if has_new_blocks {
+            self.state.lock().extend_durable_end();
+        }
+        Ok(has_new_blocks)
+    }
+
+    /// Inserts the scanned blocks that the log lacks, and returns whether there was one. Deletes the
+    /// file only if it was read completely.
+    fn copy_unread_segment(&self, scan: SegmentScan) -> Result<bool> {
+        let SegmentScan { index, mut is_partial, .. } = scan;
+        let (path, mut has_new_blocks) = (&index.file.path, false);
+        let missing: RangeSet<u64> = (index.offsets.iter().zip(index.first_key..))
             .filter(|(offset, height)| {
-                **offset != LOST_ENTRY_OFFSET && !self.state.lock().heights.contains(height)
+                let state = self.state.lock();
+                **offset != LOST_ENTRY_OFFSET
+                    && !state.heights.contains(height)
+                    && !state.pruned_heights.contains(height)
             })
             .map(|(_, height)| height..height + 1)
             .collect();
@@ -144,12 +170,15 @@ impl BlockLog {
             let blocks: Vec<_> = range.clone().map_while(read_block).collect();
             is_partial |= range.start + (blocks.len() as u64) < range.end;
             self.insert_blocks(BlockHeight(range.start), &blocks)?;
+            has_new_blocks |= !blocks.is_empty();
         }
         if is_partial {
-            tracing::warn!(?path, "cannot read the whole segment; the next start reads it again");
-            return Ok(());
+            tracing::warn!(?path, "cannot read the whole segment; it stays for another attempt");
+        } else {
+            self.state.lock().unread_segments.retain(|(other, _)| other != path);
+            remove_path(path)?;
         }
-        remove_path(path)
+        Ok(has_new_blocks)
     }
 
     pub(super) fn seal_segment(&self, mut segment: SegmentWriter) -> Result<()> {

@@ -138,6 +138,7 @@ impl BlockLogWriter {
             self.segment.as_ref().map_or(Ok(()), |segment| segment.file.sync_data())?;
             let mut state = self.log.state.lock();
             state.durable_end = self.end_height.min(state.get_lowest_queued_height());
+            state.extend_durable_end();
         }
         Ok(())
     }

@@ -59,6 +59,63 @@ fn the_next_start_recovers_an_open_segment_that_was_unreadable() {
 }
 
 #[test]
+fn a_running_node_recovers_an_open_segment_that_was_unreadable() {
+    let directory = tempdir().unwrap();
+    let fault = ReadFault::start_fault(&write_segment(directory.path(), 0..6));
+    let node = TestNode::open(directory.path());
+    let append_block =
+        |it| node.writer.append_block(TIER, BlockHeight(it), create_payload(it, 992));
+    let sync_blocks = |end_height| {
+        node.writer.sync_blocks();
+        wait_until(|| node.store.get_durable_end(TIER) == BlockHeight(end_height));
+    };
+    (0..3).for_each(append_block);
+    sync_blocks(3);
+    node.writer.prune_blocks(TIER, BlockHeight(0)..BlockHeight(1));
+    assert!(!node.store.relist_blocks(TIER));
+    assert!(node.store.has_unlisted_blocks(TIER));
+    fault.end_fault();
+    assert!(node.store.relist_blocks(TIER));
+    assert!(!node.store.has_unlisted_blocks(TIER));
+    assert_eq!(list_readable_heights(&node), [1, 2, 3, 4, 5]);
+    assert_eq!(node.store.get_durable_end(TIER), BlockHeight(6));
+    assert!(list_files(&directory.path().join("settlement_blocks"), "unread").is_empty());
+    append_block(6);
+    sync_blocks(7);
+    drop(node);
+    assert_eq!(list_readable_heights(&TestNode::open(directory.path())), [0, 1, 2, 3, 4, 5, 6]);
+}
+
+#[test]
+fn recovered_blocks_count_as_durable_only_after_the_appended_ones_below_them() {
+    let directory = tempdir().unwrap();
+    let fault = ReadFault::start_fault(&write_segment(directory.path(), 0..4));
+    let node = TestNode::open(directory.path());
+    node.writer.append_block(TIER, BlockHeight(0), create_payload(0, 992));
+    fault.end_fault();
+    assert!(node.store.relist_blocks(TIER));
+    assert_eq!(node.store.get_durable_end(TIER), BlockHeight(0));
+    node.writer.sync_blocks();
+    wait_until(|| node.store.get_durable_end(TIER) == BlockHeight(4));
+}
+
+#[test]
+fn a_running_node_relists_a_sealed_block_whose_read_failed() {
+    let directory = tempdir().unwrap();
+    write_segment(directory.path(), 0..2);
+    let node = TestNode::open(directory.path());
+    let segments = list_files(&directory.path().join("settlement_blocks"), "blocks");
+    let fault = ReadFault::start_fault(&segments[0]);
+    assert_eq!(list_readable_heights(&node), []);
+    assert!(!node.store.relist_blocks(TIER));
+    assert!(node.store.has_unlisted_blocks(TIER));
+    fault.end_fault();
+    assert!(node.store.relist_blocks(TIER));
+    assert!(!node.store.has_unlisted_blocks(TIER));
+    assert_eq!(list_readable_heights(&node), [0, 1]);
+}
+
+#[test]
 fn a_damaged_first_sector_loses_only_its_own_block() {
     let directory = tempdir().unwrap();
     overwrite_bytes(&write_segment(directory.path(), 0..4), 0, &[0; 512]);

@@ -52,6 +52,8 @@ pub(super) struct Checkpoints {
     leases: SnapshotLeases,
     /// When `poll_reload` last ended. `None` while its job runs.
     reloaded_at: Option<MonotonicTime>,
+    /// Whether the next reload also tries the listed snapshots above the committed block.
+    reloads_listed: bool,
     /// The newest checkpoint that this node only hashed.
     unstored: Option<Checkpoint>,
     captured_height: Option<BlockHeight>,
@@ -82,6 +84,7 @@ impl Checkpoints {
             roots: roots.collect(),
             leases: SnapshotLeases::default(),
             reloaded_at: Some(context.now),
+            reloads_listed: false,
             unstored: None,
             captured_height: None,
             skips_published: false,

@@ -65,6 +65,11 @@ fn restore_newest_snapshot<A: Application>(
 }
 
 impl Checkpoints {
+    /// The store lists further blocks, for lack of which a start or a reload may have skipped a snapshot.
+    pub fn reconsider_snapshots(&mut self) {
+        self.reloads_listed = true;
+    }
+
     /// See `SnapshotLoader::load_newest_snapshot` for `max_generation`.
     pub fn poll_reload<A: Application>(
         &mut self,
@@ -77,13 +82,16 @@ impl Checkpoints {
             return;
         }
         let (tier, environment) = (self.tier, &context.environment);
-        let heights = environment.store.relist_snapshots(tier);
+        let (next_height, is_archive) = (state.get_height().next(), state.config.is_archive);
+        let mut heights = environment.store.relist_snapshots(tier);
+        if std::mem::take(&mut self.reloads_listed) {
+            heights.extend(self.roots.extract_if(next_height.., |_, _| true).map(|it| it.0));
+        }
         self.reloaded_at = heights.is_empty().then_some(context.now);
         if heights.is_empty() {
             return;
         }
         let (genesis, crypto) = (environment.genesis.clone(), environment.crypto.clone());
-        let (next_height, is_archive) = (state.get_height().next(), state.config.is_archive);
         // Background jobs share one queue, so no snapshot is completed or deleted meanwhile.
         context.run_job(JobPriority::Background, move |store| {
             let find_root =

@@ -4,6 +4,7 @@ mod ancestors;
 mod deferred;
 mod epoch_bounds;
 mod pruning;
+mod relisting;
 mod repair;
 mod retention;
 mod scrub;
@@ -23,6 +24,7 @@ use self::{
     ancestors::decode_header,
     deferred::DeferredBlocks,
     pruning::Pruner,
+    relisting::Relister,
     repair::{RepairInputs, Repairer},
     scrub::Scrubber,
 };
@@ -32,10 +34,11 @@ use crate::{Output, ProvenBlock, context::Context};
 
 pub(super) struct History<A> {
     pruner: Pruner,
+    relister: Relister,
     repairer: Repairer,
     scrubber: Scrubber,
     deferred: DeferredBlocks,
-    /// The end of the stored blocks at the start. A gap can stop the replay before it.
+    /// The end of the stored blocks at the start, or at a relisting. A gap can stop the replay before it.
     stored_end: BlockHeight,
     /// The role still needs the blocks from this height on.
     retained_height: Option<BlockHeight>,
@@ -46,6 +49,7 @@ impl<A: Application> History<A> {
     pub fn new() -> Self {
         Self {
             pruner: Pruner::default(),
+            relister: Relister::default(),
             repairer: Repairer::default(),
             scrubber: Scrubber::new(A::TIER),
             deferred: DeferredBlocks::default(),
@@ -201,7 +205,7 @@ impl<A: Application> History<A> {
         }
     }
 
-    /// Prunes and scrubs.
+    /// Prunes, scrubs and relists.
     pub fn poll(
         &mut self,
         context: &mut Context<'_>,
@@ -214,6 +218,23 @@ impl<A: Application> History<A> {
             self.pruner.run_round::<A>(context, state, height);
         }
         self.scrubber.poll::<A>(context, state);
+        // The append of a deferred block would discard the relisted blocks above it.
+        if self.deferred.get_last_header().is_none() {
+            self.relister.poll::<A>(context, state);
+        }
+    }
+
+    pub fn handle_relisted_blocks(
+        &mut self,
+        context: &Context<'_>,
+        state: &ChainState,
+        has_new_blocks: bool,
+    ) {
+        self.relister.finish_job(context.now);
+        let durable_end = context.environment.store.get_durable_end(A::TIER);
+        if has_new_blocks && durable_end > state.get_height().next() {
+            self.stored_end = self.stored_end.max(durable_end);
+        }
     }
 
     pub fn handle_durable_heights(
