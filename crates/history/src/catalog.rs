@@ -2,7 +2,7 @@
 //! that an archive knows its blocks at start even while the store is down.
 
 use std::{
-    collections::HashSet,
+    collections::HashMap,
     fs::File,
     io::{self, BufRead, BufReader, Write},
     ops::Range,
@@ -33,8 +33,9 @@ pub(crate) struct Catalog {
     pub damaged_objects: Vec<ObjectName>,
     /// The mover checks these next: a read failed, or an earlier process found damage.
     pub suspected_objects: Vec<ObjectName>,
-    /// The objects of a command's listing that share heights with another one.
-    overlapping_objects: HashSet<ObjectName>,
+    /// The objects of a command's listing that share heights with another one, each with its keys
+    /// that are known to be damaged.
+    overlapping_objects: HashMap<ObjectName, RangeSet<u64>>,
 }
 
 pub(crate) fn get_catalog_path(data_directory: &Path) -> PathBuf {
@@ -74,7 +75,7 @@ impl Catalog {
     pub fn insert_listed_object(&mut self, name: ObjectName) {
         let Content::Blocks(tier) = name.content else { return };
         for (_, other) in self.tiers[tier as usize].objects.overlapping(name.get_keys()) {
-            self.overlapping_objects.extend([name, **other]);
+            self.overlapping_objects.extend([name, **other].map(|it| (it, RangeSet::new())));
         }
         self.insert_object(name);
     }
@@ -82,7 +83,7 @@ impl Catalog {
     /// Returns the objects from which to read `height`, in the order of precedence.
     pub fn list_objects_at(&self, tier: Tier, height: u64) -> Vec<ObjectName> {
         let first = self.get_tier(tier).objects.get(&height).map(|name| **name);
-        let others = self.overlapping_objects.iter().copied().filter(|name| {
+        let others = self.overlapping_objects.keys().copied().filter(|name| {
             name.content == Content::Blocks(tier)
                 && name.get_keys().contains(&height)
                 && Some(*name) != first
@@ -113,6 +114,7 @@ impl Catalog {
     /// them again. A command reads them from an overlapping object instead.
     pub fn mark_damaged(&mut self, name: &ObjectName, keys: &Range<u64>) {
         let Content::Blocks(tier) = name.content else { return };
+        self.overlapping_objects.entry(*name).and_modify(|it| it.insert(keys.clone()));
         let TierCatalog { objects, heights } = &mut self.tiers[tier as usize];
         let own_entries = objects.overlapping(keys).filter(|(_, other)| ***other == *name);
         let ranges: Vec<_> =
@@ -123,15 +125,14 @@ impl Catalog {
         for range in ranges {
             objects.remove(range.clone());
             heights.remove(range.clone());
-            for other in &self.overlapping_objects {
+            for (other, damaged_keys) in &self.overlapping_objects {
                 let keys = other.get_keys();
                 let keys = keys.start.max(range.start)..keys.end.min(range.end);
-                if other.content == name.content
-                    && !keys.is_empty()
-                    && !self.damaged_objects.contains(other)
-                {
-                    objects.insert(keys.clone(), Arc::new(*other));
-                    heights.insert(keys);
+                if other.content == name.content && !keys.is_empty() {
+                    for keys in damaged_keys.gaps(&keys) {
+                        objects.insert(keys.clone(), Arc::new(*other));
+                        heights.insert(keys);
+                    }
                 }
             }
         }
@@ -171,4 +172,39 @@ pub(crate) fn append_names(path: &Path, names: &[ObjectName]) -> Result<()> {
         File::open(path.with_file_name("."))?.sync_all()
     };
     append_text().map_err(HistoryError::for_file("append to", path))
+}
+
+#[cfg(test)]
+mod tests {
+    use bexley_types::Digest;
+
+    use super::*;
+
+    const TIER: Tier = Tier::Settlement;
+
+    fn create_name(keys: Range<u64>) -> ObjectName {
+        ObjectName {
+            content: Content::Blocks(TIER),
+            first_key: keys.start,
+            end_key: keys.end,
+            index_bytes: 0,
+            index_digest: Digest::ZERO,
+            tag: Default::default(),
+        }
+    }
+
+    #[test]
+    fn a_command_lists_a_block_until_every_copy_of_it_is_damaged() {
+        let mut catalog = Catalog::default();
+        let [first_repair, original, second_repair] = [1..5, 1..11, 9..11].map(create_name);
+        for name in [first_repair, original, second_repair] {
+            catalog.insert_listed_object(name);
+        }
+        catalog.mark_damaged(&original, &(1..5));
+        catalog.mark_damaged(&second_repair, &(9..11));
+        assert_eq!(Vec::from_iter(catalog.get_tier(TIER).heights.iter()), [&(1..11)]);
+        catalog.mark_damaged(&first_repair, &(1..5));
+        catalog.mark_damaged(&original, &(9..11));
+        assert_eq!(Vec::from_iter(catalog.get_tier(TIER).heights.iter()), [&(5..9)]);
+    }
 }
