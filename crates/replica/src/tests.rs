@@ -1,7 +1,11 @@
 //! The fixture of the component tests, and the tests of `Budget`. The simulator tests whole
 //! replicas; these tests cover the limits that its small workloads do not reach.
 
-use std::{ops::Range, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    ops::Range,
+    sync::{Arc, Mutex},
+};
 
 use bexley_crypto::FakeCrypto;
 use bexley_ledger::fixtures::{TestConfig, TestGenesis};
@@ -18,7 +22,10 @@ pub(crate) const START: MonotonicTime = MonotonicTime(SECOND_US);
 
 /// Holds no data and no key.
 #[derive(Default)]
-struct EmptyStore;
+pub(crate) struct EmptyStore {
+    /// Whether each snapshot is listed. None is readable.
+    pub snapshots: Mutex<BTreeMap<BlockHeight, bool>>,
+}
 
 impl Store for EmptyStore {
     fn read_block(&self, _: Tier, _: BlockHeight) -> Option<Vec<u8>> {
@@ -51,7 +58,21 @@ impl Store for EmptyStore {
         Vec::new()
     }
 
-    fn delete_snapshot(&self, _: SnapshotId) {}
+    fn unlist_snapshot(&self, id: SnapshotId) {
+        self.snapshots.lock().unwrap().insert(id.height, false);
+    }
+
+    fn relist_snapshots(&self, _: Tier) -> Vec<BlockHeight> {
+        let mut snapshots = self.snapshots.lock().unwrap();
+        let relist_snapshot = |(height, is_listed): (&BlockHeight, &mut bool)| {
+            (!std::mem::replace(is_listed, true)).then_some(*height)
+        };
+        snapshots.iter_mut().filter_map(relist_snapshot).collect()
+    }
+
+    fn delete_snapshot(&self, id: SnapshotId) {
+        self.snapshots.lock().unwrap().remove(&id.height);
+    }
 }
 
 impl KeySource for EmptyStore {
@@ -64,6 +85,7 @@ pub(crate) struct Fixture {
     pub genesis: TestGenesis,
     pub now: MonotonicTime,
     pub outputs: Vec<Output>,
+    pub store: Arc<EmptyStore>,
     environment: Environment,
 }
 
@@ -71,19 +93,20 @@ impl Fixture {
     pub fn new() -> Self {
         let config = TestConfig { account_count: 32, ..TestConfig::default() };
         let genesis = TestGenesis::new(FakeCrypto::new_shared(), config);
+        let store = Arc::<EmptyStore>::default();
         let setup = ReplicaSetup {
             config: ReplicaConfig::new(Role::Validator),
             genesis: genesis.header.clone(),
             crypto: genesis.crypto.clone(),
             node_signer: genesis.validators.node_signers[0].clone(),
-            keys: Arc::new(EmptyStore),
-            store: Arc::new(EmptyStore),
+            keys: store.clone(),
+            store: store.clone(),
             vote_records: Vec::new(),
             random_seed: [0; 32],
         };
         let environment =
             Environment::new(setup, Now { wall: genesis.header.timestamp, monotonic: START });
-        Self { genesis, now: START, outputs: Vec::new(), environment }
+        Self { genesis, now: START, outputs: Vec::new(), store, environment }
     }
 
     pub fn create_context(&mut self) -> Context<'_> {
@@ -95,7 +118,7 @@ impl Fixture {
     /// Runs the requested jobs, and drops the other outputs.
     pub fn run_jobs(&mut self) -> Vec<Completion> {
         let run_job = |output| match output {
-            Output::RunJob { job, .. } => Some(*job(&EmptyStore).0),
+            Output::RunJob { job, .. } => Some(*job(&*self.store).0),
             _ => None,
         };
         self.outputs.drain(..).filter_map(run_job).collect()

@@ -189,6 +189,7 @@ impl<A: Application> Chain<A> {
         if self.state.is_intact() {
             tracing::error!(tier = ?A::TIER, height = %self.get_height(), reason, "state diverged");
             self.state.lifecycle = Lifecycle::Diverged;
+            self.checkpoints.record_divergence();
         }
     }
 

@@ -295,3 +295,28 @@ fn a_read_may_end_just_before_a_diverged_chain_installs_a_lower_snapshot() {
     };
     assert!(fixture.outputs.iter().any(is_refusal), "the diverged state answered the read");
 }
+
+#[test]
+fn a_download_deletes_the_later_unlisted_snapshots_only_after_a_divergence() {
+    for has_diverged in [false, true] {
+        let mut fixture = Fixture::new();
+        let [earlier, height, later] = [1, 2, 3].map(BlockHeight);
+        fixture.store.snapshots.lock().unwrap().extend([(earlier, false), (later, false)]);
+        let header = BlockHeader::from_genesis(&fixture.genesis.header);
+        let ledger = fixture.genesis.create_ledger();
+        let context = &mut fixture.create_context();
+        let application = &mut SettlementApplication::new(context, &header, ledger, false).unwrap();
+        let config = context.environment.config.settlement.clone();
+        let mut chain: SettlementChain =
+            Chain::new(context, config, application, header, Vec::new());
+        if has_diverged {
+            chain.mark_diverged("the test requires it");
+        }
+        let checkpoint = Checkpoint { height, root: ROOT };
+        chain.checkpoints.record_download::<SettlementApplication>(context, checkpoint);
+        fixture.run_jobs();
+        let expected =
+            [(earlier, false)].into_iter().chain((!has_diverged).then_some((later, false)));
+        assert_eq!(*fixture.store.snapshots.lock().unwrap(), expected.collect());
+    }
+}

@@ -54,6 +54,8 @@ pub(super) struct Checkpoints {
     reloaded_at: Option<MonotonicTime>,
     /// Whether the next reload also tries the listed snapshots above the committed block.
     reloads_listed: bool,
+    /// Whether the state has diverged since the last download.
+    has_diverged: bool,
     /// The newest checkpoint that this node only hashed.
     unstored: Option<Checkpoint>,
     captured_height: Option<BlockHeight>,
@@ -85,6 +87,7 @@ impl Checkpoints {
             leases: SnapshotLeases::default(),
             reloaded_at: Some(context.now),
             reloads_listed: false,
+            has_diverged: false,
             unstored: None,
             captured_height: None,
             skips_published: false,
@@ -235,6 +238,10 @@ impl Checkpoints {
         self.get_root(published.height).is_none_or(|own| own == published.root)
     }
 
+    pub fn record_divergence(&mut self) {
+        self.has_diverged = true;
+    }
+
     /// `checkpoint` is a downloaded snapshot that replaces the state.
     pub fn record_download<A: Application>(
         &mut self,
@@ -242,6 +249,17 @@ impl Checkpoints {
         checkpoint: Checkpoint,
     ) {
         (self.captured_height, self.unstored) = (None, None);
+        // Without a divergence, an unlisted snapshot is valid, and may be the only copy.
+        if std::mem::take(&mut self.has_diverged) {
+            let store = &context.environment.store;
+            for height in store.relist_snapshots(self.tier) {
+                if height > checkpoint.height {
+                    self.roots.insert(height, Digest::ZERO);
+                } else {
+                    store.unlist_snapshot(SnapshotId { tier: self.tier, height });
+                }
+            }
+        }
         // Later snapshots come from the diverged state.
         self.delete_snapshots::<A>(context, |height| height > checkpoint.height);
         self.roots.insert(checkpoint.height, checkpoint.root);
