@@ -252,7 +252,7 @@ A temporary variant, in which read errors were frequent and always restarted who
 | Seed | Cause |
 |---|---|
 | 2705010620 | A product bug, in the first fix of [skipped-snapshots-halt-chain](skipped-snapshots-halt-chain.md). |
-| 2705014576 | A checker error. An archive synced an epoch's last block and joined the next epoch. The simulator then damaged that block, and a read removed it before the archive's first vote. The check now also accepts a block that was durable when a read found its damage. The new planted bug `vote-before-epoch-sync` fails the same 33 of seeds 0 to 149 before and after. |
+| 2705014576 | A checker error. An archive synced an epoch's last block and joined the next epoch. The simulator then damaged that block, and a read removed it before the archive's first vote. The check now also accepts a block that was durable when a read found its damage. The new planted bug `vote-before-epoch-sync` fails the same 33 of seeds 0 to 149 before and after. That exemption outlasted a restart and another append of the block, which both need a new sync. It now ends at either: `a_damaged_block_counts_as_synced_only_until_its_next_append_or_a_start`. |
 
 **A seed did not determine a run with read errors.** Two runs of seeds 0 to 59 gave different trace hashes. A starting matcher loads its two snapshots on two threads, and both
 drew their read errors from one generator. Each tier now has its own. Test: `read_errors_of_one_tier_do_not_depend_on_reads_of_the_other`.

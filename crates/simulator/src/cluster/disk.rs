@@ -64,7 +64,8 @@ pub(crate) struct DiskContents {
     pub is_open_segment_unreadable: bool,
     /// They are listed again at a start, or by `relist_snapshots`.
     unlisted_snapshots: BTreeMap<SnapshotId, Snapshot>,
-    /// The blocks that were durable when a read found their damage, and removed them.
+    /// The blocks that were durable when a read found their damage, and removed them. A start, or
+    /// another append of the block, requires a new sync.
     pub damaged_durable_blocks: BTreeSet<(Tier, BlockHeight)>,
     /// Numbers the appends to all three logs.
     write_count: u64,
@@ -94,6 +95,7 @@ impl DiskContents {
     }
 
     pub fn relist_unread_data(&mut self) {
+        self.damaged_durable_blocks.clear();
         self.unlisted_blocks.clear();
         self.snapshots.append(&mut self.unlisted_snapshots);
     }
@@ -134,6 +136,7 @@ impl DiskContents {
         }
         blocks.insert(height, StoredBlock { write_index: self.write_count, bytes: Some(bytes) });
         self.unlisted_blocks.remove(&(tier, height));
+        self.damaged_durable_blocks.retain(|it| it.0 != tier || it.1 < height);
         self.write_count += 1;
     }
 
@@ -409,6 +412,27 @@ impl Store for Disk {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_damaged_block_counts_as_synced_only_until_its_next_append_or_a_start() {
+        let (tier, height) = (Tier::Settlement, BlockHeight(1));
+        for restarts in [false, true] {
+            let disk = Disk::new_shared(&[]);
+            let mut contents = disk.lock_contents();
+            contents.append_block(tier, height, Bytes::new());
+            contents.sync_blocks(1);
+            contents.damage_block(tier, height);
+            drop(contents);
+            assert_eq!(disk.read_block(tier, height), None);
+            let mut contents = disk.lock_contents();
+            assert_eq!(contents.damaged_durable_blocks, [(tier, height)].into());
+            match restarts {
+                true => contents.relist_unread_data(),
+                false => contents.append_block(tier, height, Bytes::new()),
+            }
+            assert_eq!(contents.damaged_durable_blocks, [].into());
+        }
+    }
 
     #[test]
     fn read_errors_of_one_tier_do_not_depend_on_reads_of_the_other() {
