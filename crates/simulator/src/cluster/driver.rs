@@ -39,6 +39,8 @@ pub(crate) struct Process {
     pub replica: Box<dyn Replica>,
     /// As of the last call of `replica`.
     pub log_heights: LogHeights,
+    /// The last value of the gauge `pruning_blocked`.
+    pub is_pruning_blocked: bool,
     is_log_voter: bool,
     started_at_us: u64,
     poll_at_us: u64,
@@ -109,6 +111,7 @@ impl Simulation {
         self.nodes[node].process = Some(Process {
             replica,
             log_heights: LogHeights::default(),
+            is_pruning_blocked: false,
             is_log_voter: false,
             started_at_us: now_us,
             poll_at_us: u64::MAX,

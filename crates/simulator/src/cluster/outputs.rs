@@ -74,6 +74,9 @@ impl Simulation {
             Output::RecordMetric(Metric::Counter { name, increment }) => {
                 self.coverage.add_count(name, increment);
             }
+            Output::RecordMetric(Metric::Gauge { name: "pruning_blocked", value }) => {
+                self.get_process(node).is_pruning_blocked = value > 0;
+            }
             Output::RecordMetric(_) => {}
             Output::Stop { reason } => {
                 return Err(create_violation!(NoInternalError, "node {node} stops: {reason}"));

@@ -57,6 +57,31 @@ fn rotations_keep_the_blocks_that_a_stopped_archive_lacks() {
     });
 }
 
+/// A known issue: see `journal/joining-validator-skips-unarchived-blocks.md`.
+#[test]
+#[should_panic(expected = "the archive needed the disk of the old member")]
+fn a_rotation_keeps_a_block_that_only_a_stopped_member_holds() {
+    run_script(false, |simulation| {
+        let ([holder, others @ ..], tier) = (FIRST_SET, Tier::OrderLog);
+        simulation.wait_for_pruning();
+        simulation.retire_node(ARCHIVE);
+        simulation.advance_time(3 * SECOND_US);
+        let height = simulation.get_log_height();
+        simulation.advance_time(12 * SECOND_US);
+        simulation.crash_node(holder, false, simulation.get_now_us() + 90 * SECOND_US);
+        for node in others {
+            simulation.nodes[node].disk.lock_contents().damage_block(tier, height);
+        }
+        let new_set = simulation.add_matchers();
+        simulation.activate_members(&new_set);
+        let is_copied = new_set.iter().any(|node| simulation.has_block(*node, tier, height));
+        simulation.advance_time(90 * SECOND_US);
+        [holder, ARCHIVE].into_iter().for_each(|node| simulation.deploy_node(node));
+        simulation.wait_until(|it| it.has_block(ARCHIVE, tier, height));
+        assert!(is_copied, "the archive needed the disk of the old member");
+    });
+}
+
 #[test]
 fn an_archive_obtains_a_closed_generation_from_a_holder_that_returns_late() {
     run_script(false, |simulation| {
@@ -78,6 +103,40 @@ fn an_archive_obtains_a_closed_generation_from_a_holder_that_returns_late() {
         FIRST_SET.into_iter().for_each(|node| simulation.deploy_node(node));
         simulation.wait_until(|it| it.has_block(ARCHIVE, Tier::OrderLog, height));
         simulation.wait_until(|it| !it.has_block(FIRST_SET[0], Tier::OrderLog, height));
+    });
+}
+
+/// The runbook of a forced closure lets an operator remove an old matcher whose gauge is 0.
+#[test]
+fn pruning_counts_as_blocked_while_a_matcher_holds_a_closed_generation() {
+    run_script(false, |simulation| {
+        let (holder, tier) = (FIRST_SET[0], Tier::OrderLog);
+        simulation.wait_for_pruning();
+        simulation.retire_node(ARCHIVE);
+        simulation.advance_time(3 * SECOND_US);
+        let height = simulation.get_log_height();
+        simulation.wait_until(|it| it.has_block(holder, tier, height));
+        simulation.close_active_epoch();
+        let new_set = simulation.add_matchers();
+        simulation.activate_members(&new_set);
+        simulation.advance_time(20 * SECOND_US);
+        // Like a long checkpoint interval, this delays its next snapshot of a checkpoint.
+        let config = &mut simulation.scenario.replica.order_log;
+        let stride = std::mem::replace(&mut config.snapshot_stride, 1 << 20);
+        simulation.retire_node(holder);
+        simulation.advance_time(10 * SECOND_US);
+        simulation.deploy_node(holder);
+        simulation.advance_time(180 * SECOND_US);
+        assert!(simulation.get_process(holder).replica.get_status().is_ready);
+        assert!(simulation.has_block(holder, tier, height));
+        assert!(!simulation.has_block(ARCHIVE, tier, height));
+        assert!(simulation.get_process(holder).is_pruning_blocked, "the gauge is 0");
+
+        simulation.scenario.replica.order_log.snapshot_stride = stride;
+        simulation.restart_nodes(&[holder]);
+        simulation.deploy_node(ARCHIVE);
+        simulation.wait_until(|it| !it.has_block(holder, tier, height));
+        simulation.wait_until(|it| !it.get_process(holder).is_pruning_blocked);
     });
 }
 
@@ -142,6 +201,33 @@ fn an_archive_fetches_a_sealed_block_whose_parent_and_child_are_lost() {
         }
         simulation.nodes[ARCHIVE].disk.lock_contents().damage_block(tier, sealed_height);
         simulation.wait_until(|it| it.has_block(ARCHIVE, tier, sealed_height));
+    });
+}
+
+/// A known issue: see `journal/forged-blocks-of-sealed-epochs.md`.
+#[test]
+#[should_panic(expected = "the repair needed the block's child")]
+fn an_archive_repairs_a_block_of_a_sealed_epoch_whose_child_is_lost() {
+    run_script(false, |simulation| {
+        let (holder, tier) = (simulation.add_matchers()[0], Tier::OrderLog);
+        simulation.deploy_node(holder);
+        simulation.archives.insert(tier, vec![ARCHIVE, holder]);
+        simulation.wait_for_pruning();
+        let height = simulation.get_log_height();
+        let new_set = simulation.add_matchers();
+        simulation.activate_members(&new_set);
+        simulation.advance_time(5 * SECOND_US);
+        let disk = simulation.nodes[holder].disk.clone();
+        let child = disk.read_block(tier, height.next()).unwrap();
+        for node in &simulation.nodes {
+            node.disk.lock_contents().damage_block(tier, height.next());
+        }
+        simulation.nodes[ARCHIVE].disk.lock_contents().damage_block(tier, height);
+        simulation.advance_time(60 * SECOND_US);
+        let is_repaired = simulation.has_block(ARCHIVE, tier, height);
+        disk.insert_blocks(tier, height.next(), &[child]);
+        simulation.wait_until(|it| it.has_block(ARCHIVE, tier, height));
+        assert!(is_repaired, "the repair needed the block's child");
     });
 }
 

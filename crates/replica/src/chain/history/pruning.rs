@@ -33,6 +33,9 @@ pub(super) struct Pruner {
     /// Enough archives have confirmed the block before this height.
     archived_end: BlockHeight,
     unconfirmed_round_count: u32,
+    /// Whether the last round found a block of a closed generation on a node that is no archive. No
+    /// archive is asked for it before this node stores a later checkpoint, which can take any time.
+    holds_closed_generation: bool,
 }
 
 /// Returns the highest height that `required_archive_count` of the archives' `ends` reach.
@@ -46,7 +49,7 @@ pub(super) fn find_confirmed_end(
 
 impl Pruner {
     pub fn is_blocked(&self) -> bool {
-        self.unconfirmed_round_count >= BLOCKED_ROUND_COUNT
+        self.unconfirmed_round_count >= BLOCKED_ROUND_COUNT || self.holds_closed_generation
     }
 
     pub fn get_archived_end(&self) -> BlockHeight {
@@ -74,6 +77,9 @@ impl Pruner {
         let block_count = runs.iter().map(|run| run.end.0 - run.start.0).sum();
         context.set_gauge(A::METRIC_NAMES.retained_blocks, block_count);
         self.snapshot_end = snapshot_height.unwrap_or(self.snapshot_end);
+        let anchor_height = state.get_height().round_down_to_anchor();
+        self.holds_closed_generation =
+            !state.config.is_archive && runs.iter().any(|run| run.start < anchor_height);
         runs.retain(|run| !state.config.is_archive && run.start < self.snapshot_end);
         self.unconfirmed_round_count =
             if runs.is_empty() { 0 } else { self.unconfirmed_round_count.saturating_add(1) };
