@@ -205,6 +205,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [closed-generation-denies-adapter-order](closed-generation-denies-adapter-order.md) | The adapter denied an order that rested in a new generation |
 | [closed-klines-omit-fills-when-chain-is-ahead](closed-klines-omit-fills-when-chain-is-ahead.md) | Closed klines omitted fills while the chains were ahead of the gateway's clock |
 | [closed-orders-awaiting-removal](closed-orders-awaiting-removal.md) | Orders that awaited removal changed their status, and moved the reference price |
+| [closure-runbook-passes-early](closure-runbook-passes-early.md) | The runbook of a forced closure released a matcher that held unarchived blocks |
 | [command-order-gets-past-order-id](command-order-gets-past-order-id.md) | Another client's new order could get an `orderId` in the past |
 | [commands-trust-one-ledger](commands-trust-one-ledger.md) | One node could mislead `market` and `admin` commands |
 | [compact-batch-is-not-canonical](compact-batch-is-not-canonical.md) | A compact request batch had several encodings |
@@ -213,6 +214,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [countdown-lost-in-forced-rotation](countdown-lost-in-forced-rotation.md) | A countdown never fired after a forced rotation |
 | [create-member-retry-lacks-vote-log](create-member-retry-lacks-vote-log.md) | A repeated `create-member` left no vote log |
 | [damaged-adapter-journal-drops-orders](damaged-adapter-journal-drops-orders.md) | A damaged sector made the adapter forget later orders |
+| [damaged-frame-hides-other-copy](damaged-frame-hides-other-copy.md) | One damaged frame disqualified a whole copy in a history store |
 | [damaged-gateway-journal-loses-history](damaged-gateway-journal-loses-history.md) | A damaged journal silently removed history |
 | [damaged-snapshot-discards-unarchived-blocks](damaged-snapshot-discards-unarchived-blocks.md) | A node that lost its snapshot discarded unarchived blocks |
 | [deposit-races-owner-key-change](deposit-races-owner-key-change.md) | A deposit that credited another account reported success |
@@ -306,6 +308,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [lost-disk-raises-rollback-alert](lost-disk-raises-rollback-alert.md) | The lost-disk runbook raised a permanent critical alert |
 | [lost-history-store-reports-refilled](lost-history-store-reports-refilled.md) | An archive that had lost its history store looked complete |
 | [lost-sealed-block-stops-refill](lost-sealed-block-stops-refill.md) | One lost sealed block kept an archive from fetching any earlier epoch |
+| [lower-snapshot-trips-assertion](lower-snapshot-trips-assertion.md) | A read before the installation of a lower snapshot could abort a node |
 | [lying-matcher-withholds-fill-proof](lying-matcher-withholds-fill-proof.md) | One matcher could withhold the proof of a market's newest fill |
 | [lying-validator-denies-filled-order](lying-validator-denies-filled-order.md) | One validator could deny a filled order after a forced closure |
 | [lying-validator-hides-final-transaction](lying-validator-hides-final-transaction.md) | One validator could hide a final transaction |
@@ -320,7 +323,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [new-key-order-executes-after-its-cancel](new-key-order-executes-after-its-cancel.md) | An order with a new key executed after its cancel |
 | [no-resend-while-validator-clocks-lag](no-resend-while-validator-clocks-lag.md) | Matchers resent nothing while the validators' clocks were behind |
 | [old-binary-deletes-snapshots](old-binary-deletes-snapshots.md) | An older binary deleted the snapshots of newer rules |
-| [old-gateway-places-resent-order-after-cancel-all](old-gateway-places-resent-order-after-cancel-all.md) | An old gateway can place a resent order after the cancel-all that followed it (open) |
+| [old-gateway-places-resent-order-after-cancel-all](old-gateway-places-resent-order-after-cancel-all.md) | An old gateway placed a resent order after the cancel-all that followed it |
 | [old-payment-never-resolves](old-payment-never-resolves.md) | Searches of old blocks could not finish |
 | [old-rotation-record-skips-rotation](old-rotation-record-skips-rotation.md) | An old record made a new rotation report success without rotating |
 | [one-distant-matcher-stalls-order-log](one-distant-matcher-stalls-order-log.md) | One dead and one distant member stalled a chain again and again |
@@ -345,7 +348,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [pipelined-cancel-refused-for-allowance](pipelined-cancel-refused-for-allowance.md) | In a burst past the allowance, an order executed and its cancel was refused |
 | [power-loss-empties-finished-export](power-loss-empties-finished-export.md) | A power loss emptied a finished export |
 | [power-loss-forgets-acked-order](power-loss-forgets-acked-order.md) | After a power loss, the adapter denied an acked order |
-| [progress-needs-an-archive](progress-needs-an-archive.md) | Two stalls that need an archive |
+| [progress-needs-an-archive](progress-needs-an-archive.md) | The order log lacks settlement blocks that the validators have pruned |
 | [proof-fill-needs-two-nodes](proof-fill-needs-two-nodes.md) | Old fills needed more than one archive |
 | [proof-json-numbers-break-jq](proof-json-numbers-break-jq.md) | jq and JavaScript made a valid proof fail |
 | [proposal-approvals-stall-gateway](proposal-approvals-stall-gateway.md) | Proposals with 1,700 approvals stalled a gateway |
@@ -477,6 +480,8 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [truncated-fill-log-served-as-ready](truncated-fill-log-served-as-ready.md) | A gateway was ready with a truncated fill log |
 | [truncated-object-hangs-mover](truncated-object-hangs-mover.md) | An object that was truncated during a read stopped the mover |
 | [unauthorized-keys-stall-gateway](unauthorized-keys-stall-gateway.md) | Generated keys made other users' cancels through a gateway expire |
+| [unlisted-blocks-halt-chain](unlisted-blocks-halt-chain.md) | Blocks that every member lost to `EIO` halted a chain |
+| [unlisted-diverged-snapshot-stays](unlisted-diverged-snapshot-stays.md) | A state sync left an unlisted snapshot of the diverged state |
 | [unlock-claims-other-receipt](unlock-claims-other-receipt.md) | An unlock reported another unlock's receipt |
 | [unread-answers-grow-gateway](unread-answers-grow-gateway.md) | WebSocket requests and their unread answers had no bound on their memory |
 | [unresolved-receipts-metric-stays-high](unresolved-receipts-metric-stays-high.md) | `bexley_unresolved_receipts` stayed high after everything had settled |
