@@ -7,8 +7,6 @@ const RELAY_TIMEOUT_MS = 10_000;
 const SYNC_TIMEOUT_MS = 10_000;
 const COMMAND_LIFETIME_US = 3_600_000_000n;
 const FIRST_RULES_VERSION_WITH_EXPIRY = 2;
-/** The codes with which the gateway reports that it did not relay this copy. */
-const REFUSAL_CODES = ["invalid_argument", "rate_limited"];
 
 /** The block of this page's last transaction. An older account could have a nonce that is used. */
 let lastHeight = 0n;
@@ -28,7 +26,8 @@ export async function submitTransaction(transaction, onRetry, isNew = true) {
       return result;
     } catch (error) {
       const code = getErrorCode(error) ?? "";
-      if (code === "transaction_failed" || (isFirstAttempt && REFUSAL_CODES.includes(code)))
+      // `rate_limited` is no outcome even for the first attempt, since the browser may have resent it.
+      if (code === "transaction_failed" || (isFirstAttempt && code === "invalid_argument"))
         throw error;
     }
     onRetry();

@@ -77,6 +77,17 @@ test("withdraws once, whatever happens to the first response", async (context) =
   assert.equal(getAvailableAtoms(trader), "60000000");
 });
 
+test("withdraws once if the browser's own resend is rate limited", async (context) => {
+  const { trader, tab, page } = await openOwnerTab(context);
+  const refusal = { status: 429, json: { code: "rate_limited", message: "retry" } };
+  await page.route(RELAY, (route) => route.fetch().then(() => route.fulfill(refusal)), {
+    times: 1,
+  });
+  await tab.moveFunds("Withdraw", { amount: "10", destination: "bank" });
+  await tab.waitForText("#ticket-result:not(.failure)", "Withdrew 10 USD");
+  assert.equal(getAvailableAtoms(trader), "90000000");
+});
+
 test("allows no second withdrawal while the outcome of one is unknown", async (context) => {
   const { trader, tab, page } = await openOwnerTab(context);
   await page.route(RELAY, sendBadGateway);
