@@ -8,4 +8,4 @@
   An order that it rejects enters no batch, so its successors do not either. A new account counts as a key change.
 - **Cost:** A new key is rejected for up to one order log block longer.
 - **Test:** `admits_a_new_key_only_once_the_engine_has_it`.
-- **Untested lead:** An `expires_at` within the matchers' clock skew of the 60 s limit could also pass admission, fail in the log, and pass later.
+- **Later bug:** [An `expires_at` at the 60 s limit](request-at-expiry-limit-executes-after-its-cancel.md) had the same effect.

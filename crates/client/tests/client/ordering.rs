@@ -247,8 +247,11 @@ async fn keeps_order_across_a_failover_to_matchers_that_refuse() {
 
 #[tokio::test]
 async fn request_that_failed_in_the_log_is_not_retried_after_its_successor() {
-    let account = AccountId(0);
-    for error in [RequestError::SettlementBacklog, RequestError::UnauthorizedKey { account }] {
+    for error in [
+        RequestError::SettlementBacklog,
+        RequestError::UnauthorizedKey { account: AccountId(0) },
+        RequestError::ExpiryTooFar { log_time: get_wall_time() },
+    ] {
         let cluster = MockCluster::start().await;
         let client = connect_without_refusals(&cluster).await;
         cluster.set_fault(MATCHERS, Fault::FailsFirstRequestInLog(error));

@@ -8,13 +8,16 @@ use std::{cmp::Ordering, ops::Range};
 use bexley_ledger::{KeyDirectory, KeyRole};
 use bexley_types::{
     Action, ActionError, BlockHeight, BookGeneration, MAX_ACTIONS_PER_REQUEST,
-    MAX_REQUEST_LIFETIME_US, Request, RequestAck, RequestError, RulesVersion, Timestamp,
+    MAX_REQUEST_LIFETIME_US, Request, RequestAck, RequestError, RulesVersion, SECOND_US, Timestamp,
 };
 
 use super::{MatchingEngine, PayloadResults, order_limits::RequestKey, prefetch::Prefetcher};
 
 /// Lets a retry pass after its key is revoked. It guards no secret: the order log is public.
 type KeyPrefix = [u8; 4];
+
+/// Admission allows for a matcher's clock that is this far ahead of the next block's timestamp.
+const MAX_CLOCK_LEAD_US: u64 = 5 * SECOND_US;
 
 enum Admission {
     Retry(RequestAck),
@@ -38,6 +41,13 @@ pub struct AdmissionRule {
     backlogged_after: Option<Timestamp>,
 }
 
+/// Returns whether the next block could find `expires_at` too far. The request would then fail in the
+/// log, and pass on a retry after its successors.
+fn is_expiry_undecided(request: &Request, log_time: Timestamp, now: Timestamp) -> bool {
+    request.expires_at > log_time.add_us(MAX_REQUEST_LIFETIME_US)
+        && request.expires_at > now.add_us(MAX_REQUEST_LIFETIME_US - MAX_CLOCK_LEAD_US)
+}
+
 impl AdmissionRule {
     /// `true` implies that `check_request` passes, unless the engine's ledger is ahead of `keys`.
     /// A key that the engine lacks would fail in the log, and pass on a retry after its successors.
@@ -47,6 +57,7 @@ impl AdmissionRule {
             && request.get_required_rules_version() <= self.rules_version
             && (1..=MAX_ACTIONS_PER_REQUEST).contains(&request.actions.len())
             && (self.log_time..=now.add_us(MAX_REQUEST_LIFETIME_US)).contains(&request.expires_at)
+            && !is_expiry_undecided(request, self.log_time, now)
             && (Some(now) <= self.backlogged_after || request.is_cancel_only())
             && keys.is_unchanged_since(request.account, self.settlement_height)
             && keys.authorize_key(request.account, &request.public_key, self.log_time).is_some()
@@ -68,9 +79,14 @@ impl MatchingEngine {
     /// result passes. Only log time expires a request, a result or a key, because a block with an
     /// earlier timestamp than `now` may still become final.
     pub fn check_request(&self, request: &Request, now: Timestamp) -> Result<(), RequestError> {
-        match self.admit_request(request, now.max(self.clearing.get_log_time()))? {
+        let log_time = self.clearing.get_log_time();
+        match self.admit_request(request, now.max(log_time))? {
             Admission::New { is_backlogged: true, .. } if !has_cancel(request) => {
                 Err(RequestError::SettlementBacklog)
+            }
+            // This is the only retryable error that does not slow a client's other accounts.
+            Admission::New { .. } if is_expiry_undecided(request, log_time, now) => {
+                Err(RequestError::PredecessorMissing)
             }
             _ => Ok(()),
         }

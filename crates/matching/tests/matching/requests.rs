@@ -262,6 +262,28 @@ fn repeat_that_did_nothing_does_not_hide_the_executed_order() {
 }
 
 #[test]
+fn ingress_defers_a_request_whose_expiry_the_next_block_could_find_too_far() {
+    let mut exchange = Exchange::new();
+    let keys = exchange.chain.ledger.create_key_directory();
+    let log_time = exchange.get_log_time();
+    let expires_at = log_time.add_us(MAX_REQUEST_LIFETIME_US + SECOND_US);
+    let request = Request { expires_at, ..exchange.create_request(BOB, vec![create_cancel(1)]) };
+    let check_admission = |exchange: &Exchange, lead_s: u64| {
+        let (engine, now) = (&exchange.engine, log_time.add_us(lead_s * SECOND_US));
+        let verdict = engine.check_request(&request, now);
+        let is_admitted = engine.get_admission_rule().admits_request(&keys, &request, now);
+        assert_eq!(is_admitted, verdict.is_ok(), "lead_s = {lead_s}");
+        verdict
+    };
+    assert_eq!(check_admission(&exchange, 0), Err(RequestError::ExpiryTooFar { log_time }));
+    assert_eq!(check_admission(&exchange, 1), Err(RequestError::PredecessorMissing));
+    // After a long stall, an ordinary lifetime does not wait for the first block.
+    assert_eq!(check_admission(&exchange, 51), Ok(()));
+    exchange.execute_block(SECOND_US, Vec::new());
+    assert_eq!(check_admission(&exchange, 1), Ok(()));
+}
+
+#[test]
 fn ingress_expires_a_request_only_by_log_time() {
     let mut exchange = Exchange::new();
     let request = exchange.create_request(ALICE, vec![Action::CancelAll { market: None }]);
