@@ -24,6 +24,8 @@ use crate::{
 
 /// A candle normally closes within two idle settlement blocks of the end of its interval.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A recent Unix time in nanoseconds.
+const NANOSECOND_TIMES: Range<u64> = 10u64.pow(18)..10u64.pow(19);
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -48,6 +50,14 @@ impl CandleParameters {
             ))
         })?;
         check_time_units([self.start_time_us, self.end_time_us])?;
+        // After a `start_time_us`, such an `end_time_us` is merely no limit.
+        if let Some(Uint64(time)) = self.start_time_us.or(self.end_time_us)
+            && NANOSECOND_TIMES.contains(&time)
+        {
+            return Err(ApiError::for_argument(format!(
+                "time {time} is after the year 33,000; state it in Unix microseconds"
+            )));
+        }
         let span_s = check_limit(self.limit)? as u64 * u64::from(interval_s);
         let to_seconds = |time_us: Uint64| time_us.0.div_ceil(SECOND_US);
         let default_end_s = if self.start_time_us.is_some() { u64::MAX } else { now_s + 1 };

@@ -23,7 +23,9 @@ fn bad_calls_get_stable_codes() {
           markets/0/trades?after=start&before=0-0-1 markets/0/candles markets/0/candles?interval_s=0 \
           markets/0/candles?interval_s=17 fills/0-0 owners/zz blocks/-1 blocks/18446744073709551616 stream \
           accounts/1/proof?height=2005 markets/0/candles?interval_s=1&start_time_us=1800000000 \
-          markets/0/candles?interval_s=1&end_time_us=1800000000000",
+          markets/0/candles?interval_s=1&end_time_us=1800000000000 \
+          markets/0/candles?interval_s=1&start_time_us=1800000000000000000 \
+          markets/0/candles?interval_s=1&end_time_us=1800000000000000000",
         ),
         (400, "unknown_cursor", "markets/0/trades?after=0-0-1 accounts/1/fills?before=0-0-1"),
         (
@@ -54,8 +56,11 @@ fn extreme_cursors_and_times_give_empty_lists() {
     for query in [format!("after={}", u64::MAX), "before=0".to_owned()] {
         assert_eq!(gateway.get_json(&format!("/v1/blocks?{query}"))["blocks"], json!([]));
     }
-    for query in [format!("start_time_us={}", u64::MAX), "start_time_us=9&end_time_us=0".to_owned()]
-    {
+    for query in [
+        format!("start_time_us={}", u64::MAX),
+        "start_time_us=9&end_time_us=0".to_owned(),
+        format!("start_time_us=0&end_time_us={}", i64::MAX),
+    ] {
         assert_eq!(
             gateway.get_json(&format!("/v1/markets/0/candles?interval_s=60&{query}")),
             json!([])
