@@ -11,5 +11,5 @@
 - **Cost:** The first request after a change of the key waits for one log block, or for its predecessors' answers if those come sooner.
 - **Regression:** A model tester showed that a repeated or short-lived request then kept waiting, and a cancel behind it expired in a backlog. It now
   leaves the queue with the log's answer, and each waiting request is checked (`test_repeated_request_of_another_key_does_not_block_a_cancel_in_a_backlog`).
-- **Limit:** While its order log is stale, a gateway cannot recognize a replay, and sends both, so that a cancel passes.
+- **Later bug:** [With a stale order log](stale-gateway-lets-revoked-key-block-cancels.md), a gateway could not recognize a replay, and sent both.
 - **Tests:** `expiring-key-blocks-owner-cancels`, `key-revoked-in-failover-blocks-owner-cancels`.

@@ -9,6 +9,6 @@
 - **Second fix:** A request with an unlisted key between the two still made the cancel wait. Sending that one at once would let anyone block the
   owner's key again. It is now refused unsent if its key is still unlisted after 250 ms, and the cancel then follows the order before it.
 - **Cost:** A key that only the matchers know yet can get that retryable refusal, behind another key's slow request on its connection.
-- **Limit:** A follower that is syncing lists no key, so the wait applies there. Such a gateway is not ready, and a cancel on another connection does not wait.
+- **Later bug:** [The wait still applied](stale-gateway-lets-revoked-key-block-cancels.md) at a gateway whose follower did not list the keys.
 - **Tests:** `test_order_of_another_key_does_not_block_a_cancel_in_a_backlog`, `test_unlisted_key_does_not_block_a_cancel_in_a_backlog`,
   `an_overlap_keeps_the_order_and_covers_one_key_change`, `a_refusal_ends_only_its_waiting_request`.

@@ -20,7 +20,7 @@ use bexley_types::{
 };
 use futures_util::{
     FutureExt, StreamExt,
-    future::{BoxFuture, ready},
+    future::{BoxFuture, join, ready},
     stream::{self, BoxStream},
 };
 use tokio::sync::{SetOnce, oneshot};
@@ -44,6 +44,8 @@ const MAX_KEY_QUEUE_DELAY: Duration = Duration::from_secs(10);
 /// How long a request with an unlisted key may delay the later ones in `KeyQueues`. A new key may be
 /// listed by then.
 const MAX_UNLISTED_KEY_DELAY: Duration = Duration::from_millis(250);
+/// How long a cancel waits in `KeyQueues` before the refused orders ahead of it end, as in the SDK.
+const MAX_CANCEL_DELAY: Duration = Duration::from_millis(250);
 
 /// Tests and benchmarks implement it without a cluster.
 pub trait Backend: Send + Sync {
@@ -216,12 +218,14 @@ impl NodeBackend {
         let (client, shares) = (self.get_client()?.clone(), self.account_shares.clone());
         let (queue_id, key) = ((source_id, signed.request.account), signed.request.public_key);
         let expires_at = signed.request.expires_at;
+        let has_cancel = signed.request.actions.iter().any(Action::is_cancel);
         // A lookup ignores the actions, but needs one.
         let identity =
             Request { actions: vec![Action::CancelAll { market: None }], ..signed.request };
         let ((sender, receiver), queued_at) = (oneshot::channel(), Instant::now());
         let withdrawal = CancellationToken::new();
-        let withdrawal_guard = withdrawal.clone().drop_guard();
+        let (withdrawal_guard, queue_withdrawal) =
+            (withdrawal.clone().drop_guard(), withdrawal.clone());
         let relay = move |key_permit: Option<KeyPermit>| {
             let share_permit = shares.acquire_permit(&signed.request);
             if key_permit.is_none()
@@ -236,12 +240,25 @@ impl NodeBackend {
                 _ = sender.send(outcome);
             });
         };
-        let change = self.key_queues.enqueue_relay(queue_id, key, expires_at, Box::new(relay));
+        let change = self.key_queues.enqueue_relay(
+            queue_id,
+            key,
+            expires_at,
+            queue_withdrawal,
+            Box::new(relay),
+        );
         Ok(async move {
             let _withdrawal_guard = withdrawal_guard;
             let check_keys = async {
                 if let Some(change) = change {
-                    self.check_key_change(identity, change).boxed().await;
+                    let check = self.check_key_change(identity, change.clone());
+                    let withdraw_orders = async {
+                        if has_cancel {
+                            tokio::time::sleep(MAX_CANCEL_DELAY).await;
+                            self.key_queues.withdraw_predecessors(&change);
+                        }
+                    };
+                    join(check, withdraw_orders).boxed().await;
                 }
                 std::future::pending().await
             };
@@ -267,8 +284,10 @@ impl NodeBackend {
         // If the previous key is revoked, the SDK refuses the key of `request`, which a replay must
         // not cause. The lookup after the refusal finds its ack.
         let (account, min_expiry) = (request.account, now.max(change.max_expires_at));
-        if may_be_replay(self, request).await {
-            return self.key_queues.refuse_request(change);
+        match may_be_replay(self, request).await {
+            Some(true) => return self.key_queues.refuse_request(change),
+            Some(false) => {}
+            None => return,
         }
         // The previous key must not expire while one of its requests can be unanswered.
         if change.max_expires_at <= now.add_us(MAX_REQUEST_LIFETIME_US)

@@ -3,7 +3,8 @@
 //! If a request with an invalid key stays unanswered, the SDK refuses the keys of all requests that
 //! it has sent for the same source and account. Anyone can replay an owner's signed request, so a
 //! request waits here, unsent, until the connection's earlier ones of other keys have ended, or
-//! the gateway has found the keys valid.
+//! the gateway has found the keys valid. The SDK would retry refused orders until they expire, so a
+//! cancel that keeps waiting withdraws them.
 
 use std::{
     collections::{HashMap, VecDeque, hash_map::Entry},
@@ -12,6 +13,7 @@ use std::{
 
 use bexley_types::{AccountId, Ed25519PublicKey, Timestamp};
 use parking_lot::{Mutex, MutexGuard};
+use tokio_util::sync::CancellationToken;
 
 /// A `source_id` and an account.
 type QueueId = (u64, AccountId);
@@ -28,6 +30,9 @@ struct Queue {
     /// The key of the newest permit.
     key: Option<Ed25519PublicKey>,
     permit_count: usize,
+    next_permit_number: u64,
+    /// By permit number, those of the relayed requests that this queue has not withdrawn.
+    withdrawals: HashMap<u64, CancellationToken>,
     waiting: VecDeque<WaitingRelay>,
     max_expires_at: Timestamp,
     /// Set while a thread runs relays without the lock. No other may then, so they keep their order.
@@ -38,10 +43,19 @@ struct WaitingRelay {
     key: Ed25519PublicKey,
     /// Set unless the request could be relayed at once.
     overlap_keys: Option<OverlapKeys>,
+    /// `None` once this queue has cancelled it.
+    withdrawal: Option<CancellationToken>,
     relay: Relay,
 }
 
+impl WaitingRelay {
+    fn is_for_change(&self, change: &KeyChange) -> bool {
+        self.overlap_keys.as_ref().is_some_and(|keys| Arc::ptr_eq(keys, &change.overlap_keys))
+    }
+}
+
 /// A request that waits behind a change of the key in its queue.
+#[derive(Clone)]
 pub struct KeyChange {
     /// Of the request and the earlier ones.
     pub max_expires_at: Timestamp,
@@ -53,6 +67,7 @@ pub struct KeyChange {
 pub struct KeyPermit {
     queues: KeyQueues,
     id: QueueId,
+    number: u64,
 }
 
 impl KeyQueues {
@@ -62,6 +77,7 @@ impl KeyQueues {
         id: QueueId,
         key: Ed25519PublicKey,
         expires_at: Timestamp,
+        withdrawal: CancellationToken,
         relay: Relay,
     ) -> Option<KeyChange> {
         let mut change = None;
@@ -74,7 +90,12 @@ impl KeyQueues {
                 overlap_keys: Arc::default(),
             });
             let overlap_keys = change.as_ref().map(|change| change.overlap_keys.clone());
-            queue.waiting.push_back(WaitingRelay { key, overlap_keys, relay });
+            queue.waiting.push_back(WaitingRelay {
+                key,
+                overlap_keys,
+                withdrawal: Some(withdrawal),
+                relay,
+            });
         });
         change
     }
@@ -87,9 +108,7 @@ impl KeyQueues {
 
     /// Refuses the request of `change`, if it still waits.
     pub fn refuse_request(&self, change: KeyChange) {
-        let is_match = |it: &WaitingRelay| {
-            it.overlap_keys.as_ref().is_some_and(|keys| Arc::ptr_eq(keys, &change.overlap_keys))
-        };
+        let is_match = |it: &WaitingRelay| it.is_for_change(&change);
         let mut refused = None;
         self.update_queue(change.id, |queue| {
             refused =
@@ -100,6 +119,18 @@ impl KeyQueues {
         }
     }
 
+    /// Withdraws the requests before that of `change`, if it still waits.
+    pub fn withdraw_predecessors(&self, change: &KeyChange) {
+        self.update_queue(change.id, |queue| {
+            if let Some(index) = queue.waiting.iter().position(|it| it.is_for_change(change)) {
+                let waiting =
+                    queue.waiting.range_mut(..index).filter_map(|it| it.withdrawal.take());
+                let relayed = std::mem::take(&mut queue.withdrawals).into_values();
+                waiting.chain(relayed).for_each(|withdrawal| withdrawal.cancel());
+            }
+        });
+    }
+
     fn update_queue(&self, id: QueueId, update: impl FnOnce(&mut Queue)) {
         let mut queues = self.0.lock();
         let queue = queues.entry(id).or_default();
@@ -107,9 +138,9 @@ impl KeyQueues {
         if std::mem::replace(&mut queue.is_relaying, true) {
             return;
         }
-        while let Some(relay) = queues.get_mut(&id).and_then(Queue::pop_ready) {
+        while let Some((relay, number)) = queues.get_mut(&id).and_then(Queue::pop_ready) {
             MutexGuard::unlocked(&mut queues, || {
-                relay(Some(KeyPermit { queues: self.clone(), id }))
+                relay(Some(KeyPermit { queues: self.clone(), id, number }))
             });
         }
         if let Entry::Occupied(mut queue) = queues.entry(id) {
@@ -122,8 +153,9 @@ impl KeyQueues {
 }
 
 impl Queue {
-    fn pop_ready(&mut self) -> Option<Relay> {
-        let WaitingRelay { key, relay, .. } = self.waiting.pop_front_if(|next| {
+    /// Returns the next relay that may run, and the number of its permit.
+    fn pop_ready(&mut self) -> Option<(Relay, u64)> {
+        let WaitingRelay { key, withdrawal, relay, .. } = self.waiting.pop_front_if(|next| {
             self.permit_count == 0
                 || self.key == Some(next.key)
                 || (next.overlap_keys.as_ref().and_then(|keys| keys.get()).zip(self.key))
@@ -131,13 +163,19 @@ impl Queue {
         })?;
         self.key = Some(key);
         self.permit_count += 1;
-        Some(relay)
+        let number = self.next_permit_number;
+        self.next_permit_number += 1;
+        self.withdrawals.extend(withdrawal.map(|withdrawal| (number, withdrawal)));
+        Some((relay, number))
     }
 }
 
 impl Drop for KeyPermit {
     fn drop(&mut self) {
-        self.queues.update_queue(self.id, |queue| queue.permit_count -= 1);
+        self.queues.update_queue(self.id, |queue| {
+            queue.permit_count -= 1;
+            queue.withdrawals.remove(&self.number);
+        });
     }
 }
 
@@ -152,7 +190,13 @@ mod tests {
         for (index, key) in [1, 2, 2, 1, 3].into_iter().enumerate() {
             let (sender, key) = (sender.clone(), Ed25519PublicKey([key; 32]));
             let relay = Box::new(move |permit| sender.send((index, permit)).unwrap());
-            changes.push(queues.enqueue_relay((0, AccountId(0)), key, Timestamp(0), relay));
+            changes.push(queues.enqueue_relay(
+                (0, AccountId(0)),
+                key,
+                Timestamp(0),
+                CancellationToken::new(),
+                relay,
+            ));
         }
         let (mut permits, keys) =
             (Vec::new(), vec![Ed25519PublicKey([1; 32]), Ed25519PublicKey([2; 32])]);
@@ -175,7 +219,13 @@ mod tests {
         for (index, key) in [1, 2, 2, 3, 4].into_iter().enumerate() {
             let (sender, key) = (sender.clone(), Ed25519PublicKey([key; 32]));
             let relay = Box::new(move |permit| sender.send((index, permit)).unwrap());
-            changes.push(queues.enqueue_relay((0, AccountId(0)), key, Timestamp(0), relay));
+            changes.push(queues.enqueue_relay(
+                (0, AccountId(0)),
+                key,
+                Timestamp(0),
+                CancellationToken::new(),
+                relay,
+            ));
         }
         // The last may overlap with key 1, but not with key 3, which then precedes it.
         for index in [3, 4] {
@@ -191,18 +241,44 @@ mod tests {
     }
 
     #[test]
+    fn a_waiting_request_withdraws_only_its_predecessors() {
+        let (queues, (sender, receiver)) = (KeyQueues::default(), std::sync::mpsc::channel());
+        let requests = [1, 2, 3, 3].map(|key| {
+            let (sender, key) = (sender.clone(), Ed25519PublicKey([key; 32]));
+            let (id, withdrawal) = ((0, AccountId(0)), CancellationToken::new());
+            let relay = Box::new(move |permit| sender.send(permit).unwrap());
+            (queues.enqueue_relay(id, key, Timestamp(0), withdrawal.clone(), relay), withdrawal)
+        });
+        let withdraw_before = |index: usize| {
+            queues.withdraw_predecessors(requests[index].0.as_ref().unwrap());
+            requests.each_ref().map(|(_, withdrawal)| withdrawal.is_cancelled())
+        };
+        assert_eq!(withdraw_before(2), [true, true, false, false]);
+        (0..2).for_each(|_| drop(receiver.try_recv().unwrap()));
+        // The last two have their permits now.
+        assert_eq!(withdraw_before(3), [true, true, false, false]);
+    }
+
+    #[test]
     fn a_request_waits_only_for_other_keys_of_its_source_and_account() {
         let (queues, (sender, receiver)) = (KeyQueues::default(), std::sync::mpsc::channel());
         let requests = [(0, 0, 1), (0, 0, 1), (0, 0, 2), (0, 0, 1), (1, 0, 2), (0, 1, 2)];
         for (index, (source_id, account, key)) in requests.into_iter().enumerate() {
             let (sender, key) = (sender.clone(), Ed25519PublicKey([key; 32]));
             let relay = Box::new(move |permit| sender.send((index, permit)).unwrap());
-            queues.enqueue_relay((source_id, AccountId(account)), key, Timestamp(0), relay);
+            queues.enqueue_relay(
+                (source_id, AccountId(account)),
+                key,
+                Timestamp(0),
+                CancellationToken::new(),
+                relay,
+            );
             // A relay that is refused drops its permit before it returns.
             queues.enqueue_relay(
                 (source_id, AccountId(account)),
                 key,
                 Timestamp(0),
+                CancellationToken::new(),
                 Box::new(drop),
             );
         }

@@ -78,13 +78,13 @@ async fn find_evidence(
 }
 
 /// Returns whether a current log shows that `request` has executed or ended, so that anyone may have
-/// read it there. Unless it is stale, a log that cannot tell gives `true`.
-pub async fn may_be_replay(backend: &dyn Backend, request: Request) -> bool {
+/// read it there. A log that cannot tell gives `None` if it is stale, and otherwise `Some(true)`.
+pub async fn may_be_replay(backend: &dyn Backend, request: Request) -> Option<bool> {
     let min_log_time = wait_for_current_log(backend).await;
     match find_evidence(backend, request, min_log_time).await {
-        LogEvidence::Absent => false,
-        LogEvidence::Inconclusive => !backend.get_staleness().is_log_stale,
-        LogEvidence::Executed(_) | LogEvidence::Expired => true,
+        LogEvidence::Absent => Some(false),
+        LogEvidence::Inconclusive => (!backend.get_staleness().is_log_stale).then_some(true),
+        LogEvidence::Executed(_) | LogEvidence::Expired => Some(true),
     }
 }
 
