@@ -17,6 +17,7 @@ A test that is changed after a failure could hide a bug. A model that wrote none
 
 After seed 2705014576, the simulator's check of a new epoch's first vote also accepts [a block that was damaged after its sync](simulator-findings.md#seeds-from-2705000000).
 Another model developer read that change: it exempts only a block that was durable when a read found its damage. A new planted bug fails the same 33 of 150 seeds with it.
+That was looser than needed, because it outlasted a restart and another append of the block. `afd8927` ends it at either, and two other models read that change.
 
 The fuzz target `gateway_calls` hung once a timeout [awaited a current log](lookup-on-cut-off-gateway-denies-executed-request.md). Its backend compared the mock's fixed log with
 the real clock, and was never stale. It now uses the mock's clock, as the gateway's tests do.
