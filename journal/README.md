@@ -274,6 +274,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [halted-orders-block-new-orders](halted-orders-block-new-orders.md) | Orders that a halt had cancelled counted against an account's limit |
 | [history-store-checks](history-store-checks.md) | The checks of the history store had gaps |
 | [http-connections-exhaust-descriptors](http-connections-exhaust-descriptors.md) | HTTP connections made a gateway exit |
+| [hummingbot-abandons-order-with-unknown-outcome](hummingbot-abandons-order-with-unknown-outcome.md) | Hummingbot forgot an order with an unknown outcome, and kept a stale book |
 | [hung-disk-raises-no-alert](hung-disk-raises-no-alert.md) | A hung disk raised no alert |
 | [hung-store-blocks-start](hung-store-blocks-start.md) | A history directory that did not answer blocked the start |
 | [idempotency-key-issuer-rotation](idempotency-key-issuer-rotation.md) | A repeated deposit credited twice after a key change |

@@ -13,12 +13,14 @@ import threading
 from pathlib import Path
 
 import pytest
+from adapter_support import run_proxy
 from cluster_support import TIMEOUT_S, wait_until
 
-from bexley import Ioc, Side
+from bexley import Cancel, Ioc, Side
 
 BOT_DIRECTORY = Path(os.environ["BOT_DIRECTORY"])
 LAUNCHER_DIRECTORY = Path(__file__).parents[1] / "bots"
+BOT_ENVIRONMENT = os.environ | {"HBOT_PASSWORD": "test", "PYTHONPATH": ""}
 # Longer than the interval of each bot's slowest poll and of a candle.
 MIN_DURATION_S = 130
 
@@ -80,9 +82,8 @@ def run_bot(adapter, command, directory):
     """Runs it until it has bought and sold, stops it, and returns its output."""
     output_file = directory / "output.log"
     with output_file.open("w") as output:
-        environment = os.environ | {"HBOT_PASSWORD": "test", "PYTHONPATH": ""}
         process = subprocess.Popen(
-            command, cwd=directory, env=environment, stdout=output, stderr=output
+            command, cwd=directory, env=BOT_ENVIRONMENT, stdout=output, stderr=output
         )
     with process:
         try:
@@ -140,7 +141,8 @@ def test_freqtrade(adapter, tmp_path):
         check_log(run_bot(adapter, [programs / "freqtrade", *arguments.split()], tmp_path))
 
 
-def test_hummingbot(adapter, tmp_path):
+def configure_hummingbot(adapter, address, spread_percent=0.3):
+    """Returns its command and its log file."""
     # Hummingbot keeps its files next to its package.
     [root] = (BOT_DIRECTORY / "hummingbot").glob("lib/*/site-packages")
     for name in ("conf", "data", "logs"):
@@ -160,18 +162,69 @@ def test_hummingbot(adapter, tmp_path):
         "strategy": "pure_market_making",
         "exchange": "binance",
         "market": adapter.symbol.replace("/", "-"),
-        "bid_spread": 0.3,
-        "ask_spread": 0.3,
+        "bid_spread": spread_percent,
+        "ask_spread": spread_percent,
         "order_amount": 1,
         "order_refresh_time": 5,
+        "order_refresh_tolerance_pct": -1,
         "filled_order_delay": 2,
     }
     (root / "conf/strategies/quotes.yml").write_text(json.dumps(strategy))
     launcher = [BOT_DIRECTORY / "hummingbot/bin/python", LAUNCHER_DIRECTORY / "run_hummingbot.py"]
+    command = [*launcher, address, adapter.credentials_file, "quotes.yml"]
+    return command, root / "logs/logs_quotes.log"
+
+
+def test_hummingbot(adapter, tmp_path):
+    command, log_file = configure_hummingbot(adapter, adapter.address)
     with run_market(adapter):
-        output = run_bot(
-            adapter, [*launcher, adapter.address, adapter.credentials_file, "quotes.yml"], tmp_path
-        )
-    print(log := (root / "logs/logs_quotes.log").read_text())
+        output = run_bot(adapter, command, tmp_path)
+    print(log := log_file.read_text())
     check_log(output + log)
     assert adapter.exchange.fetch_open_orders(adapter.symbol) == []
+
+
+@contextlib.contextmanager
+def run_proxied_hummingbot(adapter, rewrite):
+    """It quotes 25% from the mid of a book whose worst prices are 9 and 11."""
+    adapter.place_native_order(Side.BUY, 9, 1)
+    adapter.place_native_order(Side.SELL, 11, 1)
+    with run_proxy(f"http://{adapter.address}", rewrite) as url:
+        command, _ = configure_hummingbot(adapter, url.removeprefix("http://"), spread_percent=25)
+        with subprocess.Popen(command, env=BOT_ENVIRONMENT) as process:
+            try:
+                yield
+            finally:
+                process.kill()
+
+
+def test_hummingbot_cancels_an_order_whose_outcome_was_unknown(adapter):
+    order_ids = []
+
+    def hide_first_ack(data):
+        if order_ids or not data.startswith(b"HTTP/1.1 200") or b"transactTime" not in data:
+            return data
+        order_ids.append(str(json.loads(data.partition(b"\r\n\r\n")[2])["orderId"]))
+        body = b'{"code":-1007,"msg":"unknown"}'
+        return b"HTTP/1.1 504 Timeout\r\ncontent-length: %d\r\n\r\n%s" % (len(body), body)
+
+    with run_proxied_hummingbot(adapter, hide_first_ack):
+        [order_id] = wait_until(lambda: order_ids)
+        wait_until(lambda: adapter.fetch_order({"id": order_id})["status"] == "canceled")
+
+
+def test_hummingbot_reads_the_book_again_after_its_stream_closed(adapter):
+    def close_stream_at_cancel(data):
+        if b"depthUpdate" in data and b'["10.8' in data:
+            raise ConnectionError("the update of the price 10.8 is lost")
+        return data
+
+    def has_bid(price):
+        orders = adapter.exchange.fetch_open_orders(adapter.symbol)
+        return any(order["price"] == price for order in orders)
+
+    best_bid = adapter.place_native_order(Side.BUY, 10.8, 1)
+    with run_proxied_hummingbot(adapter, close_stream_at_cancel):
+        wait_until(lambda: has_bid(8.175))
+        adapter.counterparty.submit_action(Cancel(best_bid.client_order_id, adapter.market))
+        wait_until(lambda: has_bid(7.5))
