@@ -13,6 +13,7 @@ from websockets.sync.client import ClientConnection, connect
 from .codec import decode_json
 from .errors import CodecError, GatewayError
 from .gateways import MAX_RESPONSE_BYTES, Gateways, decode_error, get_stream_url
+from .tls import create_tls_context
 
 RETRY_INTERVAL_S = 0.1
 TEMPORARY_ERROR_CODES = frozenset(
@@ -33,8 +34,10 @@ class Message:
 
 def connect_stream(url: str, timeout_s: float) -> ClientConnection:
     """A gateway that hangs sends nothing, like a quiet topic, so pings detect it."""
+    stream_url = get_stream_url(url)
     return connect(
-        get_stream_url(url),
+        stream_url,
+        ssl=create_tls_context() if stream_url.startswith("wss:") else None,
         max_size=MAX_RESPONSE_BYTES,
         compression=None,
         open_timeout=timeout_s,
