@@ -6,7 +6,7 @@
 - **Cause:** Both compared only an unanswered `Place` with the lookup's generation and time.
 - **Fix:** They do so for each request that names the order. A lookup that returns after such a request's expiry decides it.
 - **Cost:** The SDK's lookup now also waits for an unanswered amend or cancel to execute or expire, as Python's does.
-- **Limit:** A cancel-all names no order, and fills none.
+- **Limit:** A [cancel-all](lookup-ignores-unanswered-cancel-all.md) fills no order, so its retention does not count.
 - **Tests:** `test_order_with_a_forgotten_amend_is_not_reported_as_missing`, `an_absence_is_unknown_after_the_retention_of_an_amend`.
 - **Later bug:** A model tester showed that a lost `Place` of the same ID made both exclude the order that an unanswered amend had filled. They now read
   those requests' acks before an exclusion, and report an unknown outcome if one succeeded (`test_order_is_not_excluded_after_an_unanswered_amend`,

@@ -242,6 +242,22 @@ def test_lookup_waits_for_an_unanswered_change_of_the_order(gateway, client, tra
     assert client.get_order(0, 9).time_us == expires_at
 
 
+@pytest.mark.parametrize("market", [None, 0, 1])
+def test_lookup_waits_for_an_unanswered_cancel_all(gateway, client, trader, market):
+    lose_ack(gateway, client, signed := trader.sign_actions([bexley.CancelAll(market)]))
+    expires_at, path = signed.request.expires_at, "/accounts/0/orders/9"
+    serve_order(gateway, expires_at, status="resting")
+    lookup = gateway.routes[path]
+    gateway.set_answers(path, lookup, lookup | {"time_us": expires_at + 1})
+    assert (client.get_order(0, 9).time_us == expires_at) == (market == 1)
+    # A cancel-all fills nothing, so its retention does not affect an absence.
+    gateway.routes[path] = {"sequence": 5, "time_us": expires_at + bexley.DAY_US}
+    assert client.get_order(0, 9).order is None
+    gateway.routes |= {path: lookup, "/requests": ACK}
+    client.submit_request(signed)
+    assert client.get_order(0, 9).time_us == expires_at
+
+
 def test_decided_attempt_does_not_affect_a_later_one(gateway, client, trader, monkeypatch):
     trader.submit_action(PLACE)
     for _ in range(2):
@@ -328,6 +344,20 @@ def test_owner_command_waits_for_no_ack(gateway, trader):
 def test_lagging_gateway_does_not_refuse_the_new_owner_key(gateway, trader):
     gateway.set_answers("/accounts/0", create_account(bytes(32)), create_account(KEY.public_key))
     assert trader.sign_operation(WITHDRAWAL).command.nonce == 3
+
+
+def test_stale_gateway_does_not_fail_a_command_that_may_have_executed(gateway, client, trader):
+    operation = bexley.Withdraw(0, 100, "bank\n")
+    gateway.routes["/accounts/0"] = create_account(KEY.public_key)
+    gateway.status = STALE_STATUS
+    with pytest.raises(bexley.TransactionOutcomeUnknownError, match="control character"):
+        client.submit_transaction(trader.sign_operation(operation, nonce=3))
+    with pytest.raises(GatewayError, match=r"^transaction_failed: destination"):
+        trader.execute_operation(operation)
+    gateway.status = {}
+    with pytest.raises(GatewayError, match=r"^transaction_failed: destination"):
+        trader.execute_operation(operation, nonce=3)
+    assert gateway.list_calls("/accounts/0")[-1]["min_height"] == "5"
 
 
 def test_used_sequence_is_no_reason_without_a_negative_lookup(gateway, client, trader):

@@ -350,6 +350,21 @@ def test_repetition_with_a_nonce_ignores_a_changed_claim_about_a_lost_nonce(
     assert get_available(client, trader) == 800
 
 
+def test_lagging_index_does_not_remove_an_executed_payment(client, trader):
+    digest = execute_without_answer(client, trader, is_relayed=True)
+
+    def deny_first_payment(path, body, call):
+        if digest.hex() in path:
+            raise GatewayError("not_found", "the index lacks the block")
+        return call(path, body)
+
+    client.intercept = deny_first_payment
+    trader.execute_operation(WITHDRAWAL, nonce=1)
+    client.intercept = None
+    assert trader.execute_operation(WITHDRAWAL).digest == digest
+    assert get_available(client, trader) == 800
+
+
 def test_check_for_an_equal_payment_leaves_it_pending_in_its_trader(cluster, client, trader):
     execute_without_answer(client, trader, is_relayed=False)
     other = Trader(Client(cluster.gateway_url, cluster.genesis), trader.account, trader._key)

@@ -40,6 +40,7 @@ from .transactions import (
     Deposit,
     DepositOperation,
     IssuerCommand,
+    OwnerOperation,
     SignedDeposit,
     SignedIssuerCommand,
     SignedOwnerCommand,
@@ -229,8 +230,7 @@ class Client:
 
     def get_ledger_account(self, account: int) -> views.Account:
         """Waits for no ack, so it works without matchers. Only the ledger's fields are current."""
-        body = self.get_json(f"/accounts/{account}", min_height=self._min_height)
-        return decode_json(views.Account, body)
+        return self._read_ledger_account(account, 0)
 
     def list_orders(self, account: int) -> list[views.Order]:
         return decode_json(views.OrderList, self._read(f"/accounts/{account}/orders")).orders
@@ -254,7 +254,8 @@ class Client:
             is_resting = lookup.order and lookup.order.status == "resting"
             excluded = lookup if resolved and lookup.order and not resolved.order else None
             has_live_change = any(can_execute(it.request, lookup) for it in changes)
-            if resolved and not (has_live_change and (is_resting or excluded)):
+            may_change = has_live_change and (is_resting or excluded)
+            if resolved and not (may_change or unresolved.has_live_cancel_all(account, lookup)):
                 if excluded and attempts and attempts.requests:
                     self._check_unchanged(changes, attempts, lookup)
                 if not attempts or unresolved.record_decision(
@@ -365,10 +366,14 @@ class Client:
         if isinstance(transaction, SignedOwnerCommand):
             command = transaction.command
             try:
-                check_operation(command.operation, self._genesis, self.get_log_time())
+                self.check_operation(command.get_operation())
             except GatewayError as error:
                 # With a used nonce, it may have executed earlier, or under rules version 1.
-                if command.nonce >= self.get_ledger_account(command.account).next_nonce:
+                status = self.get_status()
+                account = self._read_ledger_account(command.account, status.height)
+                if command.nonce >= max(account.next_nonce, self.get_min_nonce(command.account)):
+                    if status.is_settlement_stale:
+                        raise TransactionOutcomeUnknownError(digest, error) from error
                     raise
                 refusal = GatewayError("transaction_failed", str(error), "sequence_used")
         known_epoch = self._first_epochs.setdefault(digest, self._verifier.get_validator_epoch())
@@ -400,6 +405,21 @@ class Client:
             message = f"{reason} in block {verified.height}{detail}"
             raise GatewayError("transaction_failed", message, reason)
         return verified
+
+    def check_operation(self, operation: OwnerOperation) -> None:
+        """Raises the error `transaction_failed` for an operation that must not be sent."""
+        check_operation(operation, self._genesis, self.get_log_time())
+
+    def is_superseded(self, command: SignedOwnerCommand) -> bool:
+        """Resends `command`, and returns whether the gateway claims that another transaction has
+        used its nonce. The command stays pending in its `Trader`."""
+        try:
+            self._call_with_retries("/transactions", borsh=encode_borsh(command, Transaction))
+        except GatewayError as error:
+            if error.code != "transaction_failed":
+                raise
+            return error.reason == "sequence_used"
+        return False
 
     def find_transaction(self, digest: bytes) -> VerifiedTransaction | None:
         """`None` is the gateway's claim, and the transaction can still execute after it."""
@@ -440,6 +460,10 @@ class Client:
         command = IssuerCommand(deposit.asset, deposit.deposit_sequence, operation, reference)
         signature = issuer_key.sign_value(SigningDomain.ISSUER_COMMAND, self.chain_id, command)
         return SignedIssuerCommand(command, issuer_key.public_key, signature)
+
+    def _read_ledger_account(self, account: int, min_height: int) -> views.Account:
+        body = self.get_json(f"/accounts/{account}", min_height=max(min_height, self._min_height))
+        return decode_json(views.Account, body)
 
     def _read_status(
         self, timeout_s: float | None = None, needs_ledger: bool = True

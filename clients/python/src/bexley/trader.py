@@ -263,6 +263,8 @@ class Trader:
             self._remove_attempts(key)
             attempts = []
         is_new_payment = not attempts and nonce is None
+        if is_new_payment:
+            self._client.check_operation(operation)
         if not attempts:
             attempts = self._pending_commands[key] = [self.sign_operation(operation, nonce)]
         elif nonce is not None and nonce != attempts[0].command.nonce:
@@ -323,11 +325,8 @@ class Trader:
         """Returns whether the gateway claims that another transaction has used their nonce."""
         if self._client.get_ledger_account(self.account).next_nonce <= attempts[0].command.nonce:
             return False
-        digests = list(map(compute_transaction_digest, attempts))
-        try:
-            return not any(map(self._client.find_transaction, digests))
-        finally:
-            self._client.pending_digests.update(digests)
+        # A negative lookup does not suffice: its index may lack the block that used the nonce.
+        return all(map(self._client.is_superseded, attempts))
 
     def _remove_attempts(self, key: OwnerOperation) -> None:
         self._other_nonces.pop(key, None)

@@ -5,13 +5,14 @@ from collections import OrderedDict
 from dataclasses import dataclass, field, replace
 from typing import TypeVar
 
-from .actions import Action, Place, Request, SignedRequest
+from .actions import Action, CancelAll, Place, Request, SignedRequest
 from .views import ActionResult, Order, OrderLookup, RequestAck
 
 _MAX_ENTRY_COUNT = 1 << 16
 _MAX_ATTEMPT_COUNT = 64
+_ALL_MARKETS = -1
 
-# An account, with a `request_id` or a `client_order_id`.
+# An account, with a `request_id`, a `client_order_id` or a market.
 _Key = tuple[int, int]
 _Value = TypeVar("_Value")
 
@@ -81,6 +82,7 @@ class UnresolvedRequests:
         self._orders: OrderedDict[_Key, OrderAttempts] = OrderedDict()
         # The requests that amend or cancel an order.
         self._order_changes: OrderedDict[_Key, OrderAttempts] = OrderedDict()
+        self._cancel_alls: OrderedDict[_Key, OrderAttempts] = OrderedDict()
         self._acked_orders: OrderedDict[_Key, bool] = OrderedDict()
         self._lock = threading.Lock()
 
@@ -100,6 +102,10 @@ class UnresolvedRequests:
                 key = (signed.request.account, order_id)
                 changes = self._order_changes.get(key, OrderAttempts())
                 _store_entry(self._order_changes, key, changes.add_request(signed))
+            for market in (it.market for it in actions if isinstance(it, CancelAll)):
+                key = (signed.request.account, _ALL_MARKETS if market is None else market)
+                cancels = self._cancel_alls.get(key, OrderAttempts())
+                _store_entry(self._cancel_alls, key, cancels.add_request(signed))
 
     def record_ack(self, request: Request, ack: RequestAck) -> None:
         with self._lock:
@@ -148,6 +154,16 @@ class UnresolvedRequests:
         """Returns the unresolved requests that amend or cancel the order."""
         changes = self._order_changes.get((account, client_order_id), OrderAttempts())
         return [signed for signed in changes.requests if signed.request in self]
+
+    def has_live_cancel_all(self, account: int, lookup: OrderLookup) -> bool:
+        """Returns whether an unresolved cancel-all can still remove the order of `lookup`."""
+        if not lookup.order or lookup.order.status != "resting":
+            return False
+        return any(
+            signed.request in self and can_execute(signed.request, lookup)
+            for market in (_ALL_MARKETS, lookup.order.market)
+            for signed in self._cancel_alls.get((account, market), OrderAttempts()).requests
+        )
 
     def remove_expired_changes(
         self, account: int, client_order_id: int, lookup: OrderLookup
