@@ -2,8 +2,8 @@
 
 use std::{path::PathBuf, time::Duration};
 
-use anyhow::{Context, Result, ensure};
-use bexley_client::{Client, Verifier, get_wall_time};
+use anyhow::{Context, Result, bail, ensure};
+use bexley_client::{Client, TransactionRecord, Verifier, get_wall_time};
 use bexley_cluster::{
     keys::load_signer,
     operator::{ProposalFile, check_replacements},
@@ -13,7 +13,7 @@ use bexley_terminal::{
     output::Output,
 };
 use bexley_types::{
-    GovernanceProposal, SECOND_US, Timestamp,
+    GovernanceProposal, SECOND_US, Timestamp, Transaction,
     client_protocol::{LedgerView, MAX_BLOCK_AGE_US},
 };
 use clap::{Args, Subcommand, value_parser};
@@ -109,6 +109,17 @@ async fn read_chain_time(client: &Client, ledger: &LedgerView) -> Timestamp {
     }
 }
 
+async fn describe_nonce_use(client: &Client, proposal: &GovernanceProposal) -> Result<String> {
+    let TransactionRecord { height, transaction, outcome, .. } =
+        client.find_proposal(proposal.nonce).await?.context("no searched block has used it")?;
+    let is_equal = matches!(&transaction, Transaction::Governance { proposal: other, .. } if other == proposal);
+    Ok(match outcome {
+        Ok(_) if is_equal => format!("this proposal executed at height {height}"),
+        Err(error) if is_equal => format!("this proposal failed at height {height}: {error}"),
+        _ => format!("another proposal used it at height {height}"),
+    })
+}
+
 impl GovernanceCommand {
     pub async fn run_command(self, output: Output) -> Result<()> {
         let genesis = self.chain.read_genesis()?;
@@ -185,13 +196,19 @@ impl GovernanceCommand {
                 let approvals = file.verify_approvals(&read_versioned_files(&approvals)?)?;
                 let client = self.chain.connect_client().await?;
                 let ledger = client.get_governance_ledger().await?;
+                // The governors may have changed since, so only a block can show its outcome.
+                if file.proposal.nonce < ledger.next_governance_nonce {
+                    let outcome = describe_nonce_use(&client, &file.proposal).await.context(
+                        "the nonce was already used, and it is unknown whether by this proposal",
+                    )?;
+                    bail!("the nonce was already used: {outcome}");
+                }
                 file.check_against_ledger(&ledger)?;
                 let transaction = file.create_transaction(&ledger, approvals)?;
                 let result = client.submit_transaction(transaction).await?;
                 // A later proposal may have undone it, so a repetition is no success.
                 ensure!(
-                    result.height > ledger.height
-                        && file.proposal.nonce >= ledger.next_governance_nonce,
+                    result.height > ledger.height,
                     "the nonce was already used: this proposal executed at height {}",
                     result.height
                 );

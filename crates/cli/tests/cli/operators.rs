@@ -133,8 +133,9 @@ fn executes_every_governance_operation() {
     );
     let replay = "governance submit p3 --approvals p3.g0 p3.g2 --genesis genesis.json";
     network.workspace.assert_failure(replay, "already used");
-    let repeated = replay.replace("p3.g2", "p3.g0");
-    network.workspace.assert_failure(&repeated, "from 2 different governors, but has 1");
+    network.sign_proposal(7, "set-market-status --market 0 --status open");
+    let repeated = "governance submit p7 --approvals p7.g0 p7.g0 --genesis genesis.json";
+    network.workspace.assert_failure(repeated, "from 2 different governors, but has 1");
 }
 
 #[test]
@@ -193,7 +194,10 @@ fn replaces_the_issuer_an_owner_the_fee_account_and_the_governors() {
     });
     pass_proposal(7, "delist-market --market 0");
 
-    pass_proposal(8, &format!("set-governors --keys {governor} --threshold 1"));
+    let submit =
+        network.sign_proposal(8, &format!("set-governors --keys {governor} --threshold 1"));
+    let expected = format!("this proposal executed at height {}", network.call(&submit)["height"]);
+    assert_failure(&submit, &expected);
     assert_failure(
         &network.sign_proposal(9, "set-fee-account --account 0"),
         "not a governance key",

@@ -47,13 +47,29 @@ impl Client {
         digest: Digest,
         from_height: Option<BlockHeight>,
     ) -> Result<Option<TransactionRecord>, ClientError> {
-        self.directory.read_initial_ledger().await?;
-        let find = |block: &Block| {
-            find_record(block, |transaction| {
-                transaction.compute_digest() == digest
-                    || transaction.compute_intent_digest() == Some(digest)
-            })
+        let is_match = |transaction: &Transaction| {
+            transaction.compute_digest() == digest
+                || transaction.compute_intent_digest() == Some(digest)
         };
+        self.find_matching_transaction(from_height, is_match).await
+    }
+
+    /// Searches backward from the newest block for the proposal that has used `nonce`.
+    pub async fn find_proposal(
+        &self,
+        nonce: u64,
+    ) -> Result<Option<TransactionRecord>, ClientError> {
+        let is_match = |transaction: &Transaction| matches!(transaction, Transaction::Governance { proposal, .. } if proposal.nonce == nonce);
+        self.find_matching_transaction(None, is_match).await
+    }
+
+    async fn find_matching_transaction(
+        &self,
+        from_height: Option<BlockHeight>,
+        is_match: impl Fn(&Transaction) -> bool,
+    ) -> Result<Option<TransactionRecord>, ClientError> {
+        self.directory.read_initial_ledger().await?;
+        let find = |block: &Block| find_record(block, &is_match);
         let record = self.search_to_newest(from_height, &find).await?;
         if let Some(record) = &record {
             if self.get_verifier().is_retired_height(record.height)
@@ -61,7 +77,7 @@ impl Client {
             {
                 let from_height = from_height.unwrap_or(BlockHeight(1));
                 return Err(ClientError::TransactionOutcomeUnknown {
-                    digest,
+                    digest: record.transaction.compute_digest(),
                     from_height,
                     refusal: None,
                 });

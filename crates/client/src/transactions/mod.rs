@@ -72,7 +72,17 @@ impl Client {
         &self,
         transaction: Transaction,
     ) -> Result<FinalTransaction, ClientError> {
-        self.resubmit_transaction(transaction, self.get_next_height()).await
+        let mut result = self.resubmit_transaction(transaction, self.get_next_height()).await;
+        // Both are the refusals of a transaction that has executed before this call.
+        if let Err(ClientError::TransactionOutcomeUnknown {
+            from_height,
+            refusal: Some(TransactionError::SequenceUsed { .. } | TransactionError::Unauthorized),
+            ..
+        }) = &mut result
+        {
+            *from_height = BlockHeight(1);
+        }
+        result
     }
 
     /// Returns a height at or before the block of any transaction that is signed after this call.
