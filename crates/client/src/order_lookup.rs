@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
 
 use bexley_types::{
     AccountId, Action, ActionEffect, ActionResult, BlockHeight, BookGeneration, ClientOrderId,
-    Ed25519PublicKey, MAX_REQUEST_LIFETIME_US, Request, RequestAck, Tier, Timestamp,
+    Ed25519PublicKey, MAX_REQUEST_LIFETIME_US, MarketId, Request, RequestAck, Tier, Timestamp,
     client_protocol::{LogPosition, OrderStatus, OrderView, Query, Response},
 };
 use parking_lot::Mutex;
@@ -20,6 +20,9 @@ const MAX_UNRESOLVED_ORDER_COUNT: usize = 1 << 18;
 
 /// An order, and the `expires_at` and `request_id` of a request for it.
 type AttemptKey = (AccountId, ClientOrderId, Timestamp, u64);
+
+/// A request's `book_generation` and `expires_at`.
+type Expiry = (BookGeneration, Timestamp);
 
 /// A request for one order that ended without a known outcome.
 #[derive(Clone, Copy)]
@@ -60,6 +63,8 @@ struct EarlierOrder {
 #[derive(Default)]
 pub(crate) struct OrderLookups {
     unanswered: Mutex<UnansweredOrders>,
+    /// The last expiry of the unanswered cancel-alls, by account and market.
+    cancel_alls: Mutex<BTreeMap<(AccountId, Option<MarketId>), Expiry>>,
     /// The timestamp of the settlement block that started a generation.
     generation_start: Mutex<Option<(BookGeneration, Timestamp)>>,
 }
@@ -93,6 +98,15 @@ impl OrderLookups {
             attempts.retain(|_, validity| validity.expires_at > median);
         }
         for (index, action) in request.actions.iter().enumerate() {
+            if let Action::CancelAll { market } = *action {
+                let mut cancel_alls = self.cancel_alls.lock();
+                if cancel_alls.len() >= MAX_UNRESOLVED_ORDER_COUNT {
+                    cancel_alls.pop_first();
+                }
+                let expiry = (book_generation, expires_at);
+                let last_expiry = cancel_alls.entry((account, market)).or_insert(expiry);
+                *last_expiry = expiry.max(*last_expiry);
+            }
             let Some((id, _)) = action.get_order_key() else { continue };
             let validity =
                 attempts.entry((account, id, expires_at, request_id)).or_insert(RequestValidity {
@@ -144,6 +158,12 @@ impl OrderLookups {
         let UnansweredOrders { attempts, earlier_orders } = &*self.unanswered.lock();
         let attempts = attempts.range(get_attempt_range(account, id)).map(|(_, it)| *it);
         (attempts.collect(), earlier_orders.get(&(account, id)).copied())
+    }
+
+    /// Returns the last expiry of the account's unanswered cancel-alls that cover `market`.
+    fn find_cancel_all_expiry(&self, account: AccountId, market: MarketId) -> Option<Expiry> {
+        let cancel_alls = self.cancel_alls.lock();
+        [None, Some(market)].iter().filter_map(|it| cancel_alls.get(&(account, *it))).max().copied()
     }
 
     /// Replaces the `decided` attempts by `earlier_order`, which the next lookup would also find.
@@ -217,7 +237,15 @@ impl Client {
             loop {
                 let (position, order) = self.get_order(account, client_order_id).await?;
                 let is_final = position.log_time >= min_time;
-                if let (Some(_), Some(last_attempt)) = (order, attempts.last()) {
+                let lookups = &self.directory.order_lookups;
+                let has_live_cancel_all = (order.filter(|it| it.status == OrderStatus::Resting))
+                    .and_then(|it| lookups.find_cancel_all_expiry(account, it.order.market))
+                    .is_some_and(|(generation, expires_at)| {
+                        generation == position.book_generation && position.log_time <= expires_at
+                    });
+                if has_live_cancel_all {
+                    // The order may still be cancelled.
+                } else if let (Some(_), Some(last_attempt)) = (order, attempts.last()) {
                     match self.read_execution(account, position.log_height, *last_attempt).await? {
                         Execution::At(log_height, _) if log_height > position.log_height => {
                             self.directory.log_height.raise_to(log_height);

@@ -67,7 +67,9 @@ async fn takes_a_retired_epochs_outcome_only_from_a_linked_block() {
         }
         match client.submit_transaction(transaction).await {
             Ok(outcome) => assert_eq!((outcome.height, is_forged), (BlockHeight(1), false)),
-            Err(ClientError::TransactionOutcomeUnknown { .. }) if is_forged => {}
+            Err(ClientError::TransactionOutcomeUnknown { from_height, .. }) if is_forged => {
+                assert_eq!(from_height, BlockHeight(1), "its nonce was used before the call");
+            }
             Err(error) => panic!("{error}"),
         }
     }
@@ -312,6 +314,21 @@ async fn an_order_is_not_excluded_after_an_unanswered_amend_has_executed() {
             false => state.acked_requests.clear(),
         });
         assert_eq!(client.find_order(AccountId(0), client_order_id).await, Ok(None));
+    }
+}
+
+#[tokio::test]
+async fn a_resting_order_is_reported_only_after_the_expiry_of_an_unanswered_cancel_all() {
+    const LOG_LAG_S: u64 = 3;
+    for market in [None, Some(create_order(0).market)] {
+        let (cluster, client) = start_with_closed_order(OrderStatus::Resting, 0).await;
+        let min_time = get_wall_time().add_us(LOG_LAG_S * SECOND_US);
+        submit_unanswered_action(&client, Action::CancelAll { market }, 1, 0).await;
+        // A client that knows of the lag ends the request only once the log has passed its expiry.
+        cluster.update(|state| state.clock_lag_s = LOG_LAG_S);
+        let result = client.find_order(AccountId(0), ClientOrderId(0)).await;
+        assert_eq!(result, Ok(cluster.read(|state| state.order)));
+        assert!(get_wall_time() > min_time, "the log has not reached expires_at");
     }
 }
 
