@@ -208,7 +208,8 @@ impl OwnerAction {
                 }
                 let sign =
                     async || Ok(trader.sign_operation(operation.clone(), payment.nonce).await?);
-                submit_once(client, journal, sign).await?
+                let may_extend = matches!(self, Self::Lock { .. }) && payment.nonce.is_none();
+                submit_once(client, journal, may_extend.then_some(&trader), sign).await?
             }
             // A repetition of these moves no funds.
             Self::SetLockDeadline { .. } | Self::AddKey { .. } | Self::RevokeKey { .. } => {

@@ -131,7 +131,7 @@ impl DepositOptions {
                 None => client.sign_unique_deposit(&*signer, deposit).await?,
             })
         };
-        submit_once(client, journal, sign).await
+        submit_once(client, journal, None, sign).await
     }
 }
 
@@ -166,7 +166,7 @@ impl WithdrawalCommand {
                 IssuerCommand { asset, deposit_sequence, operation, reference: reference.clone() };
             Ok(sign_issuer_command(&*signer, chain_id, command))
         };
-        let report = submit_once(client, journal, sign).await?;
+        let report = submit_once(client, journal, None, sign).await?;
         let text = format!(
             "{verb} at height {}: {amount} atoms of asset {asset}, withdrawn by account {account}\n\
              Transaction {}",

@@ -6,8 +6,8 @@ use bexley_client::{
 };
 use bexley_terminal::output::Output;
 use bexley_types::{
-    AccountId, BlockHeight, Digest, IssuerCommand, IssuerOperation, OwnerOperation, SECOND_US,
-    Transaction, TransactionEffect, TransactionError,
+    AccountId, BlockHeight, Digest, IssuerCommand, IssuerOperation, LedgerTime, OwnerOperation,
+    SECOND_US, Transaction, TransactionEffect, TransactionError,
 };
 use clap::{Args, Subcommand};
 use serde::{Deserialize, Serialize};
@@ -151,6 +151,46 @@ fn has_same_deposit_terms(executed: &Transaction, deposit: &Transaction) -> bool
     get_terms(executed) == get_terms(deposit)
 }
 
+/// If `record` is a successful lock for less than `duration_s`, returns its account and its deadline.
+fn find_short_lock(record: &TransactionRecord, duration_s: u32) -> Option<(AccountId, LedgerTime)> {
+    let Transaction::Owner { command, .. } = &record.transaction else { return None };
+    let OwnerOperation::Lock { lock_deadline, .. } = command.operation else { return None };
+    let is_short =
+        lock_deadline.max(record.ledger_clock) < compute_min_deadline(record, duration_s);
+    (is_short && record.outcome.is_ok()).then_some((command.account, lock_deadline))
+}
+
+fn compute_min_deadline(record: &TransactionRecord, duration_s: u32) -> LedgerTime {
+    let duration_us = u64::from(duration_s) * SECOND_US;
+    record.ledger_clock.add_us(duration_us.saturating_sub(Trader::LOCK_DEADLINE_TOLERANCE_US))
+}
+
+/// A lock's deadline counts from its signing, so one that a repetition has sent may end too early.
+/// Raises it only with the nonce after the lock's, because a later command may have lowered it.
+async fn extend_late_lock(
+    client: &Client,
+    trader: &Trader,
+    record: &TransactionRecord,
+    duration_s: u32,
+) -> Result<()> {
+    let Some((account, first_deadline)) = find_short_lock(record, duration_s) else {
+        return Ok(());
+    };
+    let lock_deadline = record.ledger_clock.add_us(u64::from(duration_s) * SECOND_US);
+    let operation = OwnerOperation::SetLockDeadline { lock_deadline };
+    let extension = trader.sign_operation(operation, None).await?;
+    if let (Transaction::Owner { command: lock, .. }, Transaction::Owner { command, .. }) =
+        (&record.transaction, &extension)
+        && command.nonce == lock.nonce + 1
+        && first_deadline > client.get_ledger_time().add_us(Trader::LOCK_DEADLINE_TOLERANCE_US)
+        && !client.has_lock_deadline(account, lock_deadline).await?
+    {
+        let height = client.submit_transaction(extension).await?.height;
+        eprintln!("The lock executed late, so its deadline was raised at height {height}");
+    }
+    Ok(())
+}
+
 /// Fails if `record` is a successful lock, and the account's deadline is less than `duration_s`
 /// after it. Raising the deadline here would use a nonce that the caller may have assigned.
 async fn check_lock_duration(
@@ -158,16 +198,10 @@ async fn check_lock_duration(
     record: &TransactionRecord,
     duration_s: u32,
 ) -> Result<()> {
-    let min_duration_us =
-        (u64::from(duration_s) * SECOND_US).saturating_sub(Trader::LOCK_DEADLINE_TOLERANCE_US);
-    if let Transaction::Owner { command, .. } = &record.transaction
-        && let OwnerOperation::Lock { lock_deadline, .. } = command.operation
-        && let executed_duration_us = lock_deadline.get_us_since(record.ledger_clock)
-        && executed_duration_us < min_duration_us
-        && record.outcome.is_ok()
-    {
-        let min_deadline = record.ledger_clock.add_us(min_duration_us);
-        let has_deadline = (client.has_lock_deadline(command.account, min_deadline).await)
+    if let Some((account, lock_deadline)) = find_short_lock(record, duration_s) {
+        let executed_duration_us = lock_deadline.get_us_since(record.ledger_clock);
+        let min_deadline = compute_min_deadline(record, duration_s);
+        let has_deadline = (client.has_lock_deadline(account, min_deadline).await)
             .context(UNREAD_OUTCOME_MESSAGE)?;
         ensure!(
             has_deadline,
@@ -182,14 +216,17 @@ async fn check_lock_duration(
 }
 
 /// Sends a new nonce or `deposit_sequence` only if `journal` holds no transaction that may execute or has.
+/// `lock_owner` is the signer of a lock without a chosen nonce.
 pub async fn submit_once(
     client: &Client,
     mut journal: Journal,
+    lock_owner: Option<&Trader>,
     sign_transaction: impl AsyncFn() -> Result<Transaction>,
 ) -> Result<TransactionReport> {
     let expected_account = journal.deposit_account;
     let check_outcome = |outcome: &_| check_credited_account(expected_account, outcome);
     let (mut stage, mut foreign_digest) = (journal.read_stage(check_outcome)?, None);
+    let is_resumed = matches!(stage, Stage::Pending(_));
     loop {
         let pending = match std::mem::replace(&mut stage, TransactionStage::Unsigned) {
             Stage::Executed { height, outcome: (effect, digest) } => {
@@ -241,6 +278,11 @@ pub async fn submit_once(
         let deposit_account = journal.deposit_account.filter(|_| journal.has_fixed_sequence);
         let may_have_other_signer =
             journal.has_fixed_sequence && transaction.get_issuer_authorization().is_some();
+        let read_record = async |height| {
+            (client.find_sequence_consumer(&transaction, height).await)
+                .context(UNREAD_OUTCOME_MESSAGE)?
+                .with_context(|| format!("block {height} does not hold the payment's sequence"))
+        };
         // The block may hold a replaced attempt, or one with another expiry, deadline or key.
         if let Ok(FinalTransaction { height, .. })
         | Err(ClientError::TransactionFailed { height: Some(height), .. }) = outcome
@@ -249,13 +291,10 @@ pub async fn submit_once(
                 || (outcome.is_err() && deposit_account.is_some())
                 || (outcome.is_ok() && (lookup_digest != digest || may_have_other_signer)))
         {
-            let record = (client.find_sequence_consumer(&transaction, height).await)
-                .context(UNREAD_OUTCOME_MESSAGE)?
-                .with_context(|| format!("block {height} does not hold the payment's sequence"))?;
+            let record = read_record(height).await?;
             let is_same_lock =
                 lock_digest.is_some() && record.transaction.compute_lock_digest() == lock_digest;
             if is_same_lock
-                && record.transaction != transaction
                 && let Err(error) =
                     check_lock_duration(client, &record, journal.lock_duration_s).await
             {
@@ -286,6 +325,16 @@ pub async fn submit_once(
                     );
             }
         }
+        let mut duration_check = Ok(());
+        if let (Ok(FinalTransaction { height, .. }), Some(trader)) = (&outcome, lock_owner)
+            && is_own
+            && is_resumed
+        {
+            let record = read_record(*height).await?;
+            (extend_late_lock(client, trader, &record, journal.lock_duration_s).await)
+                .context("the funds are locked; repeat the same command to check their deadline")?;
+            duration_check = check_lock_duration(client, &record, journal.lock_duration_s).await;
+        }
         match outcome {
             Ok(transaction @ FinalTransaction { height, effect })
                 if is_own || journal.has_payment_id =>
@@ -298,7 +347,7 @@ pub async fn submit_once(
                 // If this write fails, a repetition still finds the pending transaction's outcome.
                 let stage = TransactionStage::Executed { height, outcome: (effect, digest) };
                 journal.write_stage(stage).ok();
-                check_outcome(&(effect, digest))?;
+                duration_check.and(check_outcome(&(effect, digest)))?;
                 return Ok(TransactionReport { transaction, digest });
             }
             // Another command's payment has used the nonce, so this one needs the next.

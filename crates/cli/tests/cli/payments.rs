@@ -2,9 +2,11 @@
 
 use std::{fs, process::Stdio};
 
-use bexley_client::{get_wall_time, sign_request};
+use bexley_client::{get_wall_time, sign_deposit, sign_request};
 use bexley_cluster::keys::load_signer;
-use bexley_types::{Request, SECOND_US, Timestamp};
+use bexley_types::{
+    AccountId, Amount, AssetId, Deposit, Request, SECOND_US, Timestamp, TransactionEffect,
+};
 use serde_json::{Value, json};
 
 use crate::support::{TestCluster, wait_until};
@@ -327,6 +329,51 @@ fn reports_a_repeated_lock_as_applied_only_if_the_deadline_covers_its_duration()
     wait_for_balance(&test, 990, 10);
 }
 
+/// Leaves the journal of a `lock --duration-s 7000` that executed 1,000 s after it was signed.
+fn execute_delayed_lock(test: &TestCluster, lock: &str) -> Value {
+    fs::remove_dir_all(test.get_path(".local")).unwrap();
+    let result = test.call(&format!("{lock} --duration-s 6000"));
+    edit_journals(test, |records| {
+        records.truncate(1);
+        records[0]["command"]["lock"]["duration_s"] = json!(7000);
+    });
+    result
+}
+
+#[test]
+fn a_resumed_lock_that_executed_late_gets_its_whole_duration() {
+    let test = start_with_account();
+    let lock = "account lock --asset 0 --amount 10 --key alice.key --idempotency-key a";
+    let first = execute_delayed_lock(&test, lock);
+    assert_eq!(test.call(&format!("{lock} --duration-s 7000")), first);
+    wait_until("the deadline is raised", || {
+        get_account(&test)["lock_deadline"].as_u64().unwrap() >= 7000 * SECOND_US
+    });
+    wait_for_balance(&test, 990, 10);
+}
+
+#[test]
+fn a_resumed_lock_does_not_undo_a_later_deadline() {
+    let test = start_with_account();
+    let lock = "account lock --asset 0 --amount 10 --key alice.key --idempotency-key a";
+    execute_delayed_lock(&test, lock);
+    test.call("account set-lock-deadline --key alice.key --duration-s 1000");
+    test.assert_call_failure(&format!("{lock} --duration-s 7000"), "do not lock again");
+    test.call(&format!("{lock} --duration-s 7000"));
+    wait_until("no further command has executed", || get_account(&test)["next_nonce"] == 2);
+}
+
+#[test]
+fn a_resumed_lock_with_a_nonce_fails_if_it_executed_late() {
+    let test = start_with_account();
+    let lock = "account lock --asset 0 --amount 10 --key alice.key --idempotency-key a --nonce 0";
+    execute_delayed_lock(&test, lock);
+    for _ in 0..2 {
+        test.assert_call_failure(&format!("{lock} --duration-s 7000"), "do not lock again");
+    }
+    wait_for_balance(&test, 990, 10);
+}
+
 #[test]
 fn distinguishes_deposits_of_one_sequence_by_their_reference() {
     let test = start_with_account();
@@ -413,6 +460,26 @@ fn repeats_a_deposit_by_its_sequence_on_another_machine_after_an_owner_key_chang
         test.assert_call_failure(&format!("{deposit} {terms}"), "already used");
     }
     assert_eq!(test.call(&format!("{deposit} --amount 5 --reference a")), first);
+}
+
+#[test]
+#[should_panic(expected = "the deposit credited another account")]
+fn a_deposit_credits_its_account_after_a_concurrent_owner_key_change() {
+    let test = start_with_account();
+    let account = AccountId(get_account(&test)["account"].as_u64().unwrap() as u32);
+    let owner_key = load_signer(&test.get_path("alice.key")).unwrap().get_public_key();
+    let issuer = load_signer(&test.get_path("net/keys/issuer.key")).unwrap();
+    let deposit = Deposit { asset: AssetId(0), deposit_sequence: 1, owner_key, amount: Amount(5) };
+    let transaction = sign_deposit(&*issuer, &test.cluster.genesis.compute_chain_id(), deposit);
+    test.create_key("new.key");
+    test.call("account set-owner-key --key alice.key --new-key new.key");
+    let submit =
+        async { Ok(test.cluster.connect_client().await?.submit_transaction(transaction).await?) };
+    let effect = bexley_terminal::block_on(submit).unwrap().effect;
+    assert!(
+        effect == TransactionEffect::Deposited { account },
+        "the deposit credited another account"
+    );
 }
 
 #[test]
