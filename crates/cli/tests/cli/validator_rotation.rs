@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use bexley_terminal::files::{read_json, replace_json_file};
 use serde_json::json;
 
 use crate::{
@@ -85,4 +86,34 @@ fn grows_and_shrinks_the_set_and_replaces_a_stuck_change() {
     wait_until("four validators vote", || list_voters(&test) == ["0", "1", "3", "4"]);
     test.place_order(0, "sell", 1);
     assert_eq!(test.buy_and_prove()["validator_epoch"], 2);
+}
+
+#[test]
+fn a_repetition_reports_the_change_that_began_after_a_timeout() {
+    let test = TestCluster::start("--standby-validators 4");
+    let time_out_rotation = |joining_indexes: [u32; 2], epoch: u32| {
+        let names = joining_indexes.map(|index| format!("validator-{index}"));
+        test.call(&format!("cluster stop --node {}", names.join(",")));
+        test.assert_call_failure("admin rotate-validators --timeout-s 0", "required members");
+        names.iter().for_each(|name| test.start_nodes(Some(name)));
+        wait_until("the epoch begins", || {
+            test.call("ledger");
+            let anchor = fs::read_to_string(test.cluster.open_anchor().path).unwrap_or("{}".into());
+            let anchor: serde_json::Value = serde_json::from_str(&anchor).unwrap();
+            anchor["handovers"].as_array().is_some_and(|it| it.len() == epoch as usize)
+        });
+    };
+    time_out_rotation([4, 5], 1);
+    let report = test.call("admin rotate-validators");
+    assert_eq!(
+        (&report["validator_epoch"], &report["added"][0]),
+        (&json!(1), &json!("validator-4"))
+    );
+    // Neither a reported change nor an expired record replaces a new change.
+    time_out_rotation([0, 1], 2);
+    let path = test.get_path("net/pending-validator-rotation.json");
+    let mut record: serde_json::Value = read_json(&path).unwrap();
+    record["recorded_at_us"] = json!(1);
+    replace_json_file(&path, &record).unwrap();
+    assert_eq!(test.call("admin rotate-validators")["validator_epoch"], 3);
 }

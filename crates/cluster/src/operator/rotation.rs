@@ -84,10 +84,6 @@ struct PendingRotation {
 }
 
 impl PendingRotation {
-    fn is_expired(&self) -> bool {
-        get_wall_time().0.abs_diff(self.recorded_at_us) > RECORD_LIFETIME_US
-    }
-
     fn is_resumable(&self, options: &RotationOptions, ledger: &LedgerView) -> bool {
         let active_set = (ledger.epochs.last())
             .filter(|epoch| epoch.status == EpochStatus::Active)
@@ -107,7 +103,7 @@ pub async fn rotate_matchers(
     let path = cluster.directory.join(PENDING_ROTATION_FILE);
     let pending = path.exists().then(|| read_json::<PendingRotation>(&path)).transpose()?;
     let pending = match pending.filter(|pending| pending.is_resumable(options, &ledger)) {
-        Some(pending) if pending.is_expired() => {
+        Some(pending) if is_record_expired(pending.recorded_at_us) => {
             // A late repetition must not discard the books, and a new request must not be skipped.
             if options.force && is_trading(cluster, &pending.set).await {
                 remove_record(&path)?;
@@ -132,7 +128,11 @@ pub async fn rotate_matchers(
     report
 }
 
-fn remove_record(path: &Path) -> Result<()> {
+pub(super) fn is_record_expired(recorded_at_us: u64) -> bool {
+    get_wall_time().0.abs_diff(recorded_at_us) > RECORD_LIFETIME_US
+}
+
+pub(super) fn remove_record(path: &Path) -> Result<()> {
     fs::remove_file(path).with_context(|| format!("cannot remove {}", path.display()))
 }
 

@@ -6,19 +6,26 @@ use std::{
 };
 
 use anyhow::{Result, bail, ensure};
-use bexley_client::Client;
+use bexley_client::{Client, get_wall_time};
 use bexley_crypto::{Committee, NativeCrypto, create_member};
 use bexley_node::NodeRole;
-use bexley_terminal::progress::create_spinner;
+use bexley_terminal::{
+    files::{read_json, replace_json_file},
+    progress::create_spinner,
+};
 use bexley_types::{Epoch, GovernanceOperation, Member, Tier, ValidatorChange, ValidatorSet};
 use clap::Parser;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
-use super::{NodeKeys, POLL_INTERVAL, execute_governance};
+use super::{
+    NodeKeys, POLL_INTERVAL, execute_governance,
+    rotation::{is_record_expired, remove_record},
+};
 use crate::{
     Cluster, NodeEntry, hosts::is_local_host, initial_data::install_initial_data, query_statuses,
 };
 
+const PENDING_ROTATION_FILE: &str = "pending-validator-rotation.json";
 /// How long the command waits for the last new members to vote, once their epoch has begun.
 const JOIN_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -41,11 +48,32 @@ impl Default for ValidatorRotationOptions {
     }
 }
 
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ValidatorRotationReport {
     pub validator_epoch: Epoch,
     pub added: Vec<String>,
     pub removed: Vec<String>,
+}
+
+/// A change whose outcome no command has reported yet.
+#[derive(Serialize, Deserialize)]
+struct PendingRotation {
+    add: Vec<String>,
+    remove: Vec<String>,
+    members: Vec<Member>,
+    report: ValidatorRotationReport,
+    /// The wall time of the proposal, or of the command's failure.
+    recorded_at_us: u64,
+}
+
+impl PendingRotation {
+    /// Returns whether `options` repeat this change, and it is in force.
+    fn is_completed(&self, options: &ValidatorRotationOptions, current: &Committee) -> bool {
+        (&self.add, &self.remove) == (&options.add, &options.remove)
+            && (self.report.validator_epoch, &self.members[..])
+                == (current.get_epoch(), current.get_members())
+            && !is_record_expired(self.recorded_at_us)
+    }
 }
 
 /// Returns once the new set has finalized a block.
@@ -55,6 +83,12 @@ pub async fn rotate_validators(
 ) -> Result<ValidatorRotationReport> {
     let client = cluster.connect_client().await?;
     let current = client.get_verifier().get_validators();
+    let path = cluster.directory.join(PENDING_ROTATION_FILE);
+    let pending = path.exists().then(|| read_json::<PendingRotation>(&path)).transpose()?;
+    if let Some(pending) = pending.filter(|pending| pending.is_completed(options, &current)) {
+        remove_record(&path)?;
+        return Ok(pending.report);
+    }
     let (added, removed) = select_nodes(cluster, &current, options)?;
     let epoch = current.get_epoch().next();
     let change = ValidatorChange {
@@ -68,23 +102,52 @@ pub async fn rotate_validators(
     let mut set =
         ValidatorSet { epoch: current.get_epoch(), members: current.get_members().into() };
     change.apply_to(&mut set)?;
-    execute_governance(cluster, &client, GovernanceOperation::ScheduleValidators(change)).await?;
+    let list_names = |nodes: &[&NodeEntry]| nodes.iter().map(|node| node.name.clone()).collect();
+    let pending = PendingRotation {
+        add: options.add.clone(),
+        remove: options.remove.clone(),
+        members: set.members,
+        report: ValidatorRotationReport {
+            validator_epoch: epoch,
+            added: list_names(&added),
+            removed: list_names(&removed),
+        },
+        recorded_at_us: get_wall_time().0,
+    };
+    replace_json_file(&path, &pending)?;
+    let timeout = Duration::from_secs(options.timeout_s);
+    if let Err(error) = execute_change(cluster, &client, change, &pending.members, timeout).await {
+        replace_json_file(
+            &path,
+            &PendingRotation { recorded_at_us: get_wall_time().0, ..pending },
+        )?;
+        return Err(error);
+    }
+    tokio::time::timeout(JOIN_TIMEOUT, wait_for_votes(cluster, added)).await.ok();
+    remove_record(&path)?;
+    Ok(pending.report)
+}
+
+/// Schedules `change`, and returns once `expected_members` are the validators.
+async fn execute_change(
+    cluster: &Cluster,
+    client: &Client,
+    change: ValidatorChange,
+    expected_members: &[Member],
+    timeout: Duration,
+) -> Result<()> {
+    let epoch = change.epoch;
+    execute_governance(cluster, client, GovernanceOperation::ScheduleValidators(change)).await?;
     let _spinner = create_spinner(format!("Waiting for validator epoch {epoch}"));
-    wait_for_validator_epoch(&client, epoch, Duration::from_secs(options.timeout_s)).await?;
-    cluster.open_anchor().store_anchor(&client);
+    wait_for_validator_epoch(client, epoch, timeout).await?;
+    cluster.open_anchor().store_anchor(client);
     let validators = client.get_verifier().get_validators();
     ensure!(
-        validators.get_members() == set.members,
+        validators.get_members() == expected_members,
         "another proposal has replaced the change: validator epoch {} has other members",
         validators.get_epoch()
     );
-    tokio::time::timeout(JOIN_TIMEOUT, wait_for_votes(cluster, added.clone())).await.ok();
-    let list_names = |nodes: &[&NodeEntry]| nodes.iter().map(|node| node.name.clone()).collect();
-    Ok(ValidatorRotationReport {
-        validator_epoch: epoch,
-        added: list_names(&added),
-        removed: list_names(&removed),
-    })
+    Ok(())
 }
 
 /// Returns the nodes to add and those to remove.
