@@ -2,15 +2,15 @@
 
 use std::{collections::HashMap, path::Path, sync::Arc};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use bexley_cluster::Cluster;
 use bexley_types::{
-    AssetId, Block, BlockHeight, Epoch, ExecutedTransaction, Resolution, ValidatorHandover,
-    Withdrawal, WithdrawalProof,
+    AssetId, Block, BlockHeight, Epoch, ExecutedTransaction, Resolution, TransactionEffect,
+    ValidatorHandover, Withdrawal, WithdrawalProof,
 };
 
 use super::table::{TableWriter, escape_formula, format_time};
-use crate::history::VerifiedChain;
+use crate::history::{VerifiedChain, load_genesis_ledger};
 
 const HEADER: &str = "withdrawal_sequence,height,account,asset,amount,destination,time,digest,\
                       payout_sequence,status,resolution_height,reference";
@@ -48,13 +48,17 @@ pub fn export_withdrawals(
     let mut table = TableWriter::create(path, HEADER)?;
     let mut chain = VerifiedChain::open(cluster, "Exporting withdrawals")?;
     let (mut rows, mut resolutions, mut withdrawal_sequence) = (Vec::new(), Resolutions::new(), 0);
-    let mut proofs = Vec::new();
+    let (mut proofs, mut last_listed_asset, mut max_withdrawn_asset) = (Vec::new(), None, None);
     while let Some(finalized) = chain.read_block()? {
         let block = &finalized.block;
         for (executed, index) in block.get_transactions().iter().zip(0..) {
+            if let Ok(TransactionEffect::AssetListed { asset }) = executed.outcome {
+                last_listed_asset = Some(asset);
+            }
             let Some(withdrawal) = executed.to_withdrawal() else { continue };
             withdrawal_sequence += 1;
             let Withdrawal { asset, payout_sequence, .. } = withdrawal;
+            max_withdrawn_asset = max_withdrawn_asset.max(Some(asset));
             if withdrawal_sequence <= filter.after_sequence
                 || filter.asset.is_some_and(|only| only != asset)
             {
@@ -76,6 +80,9 @@ pub fn export_withdrawals(
         record_resolutions(block, &mut resolutions);
     }
     chain.verify_finality()?;
+    if let Some(asset) = filter.asset.filter(|asset| Some(*asset) > max_withdrawn_asset) {
+        check_listing(cluster, asset, last_listed_asset)?;
+    }
     if let Some(handle_proof) = handle_proof {
         let handovers = chain.get_validators().get_handovers(Epoch(0));
         for (withdrawal_sequence, proof, epoch) in proofs {
@@ -84,6 +91,18 @@ pub fn export_withdrawals(
     }
     rows.into_iter().try_for_each(|row| write_row(&mut table, row, &resolutions))?;
     table.finish()
+}
+
+/// Assets are numbered in the order of their listing. Only the genesis snapshot has the first ones,
+/// and this export does not require it.
+fn check_listing(cluster: &Cluster, asset: AssetId, last_listed: Option<AssetId>) -> Result<()> {
+    let is_listed = match last_listed {
+        Some(last_listed) => asset <= last_listed,
+        None if !cluster.get_genesis_snapshot_path().exists() => return Ok(()),
+        None => usize::from(asset.0) < load_genesis_ledger(cluster)?.get_view().assets.len(),
+    };
+    ensure!(is_listed, "asset {asset} is not listed");
+    Ok(())
 }
 
 fn record_resolutions(block: &Block, resolutions: &mut Resolutions) {

@@ -153,10 +153,36 @@ fn a_failed_export_keeps_an_earlier_proof() {
     assert_eq!((metadata.mode() & 0o777, metadata.gid()), (0o640, group_id));
 }
 
+#[test]
+fn an_export_that_cannot_keep_the_owner_of_a_proof_keeps_its_group() {
+    let test = TestCluster::start("");
+    test.call("account withdraw --account 2 --asset 0 --amount 13 --destination bank");
+    let arguments = "withdrawals --proof-directory proofs";
+    wait_until("the archive has it", || export_rows(&test, arguments).len() == 1);
+    let (directory, path) = (test.get_path("proofs"), test.get_path("proofs/withdrawal-1.json"));
+    let own_group_id = path.metadata().unwrap().gid();
+    if chown(&path, Some(61_001), None).is_err() {
+        return eprintln!("skipped: only root can create the file of another user");
+    }
+    // A new file gets the directory's group, which the export must replace.
+    chown(&directory, None, Some(4242)).unwrap();
+    fs::set_permissions(&directory, fs::Permissions::from_mode(0o2770)).unwrap();
+    let mut command = std::process::Command::new("setpriv");
+    command.args(["--bounding-set=-chown", "--inh-caps=-chown", EXECUTABLE]);
+    command.args(format!("export {arguments} --output rows.csv --directory net").split(' '));
+    let output =
+        command.current_dir(test.get_path("")).env("HOME", test.get_path("")).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    let metadata = path.metadata().unwrap();
+    assert_eq!((metadata.uid(), metadata.gid()), (0, own_group_id));
+}
+
 fn check_proofs(test: &TestCluster) {
     let rows = export_rows(test, "withdrawals --after 1 --asset 0 --proof-directory proofs");
     assert_eq!(join_columns(&rows, 0..1), ["2"]);
     assert!(export_rows(test, "withdrawals --asset 1").is_empty());
+    test.assert_call_failure("export withdrawals --asset 3 --output none.csv", "3 is not listed");
+    assert!(!test.get_path("none.csv").exists());
     let verified = test.call("proof verify proofs/withdrawal-2.json");
     let fields = ["account", "amount", "destination", "payout_sequence", "digest"];
     assert_eq!(json!(fields.map(|name| &verified[name])), json!([2, "13", "bank", 2, rows[0][7]]));

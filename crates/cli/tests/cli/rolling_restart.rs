@@ -1,6 +1,12 @@
 //! Restarts under `bench` load: the rolling restart of `docs/operations.md`, and a crash.
 
-use std::{fs, thread, time::Duration};
+use std::{
+    fs,
+    io::{BufRead, BufReader, Write},
+    net::TcpListener,
+    thread,
+    time::Duration,
+};
 
 use serde_json::json;
 
@@ -112,4 +118,22 @@ fn restarts_every_node_under_load_with_no_failed_order() {
     let workspace: &Workspace = &test;
     run_under_load(&test, || run_script(workspace, &script));
     assert!(old_pid_files.iter().zip(read_pid_files()).all(|(old, new)| *old != new));
+}
+
+/// A node takes no token from a loopback address, so a mock stands for its metrics port.
+#[test]
+fn the_runbook_sends_the_metrics_token() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    let server = thread::spawn(move || {
+        let (mut stream, _) = listener.accept().unwrap();
+        let lines = BufReader::new(&stream).lines().map(Result::unwrap);
+        let headers: Vec<_> = lines.take_while(|line| !line.is_empty()).collect();
+        stream.write_all(b"HTTP/1.0 200 OK\r\n\r\n{\"is_voting\":true}").unwrap();
+        headers
+    });
+    let variables = format!("NODE=matcher-0 METRICS={address} METRICS_TOKEN=0123");
+    run_script(&Workspace::new(), &format!("sudo() {{ :; }}\n{variables}\n{ROLLING_RESTART}"));
+    let headers = server.join().unwrap();
+    assert!(headers.contains(&"Authorization: Bearer 0123".into()), "{headers:?}");
 }
