@@ -198,6 +198,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [cancel-blocked-without-validators](cancel-blocked-without-validators.md) | Matchers that restarted without validators answered no read |
 | [cancel-needs-validators-after-rotation](cancel-needs-validators-after-rotation.md) | After a rotation, a new client could not cancel without validators |
 | [cancel-refused-for-allowance](cancel-refused-for-allowance.md) | Admission refused requests that protect an account |
+| [candles-empty-for-nanosecond-times](candles-empty-for-nanosecond-times.md) | A query of candles in nanoseconds was empty |
 | [ccxt-user-stream-hangs-after-refusal](ccxt-user-stream-hangs-after-refusal.md) | ccxt's user stream hung after a refused subscription |
 | [certified-fill-absent-after-gateway-restart](certified-fill-absent-after-gateway-restart.md) | A restarted gateway denied a certified fill |
 | [changed-tests](changed-tests.md) | Independent checks of changed tests |
@@ -236,6 +237,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [equal-payments-merge-under-rules-1](equal-payments-merge-under-rules-1.md) | Equal payments of two clients merge under rules version 1 |
 | [executed-v1-withdrawal-reported-failed](executed-v1-withdrawal-reported-failed.md) | A repeated command could fail for an argument with which it had executed |
 | [expiring-key-blocks-owner-cancels](expiring-key-blocks-owner-cancels.md) | A trading key that became invalid in a failover blocked the owner's cancels |
+| [export-accepts-unlisted-asset](export-accepts-unlisted-asset.md) | `export withdrawals` accepted an unlisted asset |
 | [export-actions-skips-generation](export-actions-skips-generation.md) | `export actions` omitted a closed generation |
 | [export-ends-at-stale-archive](export-ends-at-stale-archive.md) | Audit and exports ended at a stale archive |
 | [export-fails-while-archive-syncs](export-fails-while-archive-syncs.md) | An export failed while the archive waited for a quorum |
@@ -303,6 +305,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [lookup-forgets-fills-after-repeated-ioc](lookup-forgets-fills-after-repeated-ioc.md) | A repeated `ioc` hid a filled order |
 | [lookup-hides-filled-order-after-retry](lookup-hides-filled-order-after-retry.md) | A lookup reported no order for one that had filled |
 | [lookup-ignores-unanswered-amend](lookup-ignores-unanswered-amend.md) | Python's lookup did not wait for an unanswered amend |
+| [lookup-ignores-unanswered-cancel-all](lookup-ignores-unanswered-cancel-all.md) | A lookup did not wait for an unanswered cancel-all |
 | [lookup-on-cut-off-gateway-denies-executed-request](lookup-on-cut-off-gateway-denies-executed-request.md) | A gateway that was just cut off denied an executed request |
 | [lookup-returns-earlier-order-with-reused-id](lookup-returns-earlier-order-with-reused-id.md) | After an unknown outcome, a lookup returned an earlier order with the same ID |
 | [lookup-trusts-retired-block](lookup-trusts-retired-block.md) | A lookup by digest trusted a block of retired validators |
@@ -342,6 +345,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [order-test-skips-filters](order-test-skips-filters.md) | `order/test` passed orders that violate filters |
 | [outcome-unknown-after-validator-change](outcome-unknown-after-validator-change.md) | A payment's outcome stayed unknown after a validator change |
 | [page-faults](page-faults.md) | Faults of the trading page |
+| [page-reports-executed-withdrawal-as-rate-limited](page-reports-executed-withdrawal-as-rate-limited.md) | The page reported an executed withdrawal as rate limited |
 | [page-shows-no-orders-in-matcher-outage](page-shows-no-orders-in-matcher-outage.md) | In a matcher outage, the page showed no open orders |
 | [partitioned-gateway-reports-healthy](partitioned-gateway-reports-healthy.md) | A gateway that was cut off from the validators reported itself healthy |
 | [partitioned-node-serves-old-reads](partitioned-node-serves-old-reads.md) | A node in a minority partition served old reads |
@@ -363,6 +367,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [python-find-transaction-reuses-deposit-sequence](python-find-transaction-reuses-deposit-sequence.md) | Python reused a `deposit_sequence` that a lookup had shown as used |
 | [python-forgets-unanswered-attempts](python-forgets-unanswered-attempts.md) | Python forgot a request's unanswered attempts |
 | [python-key-addition-fails-forever](python-key-addition-fails-forever.md) | Python could not add a key whose pending command had lost its nonce |
+| [python-lagging-lookup-drops-executed-payment](python-lagging-lookup-drops-executed-payment.md) | Python dropped a pending payment that had executed |
 | [python-lookup-forgets-unanswered-amend](python-lookup-forgets-unanswered-amend.md) | A lookup denied an order that an unanswered amend had filled |
 | [python-next-nonce-merges-equal-payments](python-next-nonce-merges-equal-payments.md) | Python took another payment for its own |
 | [python-nonce-repeat-gets-expiry](python-nonce-repeat-gets-expiry.md) | Python confused a payment by nonce with an equal pending one |
@@ -379,6 +384,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [python-subscription-failover-unknown-cursor](python-subscription-failover-unknown-cursor.md) | A failover ended Python's subscription |
 | [python-subscription-hangs-on-large-snapshot](python-subscription-hangs-on-large-snapshot.md) | Python's subscription hung on a large snapshot |
 | [python-unverified-time-and-validators](python-unverified-time-and-validators.md) | The Python client verified less than the SDK |
+| [python-wss-handshake-hangs-or-crashes](python-wss-handshake-hangs-or-crashes.md) | Python's WebSockets hung or crashed over TLS 1.3 |
 | [quote-market-order-blocks-cancels-in-backlog](quote-market-order-blocks-cancels-in-backlog.md) | A market order by `quoteOrderQty` made later cancels expire |
 | [raised-order-reports-overfill](raised-order-reports-overfill.md) | An order that another client raised showed more executed than ordered |
 | [read-error-deletes-open-segment](read-error-deletes-open-segment.md) | A read error at a start deleted the open segment |
@@ -400,10 +406,13 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [repeated-forced-rotation-discards-books](repeated-forced-rotation-discards-books.md) | Repeating an interrupted forced rotation discarded the books again |
 | [repeated-key-commands-report-failure](repeated-key-commands-report-failure.md) | A repeated key command denied a change that had succeeded |
 | [repeated-revocation-leaves-key-valid](repeated-revocation-leaves-key-valid.md) | A repeated revocation left the key valid |
+| [repeated-rotate-validators-changes-again](repeated-rotate-validators-changes-again.md) | A repeated `rotate-validators` made a second change |
+| [repeated-set-governors-reports-refusal](repeated-set-governors-reports-refusal.md) | A repeated proposal reported a refusal after the governors had changed |
 | [replayed-request-blocks-owner-key](replayed-request-blocks-owner-key.md) | A replayed request made a gateway refuse the owner's key |
 | [replays-stall-gateway](replays-stall-gateway.md) | Replays of many accounts' requests made other users' cancels through a gateway expire |
 | [reposted-request-refused-after-executing](reposted-request-refused-after-executing.md) | A gateway refused a request that had executed |
 | [reposted-transactions-time-out](reposted-transactions-time-out.md) | A burst of executed transactions got `outcome_unknown` |
+| [request-at-expiry-limit-executes-after-its-cancel](request-at-expiry-limit-executes-after-its-cancel.md) | An order with a lifetime of 60 s executed after its cancel |
 | [requote-cancel-expires-in-backlog](requote-cancel-expires-in-backlog.md) | In a settlement backlog, a requote's cancel expired |
 | [resend-cancels-newer-order](resend-cancels-newer-order.md) | The repair of a resent order cancelled a newer one |
 | [resend-lookups-expire-cancel](resend-lookups-expire-cancel.md) | Python's lookups let resent requests expire |
@@ -417,6 +426,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [restarted-follower-needs-matchers](restarted-follower-needs-matchers.md) | A follower that restarted without matchers served no settlement block |
 | [restarted-gateway-needs-matchers](restarted-gateway-needs-matchers.md) | A gateway that restarted without a matcher quorum served no account |
 | [restored-archive-replays-whole-store](restored-archive-replays-whole-store.md) | After a lost disk, an archive replayed its whole history store |
+| [resumed-lock-keeps-old-deadline](resumed-lock-keeps-old-deadline.md) | A resumed `account lock` ended too early |
 | [retired-archive-cannot-move](retired-archive-cannot-move.md) | A default archive could not move once it had left its committee |
 | [retired-archive-refuses-start](retired-archive-refuses-start.md) | A retired archive did not start without its old key |
 | [retired-order-log-archive-never-resyncs](retired-order-log-archive-never-resyncs.md) | A wiped order log archive that was no member never caught up |
@@ -453,6 +463,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [split-vote-after-clock-correction](split-vote-after-clock-correction.md) | Trading resumed a view timeout after the matchers' clocks were corrected |
 | [stale-confirmation-allows-pruning](stale-confirmation-allows-pruning.md) | Nodes pruned on confirmations of any age |
 | [stale-gateway-fails-executed-transaction](stale-gateway-fails-executed-transaction.md) | A lagging gateway failed an executed transaction |
+| [stale-gateway-lets-revoked-key-block-cancels](stale-gateway-lets-revoked-key-block-cancels.md) | A gateway that could not check two keys blocked cancels |
 | [stale-ledger-blocks-cancels](stale-ledger-blocks-cancels.md) | Held orders blocked cancels, and a state sync let orders through |
 | [stale-matcher-reports-end-the-log](stale-matcher-reports-end-the-log.md) | The old matchers ended their log for a set that had stopped |
 | [stale-readiness-halts-chain](stale-readiness-halts-chain.md) | Obsolete readiness reports handed the chain to a set that was gone |
@@ -481,6 +492,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [truncated-fill-log-served-as-ready](truncated-fill-log-served-as-ready.md) | A gateway was ready with a truncated fill log |
 | [truncated-object-hangs-mover](truncated-object-hangs-mover.md) | An object that was truncated during a read stopped the mover |
 | [unauthorized-keys-stall-gateway](unauthorized-keys-stall-gateway.md) | Generated keys made other users' cancels through a gateway expire |
+| [unknown-outcome-names-later-height](unknown-outcome-names-later-height.md) | An unknown outcome named a height after the transaction's block |
 | [unlisted-blocks-halt-chain](unlisted-blocks-halt-chain.md) | Blocks that every member lost to `EIO` halted a chain |
 | [unlisted-diverged-snapshot-stays](unlisted-diverged-snapshot-stays.md) | A state sync left an unlisted snapshot of the diverged state |
 | [unlock-claims-other-receipt](unlock-claims-other-receipt.md) | An unlock reported another unlock's receipt |
