@@ -258,6 +258,16 @@ def test_lookup_waits_for_an_unanswered_cancel_all(gateway, client, trader, mark
     assert client.get_order(0, 9).time_us == expires_at
 
 
+@pytest.mark.parametrize("action", [PLACE, bexley.Cancel(9, 0), bexley.CancelAll(), None])
+def test_read_includes_the_request_that_a_lookup_has_decided(gateway, client, trader, action):
+    if action:
+        lose_ack(gateway, client, trader.sign_actions([action]))
+    serve_order(gateway, client.get_log_time() + bexley.DAY_US, status="resting")
+    assert all(client.get_order(0, 9).order for _ in range(2))
+    parameters = gateway.list_calls("/accounts/0/orders/9")[-1]
+    assert parameters["min_log_height"] == ("9" if action else "0")
+
+
 def test_decided_attempt_does_not_affect_a_later_one(gateway, client, trader, monkeypatch):
     trader.submit_action(PLACE)
     for _ in range(2):

@@ -255,7 +255,13 @@ class Client:
             excluded = lookup if resolved and lookup.order and not resolved.order else None
             has_live_change = any(can_execute(it.request, lookup) for it in changes)
             may_change = has_live_change and (is_resting or excluded)
-            if resolved and not (may_change or unresolved.has_live_cancel_all(account, lookup)):
+            cancels = lookup.order and unresolved.list_cancel_alls(account, lookup.order.market)
+            may_cancel = is_resting and any(can_execute(it.request, lookup) for it in cancels or [])
+            if resolved and not (may_change or may_cancel):
+                if attempts or changes or cancels:
+                    # It replaces their acks, so later reads must include it.
+                    with self._counter_lock:
+                        self._min_log_height = max(self._min_log_height, lookup.sequence)
                 if excluded and attempts and attempts.requests:
                     self._check_unchanged(changes, attempts, lookup)
                 if not attempts or unresolved.record_decision(

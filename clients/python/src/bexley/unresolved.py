@@ -155,15 +155,14 @@ class UnresolvedRequests:
         changes = self._order_changes.get((account, client_order_id), OrderAttempts())
         return [signed for signed in changes.requests if signed.request in self]
 
-    def has_live_cancel_all(self, account: int, lookup: OrderLookup) -> bool:
-        """Returns whether an unresolved cancel-all can still remove the order of `lookup`."""
-        if not lookup.order or lookup.order.status != "resting":
-            return False
-        return any(
-            signed.request in self and can_execute(signed.request, lookup)
-            for market in (_ALL_MARKETS, lookup.order.market)
-            for signed in self._cancel_alls.get((account, market), OrderAttempts()).requests
-        )
+    def list_cancel_alls(self, account: int, market: int) -> list[SignedRequest]:
+        """Returns the unresolved requests that cancel all of the account's orders in `market`."""
+        return [
+            signed
+            for key in ((account, _ALL_MARKETS), (account, market))
+            for signed in self._cancel_alls.get(key, OrderAttempts()).requests
+            if signed.request in self
+        ]
 
     def remove_expired_changes(
         self, account: int, client_order_id: int, lookup: OrderLookup
