@@ -1,1 +1,1 @@
-"""A black-box fault test, written from the documentation alone."""
+"""A black-box fault test, written from the documentation."""

@@ -1,4 +1,5 @@
 //! Archives hold every block, and nothing is pruned before the first archive durably holds it.
+//! Once governance has replaced the archives, any honest archive suffices.
 //!
 //! The exceptions are a closed generation's blocks whose every honest copy is destroyed, and their
 //! ancestors in a sealed epoch, which an archive must refuse because nothing links them to the seal.
