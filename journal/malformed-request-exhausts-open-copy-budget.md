@@ -6,4 +6,6 @@
 - **Cause:** The node and the replica each counted a marked request before any check.
 - **Fix:** Only the replica counts, once the request has passed its checks and enters a batch.
 - **Limit:** All accounts share the 64 actions a second, so valid requests, or replays of them, can use them up while they keep coming.
+  `one_account_cannot_use_up_the_limit_on_open_copies` is an expected failure. A limit for each account was not built: alone it does not bound the disk's growth,
+  and as a part of the 64 it slows an honest account, while a few accounts still use up the whole.
 - **Test:** Cli `only_valid_requests_count_toward_the_limit_on_open_copies`.

@@ -19,3 +19,7 @@ order could leave it resting. A full fix needs a log entry that ends a request w
 A client with the key could instead sign a cancel under the order's `request_id`, which makes every copy a retry. That was not built: the submission
 task and a gateway hold no key, and every later lookup of that request would return the cancel's results as the order's. No order matches during the wait.
 `a_cancel_executes_behind_an_open_copy_that_no_block_takes` is an expected failure, with mock matchers.
+
+A restarted matcher could shorten [its wait](revoked-key-trades-beside-isolated-validator.md) if its last log block is 5 s newer than its last settlement block. That was
+not built. Lagging validator clocks give the same timestamps, and so do the blocks of a hold, so one isolated validator could again let a revoked key trade.
+It would also not help an order from the outage's start, whose cancel-all expired with the shorter wait too.

@@ -16,6 +16,6 @@
   A tester saw such cancel-alls expire after a stall of 6 s, which 0.3.1 survived; it failed at 8.5 s. The fix stays, because that refusal is reported, and a revoked key's trade is final.
   That exceeds the 4 s for which the SDK retries, so an order of the first second can end as `Refused`.
   A first version also counted the ledger as not ready during that wait, which deferred the storage of log blocks.
-- **Limit:** Validators that send nothing for longer count as down.
+- **Limit:** Validators that send nothing for longer count as down. `no_order_executes_while_the_validators_answer_over_5_s_after_a_stall` is an expected failure.
 - **Test:** Simulator `no_order_executes_while_resumed_matchers_read_old_settlement_blocks`, and the same with `_slowly`;
   `no_order_executes_while_resumed_matchers_reconnect_to_the_validators`.

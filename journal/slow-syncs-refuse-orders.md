@@ -22,7 +22,7 @@ follows, of about two blocks. Three bugs extended it:
 | Each log block after over 3 s counted as a stall, and started a new hold. With 3.3 s per sync, none of 60 simulated blocks held an order. | A matcher is not cut off while [f + 1 validators](revoked-key-trades-beside-isolated-validator.md) answer it. 51 to 56 of 60 blocks then did. | Simulator `orders_execute_while_every_sync_is_slow` |
 
 - **Cost:** A window that an overload left too small now recovers faster, so the next burst reaches the matcher sooner. That was not measured.
-- **Limit:** Slow syncs can still refuse orders, and so fail that CI test. The SDK gives up on orders after a hold of 2 s. A matcher also refuses what has
-  waited 1.5 s for its window, as the orders of a long stall do when blocks take seconds. Both refusals are retryable.
+- **Limit:** Slow syncs can still refuse orders, and so fail that CI test. The hold [no longer does](stale-ledger-looks-like-overload.md), but a matcher refuses what has
+  waited 1.5 s for its window, as the orders of a long stall do when blocks take seconds. That refusal is retryable.
   A matcher asks at most about 15 validators in 3 s, so in a large committee each log block that slow still starts a hold, if settlement is as slow.
 - **Rejected:** Measuring the block interval from fewer than four blocks would shorten the hold. Two stalls in a row would then let a revoked key trade.

@@ -10,5 +10,5 @@
   guess was a block that had reached only one matcher. Forwarding it to the leader was dropped, because that matcher's next term
   as leader already ends that case.
 - **Cost:** Orders can pause for 5 s at the start of a partition. A key that is revoked during one trades until it ends, or until
-  backpressure starts.
+  backpressure starts. `no_order_executes_on_an_old_ledger_in_a_partition_between_the_tiers` is an expected failure.
 - **Test:** Simulator `orders_execute_in_a_partition_that_let_some_announcements_pass`.

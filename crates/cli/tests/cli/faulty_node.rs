@@ -323,7 +323,7 @@ fn only_valid_requests_count_toward_the_limit_on_open_copies() {
             };
             let sign_unlocks = |action_count| trader.sign_actions(vec![UNLOCK; action_count]);
             let overloaded = Some(RequestError::Overloaded);
-            // A stale ledger or the limit itself also causes `Overloaded`, for a few seconds.
+            // The limit itself also causes `Overloaded`, for a few seconds.
             let find_lasting_refusal = async |action_count, is_forged| loop {
                 while find_refusal(sign_unlocks(1), false).await != overloaded {}
                 let mut signed = sign_unlocks(action_count);

@@ -659,12 +659,11 @@ async fn allowance_refusal_does_not_end_a_cancel_whose_order_is_retried() {
     limit_time(cancel).await.unwrap();
 }
 
-/// Matchers with a stale ledger answer like this.
 #[tokio::test]
 #[should_panic(expected = "the cancel expired behind the order")]
 async fn a_cancel_executes_behind_an_open_copy_that_no_block_takes() {
     let cluster = MockCluster::start().await;
-    let fault = Fault::RefusesOrders(RequestError::Overloaded);
+    let fault = Fault::HasStaleLedger;
     let (_client, cancel, _) = submit_cancel_behind_open_copy(&cluster, fault, 2 * SECOND_US).await;
     limit_time(cancel).await.expect("the cancel expired behind the order");
 }

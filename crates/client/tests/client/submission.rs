@@ -6,7 +6,8 @@ use bexley_client::{
 };
 use bexley_types::{
     AccountId, Action, ActionError, BookGeneration, ClientOrderId, Epoch, MarketId, RequestError,
-    Side, SignedRequest, Timestamp, client_protocol::Response,
+    Side, SignedRequest, Timestamp,
+    client_protocol::{CallError, Response},
 };
 use parking_lot::Mutex;
 
@@ -208,6 +209,34 @@ async fn an_outage_does_not_count_toward_the_refusal_of_an_order() {
     counts.wait_until(|(_, refusal_count)| refusal_count >= 2).await;
     cluster.set_fault(MATCHERS, Fault::None);
     limit_time(outcome).await.unwrap();
+}
+
+#[tokio::test]
+async fn retries_an_order_beyond_the_burst_duration_while_the_ledger_is_stale() {
+    let (cluster, counts) = (MockCluster::start().await, AttemptCounts::default());
+    let client = counts.connect(&cluster, Duration::from_secs(4)).await;
+    cluster.set_fault(MATCHERS, Fault::HasStaleLedger);
+    let outcome = client.submit_request(create_order_request(0));
+    // The delays before attempt 12 add up to over 6 s.
+    counts.wait_until(|(sent_count, _)| sent_count >= 12).await;
+    cluster.set_fault(MATCHERS, Fault::None);
+    limit_time(outcome).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_cancel_all_ends_the_orders_and_requotes_that_await_the_ledger() {
+    let cluster = MockCluster::start().await;
+    let client = AttemptCounts::default().connect(&cluster, Duration::MAX).await;
+    cluster.set_fault(MATCHERS, Fault::HasStaleLedger);
+    let cancel_all = Action::CancelAll { market: None };
+    let [order, mut requote, mut cancel] = [0, 1, 2].map(create_order_request);
+    requote.request.actions.insert(0, cancel_all);
+    cancel.request.actions = vec![cancel_all];
+    let [order, requote, cancel] = [order, requote, cancel].map(|it| client.submit_request(it));
+    limit_time(cancel).await.unwrap();
+    for outcome in [order.await, requote.await] {
+        assert_eq!(outcome, Err(SubmitError::Refused(RefusalReason::Call(CallError::Overloaded))));
+    }
 }
 
 #[tokio::test]

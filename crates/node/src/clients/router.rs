@@ -157,7 +157,10 @@ impl QueryRouter {
             if let Response::Status(status) = &mut response {
                 context.status.clear_ready_if_stalled(status);
             }
-            let wasted_cost = find_wasted_cost(&response, call.refusal_cost, call.acked_height);
+            let is_request =
+                matches!(call.destination, Destination::Connection { is_request: true, .. });
+            let wasted_cost =
+                find_wasted_cost(&response, is_request, call.refusal_cost, call.acked_height);
             call.destination.send_response(response, call.received_at, wasted_cost);
         }
     }

@@ -195,6 +195,7 @@ impl Throttle {
 /// the cause. An ack up to `acked_height`, the highest before the call arrived, is of a replay.
 pub(super) fn find_wasted_cost(
     response: &Response,
+    is_request: bool,
     cost: usize,
     acked_height: Option<BlockHeight>,
 ) -> Option<usize> {
@@ -207,7 +208,9 @@ pub(super) fn find_wasted_cost(
         Request(Ok(ack)) => Some(ack.log_height) <= acked_height,
         Request(Err(RequestError::AllowanceExceeded { .. })) => true,
         Request(Err(error)) => !error.is_retryable(),
-        Transaction { height: None, .. } | Error(CallError::Overloaded) => true,
+        Transaction { height: None, .. } => true,
+        // A request gets this error while the matcher's ledger is stale.
+        Error(CallError::Overloaded) => !is_request,
         _ => false,
     };
     is_wasted.then_some(cost)
@@ -321,7 +324,15 @@ mod tests {
             (Err(RequestError::InvalidSignature), Some(1_027)),
         ] {
             let response = Response::Request(result);
-            assert_eq!(find_wasted_cost(&response, 3, Some(BlockHeight(7))), expected);
+            assert_eq!(find_wasted_cost(&response, true, 3, Some(BlockHeight(7))), expected);
         }
+    }
+
+    #[test]
+    fn charges_a_refused_read_but_not_an_order_that_awaits_the_ledger() {
+        let response = Response::Error(CallError::Overloaded);
+        let costs =
+            [false, true].map(|is_request| find_wasted_cost(&response, is_request, 3, None));
+        assert_eq!(costs, [Some(3), None]);
     }
 }

@@ -48,8 +48,7 @@ impl Availability {
         request: &Request,
         has_open_copy: bool,
     ) -> Result<(), RequestError> {
-        let is_refused = (self.is_ledger_stale || (self.has_disk_pressure(now) && !has_open_copy))
-            && !request.is_cancel_only();
+        let is_refused = self.has_disk_pressure(now) && !has_open_copy && !request.is_cancel_only();
         self.refusal.or(is_refused.then_some(RequestError::Overloaded)).map_or(Ok(()), Err)
     }
 

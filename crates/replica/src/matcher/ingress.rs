@@ -4,7 +4,7 @@
 //! synced, and leaves in the same write. Those votes start the next proposal, so an earlier batch
 //! would be logged no sooner. See `journal/order-path-latency.md`.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, fmt::Display, sync::Arc};
 
 use bexley_ledger::AllowanceMultipliers;
 use bexley_matching::{PayloadResults, PayloadUsage};
@@ -48,6 +48,9 @@ const MAX_BATCH_REQUEST_COUNT: usize = 256;
 const MAX_CHECK_COUNT: usize = 4;
 /// The longest wait for a vote to travel with, in block intervals.
 const MAX_BATCH_DELAY_INTERVALS: u64 = 6;
+/// A client retries after this error until the request expires. `RequestError::Overloaded` would make it
+/// shrink its window and drop the orders that have waited, although a stale ledger is no sign of load.
+pub(super) const STALE_LEDGER_REFUSAL: Response = Response::Error(CallError::Overloaded);
 
 struct PendingBatch {
     batch: RequestBatch,
@@ -86,8 +89,12 @@ pub(super) struct Ingress {
 }
 
 pub(super) fn refuse_request(context: &mut Context<'_>, caller: Caller, error: RequestError) {
+    send_refusal(context, caller, Response::Request(Err(error)));
+}
+
+pub(super) fn send_refusal(context: &mut Context<'_>, caller: Caller, refusal: Response) {
     context.increment_counter("requests_refused_total", 1);
-    context.send_response(caller, Response::Request(Err(error)));
+    context.send_response(caller, refusal);
 }
 
 impl Ingress {
@@ -430,25 +437,34 @@ impl Ingress {
     pub fn abandon_held_orders(&mut self, context: &mut Context<'_>) {
         let held = self.pending.iter().find(|pending| has_orders(&pending.batch));
         if held.is_some_and(|held| context.is_due(held.created_at.add_us(MAX_HOLD_US))) {
-            self.refuse_all(context, RequestError::Overloaded);
+            self.abandon_requests(context, STALE_LEDGER_REFUSAL, "the matchers' ledger is stale");
         }
     }
 
-    /// Answers every request that has no result yet. One that is in a batch may still execute, so it
-    /// gets `Unavailable` and no refusal.
     pub fn refuse_all(&mut self, context: &mut Context<'_>, error: RequestError) {
+        self.abandon_requests(context, Response::Request(Err(error)), error);
+    }
+
+    /// Answers every request that has no result yet. One that is in a batch may still execute, so it
+    /// gets `Unavailable` with `cause`, and not `refusal`.
+    fn abandon_requests(
+        &mut self,
+        context: &mut Context<'_>,
+        refusal: Response,
+        cause: impl Display,
+    ) {
         self.send_answers(context);
         let deferred = self.deferred.take_requests();
         for waiting in self.admission.take_requests().chain(deferred).chain(self.arrivals.drain(..))
         {
-            refuse_request(context, waiting.caller, error);
+            send_refusal(context, waiting.caller, refusal.clone());
         }
         self.unsent_count = 0;
         // A later batch does not wait for these.
         self.batched = BatchedRequests::default();
         for pending in std::mem::take(&mut self.pending) {
             self.finish_work(context, pending.work);
-            let reason = format!("the request may still execute, but: {error}");
+            let reason = format!("the request may still execute, but: {cause}");
             let response = Response::Error(CallError::Unavailable { reason });
             for caller in pending.callers {
                 context.send_response(caller, response.clone());
@@ -459,7 +475,7 @@ impl Ingress {
 
 #[cfg(test)]
 mod tests {
-    use bexley_types::Action;
+    use bexley_types::{AccountId, Action};
 
     use super::*;
     use crate::{
@@ -476,6 +492,23 @@ mod tests {
         ingress.admission.released.resize_with(256, create_waiting);
         let request_count = ingress.take_next_batch(&mut fixture.create_context()).len();
         assert!((1..=MAX_BATCH_ACTION_COUNT / 256).contains(&request_count), "{request_count}");
+    }
+
+    #[test]
+    #[should_panic(expected = "account 1 has used up the limit of account 2")]
+    fn one_account_cannot_use_up_the_limit_on_open_copies() {
+        let (fixture, mut ingress) = (Fixture::new(), Ingress::new());
+        ingress.limit_open_copies(START);
+        let [first_result, second_result] = [(1, 256), (2, 1)].map(|(account, action_count)| {
+            let mut signed = sign_request(&fixture, vec![create_amend(0); action_count]);
+            signed.request.account = AccountId(account);
+            let caller = Caller { connection_id: account.into(), call_id: 0 };
+            let mut waiting = WaitingRequest::new(START, caller, signed);
+            waiting.has_open_copy = true;
+            ingress.record_as_batched(START, &waiting)
+        });
+        assert_eq!(first_result, Ok(()));
+        second_result.expect("account 1 has used up the limit of account 2");
     }
 
     #[test]

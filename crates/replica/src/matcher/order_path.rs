@@ -7,8 +7,12 @@ use bexley_types::{
 };
 
 use super::{
-    Matcher, application::OrderLogEvent, certifier::CertificateFormed, chains::Chains,
-    ingress::refuse_request, request_pool::CheckState,
+    Matcher,
+    application::OrderLogEvent,
+    certifier::CertificateFormed,
+    chains::Chains,
+    ingress::{STALE_LEDGER_REFUSAL, refuse_request, send_refusal},
+    request_pool::CheckState,
 };
 use crate::{
     Caller, MatcherMessage, PeerMessage, chain::Application, context::Context, role::create_status,
@@ -31,9 +35,12 @@ impl Matcher {
         if has_open_copy && self.availability.has_disk_pressure(context.now) {
             self.ingress.limit_open_copies(context.now);
         }
-        let result = (self.availability.check_request(context.now, &signed.request, has_open_copy))
-            .and_then(|()| self.ingress.add_request(context.now, caller, signed, predecessor_ids));
-        if let Err(error) = result {
+        let now = context.now;
+        if let Err(error) = self.availability.check_request(now, &signed.request, has_open_copy) {
+            refuse_request(context, caller, error);
+        } else if self.availability.is_ledger_stale() && !signed.request.is_cancel_only() {
+            send_refusal(context, caller, STALE_LEDGER_REFUSAL);
+        } else if let Err(error) = self.ingress.add_request(now, caller, signed, predecessor_ids) {
             refuse_request(context, caller, error);
         }
     }

@@ -53,6 +53,19 @@ fn no_order_executes_while_resumed_matchers_reconnect_to_the_validators() {
     check_matcher_stall(4, 0, 3 * SECOND_US);
 }
 
+/// The matchers cannot tell this from an outage of the validators.
+#[test]
+#[should_panic(expected = "an order executed on settlement_height")]
+fn no_order_executes_while_the_validators_answer_over_5_s_after_a_stall() {
+    check_matcher_stall(4, 0, 9 * SECOND_US);
+}
+
+#[test]
+#[should_panic(expected = "an order executed on settlement_height")]
+fn no_order_executes_on_an_old_ledger_in_a_partition_between_the_tiers() {
+    check_matcher_stall(0, 0, SECOND_US);
+}
+
 /// With a `reconnect_delay_us`, the validators are unreachable until that long after the pause.
 fn check_matcher_stall(paused_count: usize, backlog_interval_us: u64, reconnect_delay_us: u64) {
     run_script(false, |simulation| {
@@ -141,7 +154,10 @@ fn check_orders_await_the_ledger(simulation: &mut Simulation, paused_at: Timesta
             && simulation.compute_proposal_time(block.block.get_header()) > paused_at
             && block.payloads.iter().any(has_orders)
         {
-            assert!(ledger_height >= min_height, "{ledger_height} is below {min_height}");
+            assert!(
+                ledger_height >= min_height,
+                "an order executed on settlement_height {ledger_height}, below {min_height}"
+            );
             order_count += 1;
         }
         ledger_height = block.block.get_header().as_order_log().map(|it| it.settlement_height);
@@ -200,6 +216,47 @@ fn orders_execute_while_every_sync_is_slow() {
         simulation.advance_time(5 * SECOND_US);
         check_most_blocks_have_orders(simulation, first_height, last_height);
     });
+}
+
+/// The SDK drops the orders that have waited once it gets `RequestError::Overloaded`.
+#[test]
+fn a_stale_ledger_after_slow_syncs_is_not_reported_as_a_full_queue() {
+    run_script(false, |simulation| {
+        simulation.advance_time(2 * SECOND_US);
+        simulation.delay_syncs(&FIRST_SET, simulation.get_now_us() + 6 * SECOND_US);
+        for _ in 0..100 {
+            let order = simulation.create_order(MarketId(0), Side::Buy, 1);
+            let signed = simulation.sign_request(AccountId(1), vec![Action::Place(order)]);
+            simulation.send_query(Query::SubmitRequest(signed));
+            simulation.advance_time(STEP_US);
+        }
+        assert_eq!(simulation.coverage.get_count("client.overload_refusal"), 0);
+        assert!(simulation.coverage.get_count("client.stale_ledger_refusal") > 0);
+    });
+}
+
+/// Clients resend such a burst after a stall. It exceeds each matcher's window.
+#[test]
+#[should_panic(expected = "refusals with sync_us 1000000")]
+fn a_burst_of_orders_is_not_refused_while_syncs_take_1_s() {
+    for sync_us in [SECOND_US / 50, SECOND_US] {
+        run_script(false, |simulation| {
+            simulation.advance_time(2 * SECOND_US);
+            for step in 0..60 {
+                simulation.delay_syncs(&FIRST_SET, simulation.get_now_us() + sync_us);
+                for index in (0..200).filter(|_| step == 50) {
+                    let order = simulation.create_order(MarketId(0), Side::Buy, 1);
+                    let actions = vec![Action::Place(order); 64];
+                    let signed = simulation.sign_request(AccountId(1 + index % 3), actions);
+                    simulation.send_query(Query::SubmitRequest(signed));
+                }
+                simulation.advance_time(sync_us);
+            }
+            simulation.advance_time(2 * SECOND_US);
+            let refusal_count = simulation.coverage.get_count("client.overload_refusal");
+            assert!(refusal_count == 0, "{refusal_count} refusals with sync_us {sync_us}");
+        });
+    }
 }
 
 /// The matchers learn of later final blocks, and cannot fetch those before them.

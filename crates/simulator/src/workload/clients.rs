@@ -3,9 +3,9 @@
 use bexley_replica::{Caller, Input, Role};
 use bexley_types::{
     AccountId, Action, ActionError, Amount, AssetId, BlockHeight, ClientOrderId, Deposit, KeyLimit,
-    LedgerTime, MarketId, NewOrder, OwnerCommand, OwnerOperation, Request, RulesVersion,
-    SelfTradeMode, Side, SignedRequest, TimeInForce, TradingKey, Transaction,
-    client_protocol::{AccountSelector, Query, Response},
+    LedgerTime, MarketId, NewOrder, OwnerCommand, OwnerOperation, Request, RequestError,
+    RulesVersion, SelfTradeMode, Side, SignedRequest, TimeInForce, TradingKey, Transaction,
+    client_protocol::{AccountSelector, CallError, Query, Response},
 };
 
 use super::{FIRST_TRADER_ACCOUNT, probe::Probe};
@@ -122,6 +122,12 @@ impl Simulation {
                 | Response::Transaction { height: Some(height), .. },
             ) => {
                 clients.seen_height = clients.seen_height.max(height);
+            }
+            (Query::SubmitRequest(_), Response::Request(Err(RequestError::Overloaded))) => {
+                self.coverage.record_path("client.overload_refusal");
+            }
+            (Query::SubmitRequest(_), Response::Error(CallError::Overloaded)) => {
+                self.coverage.record_path("client.stale_ledger_refusal");
             }
             (_, Response::BalanceProof(_)) => self.coverage.record_path("client.balance_proof"),
             _ => {}

@@ -39,6 +39,8 @@ pub enum Fault {
     RejectsZeroKey,
     /// Refuses every request but a cancel. `SettlementBacklog` also spares one that includes a cancel.
     RefusesOrders(RequestError),
+    /// Answers every request but a cancel as a matcher with a stale ledger does.
+    HasStaleLedger,
     /// Refuses the first attempt of each request whose ID is a multiple of 50.
     RefusesSomeOnce(RequestError),
     /// Takes request 0, whose execution fails the first time.
@@ -287,6 +289,12 @@ impl ClusterState {
         Some(match query {
             Query::GetStatus => Response::Status(self.get_status(node).into()),
             _ if self.faults[node] == Fault::IgnoresCalls => return None,
+            Query::SubmitRequest(signed) | Query::SubmitRequestAfter { signed, .. }
+                if self.faults[node] == Fault::HasStaleLedger
+                    && !signed.request.is_cancel_only() =>
+            {
+                Response::Error(CallError::Overloaded)
+            }
             Query::SubmitRequest(signed) => {
                 Response::Request(self.execute_request(node, &signed.request, &[]))
             }
