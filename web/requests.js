@@ -56,7 +56,8 @@ export async function submitAction(signer, action, clientOrderId, onRetry) {
     const ack = await relayBytes("requests", signedRequest, timeout).catch((error) => {
       if (!REFUSAL_CODES.includes(getErrorCode(error) ?? "")) return;
       // The refusal of a later copy says nothing about an earlier one.
-      if (isFirstAttempt) throw error;
+      // The gateway's own limit may have refused a copy that the browser resent by itself.
+      if (isFirstAttempt && (error.code !== "rate_limited" || error.reason)) throw error;
       isExpired ||= error.reason === "expired" || error.code === "request_refused";
       refusal ||= ` (${getErrorMessage(error)})`;
     });

@@ -38,6 +38,17 @@ test("looks an order up if every retry is refused", async (context) => {
   assert.equal(cluster.countOpenOrders(trader), 1);
 });
 
+test("reports an order whose resend by the browser is rate limited", async (context) => {
+  const { trader, tab, page } = await cluster.openTraderTab(context);
+  const refusal = { status: 429, json: { code: "rate_limited", reason: null, message: "retry" } };
+  await page.route(RELAY, (route) => route.fetch().then(() => route.fulfill(refusal)), {
+    times: 1,
+  });
+  await tab.placeOrder();
+  await tab.waitForText("#ticket-result:not(.failure)", "1.000 resting");
+  assert.equal(cluster.countOpenOrders(trader), 1);
+});
+
 test("reports an order and a cancel that never reached the gateway", async (context) => {
   const { trader, tab, page } = await cluster.openTraderTab(context);
   cluster.placeOrder(trader.account, "buy", 1);
@@ -50,7 +61,8 @@ test("reports an order and a cancel that never reached the gateway", async (cont
 
 test("shows why the gateway refused an order", async (context) => {
   const { tab, page } = await cluster.openTraderTab(context);
-  const json = { code: "rate_limited", message: "the account is above its allowance" };
+  const message = "the account is above its allowance";
+  const json = { code: "rate_limited", reason: "allowance_exceeded", message };
   await page.route(RELAY, (route) => route.fulfill({ status: 429, json }));
   await tab.placeOrder();
   await tab.waitForText("#ticket-result.failure", json.message);
