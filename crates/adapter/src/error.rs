@@ -61,7 +61,6 @@ pub enum Code {
     BadSymbol = -1121,
     InvalidSymbolStatus = -1122,
     InvalidListenKey = -1125,
-    LookupTooLong = -1127,
     BadParameterCombination = -1128,
     InvalidParameter = -1130,
     InvalidJson = -1135,

@@ -10,7 +10,7 @@ use bexley_types::{BookGeneration, MarketId};
 
 use crate::{
     catalog::Listing,
-    error::{ApiError, ApiResult, Code},
+    error::ApiResult,
     gateway::GatewayClient,
     orders::OrderRecord,
     parameters::{MAX_LIMIT, Parameters},
@@ -18,7 +18,6 @@ use crate::{
 };
 
 const FILL_SEQUENCE_BITS: u32 = 40;
-const MAX_GENERATION_COUNT: usize = 100;
 const ALL_TRADE_IDS: [u64; 2] = [0, u64::MAX];
 const START_CURSOR: &str = "&after=start";
 
@@ -297,8 +296,7 @@ impl MarketSearch<'_> {
     /// Returns the first and the last trade ID of each segment, newest first.
     async fn list_segments(&self) -> ApiResult<Vec<[u64; 2]>> {
         let (mut segments, mut newest) = (vec![ALL_TRADE_IDS], self.get_adjacent_fill("").await?);
-        for _ in 0..MAX_GENERATION_COUNT {
-            let Some(fill) = newest.filter(|fill| fill.id.0.book_generation.0 > 0) else { break };
+        while let Some(fill) = newest.filter(|fill| fill.id.0.book_generation.0 > 0) {
             let first_id = FillId(bexley_types::FillId { fill_sequence: 1, ..fill.id.0 });
             let first = match self.get_fill(first_id).await {
                 Err(error) if error.gateway_code == Some(ErrorCode::FillPruned) => break,
@@ -322,7 +320,7 @@ impl MarketSearch<'_> {
     ) -> ApiResult<Option<FillId>> {
         let mut cursor = String::new();
         // Each iteration searches one book generation, newest first.
-        for _ in 0..MAX_GENERATION_COUNT {
+        loop {
             let Some(newest) = self.get_adjacent_fill(&cursor).await? else { return Ok(None) };
             if is_in_prefix(&newest) {
                 return Ok(Some(newest.id));
@@ -347,6 +345,5 @@ impl MarketSearch<'_> {
             }
             cursor = format!("&before={}", create_id(1));
         }
-        Err(ApiError::new(Code::LookupTooLong, "The lookup spans too many book generations."))
     }
 }

@@ -340,6 +340,16 @@ async fn trades_are_found_by_time_after_closures_have_reset_the_log_time() {
 }
 
 #[tokio::test]
+async fn a_reset_of_the_log_time_before_100_closures_hides_no_trade() {
+    // Generation 0 has the latest times.
+    let times_us = Vec::from_iter([1_000, 1_001, 1_002].into_iter().chain(1..=3 * 102));
+    let gateway = start_gateway_with_generations(times_us.leak()).await;
+    let query = TradeQuery { start_time_us: Some(1_000), limit: 9, ..TradeQuery::default() };
+    let fills = query.list_fills(&gateway).await.unwrap();
+    assert_eq!(Vec::from_iter(fills.iter().map(|fill| fill.time_us.0)), [1_000, 1_001, 1_002]);
+}
+
+#[tokio::test]
 async fn stream_accepts_a_large_frame() {
     let send_frame = async |upgrade: WebSocketUpgrade| {
         upgrade.on_upgrade(async |mut socket| {

@@ -30,6 +30,8 @@ use crate::{
 
 const FORMAT_VERSION: u32 = 2;
 const IDENTITY_KEY: &str = "identity";
+/// Whether each renumbered order with trades has its `format_upgrade_key`.
+const HAS_UPGRADED_IDS_KEY: &str = "has_upgraded_order_ids";
 /// JavaScript rounds a larger number.
 const MAX_ORDER_ID: u64 = (1 << 53) - 1;
 
@@ -77,7 +79,12 @@ impl Database {
         let mut batch = tables.start_batch();
         match tables.find_metadata::<String>(IDENTITY_KEY)? {
             None => {}
-            Some(stored) if stored == identity => return Ok(tables),
+            Some(stored) if stored == identity => {
+                if tables.find_metadata(HAS_UPGRADED_IDS_KEY)? == Some(true) {
+                    return Ok(tables);
+                }
+                batch.restore_upgraded_ids()?;
+            }
             Some(stored) if stored == first_identity => batch.upgrade_records()?,
             Some(stored) => {
                 let message = format!("it holds {stored}; expected {identity}");
@@ -85,6 +92,7 @@ impl Database {
             }
         }
         batch.set_metadata(IDENTITY_KEY, &identity);
+        batch.set_metadata(HAS_UPGRADED_IDS_KEY, &true);
         batch.commit();
         Ok(tables)
     }
@@ -263,6 +271,21 @@ impl Batch<'_> {
     pub fn commit(self) {
         let result = self.tables.batches.commit_batch(self.writes);
         result.unwrap_or_else(|error| exit_on_failure(&self.tables.path, error))
+    }
+
+    /// An earlier release's `upgrade_records` stored no `format_upgrade_key`. Of the orders with a
+    /// new ID, only those that it renumbered have a trade without an index entry.
+    fn restore_upgraded_ids(&mut self) -> ApiResult<()> {
+        for record in self.tables.iter_all_records() {
+            let record = record?;
+            if record.native_id > MAX_ORDER_ID
+                && let Some((trade_id, _)) = record.totals.trade_ids
+                && self.tables.find_trade_order_id(record.key.0, trade_id)?.is_none()
+            {
+                self.set_metadata(&format_upgrade_key(record.get_native_key()), &record.key.1);
+            }
+        }
+        Ok(())
     }
 
     fn upgrade_records(&mut self) -> ApiResult<()> {

@@ -277,6 +277,19 @@ fn only_an_order_from_before_the_start_keeps_an_id_that_is_a_past_time() {
     assert_eq!(native_ids, [past_id - 1, past_id, past_id - 2]);
 }
 
+/// A known issue: see `journal/command-order-gets-past-order-id.md`.
+#[test]
+#[should_panic(expected = "the new order precedes the last orderId")]
+fn an_order_from_while_no_adapter_ran_gets_a_new_order_id() {
+    let directory = tempfile::tempdir().unwrap();
+    let open_store = || OrderStore::open(directory.path(), "chain", ACCOUNT).unwrap();
+    let last_id = open_store().insert_order(create_placement()).unwrap().key.1;
+    let (store, native_id) = (open_store(), last_id - 1_000_000_000);
+    store.apply_view(&create_view(native_id, "resting", 0), (1, 0), 1_000).unwrap();
+    let order_id = store.find_record((0, native_id)).unwrap().unwrap().key.1;
+    assert!(order_id > last_id, "the new order precedes the last orderId");
+}
+
 #[test]
 fn times_are_those_of_the_order_log() {
     let fixture = Fixture::new();
@@ -329,6 +342,28 @@ fn format_1_is_upgraded() {
         store.apply_view(&view, (log_height, 0), 10_000).unwrap();
     }
     assert_eq!(store.iter_records(0, 0..=u64::MAX).count(), 4);
+    assert_eq!(store.get_fill_order_id(&fill).unwrap(), order_id);
+}
+
+#[test]
+fn an_order_that_an_earlier_release_renumbered_keeps_its_trades() {
+    let directory = tempfile::tempdir().unwrap();
+    let (fill, order_id) = (create_fill(NATIVE_ID, 1, 5, "settled"), 7);
+    let mut renumbered = OrderRecord::new((0, order_id), NATIVE_ID, 1);
+    renumbered.apply_final_fill(&fill);
+    // A later order has the same native ID, and an index of its trades.
+    let mut later = OrderRecord::new((0, order_id + 1), NATIVE_ID, 2);
+    later.apply_final_fill(&create_fill(NATIVE_ID, 2, 5, "settled"));
+    let store = OrderStore::open(directory.path(), "chain", ACCOUNT).unwrap();
+    for record in [&renumbered, &later] {
+        let mut batch = store.database.start_batch();
+        batch.set_record(None, record).unwrap();
+        batch.set_trade_order(later.key, 2);
+        batch.commit();
+    }
+    store.set_metadata("has_upgraded_order_ids", &false);
+    drop(store);
+    let store = OrderStore::open(directory.path(), "chain", ACCOUNT).unwrap();
     assert_eq!(store.get_fill_order_id(&fill).unwrap(), order_id);
 }
 
