@@ -61,4 +61,6 @@ In one of the last two failures, the task refused orders more slowly than `bench
 requests. `bench` sets no `max_pending_request_count`. In the other, single steps of the task took 4 and 7 s.
 
 A cancel that passes the channel needs the index of conflicting orders on the callers' side, behind a lock that every request takes. That was not built.
+Atomic counters per account would need no lock, but they help only an account without an order in the channel. That would pass the test below, and leave the
+busy accounts of these runs blocked. Counters per order would need a table for 800,000 entries in each client. Both were analysed, not built.
 `a_cancel_passes_unrelated_orders_in_the_submission_channel` is an expected failure.

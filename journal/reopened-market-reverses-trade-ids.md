@@ -18,5 +18,7 @@
   are expected failures.
 - **Also analysed, not built:** From the 33rd run on, a step of 2^40 would ascend too, because generations never descend. That adds fewer than 256 runs, so it only
   moves the limit. And the fills cannot tell 33 changes from two markets that were open together, whose released IDs it would change.
+- **Also analysed, not built:** Archives still hold the blocks of deleted fills. Reading them would order the runs of one second, but the adapter could then
+  number no trade while the archives are down.
 - **Also checked:** The IDs ascended in one run with a forced closure and two changes of the market, and an expired fill starts no run.
 - **Tests:** `test_trade_ids_ascend_after_a_market_is_reopened`, and those in `crates/adapter/src/trade_ids/tests.rs`.

@@ -17,5 +17,12 @@
 - **Also analysed, not built:** A request with the later one's `request_id` and a harmless action would stop the old gateway's copy for good. But the client
   must then sign the later request anew. If it fails in between, it has destroyed a cancel. And whoever resends the original bytes gets the harmless
   action's result, although the order executed under another ID.
+- **Failed attempt: resend only an account's last request.** That excludes this race, but ten tests of resends then fail. And on a real cluster, a paused
+  old gateway then placed its copy of the order after the resent cancel-all, which resending both prevents. The client cannot tell whether the old gateway
+  will relay the order or only the cancel, so neither choice is safe.
+- **Failed attempt: a harmless action under the earlier request's ID.** In the same run, that stopped the old copy. But every failover would then destroy all
+  of an account's unanswered requests but the last, and the order's own bytes got the result `order_not_resting`.
+- **Why a withdrawal does not help:** The old gateway [ends the refused orders of a closed connection](old-gateway-places-resent-order-after-cancel-all.md). To close this race, it would have to
+  end the cancels too, which a client that has crashed never resends. It cannot recall an attempt in flight either.
 - **Later bug:** A model tester showed that a stream forgot a request once it had any answer, even one that left the outcome unknown. Its resend then passed
   an acked cancel-all. The stream now keeps such a request until it expires (`test_request_with_an_unknown_outcome_does_not_follow_a_later_one`).
