@@ -373,6 +373,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [python-nonce-repeat-gets-expiry](python-nonce-repeat-gets-expiry.md) | Python confused a payment by nonce with an equal pending one |
 | [python-order-stream-stale-generation](python-order-stream-stale-generation.md) | Python's order stream stayed in an ended generation |
 | [python-proxy-json-error-hides-order](python-proxy-json-error-hides-order.md) | Python took a proxy's error for the gateway's |
+| [python-read-goes-back-after-get-order](python-read-goes-back-after-get-order.md) | Python's reads lost an order that its lookup had found |
 | [python-refuses-new-owner-key](python-refuses-new-owner-key.md) | Python refused a new owner key |
 | [python-repeated-nonce-pays-twice](python-repeated-nonce-pays-twice.md) | Python could sign other bytes for a repeated call with a nonce |
 | [python-repeated-revocation-reports-failure](python-repeated-revocation-reports-failure.md) | An executed revocation was reported as failed after two unknown outcomes |
@@ -465,6 +466,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [stale-gateway-fails-executed-transaction](stale-gateway-fails-executed-transaction.md) | A lagging gateway failed an executed transaction |
 | [stale-gateway-lets-revoked-key-block-cancels](stale-gateway-lets-revoked-key-block-cancels.md) | A gateway that could not check two keys blocked cancels |
 | [stale-ledger-blocks-cancels](stale-ledger-blocks-cancels.md) | Held orders blocked cancels, and a state sync let orders through |
+| [stale-ledger-looks-like-overload](stale-ledger-looks-like-overload.md) | After a stall, the SDK dropped orders as in an overload |
 | [stale-matcher-reports-end-the-log](stale-matcher-reports-end-the-log.md) | The old matchers ended their log for a set that had stopped |
 | [stale-readiness-halts-chain](stale-readiness-halts-chain.md) | Obsolete readiness reports handed the chain to a set that was gone |
 | [stalled-download-blocks-replay](stalled-download-blocks-replay.md) | A stalled snapshot download kept a node from replaying blocks |

@@ -118,4 +118,4 @@ A third run, on 0.3.1 before its last fixes, had its data on tmpfs, and the matc
 unchanged, and **passed**: 200,582 receipts were in flight at the seal, and all 753,858 orders got an ack.
 
 A fourth run, on 0.3.2 and an otherwise idle machine, had its data on the disk and no raised priority. It **failed** the same check: 75 of 861,081 orders got
-`Overloaded`, all in one second. Every receipt settled once, and the audit passed. The cause was not examined.
+`Overloaded`, all in one second. Every receipt settled once, and the audit passed. [A later run](stale-ledger-looks-like-overload.md) showed two causes.
