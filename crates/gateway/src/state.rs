@@ -63,6 +63,20 @@ pub fn describe_unindexed_transactions(height: BlockHeight) -> ApiError {
     ApiError::new(ErrorCode::Syncing, format!("transactions up to height {height} are not indexed"))
 }
 
+async fn wait_for_height(
+    min_height: BlockHeight,
+    get_height: impl Fn() -> BlockHeight,
+) -> ApiResult<()> {
+    let deadline = Instant::now() + CATCH_UP_TIMEOUT;
+    while get_height() < min_height {
+        if Instant::now() >= deadline {
+            return Err(CallError::Behind { height: get_height() }.into());
+        }
+        sleep(CATCH_UP_POLL_INTERVAL).await;
+    }
+    Ok(())
+}
+
 impl GatewayState {
     pub async fn query(&self, query: Query) -> ApiResult<Response> {
         let deadline = Instant::now() + CATCH_UP_TIMEOUT;
@@ -86,7 +100,7 @@ impl GatewayState {
             let reached_height = position.map(|log| log.settlement_height).unwrap_or_default();
             if reached_height >= height
                 || self.backend.get_staleness().is_log_stale
-                || self.feeds.is_log_ledger_stalled.load(Relaxed)
+                || *self.feeds.stalled_log_ledger_height.lock() == Some(reached_height)
             {
                 return Ok(());
             } else if Instant::now() >= deadline {
@@ -214,9 +228,30 @@ impl GatewayState {
         }
     }
 
-    /// Returns `not_found` only if the gateway's data is current.
+    /// Returns `not_found` only if the follower is current. For the index, see `find_indexed_item`.
     pub fn describe_missing(&self, subject: impl std::fmt::Display) -> ApiError {
         self.check_settlement_current().err().unwrap_or_else(|| ApiError::for_missing(subject))
+    }
+
+    /// Waits until the index has staged every block that a current follower has now.
+    pub async fn wait_for_current_index(&self) -> ApiResult<()> {
+        // The check precedes the height, which may be old until the follower is current.
+        self.check_settlement_current()?;
+        let min_height = self.backend.get_status().settlement.height;
+        wait_for_height(min_height, || self.index.get_staged_height()).await
+    }
+
+    /// Returns `None` only if `find_item` misses in a current index. A follower that catches up is
+    /// current before its index is.
+    pub async fn find_indexed_item<T, F: Future<Output = ApiResult<Option<T>>>>(
+        &self,
+        find_item: impl Fn() -> F,
+    ) -> ApiResult<Option<T>> {
+        if let Some(item) = find_item().await? {
+            return Ok(Some(item));
+        }
+        self.wait_for_current_index().await?;
+        find_item().await
     }
 
     pub fn check_index_synced(&self) -> ApiResult<()> {
@@ -243,14 +278,7 @@ impl GatewayState {
             return Err(describe_unindexed_transactions(height));
         }
         let min_height = min_height.max(self.index.get_staged_height());
-        let deadline = Instant::now() + CATCH_UP_TIMEOUT;
-        while self.index.get_height() < min_height {
-            if Instant::now() >= deadline {
-                return Err(CallError::Behind { height: self.index.get_height() }.into());
-            }
-            sleep(CATCH_UP_POLL_INTERVAL).await;
-        }
-        Ok(())
+        wait_for_height(min_height, || self.index.get_height()).await
     }
 
     /// Waits until the index has every item before `cursor`, which another gateway may have given.

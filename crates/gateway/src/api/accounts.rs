@@ -147,8 +147,12 @@ pub async fn list_open_orders(
     state.check_log_current()?;
     let (account, max_count) = (AccountId(account), check_optional_limit(limit)?);
     let (position, view) = state.get_trading_account(account, to_height(min_log_height)).await?;
-    let view = view.ok_or_else(|| state.describe_missing(format!("account {account}")))?;
-    let (weight, mut orders) = (weigh_orders(view.open_orders.len()), view.open_orders);
+    if view.is_none() {
+        // The ledger may have an account that the matchers' copy still lacks.
+        read_ledger_account(&state, AccountSelector::Id(account), BlockHeight(0)).await?;
+    }
+    let mut orders = view.map_or_else(Vec::new, |view| view.open_orders);
+    let weight = weigh_orders(orders.len());
     if after.is_some() || limit.is_some() {
         orders.retain(|view| after.is_none_or(|id| view.order.client_order_id.0 > id.0));
         orders.sort_unstable_by_key(|view| view.order.client_order_id);

@@ -168,7 +168,8 @@ pub async fn get_block(
     State(state): State<SharedState>,
     Path(Uint64(height)): Path<Uint64>,
 ) -> JsonResult<Block> {
-    let record = state.read_index(move |index| index.find_block(BlockHeight(height))).await?;
+    let find_block = || state.read_index(move |index| index.find_block(BlockHeight(height)));
+    let record = state.find_indexed_item(find_block).await?;
     let record = record.ok_or_else(|| state.describe_missing(format!("block {height}")))?;
     let finalized = state.read_block(record.height).await?;
     let header = finalized.block.get_header();

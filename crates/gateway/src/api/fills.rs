@@ -163,10 +163,13 @@ pub async fn get_fill(
     State(state): State<SharedState>,
     Path(id): Path<FillId>,
 ) -> JsonResult<Fill> {
-    let certified = state.feeds.fills.list_certified(1, |record| record.id == id.0).pop();
-    if let Some(record) = find_final_fill(&state, id).await? {
-        return Ok(Json((&record).into()));
-    }
-    state.check_ledger_current()?;
-    Ok(Json((&certified.ok_or_else(|| state.describe_missing(format!("fill {id}")))?).into()))
+    let find_fill = || async {
+        let certified = state.feeds.fills.list_certified(1, |record| record.id == id.0).pop();
+        match find_final_fill(&state, id).await? {
+            None => state.check_ledger_current().map(|()| certified),
+            record => Ok(record),
+        }
+    };
+    let record = state.find_indexed_item(find_fill).await?;
+    Ok(Json((&record.ok_or_else(|| state.describe_missing(format!("fill {id}")))?).into()))
 }

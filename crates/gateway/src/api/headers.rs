@@ -67,10 +67,12 @@ pub async fn get_header_range(
     State(state): State<SharedState>,
     Path(Uint64(height)): Path<Uint64>,
 ) -> ApiResult<(Extension<ExtraWeight>, Json<Encoded>)> {
-    let (newest_height, started_at) = (state.index.get_height().0, std::time::Instant::now());
-    if !(1..=newest_height).contains(&height) {
+    let is_staged = || (1..=state.index.get_staged_height().0).contains(&height);
+    if state.find_indexed_item(|| async { Ok(is_staged().then_some(())) }).await?.is_none() {
         return Err(state.describe_missing(format!("block {height}")));
     }
+    let (newest_height, started_at) =
+        (state.index.get_height().0.max(height), std::time::Instant::now());
     let last_height = newest_height.min(height + MAX_HEADER_COUNT - 1);
     let mut headers = Vec::new();
     loop {

@@ -111,21 +111,19 @@ pub async fn get_receipt(
     let market = MarketId(market);
     let find_receipt = move |index: &Index| {
         let is_written = index.has_written_receipt(market, sequence)?;
-        Ok((is_written, index.find_receipt_height(market, sequence)?))
+        let height = index.find_receipt_height(market, sequence)?;
+        Ok((is_written || height.is_some()).then_some(height))
     };
-    let error = match state.read_index(find_receipt).await? {
+    let error = match state.find_indexed_item(|| state.read_index(find_receipt)).await? {
         // Sequences have no gaps, so a later receipt's block means that this one's key is pruned.
-        (_, Some(height)) => {
+        Some(Some(height)) => {
             match describe_receipt(&*state.read_block(height).await?, market, sequence) {
                 Ok(receipt) => return Ok(Json(receipt)),
                 Err(error) => error,
             }
         }
-        (true, None) => describe_missing_receipt(market, sequence),
-        (false, None) => {
-            state.check_settlement_current()?;
-            return Err(describe_missing_receipt(market, sequence));
-        }
+        Some(None) => describe_missing_receipt(market, sequence),
+        None => return Err(describe_missing_receipt(market, sequence)),
     };
     if state.index.get_first_fill_height().0 <= 1 {
         return Err(error);
@@ -153,7 +151,7 @@ pub async fn get_fill_proof(
     State(state): State<SharedState>,
     Path(id): Path<FillId>,
 ) -> JsonResult<Encoded> {
-    let record = find_final_fill(&state, id).await?;
+    let record = state.find_indexed_item(|| find_final_fill(&state, id)).await?;
     let Some((FillState::Final { height, .. }, sequence)) =
         record.map(|record| (record.state, record.receipt_sequence))
     else {

@@ -64,7 +64,7 @@ pub async fn get_transaction(
     State(state): State<SharedState>,
     Path(digest): Path<Digest>,
 ) -> JsonResult<TransactionLookup> {
-    let (location, _) = (find_location(&state, digest).await?)
+    let (location, _) = (state.find_indexed_item(|| find_location(&state, digest)).await?)
         .ok_or_else(|| state.describe_missing(format!("final transaction {digest}")))?;
     let (block, outcome) = read_execution(&state, location).await?;
     let header = block.block.get_header();

@@ -84,8 +84,11 @@ pub async fn list_withdrawals(
 }
 
 async fn find_withdrawal(state: &SharedState, sequence: u64) -> ApiResult<NumberedWithdrawal> {
-    state.wait_for_transactions(BlockHeight(0)).await?;
-    let found = state.read_index(move |index| index.find_withdrawal(sequence)).await?;
+    let read_withdrawal = || async {
+        state.wait_for_transactions(BlockHeight(0)).await?;
+        state.read_index(move |index| index.find_withdrawal(sequence)).await
+    };
+    let found = state.find_indexed_item(read_withdrawal).await?;
     found.ok_or_else(|| state.describe_missing(format!("withdrawal {sequence}")))
 }
 
@@ -98,9 +101,10 @@ pub async fn get_withdrawal(
     State(state): State<SharedState>,
     Path(Uint64(sequence)): Path<Uint64>,
 ) -> JsonResult<Withdrawal> {
-    let withdrawal = find_withdrawal(&state, sequence).await?;
+    let mut withdrawal = find_withdrawal(&state, sequence).await?;
     if withdrawal.resolution.is_none() {
-        state.check_settlement_current()?;
+        state.wait_for_current_index().await?;
+        withdrawal = find_withdrawal(&state, sequence).await?;
     }
     Ok(Json(describe_withdrawal(withdrawal)))
 }

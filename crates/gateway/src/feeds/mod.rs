@@ -43,7 +43,8 @@ pub struct Feeds {
     pub is_index_stalled: AtomicBool,
     /// The follower's order log has not advanced for five seconds of this process.
     pub is_log_stalled: AtomicBool,
-    /// The order log has included none of the follower's new settlement blocks for five seconds.
-    pub is_log_ledger_stalled: AtomicBool,
+    /// The order log's settlement height, if it has included none of the follower's later blocks for
+    /// five seconds. It describes the last check, so compare it with the current height.
+    pub stalled_log_ledger_height: Mutex<Option<BlockHeight>>,
     pub throughput: Mutex<throughput::Throughput>,
 }

@@ -31,13 +31,15 @@ impl LogStalls {
         let [previous_height, height] =
             [previous, self.position].map(|it| it.unwrap_or_default().settlement_height);
         let is_ledger_stalled = height == previous_height && height < status.settlement.height;
-        for (is_stalled, duration, flag) in [
-            (previous == self.position, &mut self.log_duration, &state.feeds.is_log_stalled),
-            (is_ledger_stalled, &mut self.ledger_duration, &state.feeds.is_log_ledger_stalled),
+        for (is_stalled, duration) in [
+            (previous == self.position, &mut self.log_duration),
+            (is_ledger_stalled, &mut self.ledger_duration),
         ] {
             *duration = if is_stalled { *duration + CHECK_INTERVAL } else { Duration::ZERO };
-            flag.store(*duration > MAX_LAG, Relaxed);
         }
+        state.feeds.is_log_stalled.store(self.log_duration > MAX_LAG, Relaxed);
+        *state.feeds.stalled_log_ledger_height.lock() =
+            (self.ledger_duration > MAX_LAG).then_some(height);
     }
 }
 

@@ -162,7 +162,11 @@ impl ClusterState {
         block
     }
 
-    fn execute_log_block(&mut self, elapsed_us: u64, payload: LogPayload) -> Vec<RequestResult> {
+    pub fn execute_log_block(
+        &mut self,
+        elapsed_us: u64,
+        payload: LogPayload,
+    ) -> Vec<RequestResult> {
         let header = &mut self.log_header;
         (header.height, header.timestamp) =
             (header.height.next(), header.timestamp.add_us(elapsed_us));

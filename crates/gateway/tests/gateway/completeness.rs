@@ -1,8 +1,10 @@
 //! An answer is right for the whole range that it claims, or is refused.
 
+use std::{thread, time::Instant};
+
 use bexley_gateway::Backend;
 use bexley_node::Staleness;
-use bexley_types::*;
+use bexley_types::{client_protocol::MAX_BLOCK_AGE_US, *};
 use serde_json::json;
 
 use crate::harness::*;
@@ -191,4 +193,63 @@ fn an_account_read_does_not_wait_for_matchers_that_are_cut_off_from_the_validato
         gateway.execute_actions(SELLER, [Action::CancelAll { market: None }]);
         gateway.send_call("/v1/accounts/1?min_height=2", None).0 == 200
     });
+}
+
+#[test]
+fn an_account_read_waits_for_the_matchers_as_soon_as_their_ledger_advances_again() {
+    let gateway = TestGateway::start();
+    let [block, _] = [(); 2].map(|()| gateway.cluster.lock().publish_block(0, &[], &[]));
+    let path = "/v1/accounts/1?min_height=3";
+    wait_until("the stall is detected", || gateway.send_call(path, None).0 == 200);
+    let start_time = Instant::now();
+    gateway.cluster.lock().execute_log_block(0, LogPayload::Settlement(block));
+    let (_, body) = gateway.send_call(path, None);
+    // If this thread was descheduled for that long, the next stall has been detected.
+    let is_stalled_again = start_time.elapsed().as_micros() > MAX_BLOCK_AGE_US.into();
+    assert!(body["code"] == "syncing" || is_stalled_again, "{body}");
+}
+
+#[test]
+fn an_index_that_is_behind_a_current_follower_denies_nothing() {
+    let gateway = TestGateway::start();
+    commit_withdrawal(&gateway);
+    gateway.cluster.lock().is_publishing = false;
+    gateway.make_trades(1);
+    let (asset, amount) = (AssetId(0), Amount(1));
+    let operation = OwnerOperation::Withdraw { asset, amount, destination: "bank".into() };
+    let transaction = gateway.cluster.lock().chain.create_command(AccountId(SELLER), operation);
+    let digest = transaction.compute_digest();
+    let height = gateway.cluster.lock().commit_block(0, &[transaction]).get_header().height;
+    let paths = format!(
+        "fills/0-0-1 fills/0-0-1/proof receipts/0/0 transactions/{digest} blocks/{height} \
+         headers/{height}/proof withdrawals/2 withdrawals/2/proof withdrawals/1"
+    );
+    // The calls are concurrent, so that they start before the index counts as stalled.
+    let read_codes = || {
+        thread::scope(|scope| {
+            let gateway = &gateway;
+            let read_code =
+                move |path| gateway.send_call(&format!("/v1/{path}"), None).1["code"].take();
+            let calls: Vec<_> =
+                paths.split_whitespace().map(|it| scope.spawn(move || read_code(it))).collect();
+            calls.into_iter().map(|call| call.join().unwrap()).collect::<Vec<_>>()
+        })
+    };
+    assert_eq!(read_codes(), ["syncing"; 9]);
+    gateway.get_json("/v1/withdrawals/1/proof");
+    gateway.cluster.lock().is_publishing = true;
+    gateway.settle_fills();
+    assert_eq!(json!(read_codes()), json!([(); 9].to_vec()));
+}
+
+#[test]
+fn an_account_that_the_matchers_lack_has_no_open_orders() {
+    let gateway = TestGateway::start();
+    let mut cluster = gateway.cluster.lock();
+    let account = AccountId(cluster.chain.ledger.get_view().account_count);
+    let deposit = cluster.chain.create_deposit(account, AssetId(0), Amount(1));
+    cluster.publish_block(0, &[deposit], &[]);
+    drop(cluster);
+    assert_eq!(gateway.get_json(&format!("/v1/accounts/{account}/orders"))["orders"], json!([]));
+    gateway.call(&format!("/v1/accounts/{}/orders", account.0 + 1), None, 404);
 }
