@@ -153,20 +153,25 @@ impl GovernanceCommand {
                         let ledger = read_ledger(&client).await?;
                         check_records(client.get_verifier())?;
                         now = read_chain_time(&client, &ledger).await;
-                        (ledger.next_governance_nonce, Some(ledger))
+                        (
+                            ledger.next_governance_nonce,
+                            Some((ledger, client.get_verifier().get_validators())),
+                        )
                     }
                 };
                 let mut proposal = GovernanceProposal::new(nonce, operation);
                 let hours = valid_hours.unwrap_or(DEFAULT_VALID_HOURS);
                 proposal.expires_at = Some(now.add_us(u64::from(hours) * HOUR_US));
-                let lacks_expiry = (ledger.as_ref())
-                    .is_some_and(|it| it.rules_version < proposal.get_required_rules_version());
+                let lacks_expiry = (ledger.as_ref()).is_some_and(|(it, _)| {
+                    it.rules_version < proposal.get_required_rules_version()
+                });
                 if no_expiry || (lacks_expiry && valid_hours.is_none()) {
                     proposal.expires_at = None;
                 }
                 let file = ProposalFile::new(&genesis, proposal)?;
-                if let Some(ledger) = ledger {
+                if let Some((ledger, validators)) = ledger {
                     file.check_against_ledger(&ledger)?;
+                    file.check_validator_change(&ledger, &validators)?;
                     assets = ledger.assets.clone();
                 }
                 create_versioned_file(&path, &file)?;
@@ -204,6 +209,7 @@ impl GovernanceCommand {
                     bail!("the nonce was already used: {outcome}");
                 }
                 file.check_against_ledger(&ledger)?;
+                file.check_validator_change(&ledger, &client.get_verifier().get_validators())?;
                 let transaction = file.create_transaction(&ledger, approvals)?;
                 let result = client.submit_transaction(transaction).await?;
                 // A later proposal may have undone it, so a repetition is no success.

@@ -12,7 +12,7 @@ use bexley_ledger::{GenesisLedgerBuilder, Ledger};
 use bexley_node::{NodeConfig, NodeRole, check_public_address, read_genesis};
 use bexley_terminal::{
     block_on,
-    files::{add_version, create_directory, create_file, create_json_file, read_versioned_files},
+    files::{add_version, create_directory, create_file, create_json_file},
     output::Output,
 };
 use bexley_types::{
@@ -24,8 +24,8 @@ use serde_json::json;
 
 use bexley_cluster::operator::{
     GenesisDraft, MemberRecord, NodeKeys, ParameterOptions, RotationOptions, UpgradeOptions,
-    ValidatorRotationOptions, get_tier, rotate_matchers, rotate_validators, upgrade_rules,
-    verify_genesis_files,
+    ValidatorRotationOptions, get_tier, read_members, rotate_matchers, rotate_validators,
+    upgrade_rules, verify_genesis_files,
 };
 
 #[derive(Subcommand)]
@@ -227,8 +227,8 @@ impl AssembleGenesis {
                 keys: self.governance_keys,
                 threshold: self.governance_threshold,
             },
-            validators: read_versioned_files(&self.validators)?,
-            matchers: read_versioned_files(&self.matchers)?,
+            validators: read_members(&self.validators)?,
+            matchers: read_members(&self.matchers)?,
             ledger,
         };
         create_directory(&self.directory)?;

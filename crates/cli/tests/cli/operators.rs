@@ -439,3 +439,71 @@ fn a_record_replaces_a_validator_only_with_its_node_signature() {
     }
     network.call(&format!("{command} next0"));
 }
+
+#[test]
+fn refuses_a_record_whose_address_was_edited_into_an_invalid_one() {
+    let network = Network::create_records();
+    let workspace = &network.workspace;
+    let commands = [
+        &network.assemble_command.replace("m3.json", "edited"),
+        "governance propose set-archives --chain order-log --members edited --nonce 0 --output p \
+         --genesis genesis.json",
+    ];
+    for command in commands {
+        for (name, address) in [("peer_address", ""), ("client_address", "http://host:1")] {
+            let mut record: Value = read_json(&workspace.get_path("m3.json")).unwrap();
+            record[name] = json!(address);
+            fs::write(workspace.get_path("edited"), record.to_string()).unwrap();
+            workspace.assert_failure(command, &format!("edited: {name} is {address:?}"));
+        }
+        fs::copy(workspace.get_path("m3.json"), workspace.get_path("edited")).unwrap();
+        workspace.run_json(command);
+    }
+}
+
+#[test]
+fn a_validator_change_that_cannot_execute_uses_no_nonce() {
+    let mut network = Network::create_records();
+    network.start_nodes();
+    let workspace = &network.workspace;
+    let [validator, matcher] = ["v3.json", "m0.json"]
+        .map(|name| read_versioned_file::<Member>(&workspace.get_path(name)).unwrap().node_key);
+    for (options, expected_text) in [
+        (format!("--epoch 2 --remove {validator}"), "the next validator epoch is 1"),
+        (format!("--epoch 1 --remove {matcher}"), "must be a validator's"),
+    ] {
+        let operation = format!("schedule-validators {options}");
+        let propose = format!("governance propose {operation} --output p");
+        for command in [propose, network.sign_proposal(0, &operation)] {
+            workspace.assert_failure(&format!("{command} --genesis genesis.json"), expected_text);
+        }
+        ["p0", "p0.g0", "p0.g2"]
+            .iter()
+            .for_each(|it| fs::remove_file(workspace.get_path(it)).unwrap());
+    }
+    let unused_ports = reserve_ports(2).unwrap();
+    // The added validators never start, so the change stays scheduled.
+    for index in 0..2 {
+        workspace.run_json(&format!(
+            "admin init-node --directory n{index} --name n{index} --role validator"
+        ));
+        fs::copy(
+            workspace.get_path("genesis.json"),
+            workspace.get_path(&format!("n{index}/genesis.json")),
+        )
+        .unwrap();
+        let [peer, client] = [0, 1]
+            .map(|offset| format!("127.0.0.1:{}", unused_ports.base_port + 2 * index + offset));
+        workspace.run_json(&format!(
+            "admin create-member --config n{index}/config.toml --epoch 1 --peer-address {peer} \
+             --client-address {client} --output n{index}.json"
+        ));
+    }
+    network.call(&network.sign_proposal(0, "schedule-validators --epoch 1 --add n0.json n1.json"));
+    let propose =
+        format!("governance propose schedule-validators --epoch 2 --remove {validator} --output p");
+    wait_until("a proposal can follow the scheduled change", || {
+        let command = format!("{propose} --genesis genesis.json");
+        workspace.create_command(&command).output().unwrap().status.success()
+    });
+}

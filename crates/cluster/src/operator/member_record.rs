@@ -2,9 +2,10 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 use bexley_crypto::{Committee, CryptoProvider, Ed25519Check, Ed25519Signer, NativeCrypto};
-use bexley_terminal::files::{read_versioned_file, read_versioned_files};
+use bexley_node::check_public_address;
+use bexley_terminal::files::read_versioned_file;
 use bexley_types::{ChainId, Ed25519Signature, Member, SigningDomain, SigningMessage};
 use serde::{Deserialize, Serialize};
 
@@ -41,8 +42,16 @@ impl MemberRecord {
     }
 }
 
+/// Checks the addresses, which no proof of possession covers.
 pub fn read_members(paths: &[PathBuf]) -> Result<Vec<Member>> {
-    Ok(read_versioned_files::<MemberRecord>(paths)?.into_iter().map(|it| it.member).collect())
+    let read_member = |path: &PathBuf| {
+        let MemberRecord { member, .. } = read_versioned_file(path)?;
+        check_public_address("peer_address", Some(&member.peer_address))
+            .and(check_public_address("client_address", Some(&member.client_address)))
+            .map_err(|message| anyhow!("{}: {message}", path.display()))?;
+        Ok(member)
+    };
+    paths.iter().map(read_member).collect()
 }
 
 /// Fails if a record would replace one of `validators` without the signature of its node key.

@@ -5,13 +5,14 @@ use std::{collections::BTreeMap, path::Path};
 use anyhow::{Context, Result, ensure};
 use bexley_client::sign_approval;
 use bexley_crypto::{
-    CryptoProvider, Ed25519Check, Ed25519Signer, NativeCrypto, verify_members,
+    Committee, CryptoProvider, Ed25519Check, Ed25519Signer, NativeCrypto, verify_members,
     verify_new_validators,
 };
 use bexley_terminal::files::read_versioned_file;
 use bexley_types::{
     Approval, ChainId, Digest, ErrorCode, GenesisHeader, GovernanceKeys, GovernanceOperation,
-    GovernanceProposal, MatcherSet, SECOND_US, Tier, Transaction, client_protocol::LedgerView,
+    GovernanceProposal, MatcherSet, SECOND_US, Tier, Transaction, ValidatorSet,
+    client_protocol::LedgerView,
 };
 use serde::{Deserialize, Serialize};
 
@@ -81,6 +82,37 @@ impl ProposalFile {
             );
         }
         Ok(proposal.operation.check_arguments(&ledger.markets)?)
+    }
+
+    /// Fails if the proposal has the next nonce of `ledger`, and is a change of the validators that
+    /// would certainly fail. `validators` is the newest known set, which may be of another epoch.
+    pub fn check_validator_change(
+        &self,
+        ledger: &LedgerView,
+        validators: &Committee,
+    ) -> Result<()> {
+        let change = match &self.proposal.operation {
+            GovernanceOperation::ScheduleValidators(change)
+                if self.proposal.nonce == ledger.next_governance_nonce =>
+            {
+                change
+            }
+            _ => return Ok(()),
+        };
+        let (epoch, next_epoch) = (change.epoch, ledger.validator_epoch.next());
+        // A scheduled change takes effect without a nonce.
+        let follows_schedule = ledger.scheduled_validators.is_some() && epoch == next_epoch.next();
+        ensure!(
+            epoch == next_epoch || follows_schedule,
+            "--epoch is {epoch}, but the next validator epoch is {next_epoch}"
+        );
+        if validators.get_epoch().next() == epoch {
+            let members = validators.get_members().to_vec();
+            change.apply_to(&mut ValidatorSet { epoch: validators.get_epoch(), members }).context(
+                "each --remove key must be a validator's, and no node key may occur twice",
+            )?;
+        }
+        Ok(())
     }
 
     /// Returns the digest of the transaction without approvals, which governors compare over a
