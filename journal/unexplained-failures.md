@@ -83,6 +83,7 @@ The first download began after 2.5 to 10 s. Six wipes that could reach the archi
 
 By the code, a syncing node sends every second history request to an archive and the others to a random peer, and waits 1.25 s for each that is silent.
 Three of this cluster's four validators are archives, so one request in eight reaches the fourth. The order log then starts the same search.
+The bug is [open](wiped-matcher-asks-silent-archives.md).
 
 ## Six simulator seeds
 

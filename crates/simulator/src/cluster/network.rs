@@ -22,10 +22,12 @@ pub(super) struct Link {
     /// The time at which the last input from the peer arrives.
     last_arrival_us: u64,
     next_failure_report_us: u64,
+    /// The peer's frames pass it after the node's `Downlink`.
+    queue: Downlink,
 }
 
-/// The queue that all frames to one node share.
-#[derive(Default)]
+/// The queue that all frames to one node share, or those of one link.
+#[derive(Clone, Copy, Default)]
 pub(crate) struct Downlink {
     /// `None` is unlimited.
     pub bytes_per_second: Option<u64>,
@@ -66,6 +68,12 @@ impl Simulation {
             links.resize(peer + 1, Link::default());
         }
         &mut links[peer]
+    }
+
+    /// Returns the queue of the frames from `peer` to `node`. A crash of `node` resets it.
+    #[cfg(test)]
+    pub fn get_link_queue(&mut self, node: NodeId, peer: NodeId) -> &mut Downlink {
+        &mut self.get_link(node, peer).queue
     }
 
     fn list_key_holders(&self, key: &NodeKey) -> impl Iterator<Item = NodeId> + use<> {
@@ -183,6 +191,7 @@ impl Simulation {
             } else {
                 let dequeued_at_us = self.nodes[recipient].downlink.enqueue_frame(now_us, frame);
                 let link = self.get_link(recipient, sender);
+                let dequeued_at_us = link.queue.enqueue_frame(dequeued_at_us, frame);
                 link.last_arrival_us = link.last_arrival_us.max(dequeued_at_us);
                 self.deliver_in_order(recipient, sender, input);
             }

@@ -1,13 +1,14 @@
 //! A node that is behind recovers from whatever its peers still hold, also while its chain is halted.
 
 use bexley_types::{
-    AccountId, BlockHeight, Epoch, SECOND_US, SnapshotId, Store, Tier, client_protocol::Query,
+    AccountId, BlockHeight, Epoch, SECOND_US, SnapshotId, Store, Tier,
+    client_protocol::{MAX_BLOCK_AGE_US, Query},
 };
 
 use super::{ARCHIVE, FIRST_SET, STEP_US, WAIT_TIMEOUT_US, run_script, run_sized_script};
 use crate::{
     cluster::{NodeId, ReadErrors},
-    faults::Fault,
+    faults::{Condition, Fault},
     random::Random,
     simulation::Simulation,
 };
@@ -457,4 +458,76 @@ fn a_wiped_validator_syncs_the_fetched_blocks_when_it_votes_again() {
             assert!(simulation.nodes[node].disk.get_durable_end(TIER) > height);
         }
     });
+}
+
+/// Limits the link from a follower's publisher to `bandwidth_percent` of its traffic.
+fn check_follower_with_limited_publisher(bandwidth_percent: u64) {
+    run_script(false, |simulation| {
+        simulation.advance_time(5 * SECOND_US);
+        FIRST_SET.iter().for_each(|it| simulation.get_link_queue(ARCHIVE, *it).received_bytes = 0);
+        simulation.advance_time(10 * SECOND_US);
+        let traffic =
+            FIRST_SET.map(|it| (simulation.get_link_queue(ARCHIVE, it).received_bytes, it));
+        let (byte_count, publisher) = traffic.into_iter().max().unwrap();
+        simulation.get_link_queue(ARCHIVE, publisher).bytes_per_second =
+            Some(byte_count / 10 * bandwidth_percent / 100);
+        let mut max_lag_us = 0;
+        for _ in 0..40 {
+            simulation.advance_time(SECOND_US);
+            let position = simulation.get_process(ARCHIVE).replica.get_status().log_position;
+            let tip_time = simulation.checkers.chains.get_tip(Tier::OrderLog).timestamp;
+            max_lag_us = max_lag_us.max(tip_time.get_us_since(position.unwrap().log_time));
+        }
+        assert!(
+            max_lag_us < MAX_BLOCK_AGE_US,
+            "the follower's order log lagged by {max_lag_us} us"
+        );
+        simulation.get_link_queue(ARCHIVE, publisher).bytes_per_second = None;
+    });
+}
+
+#[test]
+fn a_follower_stays_current_if_its_publisher_has_spare_bandwidth() {
+    check_follower_with_limited_publisher(1_000);
+}
+
+/// A known issue: see `journal/gateway-stays-on-slow-publisher.md`.
+#[test]
+#[should_panic(expected = "the follower's order log lagged")]
+fn a_follower_replaces_a_slow_publisher() {
+    check_follower_with_limited_publisher(70);
+}
+
+/// Three of the four validators are archives. No frame of an archive arrives for `silence_us`.
+fn check_wiped_matcher(silence_us: u64) {
+    run_script(false, |simulation| {
+        simulation.store_every_snapshot();
+        simulation.archives.insert(TIER, vec![0, 1, 2]);
+        simulation.advance_time(20 * SECOND_US);
+        let (node, now_us) = (FIRST_SET[3], simulation.get_now_us());
+        simulation.fail_disk(node, Fault::EmptyDisk, now_us).unwrap();
+        for archive in [0, 1, 2, ARCHIVE] {
+            simulation.get_link_queue(node, archive).temporary_limit =
+                Condition { severity: 1, until_us: now_us + silence_us };
+        }
+        simulation.wait_until(|it| {
+            it.nodes[node].process.as_ref().is_some_and(|it| it.replica.get_status().is_ready)
+        });
+        let elapsed_us = simulation.get_now_us() - now_us;
+        // It allows one history timeout for each of the four archives.
+        assert!(elapsed_us < 6 * SECOND_US, "the wiped matcher was ready after {elapsed_us} us");
+        simulation.advance_time(silence_us.saturating_sub(elapsed_us));
+    });
+}
+
+#[test]
+fn a_wiped_matcher_that_reaches_the_archives_is_ready_soon() {
+    check_wiped_matcher(0);
+}
+
+/// A known issue: see `journal/wiped-matcher-asks-silent-archives.md`.
+#[test]
+#[should_panic(expected = "the wiped matcher was ready after")]
+fn a_wiped_matcher_avoids_silent_archives() {
+    check_wiped_matcher(40 * SECOND_US);
 }
