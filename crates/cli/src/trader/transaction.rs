@@ -207,7 +207,8 @@ async fn check_lock_duration(
             has_deadline,
             "the nonce was already used at height {} to lock this amount for {} s, so the deadline \
              was not raised; do not lock again, but run `bexley account set-lock-deadline \
-             --duration-s {duration_s}`",
+             --duration-s {duration_s}`, unless `bexley account show` reports that the lock has \
+             expired",
             record.height,
             executed_duration_us.div_ceil(SECOND_US)
         );

@@ -28,7 +28,7 @@ the account's owner key is replaced. An unlock that got no ack cannot be told fr
 such an unlock settles, the command reports that its outcome is unknown.
 
 A `lock` that repeats a `--nonce` fails if its `--duration-s` is over 60 s longer than that of the lock that executed, unless the account's
-deadline covers it. The funds are locked then, so run `set-lock-deadline` instead of locking again. Without `--nonce`, a repetition raises the deadline
+deadline covers it. Unless that lock has expired, the funds are locked then, so run `set-lock-deadline` instead of locking again. Without `--nonce`, a repetition raises the deadline
 of a lock that executed over 60 s after it was signed. It fails in the same way if that deadline is near or past, or if the account has used a later nonce.
 ";
 
