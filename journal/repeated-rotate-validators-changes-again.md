@@ -6,4 +6,6 @@
 - **Fix:** It records the change [as `rotate-matchers` does](repeated-forced-rotation-discards-books.md), and a repetition reports it if it is in force.
   While it is only scheduled, a repetition proposes the same change again, as before.
 - **Cost:** For 10 minutes after a kill or a failure, a further change with the same options needs a second run.
-- **Test:** Cli `a_repetition_reports_the_change_that_began_after_a_timeout`.
+- **Regression:** Of two overlapping runs, the slower failed because the record was gone, and its repetition changed the set again (overlapping-rotate-validators-fails-after-success,
+  from a model tester). `rotate-matchers` had the same mistake. A missing record is now no error.
+- **Tests:** Cli `a_repetition_reports_the_change_that_began_after_a_timeout`, `succeeds_although_an_overlapping_run_has_removed_its_record`.

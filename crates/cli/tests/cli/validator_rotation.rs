@@ -117,3 +117,16 @@ fn a_repetition_reports_the_change_that_began_after_a_timeout() {
     replace_json_file(&path, &record).unwrap();
     assert_eq!(test.call("admin rotate-validators")["validator_epoch"], 3);
 }
+
+#[test]
+fn succeeds_although_an_overlapping_run_has_removed_its_record() {
+    let test = TestCluster::start("--standby-validators 2");
+    test.call("cluster stop --node validator-4,validator-5");
+    let mut command =
+        test.create_command("admin rotate-validators --timeout-s 180 --directory net");
+    let mut process = command.spawn().unwrap();
+    let path = test.get_path("net/pending-validator-rotation.json");
+    wait_until("the record is removed", || fs::remove_file(&path).is_ok());
+    ["validator-4", "validator-5"].iter().for_each(|name| test.start_nodes(Some(name)));
+    assert!(process.wait().unwrap().success());
+}

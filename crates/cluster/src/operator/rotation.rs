@@ -5,6 +5,7 @@
 
 use std::{
     fmt, fs,
+    io::ErrorKind,
     path::Path,
     time::{Duration, Instant},
 };
@@ -132,8 +133,12 @@ pub(super) fn is_record_expired(recorded_at_us: u64) -> bool {
     get_wall_time().0.abs_diff(recorded_at_us) > RECORD_LIFETIME_US
 }
 
+/// An overlapping run of the same command may have removed it.
 pub(super) fn remove_record(path: &Path) -> Result<()> {
-    fs::remove_file(path).with_context(|| format!("cannot remove {}", path.display()))
+    match fs::remove_file(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        result => result.with_context(|| format!("cannot remove {}", path.display())),
+    }
 }
 
 /// Returns them in the order of `set`.
