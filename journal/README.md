@@ -199,6 +199,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [cancel-needs-validators-after-rotation](cancel-needs-validators-after-rotation.md) | After a rotation, a new client could not cancel without validators |
 | [cancel-refused-for-allowance](cancel-refused-for-allowance.md) | Admission refused requests that protect an account |
 | [candles-empty-for-nanosecond-times](candles-empty-for-nanosecond-times.md) | A query of candles in nanoseconds was empty |
+| [catching-up-gateway-denies-final-items](catching-up-gateway-denies-final-items.md) | A gateway that was catching up denied final items |
 | [ccxt-user-stream-hangs-after-refusal](ccxt-user-stream-hangs-after-refusal.md) | ccxt's user stream hung after a refused subscription |
 | [certified-fill-absent-after-gateway-restart](certified-fill-absent-after-gateway-restart.md) | A restarted gateway denied a certified fill |
 | [changed-tests](changed-tests.md) | Independent checks of changed tests |
@@ -218,6 +219,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [damaged-frame-hides-other-copy](damaged-frame-hides-other-copy.md) | One damaged frame disqualified a whole copy in a history store |
 | [damaged-gateway-journal-loses-history](damaged-gateway-journal-loses-history.md) | A damaged journal silently removed history |
 | [damaged-snapshot-discards-unarchived-blocks](damaged-snapshot-discards-unarchived-blocks.md) | A node that lost its snapshot discarded unarchived blocks |
+| [deferred-block-stops-relisting](deferred-block-stops-relisting.md) | A deferred block keeps a matcher from reading its segment again (open) |
 | [deposit-races-owner-key-change](deposit-races-owner-key-change.md) | A deposit that credited another account reported success |
 | [deposit-repeat-after-issuer-rotation-credits-twice](deposit-repeat-after-issuer-rotation-credits-twice.md) | A deposit that was repeated after an issuer key change was credited twice |
 | [deposit-sequence-repeat-fails-after-owner-key-change](deposit-sequence-repeat-fails-after-owner-key-change.md) | A repeated deposit counted as another after an owner key change |
@@ -228,6 +230,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [duplicate-json-field-accepted](duplicate-json-field-accepted.md) | A signed file could hold one field twice |
 | [duplicate-market-by-queued-proposals](duplicate-market-by-queued-proposals.md) | Queued proposals listed a duplicate market |
 | [edited-files-get-unclear-errors](edited-files-get-unclear-errors.md) | Three edited files got no error, or an unclear one |
+| [edited-member-address-accepted](edited-member-address-accepted.md) | Genesis and proposals accepted an invalid member address |
 | [empty-batches-bypass-share](empty-batches-bypass-share.md) | Empty request batches did not count toward a matcher's share |
 | [empty-first-batch-delays-orders](empty-first-batch-delays-orders.md) | The empty first batch of a late set counts as a backlog (open) |
 | [empty-frames-delay-other-clients](empty-frames-delay-other-clients.md) | Empty frames on many connections delayed other clients |
@@ -270,6 +273,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [gateway-health-ok-while-syncing](gateway-health-ok-while-syncing.md) | A rebuilding gateway reported itself healthy |
 | [gateway-memory-grows-for-hours](gateway-memory-grows-for-hours.md) | A gateway's memory kept growing under a light load |
 | [gateway-rollback-skips-reindexing](gateway-rollback-skips-reindexing.md) | A gateway skipped the reindexing after a rollback |
+| [gateway-stays-on-slow-publisher](gateway-stays-on-slow-publisher.md) | A gateway stays subscribed to one slow matcher |
 | [gateway-tests-stall](gateway-tests-stall.md) | A fill stream lost `certified` messages, which hung a test |
 | [genesis-snapshot-hides-governors](genesis-snapshot-hides-governors.md) | The assembler of a genesis could hide governors in its snapshot |
 | [halt-and-reopen-in-one-block](halt-and-reopen-in-one-block.md) | A short halt cancelled no order, or all of them in one block |
@@ -281,6 +285,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [hung-store-blocks-start](hung-store-blocks-start.md) | A history directory that did not answer blocked the start |
 | [idempotency-key-issuer-rotation](idempotency-key-issuer-rotation.md) | A repeated deposit credited twice after a key change |
 | [idle-generation-pauses-pruning](idle-generation-pauses-pruning.md) | Pruning paused after a forced closure until the first fill |
+| [impossible-validator-change-uses-nonce](impossible-validator-change-uses-nonce.md) | An impossible change of the validators used its nonce |
 | [invalid-key-request-executes-late](invalid-key-request-executes-late.md) | A request with a key that was not valid yet could execute after a later one |
 | [invisible-reference-stays-outcome-unknown](invisible-reference-stays-outcome-unknown.md) | A reference with an invisible character left a payment unknown for good |
 | [invisible-withdrawal-destination](invisible-withdrawal-destination.md) | A withdrawal destination could hold invisible characters |
@@ -322,6 +327,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [member-address-accepts-url](member-address-accepts-url.md) | A member record took an address that nobody can dial |
 | [member-record-claims-another-node-key](member-record-claims-another-node-key.md) | A joiner's record could replace another validator |
 | [members-reports-cut-off-node-voting](members-reports-cut-off-node-voting.md) | A cut-off member was listed as voting |
+| [min-height-read-skips-resumed-matchers](min-height-read-skips-resumed-matchers.md) | A read with `min_height` did not wait for matchers that had resumed |
 | [missed-cancels](missed-cancels.md) | Cancels without an ack in an overload |
 | [my-trades-fails-for-busy-account](my-trades-fails-for-busy-account.md) | `myTrades` failed after 200,000 fills in other markets |
 | [new-key-order-executes-after-its-cancel](new-key-order-executes-after-its-cancel.md) | An order with a new key executed after its cancel |
@@ -506,6 +512,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [validator-stranded-after-missed-change](validator-stranded-after-missed-change.md) | A validator that knew only retired nodes never caught up |
 | [vote-before-handover-is-durable](vote-before-handover-is-durable.md) | A new validator voted before its disk held the previous epoch's last block |
 | [wildcard-listener-announces-nothing](wildcard-listener-announces-nothing.md) | A moved node that listened on 0.0.0.0 announced no address |
+| [wiped-matcher-asks-silent-archives](wiped-matcher-asks-silent-archives.md) | A wiped matcher keeps asking silent archives |
 | [withdrawal-blocked-in-tier-partition](withdrawal-blocked-in-tier-partition.md) | An account read still waited for unreachable matchers |
 | [withdrawal-blocked-without-matchers](withdrawal-blocked-without-matchers.md) | A second withdrawal needed the matchers |
 | [withheld-batch-waits-for-resend](withheld-batch-waits-for-resend.md) | A withheld batch without a successor waited for its resend |
