@@ -299,8 +299,8 @@ impl<'a> Dispatcher<'a> {
             self.apply_timeouts(now);
         }
         self.end_blocking_rejections();
-        self.end_withdrawn_orders();
         self.refuse_held_orders(now);
+        self.end_withdrawn_orders();
         self.backlogs.promote_accounts(now);
         match is_scan_due || self.router.links.iter().any(|link| link.has_new_failure) {
             true => self.resend_requests(now),
@@ -372,7 +372,8 @@ impl<'a> Dispatcher<'a> {
     /// another client, whose later cancel does not wait for these copies.
     ///
     /// An order stays while a later request of its account and source does, since that one would
-    /// otherwise execute before the resend.
+    /// otherwise execute before the resend. One with an open attempt gets the open-copy marker, as if
+    /// a cancel waited for it. So this must follow `refuse_held_orders`, which resets `blocks_cancel`.
     fn end_withdrawn_orders(&mut self) {
         if !self.has_withdrawable_requests {
             return;
@@ -380,19 +381,20 @@ impl<'a> Dispatcher<'a> {
         let outage = self.outage_seen_at.map(|_| RefusalReason::NoMatcherAvailable);
         let mut remaining_sources = foldhash::HashSet::default();
         for call_id in self.sequencer.list_held_call_ids().into_iter().rev() {
-            let pending = &self.requests[&call_id];
+            let pending = self.requests.get_mut(&call_id).expect("the request is pending");
             let account = pending.get_account();
             let Some(reason) = self.sequencer.get_refusal(account).or(outage.as_ref()) else {
                 continue;
             };
             let source = (account, pending.source_id);
-            if !remaining_sources.contains(&source)
+            let is_withdrawn = !remaining_sources.contains(&source)
                 && pending.withdrawal.as_ref().is_some_and(CancellationToken::is_cancelled)
-                && !pending.may_have_executed()
                 && !pending.request.request.actions.iter().any(Action::is_cancel)
-                && self.backlogs.find_link_index(account).is_none()
-            {
+                && self.backlogs.find_link_index(account).is_none();
+            if is_withdrawn && !pending.may_have_executed() {
                 self.complete_request(call_id, Err(SubmitError::Refused(reason.clone())));
+            } else if is_withdrawn && outage.is_none() {
+                pending.blocks_cancel = true;
             } else {
                 remaining_sources.insert(source);
             }
