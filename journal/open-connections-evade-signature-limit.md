@@ -10,6 +10,8 @@
 - **Regression:** Each waiting request also waited out its connection's pause. Three retries of a neighbor thus delayed its cancel by 22 s
   (refusals-delay-cancel-beside-flood, from a model tester). Only a connection with an invalid signature now pauses within one socket read:
   `only_an_invalid_signature_pauses_the_requests_that_are_already_read`.
+- **Later bug:** That mark was never cleared, so one old invalid signature delayed a connection by 8 s in any later flood of a neighbor. It now lasts 10 s
+  (`an_old_invalid_signature_pauses_no_request_in_a_neighbors_flood`). A model found it by reading, and only that test has shown it.
 - **Rejected:** Pausing every connection of the address would let one client stop its neighbors' cancels. A longer pause, or closing the
   connection, leaves each new connection its first burst.
 - **Cost:** Beside such a flood, a connection without acks needs a few round trips to fill its pipeline. Each request takes two more uncontended locks.

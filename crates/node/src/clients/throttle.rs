@@ -67,7 +67,7 @@ struct RequestCounts {
     pending: usize,
     /// The acks of executed requests, less the invalid signatures.
     credit: usize,
-    has_invalid_signature: bool,
+    last_invalid_signature_at: Option<Instant>,
 }
 
 #[derive(Clone, Copy)]
@@ -149,7 +149,8 @@ impl Throttle {
             _ = timeout(delay, self.request_answered.notified()).await;
         }
         // Any other charge would delay each request of a neighbor by the flood's whole pause.
-        if self.requests.lock().has_invalid_signature {
+        let invalid_at = self.requests.lock().last_invalid_signature_at;
+        if invalid_at.is_some_and(|time| time.elapsed() < MAX_BACKLOG) {
             self.wait_until_readable().await;
         }
     }
@@ -161,7 +162,7 @@ impl Throttle {
         match outcome {
             RequestOutcome::Executed => counts.credit += 1,
             RequestOutcome::InvalidSignature => {
-                counts.has_invalid_signature = true;
+                counts.last_invalid_signature_at = Some(Instant::now());
                 counts.credit = counts.credit.saturating_sub(1);
                 let mut table = self.backlogs.invalid_requests.lock();
                 table.add_cost(self.source, INVALID_SIGNATURE_COST, Instant::now());
@@ -310,6 +311,23 @@ mod tests {
             throttle.wait_for_request_capacity().await;
             assert_eq!(start_time.elapsed(), expected);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_old_invalid_signature_pauses_no_request_in_a_neighbors_flood() {
+        let backlogs = Arc::default();
+        let [flooder, throttle] = [1, 1].map(|octet| create_throttle(&backlogs, octet));
+        throttle.add_request();
+        throttle.finish_request(RequestOutcome::InvalidSignature);
+        tokio::time::sleep(MAX_BACKLOG).await;
+        submit_burst(&flooder, RequestOutcome::InvalidSignature);
+        flooder.add_cost(256 * INVALID_SIGNATURE_COST);
+        assert_eq!([(); 2].map(|()| throttle.add_request()), [false, true]);
+        throttle.add_cost(1);
+        throttle.finish_request(RequestOutcome::Other);
+        let start_time = Instant::now();
+        throttle.wait_for_request_capacity().await;
+        assert_eq!(start_time.elapsed(), Duration::ZERO);
     }
 
     #[test]
