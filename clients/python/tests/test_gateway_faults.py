@@ -78,6 +78,8 @@ def lose_ack(gateway, client, signed):
         {"code": "GATEWAY_TIMEOUT", "reason": None, "message": "Gateway Timeout"},
         {"code": "unavailable", "message": "upstream closed"},
         {"status": "ok"},
+        ACK | {"results": []},
+        ACK | {"results": ACK["results"] * 2},
     ],
 )
 def test_answer_of_a_proxy_leaves_the_outcome_unknown(gateway, trader, answer):

@@ -513,9 +513,13 @@ class Client:
     def _post_request(self, signed: SignedRequest, timeout_s: float) -> views.RequestAck:
         borsh = encode_borsh(signed)
         try:
-            return decode_json(views.RequestAck, self._call("/requests", borsh, timeout_s))
+            ack = decode_json(views.RequestAck, self._call("/requests", borsh, timeout_s))
         except CodecError as error:
             raise GatewayError("connection_failed", f"the answer is no ack: {error}") from error
+        if len(ack.results) != (action_count := len(signed.request.actions)):
+            message = f"the ack has {len(ack.results)} results for {action_count} actions"
+            raise GatewayError("connection_failed", message)
+        return ack
 
     def _record_ack(self, request: Request, ack: views.RequestAck) -> None:
         with self._counter_lock:
