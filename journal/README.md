@@ -367,6 +367,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [proposal-typo-changes-operation](proposal-typo-changes-operation.md) | A misspelled field changed a proposal's operation |
 | [pruned-receipt-not-found](pruned-receipt-not-found.md) | A pruned receipt was not found |
 | [python-account-read-omits-acked-order](python-account-read-omits-acked-order.md) | Python's account read omitted its own acked order |
+| [python-ack-with-wrong-result-count](python-ack-with-wrong-result-count.md) | An ack with the wrong number of results raised `ValueError` |
 | [python-clock-behind-expired](python-clock-behind-expired.md) | Python's requests expired if its clock was behind |
 | [python-closure-drops-switch-silently](python-closure-drops-switch-silently.md) | A status read hid a forced closure from a Python program |
 | [python-false-rules-version-across-clients](python-false-rules-version-across-clients.md) | A new Python `Client` believed a false rules version |
