@@ -16,5 +16,7 @@
 - **What remains:** A gateway that has not seen the connection's end still retries (`half-open-stream-places-order-after-cancel-all`, expected to fail).
   Nor does it see the end of an HTTP call whose body is followed by more bytes, which no bundled client sends.
   It cannot tell a half-open connection from a client that waits. A deadline for pongs short enough to precede the cancel-all would close the streams of distant or busy clients.
+  And the marker does not lift the refusal of a stale ledger, so an order with an unanswered attempt is retried until the ledger is current (`closed-stream-order-passes-cancel-all-while-ledger-is-stale`,
+  which a model tester found; expected to fail; no fix was tried).
 - **Also analysed, not built:** A gateway could end its refused orders once its follower executes a cancel-all that another gateway relayed. It cannot tell
   whether the client sent that cancel-all before or after the order, and its follower may lag by more than the rest of the backlog.

@@ -26,3 +26,6 @@
   end the cancels too, which a client that has crashed never resends. It cannot recall an attempt in flight either.
 - **Later bug:** A model tester showed that a stream forgot a request once it had any answer, even one that left the outcome unknown. Its resend then passed
   an acked cancel-all. The stream now keeps such a request until it expires (`test_request_with_an_unknown_outcome_does_not_follow_a_later_one`).
+
+A later model tester measured the open race. After a stall of 3 to 6 s, 1 to 18 of 96 orders rested after their cancel-all, although the client followed
+the documented lookups. With the lookups 2 s after the stall, none did.

@@ -208,7 +208,7 @@ wire_types! {
         Behind { height: BlockHeight },
         #[error("the node's history starts at height {first_height}; ask an archive")]
         Pruned { first_height: BlockHeight },
-        #[error("the node's queue or this client's budget is exhausted; retry")]
+        #[error("the node's ledger is stale, or a queue or a budget is exhausted; retry")]
         Overloaded,
         #[error("the call is unavailable: {reason}")]
         Unavailable { reason: String },
