@@ -18,8 +18,15 @@ def test_store_outage(workspace, arguments) -> tuple[bool, str]:
     fill_height = cluster.call_json("ledger")["height"]
 
     def has_pruned(name: str) -> bool:
+        """Only a pruning round sets the count, so it must change after the height was read."""
         height = cluster.get_metric(name, "settlement_height")
-        return height - cluster.get_metric(name, "settlement_retained_blocks") > fill_height
+        old_count = cluster.get_metric(name, "settlement_retained_blocks")
+
+        def get_new_count() -> int:
+            count = cluster.get_metric(name, "settlement_retained_blocks")
+            return count if old_count not in (0, count) else 0
+
+        return old_count > 0 and height - wait_until(f"{name} counts its blocks", get_new_count) > fill_height
 
     wait_until("the nodes have pruned", lambda: all(map(has_pruned, cluster.nodes.keys() - {"validator-0"})), 180)
     cluster.restart_node("validator-0")
