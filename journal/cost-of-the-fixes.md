@@ -1,4 +1,4 @@
-# What the fixes of 0.3.0 to 0.3.2 cost
+# What the fixes of 0.3.0 to 0.3.3 cost
 
 Each bug's entry has its own cost in availability or format. This one compares the whole release with `4b35992` on the order path.
 
@@ -28,3 +28,11 @@ its virtual CPUs, and the others 30 to 52 s. The draft's median is 7% higher, an
 
 In the overload above, a later draft (`7cab7c3`) acked 107,519, 113,039 and 105,116 actions a second, against 94,054, 101,561 and 98,997 for `4b35992`. It refuses less
 and queues more: its final p50 was 705 to 856 ms, against 430 to 494 ms.
+
+0.3.3 (`3ac45a0`) was compared with `4b35992` by both methods. Its median final p99 is **17% higher, above the range of `4b35992`**. Its two slow runs waited
+longer for their virtual CPUs, so three runs do not separate that from a real cost. In the overload it again acks 9% more, and **its median final p50 is over twice as high**.
+
+| Commit | Final p99, ms | Wait for virtual CPUs, s | Overload: acks a second | Overload: final p50, ms |
+|---|---|---|---|---|
+| `4b35992` | 198.7, 178.2, 167.9 | 71, 21, 15 | 86,585; 89,237; 96,329 | 688, 494, 541 |
+| `3ac45a0` | 232.4, 171.0, 207.9 | 77, 18, 51 | 93,132; 101,859; 97,251 | 1,221; 1,212; 778 |

@@ -120,3 +120,6 @@ unchanged, and **passed**: 200,582 receipts were in flight at the seal, and all 
 
 A fourth run, on 0.3.2 and an otherwise idle machine, had its data on the disk and no raised priority. It **failed** the same check: 75 of 861,081 orders got
 `Overloaded`, all in one second. Every receipt settled once, and the audit passed. [A later run](stale-ledger-looks-like-overload.md) showed two causes.
+
+A fifth run, on 0.3.3 with one of those causes fixed, repeated the fourth's conditions. It **passed**: all 811,697 orders got an ack. That is one run, and the other cause remains.
+The three scenarios with 1,000 validators also passed once more on 0.3.3, with their audits, in 115, 35 and 157 s.
