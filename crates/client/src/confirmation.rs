@@ -5,7 +5,7 @@ use std::{pin::pin, time::Duration};
 
 use bexley_types::{
     AccountId, AssetId, BlockHeight, Ed25519PublicKey, LedgerTime, MAX_MATCHER_COUNT, Member,
-    RequestError, RulesVersion, SignedRequest, Tier,
+    ProtocolConfig, RequestError, SignedRequest, Tier,
     client_protocol::{AccountSelector, AccountView, CallError, LedgerView, Query, Response},
     compute_fault_limit,
 };
@@ -128,14 +128,14 @@ impl Client {
 
     /// A node that understates the version would obtain transactions without an expiry, so `false`
     /// needs f + 1 validators.
-    pub(crate) async fn has_rules_version(
+    pub(crate) async fn has_rule(
         &self,
-        version: RulesVersion,
+        is_set: fn(&ProtocolConfig) -> bool,
     ) -> Result<bool, ClientError> {
-        if self.directory.get_cached_ledger().rules_version >= version {
+        if is_set(self.directory.get_cached_ledger().rules_version.get_config()) {
             return Ok(true);
         }
-        self.check_ledger_condition(|ledger| ledger.rules_version >= version).await
+        self.check_ledger_condition(|ledger| is_set(ledger.rules_version.get_config())).await
     }
 
     /// Returns the value that `condition` has on the ledgers of f + 1 validators.

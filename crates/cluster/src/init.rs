@@ -12,8 +12,7 @@ use bexley_terminal::{
     progress::create_progress_bar,
 };
 use bexley_types::{
-    AccountId, ChainParameters, GovernanceKeys, Member, RulesVersion,
-    compute_genesis_registration_id,
+    AccountId, ChainParameters, GovernanceKeys, Member, compute_genesis_registration_id,
 };
 use rayon::prelude::*;
 
@@ -82,7 +81,7 @@ fn write_cluster(options: &InitOptions, layouts: &[NodeLayout]) -> Result<()> {
             options.expiring_locks,
         )?,
     };
-    if draft.rules_version >= RulesVersion::V2 {
+    if draft.rules_version.get_config().has_allowances {
         draft.ledger.set_allowances(ledger.select_allowances(options.allowance_multiplier)?);
     }
     if let Some(price_ticks) = options.reference_price_ticks {

@@ -88,7 +88,9 @@ pub(crate) struct Failure {
 
 impl Failure {
     pub fn into_error(self, version: RulesVersion) -> TransactionError {
-        self.code.filter(|_| version >= RulesVersion::V2).map_or(self.error, Into::into)
+        self.code
+            .filter(|_| version.get_config().records_error_codes)
+            .map_or(self.error, Into::into)
     }
 
     pub fn for_epoch_conflict(code: ErrorCode, reason: String) -> Self {

@@ -10,7 +10,7 @@ use std::{
 
 use bexley_types::{
     ArchiveNode, AssetId, AssetTerms, BlockHeight, ChainParameters, GenesisHeader, GovernanceKeys,
-    LedgerTime, MarketId, MarketLimits, RulesVersion,
+    LedgerTime, MarketId, MarketLimits,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -116,7 +116,7 @@ impl ExtendedState {
 
     /// Returns `None` under rules version 1.
     pub fn get_market_limits(&self, market: MarketId) -> Option<&MarketLimits> {
-        (self.rules.version >= RulesVersion::V2).then(|| {
+        self.rules.version.get_config().has_order_limits.then(|| {
             self.market_limits.get(usize::from(market.0)).unwrap_or(&MarketLimits::DEFAULT)
         })
     }
@@ -128,7 +128,9 @@ impl ExtendedState {
     ) -> Result<(), UnsupportedRules> {
         let previous_version = self.rules.version;
         self.rules = self.rules.advance_to_height(height)?;
-        if previous_version < RulesVersion::V2 && self.rules.version >= RulesVersion::V2 {
+        if self.rules.version.get_config().has_allowances
+            && !previous_version.get_config().has_allowances
+        {
             self.allowances = Arc::new(AllowanceMultipliers::for_upgraded_chain(clock));
         }
         self.allowances.expire_default(clock);

@@ -9,7 +9,7 @@ use bexley_crypto::SharedCrypto;
 use bexley_types::{
     AccountId, Amount, AssetId, BatchHeader, BlockHeight, BookGeneration, ChainId, ChainParameters,
     Digest, Ed25519PublicKey, GenesisHeader, LedgerTime, Market, MarketId, MarketLimits,
-    MatcherSet, RulesVersion, Tier, Timestamp, TradingKey,
+    MatcherSet, ProtocolConfig, RulesVersion, Tier, Timestamp, TradingKey,
     client_protocol::{AccountSelector, AccountView, AssetView, EpochView, LedgerView},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -104,10 +104,18 @@ impl Globals {
         }
     }
 
-    /// Does nothing before rules version 3.
-    pub fn initialize_version_3_state(&mut self) {
-        if self.extended.rules.version >= RulesVersion::V3 {
+    #[inline]
+    pub fn get_protocol_config(&self) -> &'static ProtocolConfig {
+        self.extended.rules.version.get_config()
+    }
+
+    /// Creates the state of each rule that is in force and that `previous` lacks.
+    pub fn initialize_new_rules(&mut self, previous: &ProtocolConfig) {
+        let config = self.get_protocol_config();
+        if config.tracks_fill_sequences && !previous.tracks_fill_sequences {
             self.replay_record.initialize_fill_sequences();
+        }
+        if config.expires_readiness_reports && !previous.expires_readiness_reports {
             self.extended.validators.discard_undated_reports();
         }
     }
@@ -115,7 +123,7 @@ impl Globals {
     /// Appends the fields that rules version 3 added. Their structs skip them, so that snapshots and
     /// state digests under older rules keep their bytes.
     pub fn append_version_3_state(&self, bytes: &mut Vec<u8>) {
-        if self.extended.rules.version >= RulesVersion::V3 {
+        if self.get_protocol_config().tracks_fill_sequences {
             (&self.replay_record.next_fill_sequences, &self.extended.validators.report_round)
                 .serialize(bytes)
                 .expect("writing to a Vec cannot fail");
@@ -124,7 +132,7 @@ impl Globals {
 
     /// The inverse of `append_version_3_state`.
     pub fn read_version_3_state(&mut self, bytes: &mut &[u8]) -> io::Result<()> {
-        if self.extended.rules.version >= RulesVersion::V3 {
+        if self.get_protocol_config().tracks_fill_sequences {
             (self.replay_record.next_fill_sequences, self.extended.validators.report_round) =
                 BorshDeserialize::deserialize(bytes)?;
         }
@@ -246,9 +254,14 @@ impl Ledger {
         self.globals.extended.rules.version
     }
 
+    #[inline]
+    pub fn get_protocol_config(&self) -> &'static ProtocolConfig {
+        self.globals.get_protocol_config()
+    }
+
     /// Returns `None` under rules version 1, which has no allowances.
     pub fn get_allowances(&self) -> Option<&Arc<AllowanceMultipliers>> {
-        (self.get_rules_version() >= RulesVersion::V2).then_some(&self.globals.extended.allowances)
+        self.get_protocol_config().has_allowances.then_some(&self.globals.extended.allowances)
     }
 
     /// Returns `None` under rules version 1.

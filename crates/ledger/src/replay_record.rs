@@ -53,7 +53,7 @@ impl ReplayRecord {
 
     pub(crate) fn add_market(&mut self, rules_version: RulesVersion) {
         self.next_sequences.push(0);
-        if rules_version >= RulesVersion::V3 {
+        if rules_version.get_config().tracks_fill_sequences {
             self.next_fill_sequences.push(Some(NonZeroU64::MIN));
         }
     }

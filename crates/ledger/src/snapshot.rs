@@ -251,7 +251,7 @@ impl LedgerRestorer {
                     let reason = format!("a genesis ledger must not set {field}");
                     return Err(SnapshotError::InvalidState { reason });
                 }
-                globals.initialize_version_3_state();
+                globals.initialize_new_rules(RulesVersion::V1.get_config());
                 self.set_globals(globals)?;
             }
             (Chunk::Globals { chain_id, globals }, None) => {

@@ -157,7 +157,7 @@ impl Scenario {
             // An order takes up to 1% of this, so that some exceed the spendable funds.
             available: Amount(1_000_000),
             locked: Amount(1_000_000),
-            trading_terms: (self.first_rules_version >= RulesVersion::V2)
+            trading_terms: (self.first_rules_version.get_config().has_order_limits)
                 .then(create_trading_terms),
             ..TestConfig::default()
         }

@@ -52,7 +52,7 @@ pub struct FillFees {
 impl FeeRates {
     /// Rules version 1 has no rebates, and reads a negative `maker_ppm` as a rate above 2^31.
     pub fn is_within_limit(self, max_fee_rate_ppm: u32, version: RulesVersion) -> bool {
-        let is_maker_valid = match self.maker_ppm < 0 && version >= RulesVersion::V2 {
+        let is_maker_valid = match self.maker_ppm < 0 && version.get_config().has_maker_rebates {
             true => self.maker_ppm.unsigned_abs() <= self.taker_ppm,
             false => self.maker_ppm.cast_unsigned() <= max_fee_rate_ppm,
         };

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use axum::{Json, extract::State};
 use bexley_client::ClientError;
-use bexley_types::{Action, ActionEffect, ActionError, ClientOrderId, MarketId, RulesVersion};
+use bexley_types::{Action, ActionEffect, ActionError, ClientOrderId, MarketId};
 use serde_json::{Value, json};
 use tokio::time::Instant;
 
@@ -45,7 +45,7 @@ pub async fn amend_order(
     let (record, _) = record.ok_or_else(ApiError::for_unknown_order)?;
     let terms = check_amend(&state, &record, lots, name.as_deref())?;
     // Under earlier rules, an amend must name a price, which another client may have just changed.
-    let can_keep_price = state.get_catalog().rules_version >= RulesVersion::V3;
+    let can_keep_price = state.get_catalog().rules_version.get_config().has_reducing_amend;
     let action = Action::AmendTotal {
         client_order_id: ClientOrderId(record.native_id),
         market: MarketId(listing.id),

@@ -15,8 +15,8 @@ use std::{
 
 use bexley_crypto::{CryptoProvider, Ed25519Check, Ed25519Signer, NativeCrypto};
 use bexley_types::{
-    AccountId, Block, BlockHeight, Deposit, FinalHeader, IssuerCommand, NodeKey, RulesVersion,
-    Transaction, TransactionEffect, TransactionError,
+    AccountId, Block, BlockHeight, Deposit, FinalHeader, IssuerCommand, NodeKey, Transaction,
+    TransactionEffect, TransactionError,
     client_protocol::{
         AccountSelector, CallError, MAX_CLIENT_FRAME_BYTES, Query, Response, Subscription,
     },
@@ -59,7 +59,7 @@ impl Client {
         issuer: &dyn Ed25519Signer,
         deposit: Deposit,
     ) -> Result<Transaction, ClientError> {
-        if !self.has_rules_version(RulesVersion::V2).await? {
+        if !self.has_rule(|config| config.has_issuer_commands).await? {
             return Ok(sign_deposit(issuer, self.get_chain_id(), deposit));
         }
         let reference = format!("auto-{:032x}", rand::random::<u128>());

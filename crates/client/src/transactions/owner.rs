@@ -5,8 +5,8 @@ use std::{pin::pin, time::Duration};
 use bexley_crypto::Ed25519Signer;
 use bexley_types::{
     Amount, AssetId, BlockHeight, Digest, Ed25519PublicKey, ErrorCode, KeyLimit, LedgerTime,
-    OwnerCommand, OwnerOperation, RulesVersion, SECOND_US, Timestamp, TradingKey, Transaction,
-    TransactionError, client_protocol::AccountSelector, create_owner_key_message,
+    OwnerCommand, OwnerOperation, SECOND_US, Timestamp, TradingKey, Transaction, TransactionError,
+    client_protocol::AccountSelector, create_owner_key_message,
 };
 use futures_util::StreamExt;
 
@@ -89,7 +89,7 @@ impl Trader {
         let lifetime_us = COMMAND_LIFETIME_US + rand::random_range(0..SECOND_US);
         // A chain whose time is ahead must not block withdrawals.
         let expires_at = get_wall_time().max(ledger.timestamp).add_us(lifetime_us);
-        Ok(self.client.has_rules_version(RulesVersion::V2).await?.then_some(expires_at))
+        Ok(self.client.has_rule(|config| config.has_command_expiry).await?.then_some(expires_at))
     }
 
     async fn sign_command(

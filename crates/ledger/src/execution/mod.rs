@@ -13,8 +13,8 @@ use std::sync::Arc;
 
 use bexley_types::{
     BatchRun, Block, Digest, HashDomain, MAX_BLOCK_BATCH_BYTES, MAX_BLOCK_TRANSACTION_BYTES,
-    MAX_PAYLOADS_PER_BLOCK, MAX_TRANSACTIONS_PER_BLOCK, Payload, ReceiptBatch, RulesVersion,
-    SettlementBlock, SettlementContent, Timestamp, Transaction, TransactionOutcome, hash_bytes,
+    MAX_PAYLOADS_PER_BLOCK, MAX_TRANSACTIONS_PER_BLOCK, Payload, ReceiptBatch, SettlementBlock,
+    SettlementContent, Timestamp, Transaction, TransactionOutcome, hash_bytes,
 };
 use borsh::BorshSerialize;
 
@@ -157,9 +157,7 @@ impl Ledger {
     ) -> Result<BlockResult, BlockError> {
         self.advance_clock(input.timestamp)?;
         self.globals.extended.activate_due_rules(self.globals.height, self.globals.clock)?;
-        if parent_globals.extended.rules.version < RulesVersion::V3 {
-            self.globals.initialize_version_3_state();
-        }
+        self.globals.initialize_new_rules(parent_globals.get_protocol_config());
         self.revert_stale_batches(&input, parent_globals);
         let outcomes = self.run_transactions(input.transactions, verifier.as_deref_mut(), log)?;
         self.admit_batches(input.batch_runs, input.batches, verifier)?;
@@ -209,7 +207,7 @@ impl Ledger {
                 position,
             );
         }
-        if globals.extended.rules.version >= RulesVersion::V3 {
+        if globals.get_protocol_config().expires_readiness_reports {
             let step_us = self.chain.genesis.parameters.max_clock_step_us;
             let paused_us =
                 globals.timestamp.get_us_since(parent_timestamp).saturating_sub(step_us);

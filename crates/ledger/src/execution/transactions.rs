@@ -9,8 +9,8 @@ use std::{cmp::Ordering, sync::Arc};
 use bexley_types::{
     AccountId, Amount, Approval, AssetId, Ed25519PublicKey, ErrorCode, GovernanceKeys,
     GovernanceOperation, IssuerAuthorization, IssuerOperation, LedgerTime,
-    MAX_TRADING_KEYS_PER_ACCOUNT, MAX_WITHDRAWAL_DESTINATION_BYTES, OwnerOperation, RulesVersion,
-    Timestamp, TradingKey, Transaction, TransactionEffect, TransactionError, TransactionOutcome,
+    MAX_TRADING_KEYS_PER_ACCOUNT, MAX_WITHDRAWAL_DESTINATION_BYTES, OwnerOperation, Timestamp,
+    TradingKey, Transaction, TransactionEffect, TransactionError, TransactionOutcome,
 };
 
 use crate::{
@@ -215,7 +215,7 @@ impl Executor<'_> {
     }
 
     fn check_arguments(&self, transaction: &Transaction) -> Result<(), ErrorCode> {
-        if self.globals.extended.rules.version < RulesVersion::V2 {
+        if !self.globals.get_protocol_config().checks_transaction_arguments {
             return Ok(());
         }
         check_arguments(self.globals, transaction)
@@ -310,7 +310,7 @@ impl Executor<'_> {
                 )?;
                 self.debit_available(account, asset, amount)?;
                 self.globals.listings.get_asset_mut(asset)?.supply.0 -= amount.0;
-                if self.globals.extended.rules.version >= RulesVersion::V2 {
+                if self.globals.get_protocol_config().has_issuer_commands {
                     let payout_sequence = self.globals.extended.payouts.add_withdrawal(asset);
                     return Ok(TransactionEffect::Withdrawn { payout_sequence });
                 }

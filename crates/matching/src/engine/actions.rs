@@ -4,7 +4,7 @@
 use bexley_ledger::KeyRole;
 use bexley_types::{
     AccountId, Action, ActionEffect, ActionError, ActionResult, Amount, AssetId, ClientOrderId,
-    Market, MarketId, MarketStatus, NewOrder, OrderEffect, ReceiptBody, RulesVersion, Timestamp,
+    Market, MarketId, MarketStatus, NewOrder, OrderEffect, ReceiptBody, Timestamp,
     client_protocol::OrderStatus,
 };
 
@@ -31,7 +31,7 @@ impl MatchingEngine {
                 self.amend_order(key, slot, price_ticks, quantity_lots)
             }
             Action::AmendTotal { client_order_id, market, price_ticks, total_quantity_lots } => {
-                if self.clearing.ledger.get_rules_version() < RulesVersion::V3 {
+                if !self.clearing.ledger.get_protocol_config().has_reducing_amend {
                     self.check_terms(market, price_ticks, total_quantity_lots)?;
                 }
                 self.find_market(market)?;

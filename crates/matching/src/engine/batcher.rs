@@ -8,9 +8,9 @@ use std::collections::VecDeque;
 
 use bexley_ledger::{Ledger, ReplayPosition};
 use bexley_types::{
-    BatchBody, BatchHeader, BookGeneration, Digest, FeeRates, Fill, MAX_BATCH_BODY_BYTES,
-    MAX_BLOCK_BATCH_BYTES, MAX_FILLS_PER_RECEIPT, MAX_PAYLOADS_PER_BLOCK, MarketId, Payload,
-    Receipt, ReceiptBatch, ReceiptBody, RulesVersion, Timestamp,
+    BatchBody, BatchHeader, BookGeneration, Digest, FeeRates, Fill, MAX_BLOCK_BATCH_BYTES,
+    MAX_FILLS_PER_RECEIPT, MAX_PAYLOADS_PER_BLOCK, MarketId, Payload, Receipt, ReceiptBatch,
+    ReceiptBody, RulesVersion, Timestamp,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -23,9 +23,6 @@ const MAX_RECEIPT_OVERHEAD_BYTES: usize = 38;
 const MAX_FILL_BYTES: usize = 51;
 /// They hold at most 12 MiB.
 const MAX_SPARE_FILL_LIST_COUNT: usize = 512;
-/// From rules version 2 on. One matcher sends a batch to each grid row, and one validator to its
-/// row, so a longer batch would occupy their links for tens of milliseconds.
-const FULL_BATCH_BYTES: usize = 48 << 10;
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 struct MarketCursor {
@@ -140,7 +137,7 @@ impl Batcher {
     /// clock by half of `receipt_ttl_us`. There is no limit before rules version 3.
     #[inline]
     pub fn compute_fill_capacity(&self, ledger: &Ledger) -> usize {
-        if ledger.get_rules_version() < RulesVersion::V3 {
+        if !ledger.get_protocol_config().bounds_unresolved_bytes {
             return usize::MAX;
         }
         let parameters = ledger.get_parameters();
@@ -219,8 +216,7 @@ impl Batcher {
         (template, rules_version): (&BatchHeader, RulesVersion),
         fill_byte_count: usize,
     ) {
-        let max_byte_count =
-            if rules_version < RulesVersion::V2 { MAX_BATCH_BODY_BYTES } else { FULL_BATCH_BYTES };
+        let max_byte_count = rules_version.get_config().full_batch_bytes;
         let added_byte_count = MAX_RECEIPT_OVERHEAD_BYTES + fill_byte_count;
         if self.cursor.open_byte_count as usize + added_byte_count > max_byte_count {
             self.close_batch(template);
@@ -239,7 +235,7 @@ impl Batcher {
     pub fn close_first_batch(&mut self, (template, rules_version): (&BatchHeader, RulesVersion)) {
         if self.cursor.last_closed_at == Timestamp(0)
             && template.book_generation > BookGeneration(0)
-            && rules_version >= RulesVersion::V3
+            && rules_version.get_config().closes_first_batch_immediately
         {
             self.issue_batch(template);
         }

@@ -2,8 +2,7 @@
 
 use bexley_ledger::Ledger;
 use bexley_types::{
-    AccountId, BatchHeader, Fill, FillId, LedgerTime, Market, MarketId, RulesVersion, Side,
-    Timestamp,
+    AccountId, BatchHeader, Fill, FillId, LedgerTime, Market, MarketId, Side, Timestamp,
     client_protocol::{OrderStatus, OrderView, PriceLevelView},
 };
 
@@ -113,7 +112,8 @@ impl Clearing {
     fn find_hidden_order(&self, order: &Order, closed: &OrderView) -> Option<OrderView> {
         let is_rejected = closed.status == OrderStatus::Rejected;
         let is_unfilled_taker = !order.can_rest() && closed.filled_lots == 0;
-        if !(is_rejected || is_unfilled_taker) || self.ledger.get_rules_version() < RulesVersion::V2
+        if !(is_rejected || is_unfilled_taker)
+            || !self.ledger.get_protocol_config().keeps_original_closed_order
         {
             return None;
         }

@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 
 use bexley_types::{
-    AccountId, ExecutedTransaction, GovernanceOperation, MarketId, MarketStatus, RulesVersion,
-    Timestamp, Transaction, client_protocol::OrderStatus,
+    AccountId, ExecutedTransaction, GovernanceOperation, MarketId, MarketStatus, Timestamp,
+    Transaction, client_protocol::OrderStatus,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -36,7 +36,7 @@ impl MatchingEngine {
             (&executed.transaction, &executed.outcome)
             && let GovernanceOperation::SetMarketStatus { market, status: MarketStatus::Halted } =
                 proposal.operation
-            && self.clearing.ledger.get_rules_version() >= RulesVersion::V3
+            && self.clearing.ledger.get_protocol_config().closes_orders_on_every_halt
         {
             self.halted_markets.push(market);
         }
@@ -44,7 +44,7 @@ impl MatchingEngine {
 
     /// No order survives a halt, however short.
     pub(super) fn end_halt(&mut self, market: MarketId) {
-        if self.clearing.ledger.get_rules_version() < RulesVersion::V3 {
+        if !self.clearing.ledger.get_protocol_config().closes_orders_on_every_halt {
             self.close_market_orders(market, usize::MAX);
         } else if self.books.find_market_slot(market).is_some() {
             let first_open_priority = self.books.slots.get_next_priority();

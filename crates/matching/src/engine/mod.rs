@@ -27,8 +27,7 @@ use batcher::Batcher;
 use bexley_ledger::{BlockError, Ledger};
 use bexley_types::{
     BatchHeader, Block, BlockHeader, BlockHeight, Digest, Epoch, LedgerTime, LogPayload, MarketId,
-    MarketStatus, ReceiptBatch, RequestResult, RulesVersion, SettlementBlock, Timestamp,
-    Transaction,
+    MarketStatus, ReceiptBatch, RequestResult, SettlementBlock, Timestamp, Transaction,
 };
 pub use clearing::BookEvent;
 use clearing::Clearing;
@@ -237,7 +236,7 @@ impl MatchingEngine {
     fn close_overdue_batch(&mut self, log_time: Timestamp) {
         let ledger = &self.clearing.ledger;
         let interval_us = ledger.get_parameters().receipt_batch_interval_us;
-        if ledger.get_rules_version() >= RulesVersion::V3
+        if ledger.get_protocol_config().closes_overdue_batch
             && self.get_batch_close_time().is_some_and(|time| time.add_us(interval_us) < log_time)
         {
             self.clearing.batcher.close_batch(&self.clearing.template);
@@ -254,7 +253,7 @@ impl MatchingEngine {
         let (parent_timestamp, log_time) =
             (clearing.ledger.get_timestamp(), clearing.get_log_time());
         clearing.ledger.apply_finalized_block(settlement)?;
-        if clearing.ledger.get_rules_version() >= RulesVersion::V3 {
+        if clearing.ledger.get_protocol_config().tracks_ledger_age {
             self.ledger_age.get_or_insert(LedgerAge::new(parent_timestamp, log_time)).record_block(
                 clearing.ledger.get_timestamp(),
                 log_time,

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use bexley_ledger::KeyRole;
 use bexley_types::{
     ActionError, Ed25519PublicKey, ExecutedTransaction, GovernanceOperation, MarketId,
-    MarketLimits, MarketStatus, NewOrder, RulesVersion, SECOND_US, Side, Timestamp, Transaction,
+    MarketLimits, MarketStatus, NewOrder, SECOND_US, Side, Timestamp, Transaction,
     compute_band_edge,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -91,7 +91,7 @@ impl Clearing {
 
     #[cold]
     fn seed_unstated_price(&mut self, market: MarketId, price_ticks: u64) {
-        if self.ledger.get_rules_version() >= RulesVersion::V2
+        if self.ledger.get_protocol_config().has_order_limits
             && self.ledger.get_stated_price(market).is_none()
         {
             let provisional_until = self.get_log_time().add_us(PROVISIONAL_DURATION_US);
@@ -130,7 +130,7 @@ impl Clearing {
                 let max_quantity_lots = (self.ledger)
                     .find_trading_key(order.account, key.public_key)
                     .map_or(0, |key| key.get_max_quantity_lots(market));
-                let limits_total = self.ledger.get_rules_version() >= RulesVersion::V3;
+                let limits_total = self.ledger.get_protocol_config().limits_order_total;
                 let order_lots = if limits_total { quantity_lots } else { order.remaining_lots };
                 if order_lots > max_quantity_lots {
                     return Err(ActionError::KeyLimitExceeded { market, max_quantity_lots });
@@ -158,7 +158,7 @@ impl MatchingEngine {
     /// From rules version 3, it ignores the orders that await removal.
     fn find_best_price(&self, market: MarketId, side: Side) -> Option<u64> {
         let Self { books, clearing, .. } = self;
-        let counts_closed_orders = clearing.ledger.get_rules_version() < RulesVersion::V3;
+        let counts_closed_orders = !clearing.ledger.get_protocol_config().isolates_closed_orders;
         let is_halted = clearing.get_market(market).status == MarketStatus::Halted;
         let is_open = |order| !is_halted && books.find_closing_status(order, clearing).is_none();
         (books.iter_orders(market, side).take(MAX_PRICE_SCAN_COUNT))

@@ -21,7 +21,7 @@ pub struct SweepBudget(Sweep);
 impl SweepBudget {
     /// `max_fill_count` is what settlement has capacity for.
     pub fn get_sweep_limit(&self, rules_version: RulesVersion, max_fill_count: usize) -> Sweep {
-        if rules_version < RulesVersion::V2 {
+        if !rules_version.get_config().bounds_block_removals {
             return Sweep::UNLIMITED;
         }
         let compute_limit =
@@ -50,10 +50,10 @@ impl MatchingEngine {
         let Self { books, clearing, expiry_budget, .. } = self;
         let is_small = books.count_account_orders(account) as usize <= FREE_REMOVAL_COUNT
             && books.find_closed_account().is_none();
-        if is_small || clearing.ledger.get_rules_version() < RulesVersion::V2 {
+        if is_small || !clearing.ledger.get_protocol_config().bounds_block_removals {
             return books.close_account_orders(scope, usize::MAX, status, clearing);
         }
-        if clearing.ledger.get_rules_version() >= RulesVersion::V3 {
+        if clearing.ledger.get_protocol_config().isolates_closed_orders {
             books.retain_closed_statuses(scope, status);
         }
         let closed_count = books.mark_orders_closed(scope, status, clearing.request_expires_at);

@@ -178,7 +178,7 @@ impl MatchingEngine {
         if let Some((key_prefix, ack)) = find_result(log_time)
             && (key_role.is_some() || key_prefix == get_key_prefix(request))
         {
-            if ledger.get_rules_version() < RulesVersion::V3
+            if !ledger.get_protocol_config().refuses_extended_retries
                 || key_role.is_none()
                 || find_result(request.expires_at).is_some()
             {
@@ -198,7 +198,10 @@ impl MatchingEngine {
         let is_backlogged = Some(now) > self.get_backlog_time();
         // From version 2, a request in the log is recorded with failed actions instead. Otherwise
         // another copy could execute after its account's later requests.
-        if is_backlogged && !has_cancel(request) && ledger.get_rules_version() < RulesVersion::V2 {
+        if is_backlogged
+            && !has_cancel(request)
+            && !ledger.get_protocol_config().records_backlogged_requests
+        {
             return Err(RequestError::SettlementBacklog);
         }
         Ok(Admission::New { key_role, is_backlogged })

@@ -24,7 +24,7 @@ pub struct ScanBudget {
 impl ScanBudget {
     pub fn get_scan_limit(&self, rules_version: RulesVersion, account: AccountId) -> usize {
         let visit_count = self.visits_by_account.get(&account).copied().unwrap_or(0);
-        if rules_version < RulesVersion::V2 {
+        if !rules_version.get_config().shares_scan_budget {
             let has_budget = visit_count < MAX_FAILED_VISITS_PER_BLOCK;
             return if has_budget { usize::MAX } else { SHORT_SCAN_LENGTH };
         }

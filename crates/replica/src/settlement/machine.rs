@@ -9,8 +9,8 @@ use bexley_ledger::{
 };
 use bexley_types::{
     BatchRun, Block, BlockContent, BlockHeader, BlockHeight, Digest, ExecutedTransaction,
-    MonotonicTime, NodeKey, Payload, ReceiptBatch, RulesVersion, SettlementBlock, Transaction,
-    TransactionError, View,
+    MonotonicTime, NodeKey, Payload, ReceiptBatch, SettlementBlock, Transaction, TransactionError,
+    View,
     client_protocol::{EpochStart, Response},
 };
 
@@ -213,7 +213,7 @@ impl LedgerMachine {
 
     /// Returns `None` before rules version 3 too, because a round then never expires.
     fn get_report_round(&self) -> Option<u64> {
-        let has_rounds = self.ledger.get_rules_version() >= RulesVersion::V3;
+        let has_rounds = self.ledger.get_protocol_config().expires_readiness_reports;
         self.ledger.create_head().get_validators().get_report_nonce().filter(|_| has_rounds)
     }
 

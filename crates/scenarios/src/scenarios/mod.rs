@@ -13,7 +13,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, bail, ensure};
 use bexley_cluster::InitOptions;
-use bexley_types::{GovernanceOperation, MAX_VALIDATOR_COUNT, RulesVersion};
+use bexley_types::{GovernanceOperation, MAX_VALIDATOR_COUNT};
 use clap::{Args, ValueEnum, value_parser};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -168,7 +168,8 @@ async fn start_harness(arguments: RunArguments) -> Result<Harness> {
         cluster.directory.display()
     ));
     let harness = Harness::start(deployment, report, account_count, rate).await?;
-    if needs_allowance && harness.get_client().get_ledger().await?.rules_version >= RulesVersion::V2
+    if needs_allowance
+        && harness.get_client().get_ledger().await?.rules_version.get_config().has_allowances
     {
         let operation = GovernanceOperation::SetAllowance {
             account: None,

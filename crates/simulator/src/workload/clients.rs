@@ -4,7 +4,7 @@ use bexley_replica::{Caller, Input, Role};
 use bexley_types::{
     AccountId, Action, ActionError, Amount, AssetId, BlockHeight, ClientOrderId, Deposit, KeyLimit,
     LedgerTime, MarketId, NewOrder, OwnerCommand, OwnerOperation, Request, RequestError,
-    RulesVersion, SelfTradeMode, Side, SignedRequest, TimeInForce, TradingKey, Transaction,
+    SelfTradeMode, Side, SignedRequest, TimeInForce, TradingKey, Transaction,
     client_protocol::{AccountSelector, CallError, Query, Response},
 };
 
@@ -245,7 +245,7 @@ impl Simulation {
             self.genesis.header.parameters.receipt_ttl_us * self.random.draw_integer(0..12) / 4;
         let lock_deadline = LedgerTime(self.checkers.balances.clock_us + lock_duration_us);
         let operation = match self.random.draw_index(11) {
-            10 if self.checkers.ledger.get_rules_version() >= RulesVersion::V2 => {
+            10 if self.checkers.ledger.get_protocol_config().has_order_limits => {
                 let limits = vec![KeyLimit { market: MarketId(0), max_quantity_lots: 150 }];
                 let public_key = self.genesis.issuer.get_public_key();
                 OwnerOperation::AddTradingKey(TradingKey { public_key, expires_at: None, limits })

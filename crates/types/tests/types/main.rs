@@ -3,6 +3,7 @@ mod compact_batch;
 mod decoders;
 mod merkle;
 mod overlay_vector;
+mod protocol_config;
 mod receipts;
 mod samples;
 mod wire_fixtures;

@@ -1,7 +1,7 @@
 //! What admission asks the engine about a request that it cannot decide by itself.
 
 use bexley_matching::MatchingEngine;
-use bexley_types::{MILLISECOND_US, Request, RequestAck, RequestError, RulesVersion, Timestamp};
+use bexley_types::{MILLISECOND_US, Request, RequestAck, RequestError, Timestamp};
 
 use super::cancels::Claim;
 
@@ -28,7 +28,7 @@ impl Inspection {
         let actions = if verdict == Ok(None) { &request.actions[..] } else { &[] };
         Self {
             is_refusal_recordable: verdict == Err(RequestError::SettlementBacklog)
-                && engine.get_ledger().get_rules_version() >= RulesVersion::V2,
+                && engine.get_ledger().get_protocol_config().records_backlogged_requests,
             verdict,
             may_expire: request.expires_at
                 < engine.get_position().log_time.add_us(MIN_SAFE_LIFETIME_US),

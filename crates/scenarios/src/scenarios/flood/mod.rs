@@ -15,8 +15,8 @@ use bexley_cluster::accounts::QUOTE_ASSET;
 use bexley_node::NodeRole;
 use bexley_types::{
     ALLOWED_TRANSACTIONS_PER_SECOND, ALLOWED_WORK_PER_SECOND, Action, Amount, BlockHeight,
-    ClientOrderId, GovernanceOperation, MAX_ALLOWANCE_DEBT_US, NewOrder, RulesVersion, SECOND_US,
-    Side, TimeInForce, client_protocol::Query,
+    ClientOrderId, GovernanceOperation, MAX_ALLOWANCE_DEBT_US, NewOrder, SECOND_US, Side,
+    TimeInForce, client_protocol::Query,
 };
 use clap::ValueEnum;
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -97,7 +97,7 @@ pub async fn run_checks(
     let (accounts, rate) = (Accounts::new(&harness.sender)?, size.select_value(500, 10_000));
     let gateway = GatewayClient::new(harness.get_cluster(), Ipv4Addr::LOCALHOST)?;
     // A cluster from `--directory` may run rules without allowances.
-    if harness.get_client().get_ledger().await?.rules_version >= RulesVersion::V2 {
+    if harness.get_client().get_ledger().await?.rules_version.get_config().has_allowances {
         let (account, multiplier) =
             (Some(accounts.get_honest(0)), (rate / 10 / ALLOWED_WORK_PER_SECOND) as u32);
         harness

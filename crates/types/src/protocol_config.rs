@@ -1,0 +1,106 @@
+//! The named rules and limits of each rules version.
+//!
+//! Execution reads a field of [`ProtocolConfig`], and never compares a [`RulesVersion`]. The values
+//! of a released version never change, because its blocks must replay exactly.
+
+use crate::{MAX_BATCH_BODY_BYTES, RulesVersion};
+
+/// Declares each field with its value under rules version 1, and each later `VERSION => value`.
+macro_rules! define_protocol_config {
+    ($($(#[$doc:meta])* $name:ident: $type:ty = $first:expr $(, $version:literal => $value:expr)*;)*) => {
+        /// The rules that differ between rules versions.
+        #[derive(Debug, PartialEq, Eq, serde::Serialize)]
+        pub struct ProtocolConfig {
+            $($(#[$doc])* pub $name: $type,)*
+        }
+
+        impl ProtocolConfig {
+            const fn new(version: RulesVersion) -> Self {
+                let mut config = Self { $($name: $first,)* };
+                $($(if version.0 >= $version {
+                    config.$name = $value;
+                })*)*
+                config
+            }
+        }
+    };
+}
+
+define_protocol_config! {
+    // Ledger
+
+    /// A failed transaction records an `ErrorCode` instead of English text.
+    records_error_codes: bool = false, 2 => true;
+    /// A transaction with an unsafe argument, such as an empty destination, fails.
+    checks_transaction_arguments: bool = false, 2 => true;
+    /// An owner's command can have an `expires_at`.
+    has_command_expiry: bool = false, 2 => true;
+    /// An issuer signs commands with a reference, and a withdrawal has a `payout_sequence`.
+    has_issuer_commands: bool = false, 2 => true;
+    /// Each account's requests and transactions are limited by its allowance.
+    has_allowances: bool = false, 2 => true;
+    /// A maker's fee rate can be negative.
+    has_maker_rebates: bool = false, 2 => true;
+    /// The replay record also holds each market's next `fill_sequence`.
+    tracks_fill_sequences: bool = false, 3 => true;
+    /// A scheduled validator's readiness report expires with its round.
+    expires_readiness_reports: bool = false, 3 => true;
+
+    // Requests and orders
+
+    /// Markets have price bands and a minimum notional, and trading keys have limits.
+    has_order_limits: bool = false, 2 => true;
+    /// A logged request is recorded with failed actions while settlement is behind.
+    records_backlogged_requests: bool = false, 2 => true;
+    /// A repeated order that did nothing leaves the original's retained view in place.
+    keeps_original_closed_order: bool = false, 2 => true;
+    /// A block's removals and sweeps have a budget.
+    bounds_block_removals: bool = false, 2 => true;
+    /// All accounts share one block budget for failed `fok` and `post_only` checks.
+    shares_scan_budget: bool = false, 2 => true;
+    /// A repeated request ID with a later expiry does not execute while its result is retained.
+    refuses_extended_retries: bool = false, 3 => true;
+    /// `AmendTotal` cancels with a total of 0, and only reduces with `KEEP_PRICE_TICKS`.
+    has_reducing_amend: bool = false, 3 => true;
+    /// A trading key's limit bounds an amended order's total instead of its remainder.
+    limits_order_total: bool = false, 3 => true;
+    /// An order that awaits removal keeps its first status, and does not move the reference price.
+    isolates_closed_orders: bool = false, 3 => true;
+    /// Every halt closes its market's orders, even one that ends in the same block.
+    closes_orders_on_every_halt: bool = false, 3 => true;
+
+    // Receipt batches
+
+    /// A receipt batch closes before its body exceeds this size. One matcher sends a batch to each
+    /// grid row, and one validator to its row, so a longer batch would occupy their links for tens of
+    /// milliseconds.
+    full_batch_bytes: usize = MAX_BATCH_BODY_BYTES, 2 => 48 << 10;
+    /// Backpressure also bounds the bytes of unresolved receipts.
+    bounds_unresolved_bytes: bool = false, 3 => true;
+    /// Backpressure estimates the ledger's age while either chain's time is ahead.
+    tracks_ledger_age: bool = false, 3 => true;
+    /// A batch that a stall kept open closes with the time of its fills.
+    closes_overdue_batch: bool = false, 3 => true;
+    /// The first batch after a forced closure closes at once, even if it is empty.
+    closes_first_batch_immediately: bool = false, 3 => true;
+}
+
+/// By rules version, from version 1.
+static CONFIGS: [ProtocolConfig; RulesVersion::NEWEST.0 as usize] = {
+    let mut configs = [const { ProtocolConfig::new(RulesVersion::V1) }; _];
+    let mut index = 0;
+    while index < configs.len() {
+        configs[index] = ProtocolConfig::new(RulesVersion(index as u16 + 1));
+        index += 1;
+    }
+    configs
+};
+
+impl RulesVersion {
+    /// A version that this build lacks gets the nearest one's rules. Only a client can see such a
+    /// version, because a node stops before it would execute one.
+    #[inline]
+    pub fn get_config(self) -> &'static ProtocolConfig {
+        &CONFIGS[usize::from(self.0.saturating_sub(1)).min(CONFIGS.len() - 1)]
+    }
+}
