@@ -87,7 +87,7 @@ fn upgrade_ignores_one_false_ledger_or_status() {
             position.settlement_height.0 = 0;
         }
     });
-    assert_eq!(test.call("admin upgrade")["previous_rules_version"], 3);
+    assert_eq!(test.call("admin upgrade")["previous_rules_version"], 4);
 }
 
 #[test]

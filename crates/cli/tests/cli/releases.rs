@@ -65,6 +65,7 @@ fn opens_the_data_of_rules_version_3() {
     let _lock = lock_ports(20200);
     let test = start_fixture("rules-3.tar.gz", 2);
     check_history_after_closure(&test, &[["0-0-1", "4"], ["1-0-1", "6"]]);
+    check_upgrade(&test, 4);
 }
 
 #[test]
@@ -72,6 +73,7 @@ fn opens_the_data_of_release_0_3_3() {
     let _lock = lock_ports(20250);
     let test = start_fixture("0.3.3.tar.gz", 2);
     check_history_after_closure(&test, &[["0-0-1", "4"], ["1-0-1", "6"]]);
+    check_upgrade(&test, 4);
 }
 
 /// Checks a fixture that `generate-rules` wrote. `expected_fills` has each fill's ID and quantity.

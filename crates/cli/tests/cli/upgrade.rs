@@ -26,7 +26,7 @@ fn upgrades_from_version_1_and_keeps_the_book() {
     for previous_version in [1, 3] {
         let report = test.call("admin upgrade");
         assert_eq!(report["previous_rules_version"], previous_version);
-        assert_eq!(test.call("cluster status")["rules_version"], 3);
+        assert_eq!(test.call("cluster status")["rules_version"], 4);
     }
     assert!(!get_expiry("new.json").is_null());
     test.call(&bounded);
@@ -40,7 +40,7 @@ fn upgrades_from_version_1_and_keeps_the_book() {
 #[test]
 fn starts_with_the_newest_rules_and_refuses_unsafe_listings() {
     let test = TestCluster::start("");
-    assert_eq!(test.call("cluster status")["rules_version"], 3);
+    assert_eq!(test.call("cluster status")["rules_version"], 4);
     let issuer_key = test.create_key("issuer.key");
     let asset = format!("list-asset --symbol ETH --issuer-key {issuer_key} --decimals 18");
     let market = "list-market --base-asset 1 --quote-asset 0 --base-atoms-per-lot 1 --maker-ppm 1 \

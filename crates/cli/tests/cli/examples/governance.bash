@@ -130,7 +130,7 @@ wait_until check_json '.validator_epoch == 1' ledger
 
 # include upgrades.md: activate-rules
 pass_proposals upgrade
-check_json '.rules_version == 3' ledger
+check_json '.rules_version == 4' ledger
 
 stop_nodes
 # include benchmarking.md: proof verify
