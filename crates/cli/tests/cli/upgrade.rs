@@ -23,7 +23,7 @@ fn upgrades_from_version_1_and_keeps_the_book() {
     let bounded = format!("{listing} --decimals 10 --max-supply 200000000 --output bounded.json");
     test.assert_call_failure(&bounded, "needs rules version 2");
 
-    for previous_version in [1, 3] {
+    for previous_version in [1, 4] {
         let report = test.call("admin upgrade");
         assert_eq!(report["previous_rules_version"], previous_version);
         assert_eq!(test.call("cluster status")["rules_version"], 4);
@@ -69,5 +69,5 @@ fn older_binaries_refuse_the_data_only_after_the_activation() {
     test.buy_and_prove();
     assert!(has_format_version(1));
     test.call("admin upgrade");
-    wait_until("each chain_id has format version 3", || has_format_version(3));
+    wait_until("each chain_id has format version 4", || has_format_version(4));
 }
