@@ -10,7 +10,7 @@ use std::{
 };
 
 use anyhow::Result;
-use bexley_consensus::{Consensus, ConsensusConfig, Input, Output};
+use bexley_consensus::{Consensus, ConsensusConfig, Input, Output, Topology};
 use bexley_crypto::{BlsSigner, Committee, Ed25519Signer, NativeCrypto, SecretSeed, create_member};
 use bexley_types::*;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
@@ -67,7 +67,7 @@ pub fn start_validators(progress: &Arc<Progress>, data_directory: &Path) -> Resu
         tokio::spawn(async move {
             let config = create_config(&cluster, member, signers);
             let (committee, (completions, inputs)) =
-                (config.committee.clone(), unbounded_channel());
+                (config.topology.committee.clone(), unbounded_channel());
             let driver =
                 Driver { member, committee, cluster, completions, vote_log, record_count: 0 };
             driver.run_consensus(config, inbox, inputs).await;
@@ -90,7 +90,7 @@ fn create_config(
     ConsensusConfig {
         is_first_start: false,
         restart_survivor_count: None,
-        committee: Arc::new(committee.expect("the generated members are valid")),
+        topology: Topology::new(Arc::new(committee.expect("the generated members are valid"))),
         member_index,
         node_signer,
         bls_signer,

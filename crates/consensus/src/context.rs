@@ -1,14 +1,16 @@
 //! What every component of an instance shares: the committee, the time, the observed state of the
 //! peers, and the outputs of the current call.
 
+use std::sync::Arc;
+
 use bexley_crypto::{Committee, Ed25519Check};
 use bexley_types::{Ed25519Signature, MemberIndex, MonotonicTime, SigningMessage};
 
-use crate::{Broadcast, ConsensusConfig, Grid, Hop, Message, Output, peers::Peers};
+use crate::{Broadcast, ConsensusConfig, Hop, Message, Output, Topology, peers::Peers};
 
 pub(crate) struct Context {
     pub config: ConsensusConfig,
-    pub grid: Grid,
+    pub topology: Arc<Topology>,
     /// In ascending order.
     pub neighbors: Vec<MemberIndex>,
     pub peers: Peers,
@@ -18,14 +20,14 @@ pub(crate) struct Context {
 
 impl Context {
     pub fn new(config: ConsensusConfig, now: MonotonicTime) -> Self {
-        let grid = Grid::new(&config.committee);
+        let topology = config.topology.clone();
         Self {
-            neighbors: grid.list_neighbors(config.member_index),
+            neighbors: topology.grid.list_neighbors(config.member_index),
             peers: Peers::new(
-                config.committee.get_members().len(),
-                config.committee.get_quorum_size(),
+                topology.committee.get_members().len(),
+                topology.committee.get_quorum_size(),
             ),
-            grid,
+            topology,
             config,
             now,
             outputs: Vec::new(),
@@ -33,7 +35,7 @@ impl Context {
     }
 
     pub fn get_committee(&self) -> &Committee {
-        &self.config.committee
+        &self.topology.committee
     }
 
     pub fn get_own_index(&self) -> MemberIndex {
@@ -41,7 +43,7 @@ impl Context {
     }
 
     pub fn get_member_count(&self) -> usize {
-        self.config.committee.get_members().len()
+        self.topology.committee.get_members().len()
     }
 
     pub fn is_peer(&self, member: MemberIndex) -> bool {
@@ -53,11 +55,12 @@ impl Context {
     }
 
     pub fn is_in_own_row(&self, member: MemberIndex) -> bool {
-        self.grid.get_row_index(member) == self.grid.get_row_index(self.get_own_index())
+        self.topology.grid.get_row_index(member)
+            == self.topology.grid.get_row_index(self.get_own_index())
     }
 
     pub fn list_own_row(&self) -> Vec<MemberIndex> {
-        self.grid.get_row(self.get_own_index()).to_vec()
+        self.topology.grid.get_row(self.get_own_index()).to_vec()
     }
 
     /// Omits this node from `recipients`.

@@ -17,7 +17,7 @@ pub struct Grid {
 }
 
 impl Grid {
-    pub fn new(committee: &Committee) -> Self {
+    pub(crate) fn new(committee: &Committee) -> Self {
         let members = shuffle_members(committee, Epoch(0), "bexley grid order");
         let is_mesh =
             committee.get_tier() == Tier::OrderLog || members.len() <= MAX_MESH_VALIDATOR_COUNT;

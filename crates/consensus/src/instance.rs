@@ -189,7 +189,7 @@ impl Consensus {
                 }
             }
             Message::RecoveryResponse(response) => {
-                if !response.is_within_limits(&context.grid) {
+                if !response.is_within_limits(&context.topology.grid) {
                     return context.peers.ban_member(sender);
                 }
                 recovery_relay.forward_response(context, simplex, verifier, sender, &response);

@@ -2,17 +2,17 @@
 
 use std::sync::Arc;
 
-use bexley_crypto::{BlsSigner, Committee, Ed25519Signer};
+use bexley_crypto::{BlsSigner, Ed25519Signer};
 use bexley_types::{
     Block, BlockHeader, BlockReference, FinalityProof, MemberIndex, View, Vote, VoteCertificate,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::Message;
+use crate::{Message, Topology};
 
 #[derive(Clone)]
 pub struct ConsensusConfig {
-    pub committee: Arc<Committee>,
+    pub topology: Arc<Topology>,
     pub member_index: MemberIndex,
     pub node_signer: Arc<dyn Ed25519Signer>,
     /// Signs a validator's votes. A matcher votes with `node_signer`.

@@ -19,9 +19,11 @@ mod recovery;
 mod routing;
 mod simplex;
 mod synchronizer;
+mod topology;
 
 pub use grid::Grid;
 pub use instance::Consensus;
 pub use interface::*;
 pub use message::*;
 pub use simplex::{LeaderSchedule, MemberState, VoteKind, VotingRules, compute_proposal_limit};
+pub use topology::Topology;

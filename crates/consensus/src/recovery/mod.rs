@@ -116,14 +116,14 @@ impl Recovery {
     fn send_queries(&self, context: &mut Context, simplex: &Simplex, attempt: usize) {
         let own_index = context.get_own_index();
         let mut row = context.list_own_row();
-        row.rotate_left(context.grid.get_column_index(own_index));
+        row.rotate_left(context.topology.grid.get_column_index(own_index));
         let mut direct: Vec<_> =
             row.iter().copied().filter(|member| self.needs_answer(context, *member)).collect();
         if attempt >= GRID_ATTEMPT_COUNT {
             direct.extend(self.select_members_to_dial(context, simplex, attempt));
         }
         context.send_message(direct, self.create_query(QueryRoute::Direct));
-        let column = context.grid.list_column(own_index);
+        let column = context.topology.grid.list_column(own_index);
         let has_other_rows = column.len() > 1;
         context.send_message(column, self.create_query(QueryRoute::ToRelay));
         if attempt > 0 && has_other_rows {

@@ -74,7 +74,10 @@ impl RecoveryRelay {
             QueryRoute::ToProxy if context.is_in_own_row(sender) => {
                 self.proxied_nonces.insert(sender, nonce);
                 let query = Message::RecoveryQuery { route: QueryRoute::ToRelay, nonce };
-                context.send_message(context.grid.list_column(context.get_own_index()), query);
+                context.send_message(
+                    context.topology.grid.list_column(context.get_own_index()),
+                    query,
+                );
             }
             QueryRoute::ToRelay | QueryRoute::ToProxy => {}
         }
@@ -106,7 +109,7 @@ impl RecoveryRelay {
             && batch.answered_members.insert(answer.member)
         {
             batch.unsent_answers.push(answer);
-            let row = context.grid.get_row(answer.member).iter();
+            let row = context.topology.grid.get_row(answer.member).iter();
             let reachable_count = row.filter(|member| context.peers.is_reachable(**member)).count();
             let is_complete = batch.answered_members.len() >= reachable_count;
             let delay_us = if is_complete { 0 } else { get_batch_interval_us(context) };

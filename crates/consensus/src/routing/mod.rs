@@ -14,7 +14,7 @@ use self::{grid::GridRouter, mesh::MeshRouter};
 use crate::{Broadcast, Hop, Proposal, SignedVote, context::Context, simplex::Simplex};
 
 pub(crate) fn create_router(context: &Context) -> Box<dyn Router> {
-    match context.grid.is_mesh() {
+    match context.topology.grid.is_mesh() {
         true => Box::new(MeshRouter::default()),
         false => Box::new(GridRouter::new(context)),
     }

@@ -52,7 +52,7 @@ pub struct LeaderSchedule {
 }
 
 impl LeaderSchedule {
-    pub fn new(committee: &Committee) -> Self {
+    pub(crate) fn new(committee: &Committee) -> Self {
         let order = shuffle_members(committee, committee.get_epoch(), "bexley leader order");
         let max_term_blocks = match committee.get_tier() {
             Tier::Settlement => MAX_VALIDATOR_TERM_BLOCKS,

@@ -12,7 +12,7 @@ mod timeouts;
 mod view_state;
 mod voter;
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, sync::Arc};
 
 use bexley_types::{
     Block, BlockHeader, BlockReference, MemberIndex, MonotonicTime, View, Vote, VoteCertificate,
@@ -26,7 +26,9 @@ pub use self::{
     leaders::LeaderSchedule,
     rules::{MemberState, VoteKind, VotingRules, compute_proposal_limit},
 };
-use crate::{Output, Proposal, SignedVote, VoteRecord, context::Context, create_proposal_message};
+use crate::{
+    Output, Proposal, SignedVote, Topology, VoteRecord, context::Context, create_proposal_message,
+};
 
 /// Divided by the member count, this is the distance from the current view within which votes
 /// and proposals are kept: 64 views for 12 members, and 4 for 1,000.
@@ -53,7 +55,7 @@ pub(crate) struct Simplex {
     voter: Voter,
     chain: Chain,
     proposals: ProposalStore,
-    schedule: LeaderSchedule,
+    topology: Arc<Topology>,
     /// The term of the current view. It is stale while the tip's header is missing.
     term: Term,
     view_window: u64,
@@ -73,7 +75,7 @@ impl Simplex {
             voter: Voter::new(context, &records),
             chain: Chain::default(),
             proposals: ProposalStore::new(view_window),
-            schedule: LeaderSchedule::new(context.get_committee()),
+            topology: context.topology.clone(),
             term: Term::default(),
             view_window: view_window as u64,
             view_state: ViewState::new(context.now, 0),
@@ -148,19 +150,22 @@ impl Simplex {
     }
 
     pub fn get_leader(&self) -> MemberIndex {
-        self.schedule.get_leader(&self.term)
+        self.topology.leader_schedule.get_leader(&self.term)
     }
 
     /// Returns the leader `view_count` views from now, if all until then are nullified.
     pub fn find_successor(&self, view_count: u64) -> Option<MemberIndex> {
         let view = View(self.get_view().0 + view_count);
-        let term = self.schedule.compute_term(self.chain.get_tip_header(), view);
-        self.chain.get_missing_tip().is_none().then(|| self.schedule.get_leader(&term))
+        let term = self.topology.leader_schedule.compute_term(self.chain.get_tip_header(), view);
+        self.chain
+            .get_missing_tip()
+            .is_none()
+            .then(|| self.topology.leader_schedule.get_leader(&term))
     }
 
     /// Returns the index of `member` in an order that depends on the current view alone.
     pub fn compute_rank(&self, member: MemberIndex) -> u64 {
-        self.schedule.compute_rank(member, self.get_view())
+        self.topology.leader_schedule.compute_rank(member, self.get_view())
     }
 
     /// Returns whether votes and proposals of `view` are kept.
@@ -201,7 +206,7 @@ impl Simplex {
             self.adapt_timeouts(context, &certificate.vote);
         } else if let Vote::Finalize(block) = certificate.vote
             && let Some((_, at)) = self.notarization_times.iter().find(|it| it.0 == block.view)
-            && (context.grid.is_mesh() || block.view.next() == previous_view)
+            && (context.topology.grid.is_mesh() || block.view.next() == previous_view)
         {
             // In a mesh, a distant member's finalize vote arrives with its next vote, in either order.
             self.timeouts.record_finalize_round(context.now.get_us_since(*at));
@@ -292,7 +297,10 @@ impl Simplex {
 
     fn update_term(&mut self) {
         if self.chain.get_missing_tip().is_none() {
-            self.term = self.schedule.compute_term(self.chain.get_tip_header(), self.get_view());
+            self.term = self
+                .topology
+                .leader_schedule
+                .compute_term(self.chain.get_tip_header(), self.get_view());
         }
     }
 
@@ -356,8 +364,12 @@ impl Simplex {
         self.view_state.has_requested_block = true;
         let is_absent = |member| !context.peers.is_present(member);
         let is_slow = |member| context.peers.is_slow(member);
-        let consensus_data =
-            self.schedule.create_consensus_data(self.term, is_last_block, is_absent, is_slow);
+        let consensus_data = self.topology.leader_schedule.create_consensus_data(
+            self.term,
+            is_last_block,
+            is_absent,
+            is_slow,
+        );
         let (view, parent) = (self.get_view(), self.chain.get_tip());
         let max_wait_us = self.view_state.proposal_due_at.get_us_since(context.now);
         context.outputs.push(Output::BuildBlock { view, parent, consensus_data, max_wait_us });
@@ -430,14 +442,17 @@ impl Simplex {
         if !self.is_in_window(header.view) || !is_near || header.parent_view != parent_view {
             return false;
         }
-        self.schedule.is_block_of_term(header, &self.schedule.compute_term(parent, header.view))
+        self.topology.leader_schedule.is_block_of_term(
+            header,
+            &self.topology.leader_schedule.compute_term(parent, header.view),
+        )
     }
 
     /// Returns whether `header` is of the current view and term, on the tip.
     fn is_current_block(&self, header: &BlockHeader) -> bool {
         header.view == self.get_view()
             && self.chain.is_child_of_tip(header)
-            && self.schedule.is_block_of_term(header, &self.term)
+            && self.topology.leader_schedule.is_block_of_term(header, &self.term)
     }
 
     /// Takes the tip's header from its proposal, if that is stored.

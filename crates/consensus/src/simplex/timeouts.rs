@@ -54,7 +54,8 @@ pub(crate) struct Timeouts {
 
 impl Timeouts {
     pub fn new(config: &ConsensusConfig) -> Self {
-        let round_us = config.committee.get_members().len() as u64 * INITIAL_ROUND_US_PER_MEMBER;
+        let round_us =
+            config.topology.committee.get_members().len() as u64 * INITIAL_ROUND_US_PER_MEMBER;
         let min_timeout_us = config.min_view_timeout_us.clamp(5 * MILLISECOND_US, MAX_TIMEOUT_US);
         Self {
             min_block_interval_us: config.min_block_interval_us,

@@ -167,8 +167,8 @@ impl Voter {
             return false;
         };
         let config = &context.config;
-        let message = create_vote_message(&config.committee, &pending.vote);
-        pending.signature = Some(match config.committee.get_tier() {
+        let message = create_vote_message(&config.topology.committee, &pending.vote);
+        pending.signature = Some(match config.topology.committee.get_tier() {
             Tier::Settlement => VoteSignature::Bls(config.bls_signer.sign_message(&message)),
             Tier::OrderLog => VoteSignature::Ed25519(config.node_signer.sign_message(&message)),
         });

@@ -31,7 +31,10 @@ fn finalizes_every_view_with_two_pairings_per_node_and_no_dial() {
         );
         assert_eq!(cluster.count_lost_views(0), 0);
         assert!(pairings < 2.05);
-        assert!(messages < if cluster.grid.is_mesh() { 2.0 * member_count as f64 } else { 5.5 });
+        assert!(
+            messages
+                < if cluster.topology.grid.is_mesh() { 2.0 * member_count as f64 } else { 5.5 }
+        );
         assert!(dial_count < member_count / 4 + 1);
     }
 }
@@ -137,9 +140,9 @@ fn survives_the_loss_of_the_leaders_column_and_of_whole_rows() {
     for (member_count, is_silent) in [(100, false), (100, true), (1_000, true)] {
         let mut cluster = Cluster::create_running(Tier::Settlement, member_count, 6);
         let leader = MemberIndex(cluster.find_leader() as u16);
-        let mut members = cluster.grid.list_column(leader);
-        members.extend(cluster.grid.get_row(leader));
-        members.extend(cluster.grid.list_rows().iter().flatten());
+        let mut members = cluster.topology.grid.list_column(leader);
+        members.extend(cluster.topology.grid.get_row(leader));
+        members.extend(cluster.topology.grid.list_rows().iter().flatten());
         let mut stopped_count = 0;
         for index in members
             .into_iter()
@@ -345,7 +348,7 @@ fn wait_for_a_proposal_does_not_count_as_a_round() {
 fn a_final_header_predicts_the_proposers_of_the_next_two_blocks() {
     let mut cluster = Cluster::create_running(Tier::Settlement, 23, 1);
     cluster.wait_for_blocks(100);
-    let schedule = bexley_consensus::LeaderSchedule::new(&cluster.keys.committee);
+    let schedule = &cluster.topology.clone().leader_schedule;
     let mut term_count = 0;
     for [(parent, _), (child, _), (grandchild, _)] in cluster.checker.chain.array_windows() {
         let [leader, successor] = schedule.predict_leaders(Some(parent));

@@ -29,6 +29,7 @@ mod voter;
 use std::sync::Arc;
 
 pub(crate) use application::*;
+use bexley_consensus::Topology;
 use bexley_crypto::Committee;
 use bexley_types::{
     ArchiveNode, Block, BlockHeader, BlockHeight, BookGeneration, Digest, Epoch, FinalHeader,
@@ -277,16 +278,17 @@ impl<A: Application> Chain<A> {
         &mut self,
         context: &mut Context<'_>,
         application: &A,
-        committee: &Arc<Committee>,
+        topology: &Arc<Topology>,
         key: EpochKey,
         is_first_start: bool,
     ) {
         self.stop_voting();
-        let events = self.voter.start_voting(context, &self.state, committee, key, is_first_start);
+        let events = self.voter.start_voting(context, &self.state, topology, key, is_first_start);
         if let Some(neighbors) = self.voter.get_neighbors() {
             self.state.sync_peers = neighbors.to_vec();
         }
-        let membership = self.voter.get_member_index().zip(Some(committee.get_members().len()));
+        let membership =
+            self.voter.get_member_index().zip(Some(topology.committee.get_members().len()));
         self.checkpoints.set_stride(SnapshotStride::new(&self.state.config, membership));
         self.handle_voter_events(context, application, events);
     }

@@ -5,16 +5,13 @@
 
 use std::sync::Arc;
 
-use bexley_consensus::{Grid, LeaderSchedule};
-use bexley_crypto::Committee;
+use bexley_consensus::Topology;
 use bexley_types::{BlockHeight, MemberIndex, NodeKey};
 
 use crate::{ProvenBlock, context::Environment};
 
 pub(super) struct BatchRoutes {
-    validators: Arc<Committee>,
-    grid: Grid,
-    schedule: LeaderSchedule,
+    topology: Arc<Topology>,
     observed_height: BlockHeight,
     /// By member: the last block whose finality certificate it signed.
     signed_heights: Vec<BlockHeight>,
@@ -22,24 +19,23 @@ pub(super) struct BatchRoutes {
 }
 
 impl BatchRoutes {
-    pub fn new(validators: &Arc<Committee>) -> Self {
-        let schedule = LeaderSchedule::new(validators);
+    pub fn new(topology: Arc<Topology>) -> Self {
         Self {
-            validators: validators.clone(),
-            grid: Grid::new(validators),
             observed_height: BlockHeight(0),
-            signed_heights: vec![BlockHeight(0); validators.get_members().len()],
-            leaders: schedule.predict_leaders(None),
-            schedule,
+            signed_heights: vec![BlockHeight(0); topology.committee.get_members().len()],
+            leaders: topology.leader_schedule.predict_leaders(None),
+            topology,
         }
     }
 
     /// Ignores a block of another committee, or one that is not above the last.
     pub fn observe_block(&mut self, ProvenBlock { block, proof }: &ProvenBlock) {
         let header = block.get_header();
-        if header.height > self.observed_height && header.epoch == self.validators.get_epoch() {
+        if header.height > self.observed_height
+            && header.epoch == self.topology.committee.get_epoch()
+        {
             self.observed_height = header.height;
-            self.leaders = self.schedule.predict_leaders(Some(header));
+            self.leaders = self.topology.leader_schedule.predict_leaders(Some(header));
             for signer in proof.certificate.signature.get_signers().iter() {
                 self.signed_heights[usize::from(signer.0)] = header.height;
             }
@@ -48,7 +44,7 @@ impl BatchRoutes {
 
     /// Returns the leader of the next block, and the member that follows it.
     pub fn list_leaders(&self) -> [NodeKey; 2] {
-        self.leaders.map(|leader| self.validators.get_node_key(leader))
+        self.leaders.map(|leader| self.topology.committee.get_node_key(leader))
     }
 
     /// Returns one of the latest signers in each row. `offset` selects among them.
@@ -56,7 +52,10 @@ impl BatchRoutes {
         let select_relay = |row: &Vec<MemberIndex>| {
             let mut relays: Vec<_> = (row.iter())
                 .map(|it| {
-                    (self.signed_heights[usize::from(it.0)], self.validators.get_node_key(*it))
+                    (
+                        self.signed_heights[usize::from(it.0)],
+                        self.topology.committee.get_node_key(*it),
+                    )
                 })
                 .filter(|(_, relay)| !environment.is_link_down(relay))
                 .collect();
@@ -64,13 +63,13 @@ impl BatchRoutes {
             relays.retain(|(height, _)| *height == latest_height);
             Some(relays[offset % relays.len()].1)
         };
-        self.grid.list_rows().iter().filter_map(select_relay).collect()
+        self.topology.grid.list_rows().iter().filter_map(select_relay).collect()
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use bexley_crypto::FakeCrypto;
+    use bexley_crypto::{Committee, FakeCrypto};
     use bexley_ledger::fixtures::{TestChain, TestConfig};
     use bexley_types::{QuorumSignature, SignerBitmap};
 
@@ -83,8 +82,9 @@ mod tests {
         let mut chain = TestChain::new(FakeCrypto::new_shared(), config);
         let (crypto, header) = (chain.genesis.crypto.clone(), &chain.genesis.header);
         let validators = Arc::new(Committee::for_validators(crypto, header).unwrap());
-        let (mut routes, mut fixture) = (BatchRoutes::new(&validators), Fixture::new());
-        let rows = routes.grid.list_rows().to_vec();
+        let (mut routes, mut fixture) =
+            (BatchRoutes::new(Topology::new(validators.clone())), Fixture::new());
+        let rows = routes.topology.grid.list_rows().to_vec();
         // The second certificate lacks the first row, and two members of each other row.
         for (signing_rows, columns) in [(&rows[..], 0..4), (&rows[1..], 2..6)] {
             let mut signers = SignerBitmap::new(36);

@@ -6,6 +6,7 @@
 
 use std::{ops::Range, sync::Arc};
 
+use bexley_consensus::Topology;
 use bexley_crypto::Committee;
 use bexley_types::{CertifiedBatch, MILLISECOND_US, MonotonicTime, NodeKey, Payload, Timestamp};
 
@@ -47,7 +48,7 @@ struct Resend {
 impl Disseminator {
     pub fn new(validators: &Arc<Committee>) -> Self {
         Self {
-            routes: BatchRoutes::new(validators),
+            routes: BatchRoutes::new(Topology::new(validators.clone())),
             oldest_sequence: None,
             overdue_at: Timestamp(0),
             earliest_resend_at: MonotonicTime(0),
@@ -57,7 +58,7 @@ impl Disseminator {
     }
 
     pub fn set_validators(&mut self, validators: &Arc<Committee>) {
-        self.routes = BatchRoutes::new(validators);
+        self.routes = BatchRoutes::new(Topology::new(validators.clone()));
     }
 
     /// Sends a batch that has just been certified, if it is this member's turn.

@@ -5,6 +5,7 @@ use std::{
     sync::Arc,
 };
 
+use bexley_consensus::Topology;
 use bexley_crypto::Committee;
 use bexley_types::{
     Digest, Epoch, EpochStatus, MILLISECOND_US, MatcherSet, MonotonicTime, NodeKey, View,
@@ -269,7 +270,8 @@ impl Membership {
             && let Some(mut key) = context.load_epoch_key(committee)
         {
             key.has_complete_vote_log |= self.vote_log_proof.covers_epoch(context, epoch);
-            chains.order_log.start_voting(context, &chains.books, committee, key, false);
+            let topology = Topology::new(committee.clone());
+            chains.order_log.start_voting(context, &chains.books, &topology, key, false);
             self.voting_started_at = context.now;
         }
     }

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use bexley_consensus::Grid;
+use bexley_consensus::Topology;
 use bexley_crypto::{Committee, verify_new_validators};
 use bexley_types::{
     Epoch, MILLISECOND_US, MonotonicTime, NodeKey, ReadinessReport, Tier, Transaction,
@@ -124,9 +124,10 @@ impl Membership {
         key.has_complete_vote_log |=
             is_log_older || reported.is_some_and(|it| self.logged_nonces.contains_key(&it));
         let is_first_start = self.process_nonce.take_if(|it| Some(it.nonce) == reported).is_some();
-        let grid = Grid::new(committee);
-        self.row = grid.get_row(member).iter().map(|peer| committee.get_node_key(*peer)).collect();
-        chain.start_voting(context, ledger, committee, key, is_first_start);
+        let topology = Topology::new(committee.clone());
+        let row = topology.grid.get_row(member);
+        self.row = row.iter().map(|peer| committee.get_node_key(*peer)).collect();
+        chain.start_voting(context, ledger, &topology, key, is_first_start);
     }
 
     /// The previous validators may soon be gone, with their copies of their last block. Returns
@@ -229,10 +230,10 @@ impl Membership {
         context: &mut Context<'_>,
         current: &Arc<Committee>,
         schedule: &Arc<ValidatorSchedule>,
-        committee: &Committee,
+        committee: &Arc<Committee>,
     ) {
         let index = committee.find_member(&context.environment.node_key).expect("it is a member");
-        for neighbor in Grid::new(committee).list_neighbors(index) {
+        for neighbor in Topology::new(committee.clone()).grid.list_neighbors(index) {
             let member = &committee.get_members()[usize::from(neighbor.0)];
             let known = current.find_member(&member.node_key);
             let member = known.map_or(member, |it| &current.get_members()[usize::from(it.0)]);

@@ -8,7 +8,7 @@ mod second_round;
 
 use std::collections::BTreeSet;
 
-use bexley_consensus::Grid;
+use bexley_consensus::Topology;
 use bexley_replica::{ChainMessage, MatcherMessage, PeerMessage, Role};
 use bexley_types::{NodeKey, Tier, Transaction};
 
@@ -275,7 +275,8 @@ impl Simulation {
     }
 
     fn choose_grid_line(&mut self) -> Vec<NodeId> {
-        let grid = Grid::new(&self.checkers.get_validators());
+        let topology = Topology::new(self.checkers.get_validators());
+        let grid = &topology.grid;
         let member = self.random.choose_item(&grid.list_rows().concat());
         let is_row = self.random.draw_bool(50);
         let line = if is_row { grid.get_row(member).to_vec() } else { grid.list_column(member) };

@@ -58,9 +58,10 @@ impl Collection {
     }
 
     fn record_answer(&mut self, context: &Context, relay: MemberIndex) {
-        let had_most_rows = self.has_most_rows(&context.grid);
-        self.answered_rows.insert(context.grid.get_row_index(relay));
-        if self.widening_count == 0 && !had_most_rows && self.has_most_rows(&context.grid) {
+        let had_most_rows = self.has_most_rows(&context.topology.grid);
+        self.answered_rows.insert(context.topology.grid.get_row_index(relay));
+        if self.widening_count == 0 && !had_most_rows && self.has_most_rows(&context.topology.grid)
+        {
             let elapsed_us = context.now.get_us_since(self.started_at);
             let wait_us = (elapsed_us / 2).max(MIN_SILENCE_US);
             self.widen_at = self.widen_at.min(context.now.add_us(wait_us).max(self.expected_at));
@@ -101,7 +102,8 @@ impl Collection {
         let step = self.widening_count;
         self.widening_count += 1;
         let is_missing = |member: &MemberIndex| !signers.contains(*member);
-        let Context { grid, peers, .. } = &*context;
+        let Context { topology, peers, .. } = &*context;
+        let grid = &topology.grid;
         if step >= RELAY_WIDENING_COUNT {
             self.widen_at = MonotonicTime::MAX;
             let members = grid.list_rows().iter().flatten().copied();
@@ -127,7 +129,8 @@ impl Collection {
         table: &RelayTable,
         get_count: impl Fn(usize) -> usize,
     ) {
-        let Context { grid, peers, .. } = &*context;
+        let Context { topology, peers, .. } = &*context;
+        let grid = &topology.grid;
         let select_members = |row_index| {
             let is_silent = self.has_most_rows(grid) && !self.answered_rows.contains(&row_index);
             let count = if is_silent { SUBSTITUTES_PER_SILENT_ROW } else { get_count(row_index) };
@@ -147,7 +150,7 @@ pub(super) struct Collector {
 
 impl Collector {
     pub fn new(context: &Context) -> Self {
-        let relay_table = RelayTable::new(&context.grid, context.get_own_index());
+        let relay_table = RelayTable::new(&context.topology.grid, context.get_own_index());
         Self { relay_table, last_sent_at: context.now, collections: BTreeMap::new() }
     }
 
@@ -177,11 +180,16 @@ impl Collector {
             && view > parent_view.next()
         {
             // The nullification's signers are live, whichever root collected them.
-            self.relay_table.replace_silent_relays(&context.grid, &context.peers, View(view.0 - 1));
+            self.relay_table.replace_silent_relays(
+                &context.topology.grid,
+                &context.peers,
+                View(view.0 - 1),
+            );
         }
         let silence_limit =
             MonotonicTime(now.0.saturating_sub(2 * timeouts.get_widening_delay_us()));
-        let relays = self.relay_table.select_relays(&context.grid, &context.peers, silence_limit);
+        let relays =
+            self.relay_table.select_relays(&context.topology.grid, &context.peers, silence_limit);
         let (mut relays, mut members) = (BTreeSet::from_iter(relays), BTreeSet::new());
         for (member, hop) in extra_routes {
             if hop == Hop::ToRelay { &mut relays } else { &mut members }.insert(member);
@@ -235,7 +243,7 @@ impl Collector {
         signers: SignerBitmap,
         share: BlsShare,
     ) -> bool {
-        let row = context.grid.get_row(sender);
+        let row = context.topology.grid.get_row(sender);
         let signer_count = row.iter().filter(|member| signers.contains(**member)).count();
         if !signers.is_well_formed(context.get_member_count())
             || signer_count == 0
@@ -244,7 +252,7 @@ impl Collector {
             context.peers.ban_member(sender);
             return false;
         }
-        self.relay_table.record_answer(&context.grid, sender);
+        self.relay_table.record_answer(&context.topology.grid, sender);
         let Some(collection) = self.collections.get_mut(&get_pool_key(&vote)) else { return false };
         let is_accepted = collection.vote == vote
             && collection
@@ -273,7 +281,7 @@ impl Collector {
         for relay in relays {
             collection.sums.remove(relay);
             collection.relays.entry(*relay).and_modify(|count| *count += 1);
-            self.relay_table.record_rejected_sum(&context.grid, *relay);
+            self.relay_table.record_rejected_sum(&context.topology.grid, *relay);
         }
         // A false sum may have hidden members from the last widening step.
         let retry_at = context.now.add_us(simplex.get_timeouts().get_widening_delay_us());
@@ -291,7 +299,8 @@ impl Collector {
         let (contributions, _) = pools.select_disjoint(context, vote, self.list_sums(vote));
         for used in contributions.iter().rev() {
             if used.sender != context.get_own_index() {
-                self.relay_table.set_relay(context.grid.get_row_index(used.sender), used.sender);
+                self.relay_table
+                    .set_relay(context.topology.grid.get_row_index(used.sender), used.sender);
             }
         }
         let get_route = |used: Contribution| {
@@ -315,11 +324,12 @@ impl Collector {
 
     /// Repeats the open requests through another relay if `member` was one.
     pub fn route_around(&mut self, context: &mut Context, member: MemberIndex) {
-        let row_index = context.grid.get_row_index(member);
+        let row_index = context.topology.grid.get_row_index(member);
         if self.relay_table.get_relay(row_index) != Some(member) {
             return;
         }
-        let relay = self.relay_table.replace_relay(&context.grid, &context.peers, row_index);
+        let relay =
+            self.relay_table.replace_relay(&context.topology.grid, &context.peers, row_index);
         for collection in self.collections.values_mut() {
             if !collection.relays.contains_key(&relay) {
                 collection.add_relays(context, vec![relay]);

@@ -123,7 +123,7 @@ impl Relay {
     ) {
         let requests = self.requests.get_mut(&get_pool_key(&vote));
         let Some(requests) = requests.filter(|requests| !requests.tasks.is_empty()) else { return };
-        let row = context.grid.get_row(context.get_own_index());
+        let row = context.topology.grid.get_row(context.get_own_index());
         let share_count =
             pools.iter_voters(vote).filter(|(voter, _)| context.is_in_own_row(*voter)).count();
         let tasks = requests.tasks.iter_mut();

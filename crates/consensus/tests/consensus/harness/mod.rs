@@ -5,9 +5,9 @@ mod checker;
 mod crypto;
 mod node;
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
-use bexley_consensus::{Consensus, Grid, Input, Message};
+use bexley_consensus::{Consensus, Input, Message, Topology};
 use bexley_crypto::{FakeCrypto, SharedCrypto};
 use bexley_types::{MemberIndex, SECOND_US, Tier, View};
 use rand::{Rng, SeedableRng, seq::SliceRandom};
@@ -29,7 +29,7 @@ enum Event {
 
 pub struct Cluster {
     pub keys: TestCommittee,
-    pub grid: Grid,
+    pub topology: Arc<Topology>,
     pub nodes: Vec<Node>,
     pub checker: Checker,
     pub random: ChaCha8Rng,
@@ -77,13 +77,13 @@ impl Cluster {
     /// Starts no node.
     pub fn new(crypto: SharedCrypto, tier: Tier, member_count: usize, seed: u64) -> Self {
         let keys = TestCommittee::new(crypto, tier, member_count, seed);
-        let grid = Grid::new(&keys.committee);
+        let topology = Topology::new(keys.committee.clone());
         let members = (0..member_count as u16).map(MemberIndex);
         Self {
             nodes: members.clone().map(Node::new).collect(),
-            neighbors: members.map(|member| grid.list_neighbors(member)).collect(),
+            neighbors: members.map(|member| topology.grid.list_neighbors(member)).collect(),
             keys,
-            grid,
+            topology,
             checker: Checker::default(),
             random: ChaCha8Rng::seed_from_u64(seed),
             now_us: 0,

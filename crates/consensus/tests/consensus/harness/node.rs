@@ -103,7 +103,7 @@ impl Cluster {
         ConsensusConfig {
             is_first_start: false,
             restart_survivor_count: self.restart_survivor_count,
-            committee: self.keys.committee.clone(),
+            topology: self.topology.clone(),
             member_index: node.member,
             node_signer: self.keys.node_signers[member].clone(),
             bls_signer: self.keys.bls_signers[member].clone(),

@@ -8,7 +8,7 @@ mod trace;
 
 use std::{collections::VecDeque, marker::PhantomData, sync::Arc};
 
-use bexley_consensus::{ConsensusConfig, Input, Message, VoteRecord};
+use bexley_consensus::{ConsensusConfig, Input, Message, Topology, VoteRecord};
 use bexley_crypto::Committee;
 use bexley_types::{
     Block, BlockReference, Epoch, FinalizedBlock, MemberIndex, NodeKey, View, VoteCertificate,
@@ -115,16 +115,17 @@ impl<A: Application> Voter<A> {
         epoch >= self.inactive_records.get_first_epoch()
     }
 
-    /// Joins `committee`'s consensus, if this node is a member. It is not voting, and the committed
+    /// Joins the consensus of `topology`'s committee, if this node is a member. It is not voting, and the committed
     /// block is in the committee's epoch, or is the one from which the epoch starts.
     pub fn start_voting(
         &mut self,
         context: &mut Context<'_>,
         state: &ChainState,
-        committee: &Arc<Committee>,
+        topology: &Arc<Topology>,
         key: EpochKey,
         is_first_start: bool,
     ) -> Vec<VoterEvent> {
+        let committee = &topology.committee;
         let Some(member_index) = committee.find_member(&context.environment.node_key) else {
             return Vec::new();
         };
@@ -136,7 +137,7 @@ impl<A: Application> Voter<A> {
             tracing::warn!(%epoch, %restart_epoch, "this node restarts only the epoch that --restart-epoch names");
         }
         let config = ConsensusConfig {
-            committee: committee.clone(),
+            topology: topology.clone(),
             member_index,
             node_signer: context.environment.node_signer.clone(),
             bls_signer: key.signer,

@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use bexley_consensus::{Consensus, ConsensusConfig, Grid, Input, Message, Output, VoteRecord};
+use bexley_consensus::{Consensus, ConsensusConfig, Input, Message, Output, Topology, VoteRecord};
 use bexley_crypto::Committee;
 use bexley_types::{MemberIndex, NodeKey, View, Vote};
 
@@ -29,7 +29,7 @@ pub(super) struct Session {
     pub committee: Arc<Committee>,
     pub member_index: MemberIndex,
     pub neighbors: Vec<NodeKey>,
-    grid: Grid,
+    topology: Arc<Topology>,
     unsynced_records: VecDeque<UnsyncedRecord>,
     synced_record_count: u64,
     last_voted_view: View,
@@ -45,7 +45,8 @@ impl Session {
         config: ConsensusConfig,
         records: Vec<VoteRecord>,
     ) -> Self {
-        let (committee, member_index) = (config.committee.clone(), config.member_index);
+        let (topology, member_index) = (config.topology.clone(), config.member_index);
+        let committee = topology.committee.clone();
         let has_lost_log = records.is_empty() && !config.is_first_start;
         let consensus = Consensus::new(config, records, context.now);
         let neighbors = (consensus.list_neighbors().into_iter())
@@ -55,7 +56,7 @@ impl Session {
             .collect();
         Self {
             consensus,
-            grid: Grid::new(&committee),
+            topology,
             committee,
             member_index,
             neighbors,
@@ -85,23 +86,25 @@ impl Session {
         if self.neighbors.contains(&proposer_key) {
             return Some(proposer_key);
         }
-        let proposer_row = self.grid.get_row(proposer);
-        let column = self.grid.list_column(self.member_index);
+        let proposer_row = self.topology.grid.get_row(proposer);
+        let column = self.topology.grid.list_column(self.member_index);
         self.committee.find_node_key(column.into_iter().find(|it| proposer_row.contains(it))?)
     }
 
     /// Omits this node from both.
     pub fn list_row_and_column(&self) -> [Vec<NodeKey>; 2] {
         let own_index = self.member_index;
-        [self.grid.get_row(own_index), &self.grid.list_column(own_index)].map(|members| {
-            let others = members.iter().filter(|member| **member != own_index);
-            others.map(|member| self.committee.get_node_key(*member)).collect()
-        })
+        [self.topology.grid.get_row(own_index), &self.topology.grid.list_column(own_index)].map(
+            |members| {
+                let others = members.iter().filter(|member| **member != own_index);
+                others.map(|member| self.committee.get_node_key(*member)).collect()
+            },
+        )
     }
 
     /// Returns the median time from a proposal to its notarization, or `None` in a mesh.
     pub fn find_grid_round_us(&self) -> Option<u64> {
-        (!self.grid.is_mesh()).then(|| self.consensus.get_round_us())
+        (!self.topology.grid.is_mesh()).then(|| self.consensus.get_round_us())
     }
 
     /// Returns the input that reports the records among the vote log's first `synced_end`.
