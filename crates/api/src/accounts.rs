@@ -123,6 +123,7 @@ json_types! {
         Cancelled { order_count: u32 },
         CancelScheduled,
         UnlockIssued { receipt_sequence: Uint64 },
+        KeySuspended,
         /// The action changed nothing. `reason` is stable, such as `insufficient_funds`.
         Error {
             reason: String,
@@ -271,6 +272,7 @@ impl From<types::RequestAck> for RequestAck {
             Ok(ActionEffect::UnlockIssued { receipt_sequence }) => {
                 ActionResult::UnlockIssued { receipt_sequence: Uint64(receipt_sequence) }
             }
+            Ok(ActionEffect::KeySuspended) => ActionResult::KeySuspended,
             Err(error) => ActionResult::Error {
                 reason: get_variant_name(&error),
                 message: error.to_string(),

@@ -119,7 +119,8 @@ async fn exchange_hellos(
         // After a TLS failure this sends the alert, and the failure is the error to report.
         let flush_result = writer.flush().await;
         if let Some(result) = reader.results.pop_front() {
-            hello.check_remote_hello(&result?.ok_or(NetworkError::Closed)?)?;
+            (_, reader.wire_version) =
+                hello.check_remote_hello(&result?.ok_or(NetworkError::Closed)?)?;
             return flush_result.map(|()| (reader, writer));
         }
         flush_result?;
@@ -152,6 +153,7 @@ fn split_stream(
         results: VecDeque::new(),
         undecoded_ciphertext: None,
         has_ended: false,
+        wire_version: 0,
     };
     let (plaintext, ciphertext) = Default::default();
     (reader, FrameWriter { stream: write_half, session, plaintext, ciphertext })
@@ -169,9 +171,15 @@ pub struct FrameReader {
     /// The rest of that read, if it held `MAX_DECODED_FRAME_COUNT` frames. `session` can hold more.
     undecoded_ciphertext: Option<Vec<u8>>,
     has_ended: bool,
+    wire_version: u16,
 }
 
 impl FrameReader {
+    /// Returns the newest wire version that both sides speak.
+    pub fn get_wire_version(&self) -> u16 {
+        self.wire_version
+    }
+
     /// Returns `None` if the connection closed between frames. It is cancel-safe.
     pub async fn read_frame(&mut self) -> Result<Option<Bytes>, NetworkError> {
         loop {

@@ -12,7 +12,9 @@ use crate::NetworkError;
 
 /// The formats of peer and client frames that this build speaks. A release that changes one keeps
 /// the previous version in this range, so that nodes can be upgraded one at a time.
-pub(crate) const WIRE_VERSIONS: RangeInclusive<u16> = 2..=2;
+///
+/// Version 3 adds client calls and request errors, and leaves the peer frames as they are.
+pub(crate) const WIRE_VERSIONS: RangeInclusive<u16> = 2..=3;
 pub(crate) const MAX_HELLO_BYTES: usize = 256;
 /// Includes the TCP connection, TLS and the hello frames. A node answers late while it starts.
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -68,8 +70,9 @@ impl Hello {
         output
     }
 
-    /// Returns the remote side's `HelloId` if `frame` is compatible with `self` and no refusal.
-    pub fn check_remote_hello(&self, frame: &[u8]) -> Result<HelloId, NetworkError> {
+    /// Returns the remote side's `HelloId` and the newest common wire version, if `frame` is
+    /// compatible with `self` and no refusal.
+    pub fn check_remote_hello(&self, frame: &[u8]) -> Result<(HelloId, u16), NetworkError> {
         let local = self.min_version..=self.max_version;
         let max_version: u16 = decode_value(frame.get(..2).unwrap_or(frame))?;
         let min_version = match max_version {
@@ -85,6 +88,7 @@ impl Hello {
             let (local, remote) = (self.chain_id, remote.chain_id);
             return Err(NetworkError::ChainMismatch { local, remote });
         }
-        remote.refusal.map_or(Ok(remote.id), |refusal| Err(refusal.into()))
+        let wire_version = max_version.min(self.max_version);
+        remote.refusal.map_or(Ok((remote.id, wire_version)), |refusal| Err(refusal.into()))
     }
 }

@@ -30,7 +30,15 @@ fn accepts_a_newer_peer_that_shares_a_version() {
     let hello = Hello::new(ChainId::ZERO, HelloId::default());
     let mut frame = [encode_value(&hello), b"a new field".to_vec()].concat();
     frame[0] += 1;
-    assert!(hello.check_remote_hello(&frame).is_ok());
+    assert_eq!(hello.check_remote_hello(&frame).unwrap().1, *WIRE_VERSIONS.end());
+}
+
+#[test]
+fn selects_the_version_of_an_older_peer() {
+    let hello = Hello::new(ChainId::ZERO, HelloId::default());
+    let mut frame = encode_value(&hello);
+    frame[0] = 2;
+    assert_eq!(hello.check_remote_hello(&frame).unwrap().1, 2);
 }
 
 #[test]

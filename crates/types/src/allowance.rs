@@ -26,6 +26,6 @@ impl Action {
 
 impl Request {
     pub fn estimate_work(&self) -> u32 {
-        self.actions.iter().map(Action::estimate_work).sum()
+        self.get_actions().iter().map(Action::estimate_work).sum()
     }
 }

@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AccountId, Action, BookGeneration, Ed25519PublicKey, Ed25519Signature, MAX_REQUEST_BATCH_BYTES,
-    Request, RequestBatch, SignedRequest, Timestamp, order_log::check_batch_length,
+    Request, RequestBatch, SessionHeader, SessionId, SignedRequest, Timestamp,
+    order_log::check_batch_length,
 };
 
 /// A varint may be longer than its integer.
@@ -23,6 +24,36 @@ struct CompactBatch {
     signatures: Vec<Ed25519Signature>,
     /// One Postcard `RequestFields` per signature.
     fields: Vec<u8>,
+}
+
+/// Replaces the fields of a session header with small differences, and restores them.
+#[derive(Default)]
+struct SessionCodec {
+    /// By key index, the `session_id` of the key's previous header.
+    previous_ids: BTreeMap<usize, u64>,
+}
+
+impl SessionCodec {
+    fn encode_header(&mut self, key_index: usize, request: &Request) -> Option<SessionHeader> {
+        let header = *request.get_session()?;
+        let previous_id = self.previous_ids.insert(key_index, header.session_id.0).unwrap_or(0);
+        Some(SessionHeader {
+            session_id: SessionId(header.session_id.0 ^ previous_id),
+            sequence: request.expires_at.0.wrapping_sub(header.sequence),
+            floor: header.sequence.wrapping_sub(header.floor),
+            ..header
+        })
+    }
+
+    fn decode_header(&mut self, key_index: usize, request: &mut Request) {
+        if let Some(Action::Session(header)) = request.actions.last_mut() {
+            let previous_id = self.previous_ids.entry(key_index).or_default();
+            header.session_id.0 ^= *previous_id;
+            *previous_id = header.session_id.0;
+            header.sequence = request.expires_at.0.wrapping_sub(header.sequence);
+            header.floor = header.sequence.wrapping_sub(header.floor);
+        }
+    }
 }
 
 /// A difference is from the previous request's value, or from 0, and wraps.
@@ -44,18 +75,22 @@ impl RequestBatch {
     fn create_compact_form(&self) -> io::Result<CompactBatch> {
         let mut compact = CompactBatch { nonce: self.get_nonce(), ..CompactBatch::default() };
         let (mut key_indexes, mut request_id, mut expires_at) = (BTreeMap::new(), 0, 0);
+        let (mut sessions, mut actions) = (SessionCodec::default(), Vec::new());
         for SignedRequest { request, signature } in self.get_requests() {
             let key_index = *key_indexes.entry(&request.public_key).or_insert_with(|| {
                 compact.keys.push(request.public_key);
                 compact.keys.len() - 1
             });
+            actions.clear();
+            actions.extend_from_slice(request.get_actions());
+            actions.extend(sessions.encode_header(key_index, request).map(Action::Session));
             let fields = RequestFields {
                 key_index,
                 book_generation: request.book_generation,
                 account: request.account,
                 request_id_difference: request.request_id.wrapping_sub(request_id).cast_signed(),
                 expiry_difference: request.expires_at.0.wrapping_sub(expires_at).cast_signed(),
-                actions: &request.actions,
+                actions: &actions,
             };
             (request_id, expires_at) = (request.request_id, request.expires_at.0);
             compact.fields =
@@ -75,6 +110,7 @@ impl RequestBatch {
         let mut decoder = postcard::Deserializer::from_bytes(fields);
         let (mut requests, mut request_id, mut expires_at) =
             (Vec::with_capacity(signatures.len()), 0_u64, 0_u64);
+        let mut sessions = SessionCodec::default();
         for &signature in signatures {
             let fields = RequestFields::<Vec<Action>>::deserialize(&mut decoder)
                 .map_err(io::Error::other)?;
@@ -86,7 +122,7 @@ impl RequestBatch {
             };
             request_id = request_id.wrapping_add_signed(fields.request_id_difference);
             expires_at = expires_at.wrapping_add_signed(fields.expiry_difference);
-            let request = Request {
+            let mut request = Request {
                 book_generation: fields.book_generation,
                 account: fields.account,
                 public_key,
@@ -94,6 +130,7 @@ impl RequestBatch {
                 expires_at: Timestamp(expires_at),
                 actions: fields.actions,
             };
+            sessions.decode_header(fields.key_index, &mut request);
             requests.push(SignedRequest { request, signature });
         }
         if !decoder.finalize().map_err(io::Error::other)?.is_empty() {

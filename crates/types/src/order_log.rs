@@ -68,7 +68,7 @@ struct RequestBatchParts {
 
 impl RequestBatch {
     pub fn count_actions(&self) -> usize {
-        self.get_requests().iter().map(|signed| signed.request.actions.len()).sum()
+        self.get_requests().iter().map(|signed| signed.request.get_actions().len()).sum()
     }
 
     /// `nonce` gives a batch of retries a digest of its own.

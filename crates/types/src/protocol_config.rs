@@ -68,6 +68,8 @@ define_protocol_config! {
     isolates_closed_orders: bool = false, 3 => true;
     /// Every halt closes its market's orders, even one that ends in the same block.
     closes_orders_on_every_halt: bool = false, 3 => true;
+    /// A request can have a session header, and the actions that need one, and can suspend a key.
+    has_sessions: bool = false;
 
     // Receipt batches
 

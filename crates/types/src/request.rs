@@ -2,10 +2,11 @@
 
 use crate::{
     AccountId, Amount, AssetId, BookGeneration, ChainId, ClientOrderId, Ed25519PublicKey,
-    Ed25519Signature, MarketId, RulesVersion, SECOND_US, SigningDomain, SigningMessage, Timestamp,
-    wire_types,
+    Ed25519Signature, MarketId, RulesVersion, SECOND_US, SessionHeader, SigningDomain,
+    SigningMessage, Timestamp, framing::framed_enum, wire_types,
 };
 
+/// A session header does not count.
 pub const MAX_ACTIONS_PER_REQUEST: usize = 256;
 /// The furthest that `expires_at` may be ahead of log time.
 pub const MAX_REQUEST_LIFETIME_US: u64 = 60 * SECOND_US;
@@ -48,6 +49,35 @@ wire_types! {
         pub quantity_lots: u64,
     }
 
+    /// `(account, request_id)` identifies a request; a retry returns the first result.
+    pub struct Request {
+        pub book_generation: BookGeneration,
+        pub account: AccountId,
+        /// The account's owner key or one of its trading keys.
+        pub public_key: Ed25519PublicKey,
+        pub request_id: u64,
+        pub expires_at: Timestamp,
+        /// The actions, and then the optional `Action::Session`. See `get_actions`.
+        pub actions: Vec<Action>,
+    }
+
+    pub struct SignedRequest {
+        pub request: Request,
+        pub signature: Ed25519Signature,
+    }
+
+    /// The fields of a request that decide its `RequestStatus`.
+    #[derive(Copy)]
+    pub struct RequestIdentity {
+        pub book_generation: BookGeneration,
+        pub account: AccountId,
+        pub request_id: u64,
+        pub expires_at: Timestamp,
+    }
+}
+
+framed_enum! {
+    first_framed = Session;
     #[derive(Copy)]
     pub enum Action {
         Place(NewOrder),
@@ -75,22 +105,17 @@ wire_types! {
             price_ticks: u64,
             total_quantity_lots: u64,
         },
-    }
-
-    /// `(account, request_id)` identifies a request; a retry returns the first result.
-    pub struct Request {
-        pub book_generation: BookGeneration,
-        pub account: AccountId,
-        /// The account's owner key or one of its trading keys.
-        pub public_key: Ed25519PublicKey,
-        pub request_id: u64,
-        pub expires_at: Timestamp,
-        pub actions: Vec<Action>,
-    }
-
-    pub struct SignedRequest {
-        pub request: Request,
-        pub signature: Ed25519Signature,
+        /// The request's session header. It can only be the last element of `actions`, and has no
+        /// result. This variant and the following ones need rules version 4.
+        Session(SessionHeader),
+        /// Like `ScheduleCancelAll`, but for the orders and the schedule of the request's session.
+        ScheduleSessionCancel { trigger_at: Option<Timestamp> },
+        /// A `CancelAll` of every market that also supersedes the orders of all of the account's
+        /// sessions with a lower sequence than the request's. It needs a session header.
+        FenceAccount,
+        /// Refuses a trading key's requests until a transaction with a nonce of at least
+        /// `next_nonce` adds the key again. It needs the owner's key.
+        SuspendKey { public_key: Ed25519PublicKey, next_nonce: u64 },
     }
 }
 
@@ -116,16 +141,37 @@ impl Action {
             | Self::Amend { client_order_id, market, .. }
             | Self::AmendTotal { client_order_id, market, .. }
             | Self::Cancel { client_order_id, market } => Some((client_order_id, market)),
-            Self::CancelAll { .. } | Self::ScheduleCancelAll { .. } | Self::Unlock { .. } => None,
+            _ => None,
         }
     }
 
-    /// Returns whether the action only removes orders, so that backpressure admits it.
+    /// Returns whether the action only removes or prevents orders, so that backpressure admits it.
     pub fn is_cancel(&self) -> bool {
         matches!(
             self,
-            Self::Cancel { .. } | Self::CancelAll { .. } | Self::ScheduleCancelAll { .. }
+            Self::Cancel { .. }
+                | Self::CancelAll { .. }
+                | Self::ScheduleCancelAll { .. }
+                | Self::ScheduleSessionCancel { .. }
+                | Self::FenceAccount
+                | Self::SuspendKey { .. }
         )
+    }
+
+    pub fn get_required_rules_version(&self) -> RulesVersion {
+        match self {
+            Self::Place(_)
+            | Self::Amend { .. }
+            | Self::Cancel { .. }
+            | Self::CancelAll { .. }
+            | Self::ScheduleCancelAll { .. }
+            | Self::Unlock { .. } => RulesVersion::V1,
+            Self::AmendTotal { .. } => RulesVersion::V2,
+            Self::Session(_)
+            | Self::ScheduleSessionCancel { .. }
+            | Self::FenceAccount
+            | Self::SuspendKey { .. } => RulesVersion::V4,
+        }
     }
 }
 
@@ -134,19 +180,51 @@ impl Request {
         SigningMessage::new(SigningDomain::Request, chain_id, self)
     }
 
-    pub fn get_required_rules_version(&self) -> RulesVersion {
-        match self.actions.iter().any(|action| matches!(action, Action::AmendTotal { .. })) {
-            true => RulesVersion::V2,
-            false => RulesVersion::V1,
+    /// Returns `actions` without the session header. An ack has one result for each.
+    #[inline]
+    pub fn get_actions(&self) -> &[Action] {
+        match &self.actions[..] {
+            [actions @ .., Action::Session(_)] => actions,
+            actions => actions,
         }
     }
 
+    #[inline]
+    pub fn get_session(&self) -> Option<&SessionHeader> {
+        match self.actions.last() {
+            Some(Action::Session(header)) => Some(header),
+            _ => None,
+        }
+    }
+
+    /// Adds or replaces the session header. The request must be signed afterwards.
+    pub fn set_session(&mut self, header: SessionHeader) {
+        self.actions.truncate(self.get_actions().len());
+        self.actions.push(Action::Session(header));
+    }
+
+    /// Returns whether the request has no session header, or one valid header as its last element.
+    pub fn has_valid_session(&self) -> bool {
+        self.get_session().is_none_or(|header| header.is_valid(self.expires_at))
+            && !self.get_actions().iter().any(|action| matches!(action, Action::Session(_)))
+    }
+
+    pub fn get_identity(&self) -> RequestIdentity {
+        let Self { book_generation, account, request_id, expires_at, .. } = *self;
+        RequestIdentity { book_generation, account, request_id, expires_at }
+    }
+
+    pub fn get_required_rules_version(&self) -> RulesVersion {
+        let versions = self.actions.iter().map(Action::get_required_rules_version);
+        versions.max().unwrap_or(RulesVersion::V1)
+    }
+
     pub fn is_cancel_only(&self) -> bool {
-        self.actions.iter().all(Action::is_cancel)
+        self.get_actions().iter().all(Action::is_cancel)
     }
 
     /// Weighs the work of decoding, checking and refusing the request, in single-action requests.
     pub fn estimate_refusal_cost(&self) -> usize {
-        1 + self.actions.len() / 4
+        1 + self.get_actions().len() / 4
     }
 }

@@ -2,7 +2,7 @@
 
 use crate::{
     AccountId, Amount, AssetId, BlockHeight, BookGeneration, ClientOrderId, MarketId, RulesVersion,
-    Timestamp, wire_types,
+    Timestamp, framing::framed_enum, wire_types,
 };
 
 pub type RequestResult = Result<RequestAck, RequestError>;
@@ -12,18 +12,19 @@ wire_types! {
     /// The result of a request that is final in the order log. Every retry gets an equal value.
     pub struct RequestAck {
         pub log_height: BlockHeight,
-        /// One per action.
+        /// One per action, and none for a session header.
         pub results: Vec<ActionResult>,
     }
 
-    #[derive(Copy)]
-    pub enum ActionEffect {
-        /// A place or an amend.
-        Order(OrderEffect),
-        Cancelled { order_count: u32 },
-        CancelScheduled,
-        /// `receipt_sequence` is in the market `MarketId::UNLOCK`.
-        UnlockIssued { receipt_sequence: u64 },
+    /// What a final state of the order log shows about one request.
+    pub enum RequestStatus {
+        Executed(RequestAck),
+        /// It has not executed, and has not expired.
+        Pending,
+        /// It has not executed, and no longer can.
+        NeverExecuted,
+        /// A result would no longer be retained, or a forced closure has discarded it.
+        Unknown,
     }
 
     /// What one place or amend did on entry.
@@ -36,7 +37,24 @@ wire_types! {
         pub first_fill_sequence: u64,
         pub fill_count: u32,
     }
+}
 
+framed_enum! {
+    first_framed = KeySuspended;
+    #[derive(Copy)]
+    pub enum ActionEffect {
+        /// A place or an amend.
+        Order(OrderEffect),
+        Cancelled { order_count: u32 },
+        CancelScheduled,
+        /// `receipt_sequence` is in the market `MarketId::UNLOCK`.
+        UnlockIssued { receipt_sequence: u64 },
+        KeySuspended,
+    }
+}
+
+framed_enum! {
+    first_framed = Superseded;
     /// Why one action changed nothing. The request's other actions are unaffected.
     #[derive(Copy, thiserror::Error)]
     pub enum ActionError {
@@ -66,7 +84,7 @@ wire_types! {
         TimeInPast,
         #[error("the account has reached its limit of {limit} open orders")]
         TooManyOpenOrders { limit: u32 },
-        #[error("an unlock must be signed with the owner key")]
+        #[error("an unlock or a key suspension must be signed with the owner key")]
         OwnerKeyRequired,
         #[error("settlement is behind; send the action again in a new request")]
         SettlementBacklog,
@@ -78,8 +96,23 @@ wire_types! {
         OutsidePriceBand { edge_ticks: u64 },
         #[error("the key may trade at most {max_quantity_lots} lots per order in market {market}")]
         KeyLimitExceeded { market: MarketId, max_quantity_lots: u64 },
+        #[error("a later request of the session, or an account fence, executed first; the session's floor is {floor}")]
+        Superseded { floor: u64 },
+        #[error("the action needs a session header")]
+        SessionRequired,
+        #[error("the request has requires_switch, but its session's switch is not armed")]
+        SwitchNotArmed,
+        #[error("the account has reached its limit of {limit} sessions with an armed switch")]
+        TooManyArmedSessions { limit: u32 },
+        #[error("the account has reached its limit of {limit} suspended keys; revoke them")]
+        TooManySuspendedKeys { limit: u32 },
+        #[error("public_key is the account's owner key, which cannot be suspended")]
+        OwnerKeyNotSuspendable,
     }
+}
 
+framed_enum! {
+    first_framed = InvalidSession;
     /// Why a whole request did not execute on this attempt. It is not recorded, so another copy
     /// of the request may still execute until `expires_at`.
     #[derive(Copy, thiserror::Error)]
@@ -116,6 +149,17 @@ wire_types! {
         AllowanceExceeded { retry_after_us: u64 },
         #[error("the matcher has not taken a request in predecessor_ids; retry after that one")]
         PredecessorMissing,
+        #[error(
+            "the session header is not the last action, its session_id is 0, or it violates \
+             floor <= sequence <= expires_at <= sequence + 60 s"
+        )]
+        InvalidSession,
+        #[error("the matchers' ledger is stale, so only cancels are accepted; retry")]
+        LedgerStale,
+        #[error("expires_at may be more than 60 s after the next block's log time; retry")]
+        ExpiryUndecided,
+        #[error("the matcher's disk space is low, so it accepts only cancels; retry on another matcher")]
+        DiskSpaceLow,
     }
 }
 
@@ -132,6 +176,9 @@ impl RequestError {
                 | Self::NoQuorum
                 | Self::AllowanceExceeded { .. }
                 | Self::PredecessorMissing
+                | Self::LedgerStale
+                | Self::ExpiryUndecided
+                | Self::DiskSpaceLow
         )
     }
 }

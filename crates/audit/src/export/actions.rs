@@ -213,14 +213,18 @@ pub fn convert_action(action: Action, market_count: u16) -> (Vec<Action>, bool) 
                 NewOrder { time_in_force, self_trade_mode: SelfTradeMode::default(), ..order };
             (vec![Action::Place(converted)], converted == order)
         }
-        Action::CancelAll { market: None } => {
+        Action::CancelAll { market: None } | Action::FenceAccount => {
             let markets = (0..market_count).map(|index| Some(MarketId(index)));
             (markets.map(|market| Action::CancelAll { market }).collect(), true)
         }
         Action::Amend { .. } | Action::Cancel { .. } | Action::CancelAll { .. } => {
             (vec![action], true)
         }
-        Action::AmendTotal { .. } | Action::ScheduleCancelAll { .. } => (Vec::new(), false),
-        Action::Unlock { .. } => (Vec::new(), true),
+        Action::AmendTotal { .. }
+        | Action::ScheduleCancelAll { .. }
+        | Action::ScheduleSessionCancel { .. } => (Vec::new(), false),
+        Action::Unlock { .. } | Action::Session(_) | Action::SuspendKey { .. } => {
+            (Vec::new(), true)
+        }
     }
 }

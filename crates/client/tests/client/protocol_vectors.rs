@@ -62,6 +62,24 @@ fn create_request(genesis: &TestGenesis) -> SignedRequest {
     sign_request(&*owner, &genesis.chain_id, request)
 }
 
+fn describe_session_request(chain_id: &ChainId, mut request: Request) -> Value {
+    let (public_key, trigger_at) = (request.public_key, Some(request.expires_at));
+    request.actions.extend([
+        Action::ScheduleSessionCancel { trigger_at },
+        Action::FenceAccount,
+        Action::SuspendKey { public_key, next_nonce: 4 },
+    ]);
+    let (session_id, sequence) = (SessionId(11), request.expires_at.0 - 10 * SECOND_US);
+    let floor = sequence - 1;
+    request.set_session(SessionHeader { session_id, sequence, floor, requires_switch: true });
+    let results = vec![Ok(ActionEffect::KeySuspended), Err(ActionError::Superseded { floor })];
+    let message = request.create_signing_message(chain_id);
+    json!({
+        "request": describe_signature(derive_test_seed(0, ACCOUNT), &request, message),
+        "ack": describe_value(&RequestAck { log_height: BlockHeight(3), results }),
+    })
+}
+
 /// The ledger accepts each of these, in this order.
 fn create_transactions(chain: &TestChain) -> [Transaction; 3] {
     let (asset, amount) = (AssetId(0), Amount(5_000));
@@ -211,6 +229,7 @@ fn create_vectors() -> Value {
         "chain_id": chain_id,
         "registration_id": compute_genesis_registration_id(&genesis.chain_name),
         "request": describe_signature(derive_test_seed(0, ACCOUNT), &signed.request, message),
+        "session_request": describe_session_request(&chain_id, signed.request.clone()),
         "transactions": transactions.map(|entry| describe_transaction(&chain_id, &entry)),
         "frames": describe_frames(signed),
         "merkle_trees": ([0, 1, 5].map(describe_tree)),

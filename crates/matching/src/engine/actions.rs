@@ -63,6 +63,10 @@ impl MatchingEngine {
                 Err(ActionError::OwnerKeyRequired)
             }
             Action::Unlock { asset, amount } => self.issue_unlock(account, asset, amount),
+            Action::Session(_)
+            | Action::ScheduleSessionCancel { .. }
+            | Action::FenceAccount
+            | Action::SuspendKey { .. } => unreachable!("check_envelope refuses {action:?}"),
         }
     }
 

@@ -8,7 +8,8 @@ use std::{cmp::Ordering, ops::Range};
 use bexley_ledger::{KeyDirectory, KeyRole};
 use bexley_types::{
     Action, ActionError, BlockHeight, BookGeneration, MAX_ACTIONS_PER_REQUEST,
-    MAX_REQUEST_LIFETIME_US, Request, RequestAck, RequestError, RulesVersion, SECOND_US, Timestamp,
+    MAX_REQUEST_LIFETIME_US, Request, RequestAck, RequestError, RequestIdentity, RequestStatus,
+    RulesVersion, SECOND_US, Timestamp, client_protocol::LogPosition,
 };
 
 use super::{MatchingEngine, PayloadResults, order_limits::RequestKey, prefetch::Prefetcher};
@@ -97,6 +98,21 @@ impl MatchingEngine {
         match self.admit_request(request, self.clearing.get_log_time()) {
             Ok(Admission::Retry(ack)) => Some(ack),
             _ => None,
+        }
+    }
+
+    pub fn get_request_status(&self, request: &RequestIdentity) -> RequestStatus {
+        let LogPosition { log_time, book_generation, .. } = self.get_position();
+        let retention_us = self.clearing.ledger.get_parameters().result_retention_us;
+        let result: Option<(KeyPrefix, RequestAck)> =
+            self.retained_results.find_value((request.account, request.request_id), log_time);
+        match (request.book_generation.cmp(&book_generation), result) {
+            (Ordering::Less, _) => RequestStatus::Unknown,
+            (Ordering::Greater, _) => RequestStatus::Pending,
+            (_, Some((_, ack))) => RequestStatus::Executed(ack),
+            _ if log_time <= request.expires_at => RequestStatus::Pending,
+            _ if log_time < request.expires_at.add_us(retention_us) => RequestStatus::NeverExecuted,
+            _ => RequestStatus::Unknown,
         }
     }
 
@@ -213,7 +229,10 @@ impl MatchingEngine {
             return Err(RequestError::InvalidActionCount { action_count });
         }
         let required_version = request.get_required_rules_version();
-        if required_version > self.clearing.ledger.get_rules_version() {
+        if required_version > self.clearing.ledger.get_rules_version()
+            || required_version == RulesVersion::V4
+                && !self.clearing.ledger.get_protocol_config().has_sessions
+        {
             return Err(RequestError::UnsupportedAction { required_version });
         }
         let book_generation = self.clearing.template.book_generation;

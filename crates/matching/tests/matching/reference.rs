@@ -154,6 +154,7 @@ impl Reference {
                 self.debits.push(Debit { source, account, asset, atoms: amount.0 });
                 Ok(ActionEffect::UnlockIssued { receipt_sequence })
             }
+            _ => unreachable!("no test sends {action:?}"),
         }
     }
 

@@ -46,7 +46,7 @@ impl PeerTransport {
     ) -> Result<(), NetworkError> {
         let link = &self.links[&link_id];
         let peer_key = link.session.get_remote_key()?;
-        let remote_hello_id = self.hello.check_remote_hello(frame);
+        let remote_hello_id = self.hello.check_remote_hello(frame).map(|(id, _)| id);
         if !link.is_outbound {
             if remote_hello_id.is_ok() && !self.peers.contains_key(&peer_key) {
                 self.evict_unregistered_peer(get_source(link.remote_address));

@@ -39,7 +39,8 @@ pub(super) async fn serve_connection(
     reader: FrameReader,
     writer: FrameWriter,
 ) -> Result<(), DropReason> {
-    let outbox = Arc::new(Outbox::new(Arc::clone(&service.outbox_byte_count)));
+    let outbox =
+        Arc::new(Outbox::new(Arc::clone(&service.outbox_byte_count), reader.get_wire_version()));
     let sender = Arc::new(PacedSender::new(
         Arc::clone(&service.context),
         Arc::clone(&outbox),

@@ -41,6 +41,7 @@ pub(crate) struct Outbox {
     frame_added: Notify,
     capacity_freed: Notify,
     overflowed: Notify,
+    wire_version: u16,
 }
 
 #[derive(Default)]
@@ -52,13 +53,14 @@ struct OutboxState {
 }
 
 impl Outbox {
-    pub(super) fn new(total_byte_count: Arc<AtomicUsize>) -> Self {
+    pub(super) fn new(total_byte_count: Arc<AtomicUsize>, wire_version: u16) -> Self {
         let (state, frame_added, capacity_freed, overflowed) = Default::default();
-        Self { state, total_byte_count, frame_added, capacity_freed, overflowed }
+        Self { state, total_byte_count, frame_added, capacity_freed, overflowed, wire_version }
     }
 
     pub fn push_response(&self, call_id: u64, response: &Response) {
-        self.push_encoded(call_id, encode_value(response).into());
+        let substitute = response.to_wire_version_2().filter(|_| self.wire_version == 2);
+        self.push_encoded(call_id, encode_value(substitute.as_ref().unwrap_or(response)).into());
     }
 
     pub fn push_encoded(&self, call_id: u64, response: Bytes) {

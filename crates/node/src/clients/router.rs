@@ -237,7 +237,7 @@ fn estimate_cost(query: &Query) -> usize {
         Query::SubmitRequestAfter { signed, predecessor_ids } => {
             1 + signed.request.actions.len() / 16 + predecessor_ids.len() / 64
         }
-        Query::GetStatus | Query::GetOrder { .. } => 1,
+        Query::GetStatus | Query::GetOrder { .. } | Query::GetRequestStatus { .. } => 1,
         Query::GetRequestAck(request) => 1 + request.actions.len() / 16,
         Query::GetFinalHeader { .. } => 2,
         Query::SubmitTransaction(transaction) => 1 + count_kibibytes(transaction),
@@ -248,6 +248,7 @@ fn estimate_cost(query: &Query) -> usize {
         | Query::GetHandovers { .. }
         | Query::GetAddresses
         | Query::GetTradingAccount { .. }
+        | Query::GetSessions { .. }
         | Query::GetOrderBook { .. } => 16,
         // The response holds a snapshot chunk.
         Query::GetBalanceProof { .. } => 256,

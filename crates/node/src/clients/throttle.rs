@@ -236,7 +236,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn delays_answers_only_beyond_the_free_backlog() {
         let throttle = create_throttle(&Arc::default(), 1);
-        let outbox = Arc::new(Outbox::new(Arc::default()));
+        let outbox = Arc::new(Outbox::new(Arc::default(), 3));
         for (cost, expected_ms) in [(4_096, 0), (8_192, 500), (20_000, 1_000)] {
             let (start_time, response) = (Instant::now(), Response::BatchAccepted);
             throttle.send_charged_response(&outbox, (1, start_time), cost, response);

@@ -48,6 +48,12 @@ pub(super) fn answer_matcher_query(
                 Response::RequestAck { position: engine.get_position(), ack }
             })
         }
+        Query::GetRequestStatus { request } => {
+            read_engine(context, chains, caller, BlockHeight(0), move |engine| {
+                let status = engine.get_request_status(&request);
+                Response::RequestStatus { position: engine.get_position(), status }
+            })
+        }
         Query::GetOrderBook { market, max_level_count, min_log_height } => {
             let level_count = max_level_count as usize;
             read_engine(context, chains, caller, min_log_height, move |engine| {

@@ -338,7 +338,7 @@ fn check_batches(
         let indexes = end_index..end_index + requests.len();
         end_index = indexes.end;
         let has_valid_count = |signed: &SignedRequest| {
-            (1..=MAX_ACTIONS_PER_REQUEST).contains(&signed.request.actions.len())
+            (1..=MAX_ACTIONS_PER_REQUEST).contains(&signed.request.get_actions().len())
         };
         let is_valid = requests.iter().all(has_valid_count)
             && batch.count_actions() <= MAX_BATCH_ACTION_COUNT

@@ -10,8 +10,9 @@ pub use views::*;
 use crate::{
     AccountId, BalanceProof, BlockExtract, BlockHeight, CertifiedBatch, CertifiedExtract,
     ClientOrderId, Ed25519PublicKey, Epoch, FinalHeader, MarketId, OrderLogBlock, Request,
-    RequestAck, RequestResult, SettlementBlock, SignedAddressRecord, SignedRequest, Tier,
-    Transaction, TransactionOutcome, ValidatorHandover, wire_types,
+    RequestAck, RequestError, RequestIdentity, RequestResult, RequestStatus, SettlementBlock,
+    SignedAddressRecord, SignedRequest, Tier, Transaction, TransactionOutcome, ValidatorHandover,
+    wire_types,
 };
 
 /// The limit on `predecessor_ids` in `Query::SubmitRequestAfter`.
@@ -102,6 +103,15 @@ pub enum Query {
     GetAddresses,
     /// Order log nodes only. The retained ack of a request, which this call does not submit.
     GetRequestAck(Request),
+    /// Order log nodes only. This call and the following ones need wire version 3.
+    GetRequestStatus {
+        request: RequestIdentity,
+    },
+    /// Order log nodes only.
+    GetSessions {
+        account: AccountId,
+        min_log_height: BlockHeight,
+    },
 }
 
 /// As the last of a request's `predecessor_ids`, this says that an earlier copy has no answer and
@@ -185,6 +195,30 @@ pub enum Response {
         position: LogPosition,
         ack: Option<RequestAck>,
     },
+    RequestStatus {
+        position: LogPosition,
+        status: RequestStatus,
+    },
+    /// `None` if the account does not exist.
+    Sessions {
+        position: LogPosition,
+        sessions: Option<Box<SessionsView>>,
+    },
+}
+
+impl Response {
+    /// Returns what a connection of wire version 2 gets instead of an error that it cannot decode.
+    pub fn to_wire_version_2(&self) -> Option<Self> {
+        let Self::Request(Err(error)) = self else { return None };
+        match error {
+            RequestError::LedgerStale => Some(Self::Error(CallError::Overloaded)),
+            RequestError::ExpiryUndecided => {
+                Some(Self::Request(Err(RequestError::PredecessorMissing)))
+            }
+            RequestError::DiskSpaceLow => Some(Self::Request(Err(RequestError::Overloaded))),
+            _ => None,
+        }
+    }
 }
 
 wire_types! {

@@ -2,9 +2,9 @@
 
 use crate::{
     AccountId, Amount, ArchiveNode, Asset, AssetId, AssetTerms, BlockHeight, BookGeneration,
-    ChainParameters, Digest, Ed25519PublicKey, Epoch, FeeTier, GovernanceKeys, LedgerTime, Market,
-    MarketId, MarketLimits, MatcherSet, NewOrder, RulesActivation, RulesVersion, SECOND_US,
-    Timestamp, TradingKey, View, wire_types,
+    ChainParameters, ClientOrderId, Digest, Ed25519PublicKey, Epoch, FeeTier, GovernanceKeys,
+    LedgerTime, Market, MarketId, MarketLimits, MatcherSet, NewOrder, OrderSession,
+    RulesActivation, RulesVersion, SECOND_US, SessionId, Timestamp, TradingKey, View, wire_types,
 };
 pub use crate::{EpochRecord as EpochView, EpochStart};
 
@@ -123,6 +123,28 @@ wire_types! {
         pub open_orders: Vec<OrderView>,
         pub cancel_all_trigger_at: Option<Timestamp>,
         pub fee_tier: Option<FeeTier>,
+    }
+
+    /// The matchers' session state of an account.
+    #[derive(Default)]
+    pub struct SessionsView {
+        /// The resting orders that a session placed.
+        pub orders: Vec<SessionOrderView>,
+        /// The armed switches, ascending by `session_id`.
+        pub switches: Vec<SessionSwitchView>,
+        pub suspended_keys: Vec<Ed25519PublicKey>,
+    }
+
+    #[derive(Copy)]
+    pub struct SessionOrderView {
+        pub client_order_id: ClientOrderId,
+        pub session: OrderSession,
+    }
+
+    #[derive(Copy)]
+    pub struct SessionSwitchView {
+        pub session_id: SessionId,
+        pub trigger_at: Timestamp,
     }
 
     /// Spendable funds are `locked - reserved - pending`, floored at zero.

@@ -48,6 +48,15 @@ fn restores_every_action_and_extreme_value() {
                 Action::CancelAll { market: Some(market) },
                 Action::ScheduleCancelAll { trigger_at: Some(time) },
                 Action::Unlock { asset: AssetId(7), amount: Amount(number) },
+                Action::ScheduleSessionCancel { trigger_at: Some(time) },
+                Action::FenceAccount,
+                Action::SuspendKey { public_key: Ed25519PublicKey([key; 32]), next_nonce: number },
+                Action::Session(SessionHeader {
+                    session_id: SessionId(number),
+                    sequence: number,
+                    floor: !number,
+                    requires_switch: true,
+                }),
             ];
             create_request(key, number, actions)
         });
@@ -109,4 +118,20 @@ fn refuses_a_padded_varint() {
             bexley_types::encode_value(&(0_u128, vec![[0_u8; 32]], vec![[0_u8; 64]], fields));
         assert_eq!(RequestBatch::deserialize_compactly(&mut &bytes[..]).is_ok(), key_index == [0]);
     }
+}
+
+#[test]
+fn a_repeated_session_header_takes_8_bytes() {
+    let count_bytes = |has_session: bool| {
+        let create = |number| {
+            let mut signed = create_request(1, number, vec![Action::CancelAll { market: None }]);
+            let sequence = signed.request.expires_at.0 - 10 * SECOND_US;
+            let (session_id, floor) = (SessionId(u64::MAX), sequence);
+            let header = SessionHeader { session_id, sequence, floor, requires_switch: false };
+            signed.request.actions.extend(has_session.then_some(Action::Session(header)));
+            signed
+        };
+        encode_batch(&RequestBatch::new(0, (0..100).map(create).collect())).len()
+    };
+    assert_eq!(count_bytes(true) - count_bytes(false), 100 * 8 + 9);
 }

@@ -6,4 +6,5 @@ mod overlay_vector;
 mod protocol_config;
 mod receipts;
 mod samples;
+mod sessions;
 mod wire_fixtures;
