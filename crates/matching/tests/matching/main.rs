@@ -4,6 +4,7 @@ mod backpressure;
 mod batches;
 mod expiry;
 mod funds;
+mod golden;
 mod harness;
 mod orders;
 mod properties;
