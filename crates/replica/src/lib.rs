@@ -21,6 +21,7 @@ mod round_robin;
 mod settlement;
 #[cfg(test)]
 mod tests;
+mod timers;
 mod validator;
 mod vote_log_proof;
 

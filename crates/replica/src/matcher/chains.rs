@@ -3,13 +3,13 @@
 use std::{panic::resume_unwind, sync::Arc};
 
 use bexley_matching::MatchingEngine;
-use bexley_types::{
-    BlockHeader, BlockHeight, Epoch, LogPayload, MonotonicTime, NodeKey, ReceiptBatch, SECOND_US,
-    SettlementBlock, Timestamp,
-};
+use bexley_types::{BlockHeader, Epoch, LogPayload, NodeKey, ReceiptBatch, SettlementBlock};
 use tracing::{Dispatch, dispatcher};
 
-use super::application::OrderLogApplication;
+use super::{
+    application::OrderLogApplication,
+    freshness::{LedgerFreshness, SETTLEMENT_HALT_US, StallRecovery},
+};
 use crate::{
     ChainMessage, ChainRecord, ProvenBlock, StartError,
     chain::{Application, Chain, SnapshotLoader, get_book_generation},
@@ -20,16 +20,6 @@ use crate::{
     },
 };
 
-/// Longer than a running validator takes to answer a node that has just started.
-const SETTLEMENT_HALT_US: u64 = 2 * SECOND_US;
-/// Without an order log block or answers from the validators for this long, the node may have been cut
-/// off or paused.
-const LOG_STALL_US: u64 = 3 * SECOND_US;
-/// A ready node that commits no settlement block for this long counts the validators as down.
-const SETTLEMENT_OUTAGE_US: u64 = 5 * SECOND_US;
-/// A settlement block that arrives at most this late is no part of a backlog.
-const MAX_ARRIVAL_LAG_US: u64 = SECOND_US;
-
 pub(super) type OrderLogChain = Chain<OrderLogApplication>;
 
 pub(super) struct Chains {
@@ -39,14 +29,7 @@ pub(super) struct Chains {
     pub order_log: OrderLogChain,
     /// The application of `order_log`.
     pub books: OrderLogApplication,
-    /// When the startup, or the last stall of the order log, ended.
-    resumed_at: Option<MonotonicTime>,
-    /// While settlement blocks from during a stall may be arriving: the start of a measurement of their
-    /// pace, and the newest timestamp then.
-    backlog_sample: Option<(MonotonicTime, Timestamp)>,
-    /// Whether the log has advanced for `SETTLEMENT_OUTAGE_US` without a settlement block, outside any wait.
-    is_settlement_down: bool,
-    tip_updated_at: MonotonicTime,
+    stall_recovery: StallRecovery,
 }
 
 impl Chains {
@@ -87,16 +70,8 @@ impl Chains {
         let validators = ledger.get_tracker().get_history().clone();
         let mut books = OrderLogApplication::new(context, &header, engine, validators);
         let order_log = Chain::new(context, config, &mut books, header, records);
-        Ok(Self {
-            settlement,
-            ledger,
-            order_log,
-            books,
-            resumed_at: None,
-            backlog_sample: None,
-            is_settlement_down: false,
-            tip_updated_at: context.now,
-        })
+        let stall_recovery = StallRecovery::new(context.now);
+        Ok(Self { settlement, ledger, order_log, books, stall_recovery })
     }
 
     pub fn is_starting(&self) -> bool {
@@ -114,52 +89,14 @@ impl Chains {
         self.books.is_readable_tip(self.order_log.get_committed())
     }
 
-    /// Tells the order log which settlement height its ledger should reach. After a start or a stall,
-    /// that is unknown until the validators have had time to answer, and their backlog has arrived.
-    pub fn update_settlement_tip(&mut self, context: &Context<'_>) {
-        let (settlement, now) = (&mut self.settlement, context.now);
-        // A paused node may commit a block that it had already verified before it gets here.
-        let was_paused =
-            now.get_us_since(std::mem::replace(&mut self.tip_updated_at, now)) > LOG_STALL_US;
-        let answered_at = settlement.get_contact_time().unwrap_or_default();
-        let contact_at = self.order_log.get_committed_at().max(answered_at);
-        self.resumed_at.take_if(|_| was_paused || now.get_us_since(contact_at) > LOG_STALL_US);
-        let resumed_at = *self.resumed_at.get_or_insert(now);
-        let known_at = resumed_at.add_us(SETTLEMENT_HALT_US);
-        let silence_us = now.get_us_since(settlement.get_committed_at());
-        let is_silent = silence_us > SETTLEMENT_HALT_US;
-        let header = self.ledger.get_view().finalized_block.get_header();
-        // Silence during the stall says nothing about the validators.
-        let may_answer = now < resumed_at.add_us(SETTLEMENT_OUTAGE_US);
-        let outage_us =
-            self.order_log.get_committed_at().get_us_since(settlement.get_committed_at());
-        self.is_settlement_down =
-            outage_us > SETTLEMENT_OUTAGE_US && (self.is_settlement_down || !may_answer);
-        // The node keeps asking until f + 1 have answered, unless it traded without them before the stall.
-        let awaits_responders = may_answer && answered_at < resumed_at && !self.is_settlement_down;
-        let min_time = if awaits_responders { now } else { resumed_at };
-        // On a slow link, a backlog has no faster pace than the chain. It precedes any answer.
-        let awaits_tip = self.backlog_sample.is_some() && !settlement.require_tip_since(min_time);
-        self.backlog_sample = match was_paused || (is_silent && now < known_at) {
-            true => Some((now, header.timestamp)),
-            false => self
-                .backlog_sample
-                .and_then(|it| update_sample(context, it, header.timestamp, awaits_tip)),
-        };
-        let has_backlog = self.backlog_sample.is_some()
-            && (!is_silent || (awaits_tip && silence_us < SETTLEMENT_OUTAGE_US));
-        let awaits_answer = awaits_tip && may_answer;
-        let is_ready = settlement.is_ready() && !has_backlog;
-        let height = if is_ready && !is_silent {
-            header.height
-        } else if has_backlog || awaits_answer || now < known_at {
-            BlockHeight(u64::MAX)
-        } else if is_ready && silence_us > SETTLEMENT_OUTAGE_US {
-            header.height
-        } else {
-            BlockHeight(settlement.get_height().0 + settlement.count_missing_blocks())
-        };
-        self.books.set_settlement_tip((height, header.timestamp), is_ready);
+    /// Tells the order log which settlement height its ledger should reach.
+    pub fn update_ledger_freshness(&mut self, context: &Context<'_>) {
+        let Self { settlement, ledger, order_log, books, stall_recovery } = self;
+        let executed = ledger.get_view().finalized_block.get_header();
+        let freshness = stall_recovery
+            .poll(context, settlement, executed, order_log.get_committed_at())
+            .unwrap_or_else(|| LedgerFreshness::from_known_blocks(context, settlement, executed));
+        books.set_ledger_freshness(freshness);
     }
 
     /// A node that starts while the validators are down gets no recent settlement block. Its ledger is
@@ -243,24 +180,6 @@ impl Chains {
             let engine = MatchingEngine::new(start.ledger, &start.anchor);
             self.order_log.install_state(context, &mut self.books, start.anchor, engine);
         }
-    }
-}
-
-/// Returns `None` once `timestamp` is recent or, since clocks can differ, no longer gains on local time.
-/// With `awaits_tip`, only the first counts.
-fn update_sample(
-    context: &Context<'_>,
-    sample @ (sampled_at, sampled_timestamp): (MonotonicTime, Timestamp),
-    timestamp: Timestamp,
-    awaits_tip: bool,
-) -> Option<(MonotonicTime, Timestamp)> {
-    let elapsed_us = context.now.get_us_since(sampled_at);
-    if context.latest_wall_time.get_us_since(timestamp) <= MAX_ARRIVAL_LAG_US {
-        None
-    } else if timestamp.get_us_since(sampled_timestamp) > elapsed_us + MAX_ARRIVAL_LAG_US {
-        Some((context.now, timestamp))
-    } else {
-        (awaits_tip || elapsed_us < SETTLEMENT_HALT_US).then_some(sample)
     }
 }
 

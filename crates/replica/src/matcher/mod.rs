@@ -10,6 +10,7 @@ mod certifier;
 mod chains;
 mod disk_pressure;
 mod dissemination;
+mod freshness;
 mod handover;
 mod ingress;
 mod machine;
@@ -170,7 +171,7 @@ impl Matcher {
                 SettlementEvent::TransactionsChecked(_) => {}
             }
         }
-        self.chains.update_settlement_tip(context);
+        self.chains.update_ledger_freshness(context);
         self.certifier.discard_resolved(self.chains.ledger.get_next_batch_sequence());
     }
 }

@@ -16,6 +16,7 @@ use bexley_types::{
 
 use super::{
     admission::Inspection,
+    freshness::LedgerFreshness,
     machine::{EngineCommand, EngineMachine, EngineOutcome, EngineView, UnresolvedBatches},
     request_pool::RequestPool,
 };
@@ -70,9 +71,7 @@ pub(crate) struct OrderLogApplication {
     settlement_blocks: BTreeMap<BlockHeight, (Arc<SettlementBlock>, MonotonicTime)>,
     /// The heights in `settlement_blocks` whose block came from a proposal.
     proposed_heights: BTreeSet<BlockHeight>,
-    /// The settlement height that the log should reach, and the timestamp of this node's own ledger.
-    settlement_tip: (BlockHeight, Timestamp),
-    is_settlement_ready: bool,
+    ledger_freshness: LedgerFreshness,
     /// Of the last committed blocks, oldest first.
     recent_timestamps: VecDeque<Timestamp>,
     /// The settlement block that was last sent for verification, and the view that proposed it.
@@ -113,8 +112,7 @@ impl OrderLogApplication {
             validators,
             settlement_blocks: BTreeMap::new(),
             proposed_heights: BTreeSet::new(),
-            settlement_tip: (BlockHeight(0), Timestamp(0)),
-            is_settlement_ready: false,
+            ledger_freshness: LedgerFreshness::CatchingUp { final_height: BlockHeight(0) },
             recent_timestamps: VecDeque::new(),
             last_unverified: (Digest::ZERO, View(0)),
             last_speculated_digest: Digest::ZERO,
@@ -177,9 +175,8 @@ impl OrderLogApplication {
         }
     }
 
-    pub fn set_settlement_tip(&mut self, tip: (BlockHeight, Timestamp), is_ready: bool) {
-        self.settlement_tip = tip;
-        self.is_settlement_ready = is_ready;
+    pub(super) fn set_ledger_freshness(&mut self, freshness: LedgerFreshness) {
+        self.ledger_freshness = freshness;
     }
 
     /// Returns the first settlement height that the log needs soon and that is not held.
@@ -378,7 +375,7 @@ impl Application for OrderLogApplication {
     }
 
     fn knows_last_epoch(&self) -> bool {
-        self.is_settlement_ready
+        self.ledger_freshness.get_ready_timestamp().is_some()
     }
 
     /// Only a recent settlement block shows that the epoch's keys may still name a snapshot.

@@ -60,16 +60,17 @@ impl OrderLogApplication {
     /// Returns whether the settlement block after `height` has been final for over `lag_factor` times
     /// the leader's limit. A block that arrives during a catch-up may have any age. A halted chain causes no lag.
     fn is_ledger_stale(&self, context: &Context<'_>, height: BlockHeight, lag_factor: u64) -> bool {
-        let (tip_height, tip_timestamp) = self.settlement_tip;
         let min_interval_us = context.environment.config.order_log.min_block_interval_us;
         let interval_us = self.measure_block_interval_us().max(min_interval_us);
-        tip_height > height
-            && self.settlement_blocks.get(&height.next()).is_none_or(|(block, received_at)| {
+        let next_block = self.settlement_blocks.get(&height.next());
+        let lag_us = next_block.zip(self.ledger_freshness.get_ready_timestamp()).map(
+            |((block, received_at), tip_timestamp)| {
                 let chain_lag_us = tip_timestamp.get_us_since(block.block.get_header().timestamp);
-                let lag_us = chain_lag_us.max(context.now.get_us_since(*received_at));
-                !self.is_settlement_ready
-                    || lag_us > lag_factor * (MAX_LEDGER_LAG_US + 2 * interval_us)
-            })
+                chain_lag_us.max(context.now.get_us_since(*received_at))
+            },
+        );
+        self.ledger_freshness.may_exceed(height)
+            && lag_us.is_none_or(|it| it > lag_factor * (MAX_LEDGER_LAG_US + 2 * interval_us))
     }
 
     pub(super) fn record_timestamp(&mut self, timestamp: Timestamp) {
