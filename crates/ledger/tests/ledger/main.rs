@@ -4,6 +4,7 @@ mod blocks;
 mod closure;
 mod fill_sequences;
 mod forgeries;
+mod golden;
 mod governance;
 mod key_changes;
 mod model;
