@@ -9,10 +9,10 @@ use bexley_ledger::fixtures::TestGenesis;
 type Chunks = Vec<Vec<u8>>;
 
 static GENESIS: LazyLock<TestGenesis> = LazyLock::new(|| create_genesis(4));
-/// The ledger's chunks, whose last byte is 0, and the others.
+/// The ledger's chunks, and the others.
 static CHUNKS: LazyLock<(Chunks, Chunks)> = LazyLock::new(|| {
     let engine = Exchange::create_sample(&GENESIS).engine;
-    engine.capture_snapshot().partition(|chunk| chunk.ends_with(&[0]))
+    engine.capture_snapshot().partition(|chunk| chunk.starts_with(b"ledger/"))
 });
 
 fn run_input(input: &[u8]) {

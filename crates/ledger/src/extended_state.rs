@@ -1,7 +1,5 @@
-//! The global state that rules version 1 lacks.
-//!
-//! While it equals its default, it adds no byte to a snapshot or to `state_digest`, so a version 1
-//! ledger keeps its encoding. Each block clones it, so a large field belongs in an `Arc`.
+//! The global state that rules version 2 added. `snapshot::legacy` freezes its fields, so newer state
+//! goes into `Globals`. Each block clones it, so a large field is in an `Arc`.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -19,9 +17,8 @@ use crate::{
     rules::RulesSchedule,
 };
 
-#[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Default, PartialEq, Eq)]
 pub(crate) struct ExtendedState {
-    /// It is the first field in every version, so any build can decode it.
     pub rules: RulesSchedule,
     pub asset_terms: Arc<BTreeMap<AssetId, AssetTerms>>,
     pub allowances: Arc<AllowanceMultipliers>,
@@ -57,12 +54,7 @@ impl Settings {
 }
 
 impl ExtendedState {
-    pub fn is_default(&self) -> bool {
-        *self == Self::default()
-    }
-
-    /// Returns the name of a field that is set although only a block may set it. In a genesis ledger,
-    /// it would override the header that the operators have checked. The patterns are exhaustive.
+    /// See `Globals::find_post_genesis_field`.
     pub fn find_post_genesis_field(
         &self,
         market_count: usize,

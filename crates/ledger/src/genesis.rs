@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bexley_types::{
     AccountId, Amount, Asset, AssetId, Ed25519PublicKey, LedgerTime, Market, MarketId,
-    RulesVersion, client_protocol::BalanceView, encode_value,
+    RulesVersion, client_protocol::BalanceView,
 };
 
 use crate::{
@@ -16,8 +16,9 @@ use crate::{
     account_record::{AccountRecord, Credentials},
     account_table::AssetAmount,
     extended_state::ExtendedState,
+    ledger::Globals,
     listings::{AssetRecord, Listings},
-    snapshot::Chunk,
+    snapshot::{encode_chunks, encode_genesis_accounts},
 };
 
 #[derive(Clone, Default)]
@@ -117,7 +118,7 @@ impl GenesisLedgerBuilder {
         let records = std::mem::take(&mut self.pending_records);
         if !records.is_empty() {
             let first_account = AccountId(self.account_count - records.len() as u32);
-            self.account_chunks.push(Chunk::Accounts { first_account, records }.encode());
+            self.account_chunks.push(encode_genesis_accounts(first_account, &records));
         }
     }
 
@@ -130,16 +131,8 @@ impl GenesisLedgerBuilder {
             .collect();
         let listings = Listings { assets: Arc::new(assets), markets: Arc::new(self.markets) };
         let (account_count, extended) = (self.account_count, self.extended);
-        let globals = if extended.is_default() {
-            Chunk::Genesis { listings, account_count }
-        } else {
-            Chunk::ExtendedGenesis {
-                listings,
-                account_count,
-                extended_bytes: encode_value(&extended),
-            }
-        };
-        std::iter::once(globals.encode()).chain(self.account_chunks)
+        let globals = Globals { listings, account_count, extended, ..Globals::default() };
+        encode_chunks(None, globals, self.account_chunks.into_iter())
     }
 }
 

@@ -3,7 +3,7 @@
 //! `globals` and `accounts` hold the newest state. The finalized state is that state with every
 //! undo frame applied, newest first. `accounts` also holds the writes of the pre-executed batches.
 
-use std::{collections::VecDeque, io, sync::Arc};
+use std::{collections::VecDeque, sync::Arc};
 
 use bexley_crypto::SharedCrypto;
 use bexley_types::{
@@ -12,7 +12,6 @@ use bexley_types::{
     MatcherSet, ProtocolConfig, RulesVersion, Tier, Timestamp, TradingKey,
     client_protocol::{AccountSelector, AccountView, AssetView, EpochView, LedgerView},
 };
-use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     AllowanceMultipliers, BatchError, FeeTiers, LockStatus, ReplayPosition, ReplayRecord,
@@ -46,7 +45,7 @@ pub(crate) struct ChainContext {
 }
 
 /// All state outside the accounts. Each block copies it; the large parts are shared.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Default)]
 pub(crate) struct Globals {
     pub height: BlockHeight,
     pub timestamp: Timestamp,
@@ -56,11 +55,7 @@ pub(crate) struct Globals {
     pub next_governance_nonce: u64,
     pub replay_record: ReplayRecord,
     pub listings: Listings,
-    /// Has no size limit, so a snapshot stores it in chunks of its own.
-    #[borsh(skip)]
     pub epoch_registry: Arc<EpochRegistry>,
-    /// A snapshot stores it after `epoch_registry`, unless it is the default.
-    #[borsh(skip)]
     pub extended: ExtendedState,
 }
 
@@ -120,23 +115,30 @@ impl Globals {
         }
     }
 
-    /// Appends the fields that rules version 3 added. Their structs skip them, so that snapshots and
-    /// state digests under older rules keep their bytes.
-    pub fn append_version_3_state(&self, bytes: &mut Vec<u8>) {
-        if self.get_protocol_config().tracks_fill_sequences {
-            (&self.replay_record.next_fill_sequences, &self.extended.validators.report_round)
-                .serialize(bytes)
-                .expect("writing to a Vec cannot fail");
-        }
-    }
-
-    /// The inverse of `append_version_3_state`.
-    pub fn read_version_3_state(&mut self, bytes: &mut &[u8]) -> io::Result<()> {
-        if self.get_protocol_config().tracks_fill_sequences {
-            (self.replay_record.next_fill_sequences, self.extended.validators.report_round) =
-                BorshDeserialize::deserialize(bytes)?;
-        }
-        Ok(())
+    /// Returns the name of a field that is set although only a block may set it. In a genesis ledger,
+    /// it would override the header that the operators have checked. The pattern is exhaustive.
+    pub fn find_post_genesis_field(&self) -> Option<&'static str> {
+        let Self {
+            height,
+            timestamp: _,
+            clock: _,
+            state_digest: _,
+            account_count,
+            next_governance_nonce,
+            replay_record,
+            listings,
+            epoch_registry,
+            extended,
+        } = self;
+        [
+            ("height", height.0 != 0),
+            ("next_governance_nonce", *next_governance_nonce != 0),
+            ("replay_record", *replay_record != ReplayRecord::default()),
+            ("epoch_registry", **epoch_registry != EpochRegistry::default()),
+        ]
+        .into_iter()
+        .find_map(|(name, is_set)| is_set.then_some(name))
+        .or_else(|| extended.find_post_genesis_field(listings.markets.len(), *account_count))
     }
 
     pub fn check_next_rules(&self) -> Result<(), UnsupportedRules> {

@@ -11,21 +11,20 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::BatchError;
 
 /// The end of the chain of batch headers.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ReplayPosition {
     pub next_batch_sequence: u64,
     /// Zero before the first batch.
     pub last_header_digest: Digest,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ReplayRecord {
-    position: ReplayPosition,
+    pub(crate) position: ReplayPosition,
     /// The next sequence of `MarketId::UNLOCK`, followed by that of each listed market.
-    next_sequences: Vec<u64>,
+    pub(crate) next_sequences: Vec<u64>,
     /// Each market's next `fill_sequence` in this book generation. It is empty before rules version
     /// 3, and `None` in a market that traded before that version, until its next receipt.
-    #[borsh(skip)]
     pub(crate) next_fill_sequences: Vec<Option<NonZeroU64>>,
 }
 

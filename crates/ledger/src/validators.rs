@@ -43,15 +43,14 @@ pub(crate) struct ReportRound {
 #[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ValidatorRegistry {
     /// Entry `e` ends epoch `e`.
-    handovers: Arc<Vec<Arc<ValidatorHandover>>>,
+    pub(crate) handovers: Arc<Vec<Arc<ValidatorHandover>>>,
     /// The reports with which the current epoch began.
-    active_reports: Reports,
-    schedule: Option<Arc<ValidatorSchedule>>,
-    scheduled_reports: Reports,
+    pub(crate) active_reports: Reports,
+    pub(crate) schedule: Option<Arc<ValidatorSchedule>>,
+    pub(crate) scheduled_reports: Reports,
     /// Set by the epoch's last block.
-    end: Option<EpochEnd>,
+    pub(crate) end: Option<EpochEnd>,
     /// The default before rules version 3.
-    #[borsh(skip)]
     pub(crate) report_round: ReportRound,
 }
 

@@ -41,6 +41,7 @@ mod receipt_batch;
 mod receipt_decoder;
 mod request;
 mod request_result;
+pub mod sections;
 mod session;
 mod signing;
 mod store;

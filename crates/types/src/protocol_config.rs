@@ -45,6 +45,8 @@ define_protocol_config! {
     tracks_fill_sequences: bool = false, 3 => true;
     /// A scheduled validator's readiness report expires with its round.
     expires_readiness_reports: bool = false, 3 => true;
+    /// The snapshots of the ledger and of the matching engine consist of tagged sections.
+    has_snapshot_sections: bool = false, 4 => true;
 
     // Requests and orders
 

@@ -16,13 +16,12 @@ use bexley_types::{
     MAX_PAYLOADS_PER_BLOCK, MAX_TRANSACTIONS_PER_BLOCK, Payload, ReceiptBatch, SettlementBlock,
     SettlementContent, Timestamp, Transaction, TransactionOutcome, hash_bytes,
 };
-use borsh::BorshSerialize;
 
 pub(crate) use self::preexecution::PreexecutedBatches;
 use crate::{
     BlockError, Ledger, SignatureVerifier,
     ledger::{Globals, UndoFrame},
-    listings::Listings,
+    snapshot::legacy,
     write_set::WriteLog,
 };
 
@@ -239,34 +238,10 @@ fn check_limits(input: &BlockInput<'_>) -> Result<(), BlockError> {
     Ok(())
 }
 
-/// Hashes the account writes, the small globals, and each large one that changed.
-/// The patterns are exhaustive, so a new field cannot be left out.
+/// Hashes the account writes in `bytes`, and the changes of the globals.
 fn compute_state_digest(bytes: &mut Vec<u8>, parent: &Globals, globals: &Globals) -> Digest {
-    let Globals {
-        height,
-        timestamp,
-        clock,
-        state_digest: parent_state_digest,
-        account_count,
-        next_governance_nonce,
-        replay_record,
-        listings: Listings { assets, markets },
-        epoch_registry,
-        extended,
-    } = globals;
-    let counters = (height, timestamp, clock, account_count, next_governance_nonce);
-    let changed_sections = (
-        (*replay_record != parent.replay_record).then_some(replay_record),
-        (*assets != parent.listings.assets).then_some(assets),
-        (*markets != parent.listings.markets).then_some(markets),
-        (*epoch_registry != parent.epoch_registry).then_some(epoch_registry),
-    );
     let write_byte_count = bytes.len() as u64;
-    (parent_state_digest, counters, changed_sections)
-        .serialize(bytes)
-        .expect("writing to a Vec cannot fail");
-    extended.append_changes(&parent.extended, bytes);
-    globals.append_version_3_state(bytes);
+    legacy::append_changes(globals, parent, bytes);
     // The trailing length separates the writes from what follows them.
     bytes.extend(write_byte_count.to_le_bytes());
     hash_bytes(HashDomain::StateDigest, bytes)

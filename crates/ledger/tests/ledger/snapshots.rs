@@ -4,11 +4,12 @@ use bexley_ledger::{
     GenesisLedgerBuilder, LedgerRestorer, MAX_ASSET_COUNT, SnapshotError,
     decode_account_from_chunk,
     fixtures::{TestChain, TestConfig, TestGenesis},
-    get_account_chunk_index,
+    get_account_chunk_index, is_sectioned_snapshot,
 };
 use bexley_types::{
-    AccountId, Amount, Asset, AssetId, Digest, Ed25519PublicKey, Epoch, LedgerTime,
-    MAX_SNAPSHOT_CHUNK_BYTES, Market,
+    AccountId, Amount, Asset, AssetId, BlockHeight, Digest, Ed25519PublicKey, Epoch,
+    GovernanceOperation, LedgerTime, MAX_SNAPSHOT_CHUNK_BYTES, Market, RulesActivation,
+    RulesVersion,
     client_protocol::{AccountSelector, BalanceView},
     encode_value,
 };
@@ -19,6 +20,12 @@ type ModifyBuilder = fn(&mut GenesisLedgerBuilder);
 
 fn create_large_chain(account_count: u32) -> TestChain {
     TestChain::new(create_crypto(), TestConfig { account_count, ..create_config() })
+}
+
+fn create_large_version_3_chain() -> TestChain {
+    let config =
+        TestConfig { rules_version: RulesVersion(3), account_count: 600, ..create_config() };
+    TestChain::new(create_crypto(), config)
 }
 
 #[test]
@@ -74,8 +81,58 @@ fn snapshot_in_progress_is_isolated_from_later_blocks() {
 }
 
 #[test]
-fn refuses_missing_repeated_reordered_and_foreign_chunks() {
-    let chain = create_large_chain(600);
+fn refuses_a_missing_repeated_or_reordered_section() {
+    let mut chain = create_large_chain(600);
+    run_command(&mut chain, BUYER, create_withdrawal(QUOTE, 1)).unwrap();
+    schedule_matchers(&mut chain, 0..4);
+    let chunks = encode_state(&chain.ledger);
+    for index in 0..chunks.len() {
+        let chunk_count = index as u32;
+        let error = chain.genesis.restore_ledger(&chunks[..index]).err();
+        assert_eq!(error, Some(SnapshotError::Incomplete { chunk_count }));
+        let [mut missing, mut repeated, mut reordered] = [(); 3].map(|()| chunks.clone());
+        missing.remove(index);
+        repeated.insert(index, chunks[index].clone());
+        reordered.swap(index, (index + 1) % chunks.len());
+        for chunks in [missing, repeated, reordered] {
+            assert!(chain.genesis.restore_ledger(chunks).is_err(), "chunk {index}");
+        }
+    }
+    let error = create_chain().genesis.restore_ledger(&chunks).err();
+    assert!(matches!(error, Some(SnapshotError::InvalidState { .. })));
+}
+
+#[test]
+fn refuses_an_unknown_version_of_a_section() {
+    let chain = create_chain();
+    let mut chunks = encode_state(&chain.ledger);
+    // The version follows the magic and the tag.
+    chunks[2][10] = 9;
+    let message = chain.genesis.restore_ledger(chunks).err().unwrap().to_string();
+    assert!(message.contains("lacks version 9 of section 1"), "{message}");
+}
+
+#[test]
+fn the_activation_changes_the_format_but_no_account_chunk() {
+    let mut chain = create_large_version_3_chain();
+    let activation = RulesActivation { version: RulesVersion(4), height: BlockHeight(0) };
+    assert_eq!(run_proposal(&mut chain, GovernanceOperation::ActivateRules(activation)), APPLIED);
+    let (before, mut speculator) = (encode_state(&chain.ledger), chain.ledger.clone());
+    let block = chain.commit_block(1, &[], &[]).unwrap();
+    let after = encode_state(&chain.ledger);
+    assert_eq!([&before, &after].map(|chunks| is_sectioned_snapshot(&chunks[0])), [false, true]);
+    assert!(before[1..=3] == after[1..=3]);
+    speculator.execute_proposal(&block.block, &[], &mut chain.verifier).unwrap();
+    assert!(encode_state(&speculator) == before, "a speculative activation changed the format");
+    let mut follower = chain.genesis.restore_ledger(&before).unwrap();
+    follower.apply_finalized_block(&block).unwrap();
+    assert!(encode_state(&follower) == after);
+    assert!(encode_state(&chain.genesis.restore_ledger(&after).unwrap()) == after);
+}
+
+#[test]
+fn refuses_missing_repeated_reordered_and_foreign_chunks_of_version_3() {
+    let chain = create_large_version_3_chain();
     let chunks = encode_state(&chain.ledger);
     let restore = |indexes: &[usize]| {
         chain.genesis.restore_ledger(indexes.iter().map(|index| &chunks[*index])).err()

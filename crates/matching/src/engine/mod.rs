@@ -10,6 +10,7 @@ mod expiry;
 mod funds;
 mod halts;
 mod ledger_age;
+mod legacy_snapshot;
 mod order_limits;
 mod prefetch;
 mod queries;

@@ -5,15 +5,19 @@
 use std::{io, sync::Arc};
 
 use bexley_crypto::SharedCrypto;
-use bexley_ledger::{LedgerRestorer, SnapshotError};
-use bexley_types::{AccountId, GenesisHeader, Receipt, ReceiptBatch};
+use bexley_ledger::{LedgerRestorer, SnapshotError, is_sectioned_snapshot};
+use bexley_types::{
+    AccountId, GenesisHeader, Receipt, ReceiptBatch,
+    sections::{SectionReader, decode_items},
+};
 use borsh::BorshDeserialize;
 
 use super::{
     MatchingEngine,
     actions::check_market_limits,
     funds::list_receipt_debits,
-    snapshot::{ChunkKind, Summary},
+    legacy_snapshot,
+    snapshot::{MAGIC, Part, Section, Summary},
     timers::AccountTimers,
 };
 use crate::{
@@ -35,61 +39,93 @@ fn create_error(reason: impl ToString) -> io::Error {
     io::Error::other(reason.to_string())
 }
 
+enum Format {
+    Sections(SectionReader),
+    Legacy,
+}
+
 pub struct EngineRestorer {
-    /// Consumed by the `Summary` chunk, which creates `engine`.
+    /// The first chunk determines it.
+    format: Option<Format>,
+    /// Consumed by the `Summary` section, which creates `engine`.
     ledger: Option<LedgerRestorer>,
     engine: Option<MatchingEngine>,
-    last_kind: ChunkKind,
+    last_section: Section,
+    is_complete: bool,
 }
 
 impl EngineRestorer {
     pub fn new(genesis: Arc<GenesisHeader>, crypto: SharedCrypto) -> Self {
-        let ledger = Some(LedgerRestorer::new(genesis, crypto));
-        Self { ledger, engine: None, last_kind: ChunkKind::Ledger }
+        Self {
+            format: None,
+            ledger: Some(LedgerRestorer::new(genesis, crypto)),
+            engine: None,
+            last_section: Section::Summary,
+            is_complete: false,
+        }
     }
 
     /// Takes the chunks in order.
     pub fn add_chunk(&mut self, chunk: &[u8]) -> Result<(), RestoreError> {
-        let (kind, body) = chunk.split_last().ok_or_else(|| create_error("the chunk is empty"))?;
-        let kind: ChunkKind = borsh::from_slice(&[*kind])?;
-        let last_kind = std::mem::replace(&mut self.last_kind, kind);
-        let create_order_error = || create_error(format!("{kind:?} follows {last_kind:?}"));
-        if (kind == ChunkKind::End, kind) < (last_kind == ChunkKind::End, last_kind) {
+        let format = self.format.get_or_insert_with(|| match is_sectioned_snapshot(chunk) {
+            true => Format::Sections(SectionReader::new(MAGIC)),
+            false => Format::Legacy,
+        });
+        let is_in_ledger = self.ledger.as_ref().is_some_and(|ledger| !ledger.is_complete());
+        let parts = match format {
+            Format::Legacy => legacy_snapshot::decode_chunk(chunk)?,
+            Format::Sections(_) if is_in_ledger => vec![Part::Ledger(chunk)],
+            Format::Sections(reader) => match reader.read_chunk(chunk)? {
+                Some((id, body)) => vec![Part::Section(Section::from_id(id)?, body)],
+                None => vec![Part::End],
+            },
+        };
+        parts.into_iter().try_for_each(|part| self.add_part(part))
+    }
+
+    fn add_part(&mut self, part: Part<'_>) -> Result<(), RestoreError> {
+        let last_section = self.last_section;
+        let create_order_error =
+            || create_error(format!("an unexpected chunk follows {last_section:?}"));
+        if self.is_complete {
             return Err(create_order_error().into());
         }
-        if last_kind <= ChunkKind::Orders && kind > ChunkKind::Orders {
-            self.engine.as_mut().ok_or_else(create_order_error)?.index_restored_orders()?;
-        }
-        match kind {
-            ChunkKind::Ledger => {
-                self.ledger.as_mut().ok_or_else(create_order_error)?.add_chunk(body)?
+        let section = match part {
+            Part::Ledger(chunk) => {
+                return Ok(self
+                    .ledger
+                    .as_mut()
+                    .ok_or_else(create_order_error)?
+                    .add_chunk(chunk)?);
             }
-            ChunkKind::Summary => {
+            Part::Section(Section::Summary, body) => {
                 let ledger = self.ledger.take().ok_or_else(create_order_error)?.finish()?;
-                let mut body = body;
-                let summary = Summary::deserialize(&mut body)?;
-                let mut engine =
+                let summary: Summary = borsh::from_slice(body)?;
+                let engine =
                     MatchingEngine::create_empty(ledger, summary.log_height, summary.log_time);
-                if !body.is_empty() {
-                    engine.clearing.reference_prices = borsh::from_slice(body)?;
-                }
-                self.engine.insert(engine).restore_summary(summary)?;
+                return Ok(self.engine.insert(engine).restore_summary(summary)?);
             }
-            _ => self.engine.as_mut().ok_or_else(create_order_error)?.restore_items(kind, body)?,
+            Part::Section(section, body) => Some((section, body)),
+            Part::End => None,
+        };
+        let engine = self.engine.as_mut().ok_or_else(create_order_error)?;
+        if last_section <= Section::Orders && section.is_none_or(|it| it.0 > Section::Orders) {
+            engine.index_restored_orders()?;
+        }
+        match section {
+            Some((section, _)) if section < last_section => return Err(create_order_error().into()),
+            Some((section, body)) => {
+                self.last_section = section;
+                engine.restore_items(section, body)?;
+            }
+            None => self.is_complete = true,
         }
         Ok(())
     }
 
     pub fn finish(self) -> Result<MatchingEngine, RestoreError> {
-        self.engine.filter(|_| self.last_kind == ChunkKind::End).ok_or(RestoreError::Truncated)
+        self.engine.filter(|_| self.is_complete).ok_or(RestoreError::Truncated)
     }
-}
-
-fn decode_items<'a, T>(
-    mut body: &'a [u8],
-    decode_item: impl Fn(&mut &'a [u8]) -> io::Result<T>,
-) -> io::Result<Vec<T>> {
-    std::iter::from_fn(|| (!body.is_empty()).then(|| decode_item(&mut body))).collect()
 }
 
 impl MatchingEngine {
@@ -108,43 +144,46 @@ impl MatchingEngine {
         Ok(())
     }
 
-    fn restore_items(&mut self, kind: ChunkKind, body: &[u8]) -> io::Result<()> {
-        match kind {
-            ChunkKind::Timers => {
-                (decode_items(body, BorshDeserialize::deserialize)?.into_iter())
-                    .try_for_each(|(account, timers)| self.restore_timers(account, timers))?
+    fn restore_items(&mut self, section: Section, body: &[u8]) -> io::Result<()> {
+        match section {
+            Section::Summary => unreachable!("it creates the engine"),
+            Section::ReferencePrices => {
+                for prices in decode_items(body, BorshDeserialize::deserialize)? {
+                    self.clearing.reference_prices = prices;
+                }
             }
-            ChunkKind::Orders => (decode_items(body, SlotEntry::deserialize)?.into_iter())
+            Section::Timers => (decode_items(body, BorshDeserialize::deserialize)?.into_iter())
+                .try_for_each(|(account, timers)| self.restore_timers(account, timers))?,
+            Section::Orders => (decode_items(body, SlotEntry::deserialize)?.into_iter())
                 .for_each(|entry| self.books.slots.restore_entry(entry)),
-            ChunkKind::UnresolvedBatches => (decode_items(body, ReceiptBatch::deserialize)?
+            Section::UnresolvedBatches => (decode_items(body, ReceiptBatch::deserialize)?
                 .into_iter())
             .try_for_each(|batch| self.restore_batch(batch))?,
-            ChunkKind::RetainedResults => {
+            Section::RetainedResults => {
                 self.retained_results.restore_records(&decode_items(body, Record::decode)?);
             }
-            ChunkKind::ClosedOrders => {
+            Section::ClosedOrders => {
                 self.clearing.closed_orders.restore_records(&decode_items(body, Record::decode)?);
             }
-            ChunkKind::Closures => {
+            Section::Closures => {
                 for (key, closure) in decode_items(body, BorshDeserialize::deserialize)? {
                     if !self.books.restore_closure(key, closure) {
                         return Err(create_error(format!("the closure of {key:?} is invalid")));
                     }
                 }
             }
-            ChunkKind::EarlierStatuses => {
+            Section::EarlierStatuses => {
                 self.books
                     .earlier_statuses
                     .extend(decode_items(body, <(StatusKey, _)>::deserialize)?);
             }
-            ChunkKind::HaltClosures => {
+            Section::HaltClosures => {
                 for (market, closure) in decode_items(body, BorshDeserialize::deserialize)? {
                     self.find_market(market).map_err(create_error)?;
                     self.clearing.halt_closures.insert(market, closure);
                 }
             }
-            ChunkKind::LedgerAge => self.ledger_age = Some(borsh::from_slice(body)?),
-            ChunkKind::Ledger | ChunkKind::Summary | ChunkKind::End => {}
+            Section::LedgerAge => self.ledger_age = Some(borsh::from_slice(body)?),
         }
         Ok(())
     }

@@ -1,35 +1,61 @@
 //! Encodes the matching state as canonical chunks: equal histories give equal bytes.
 //!
-//! A chunk is a sequence of items followed by one `ChunkKind` byte, and kinds appear in ascending
-//! order. Indexes, reservations and expired records are not stored.
+//! The embedded ledger's chunks come first, and then the sections of `bexley_types::sections`.
+//! Indexes, reservations and expired records are not stored. To add state, add a `Section`, its row
+//! in `capture_sections`, and its arm in `restore_items`.
 
-use bexley_types::{BlockHeight, BookGeneration, Receipt, Timestamp, encode_value};
+use std::io;
+
+use bexley_types::{
+    BlockHeight, BookGeneration, Receipt, Timestamp,
+    sections::{Bodies, Magic, SectionId, encode_items, encode_sections, fill_bodies},
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{MatchingEngine, batcher::BatchCursor};
+use super::{MatchingEngine, batcher::BatchCursor, legacy_snapshot};
 use crate::book::SlotCursor;
 
-/// A chunk ends with the first item that reaches this length.
-const CHUNK_TARGET_BYTES: usize = 256 << 10;
+pub const MAGIC: Magic = *b"engine/2";
 
+/// The discriminant is the tag. Sections are restored in this order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshDeserialize)]
-pub enum ChunkKind {
-    Ledger,
-    /// Exactly one chunk, with one `Summary` and then, unless they are empty, the `ReferencePrices`.
-    Summary,
-    Timers,
+#[borsh(use_discriminant = true)]
+pub enum Section {
+    /// Exactly one `Summary`.
+    Summary = 0,
+    ReferencePrices = 1,
+    Timers = 2,
     /// Every slot, vacant ones included, in ascending order.
-    Orders,
-    UnresolvedBatches,
-    RetainedResults,
-    ClosedOrders,
-    /// Exactly one empty chunk, so that a truncated snapshot does not restore.
+    Orders = 3,
+    UnresolvedBatches = 4,
+    RetainedResults = 5,
+    ClosedOrders = 6,
+    Closures = 7,
+    EarlierStatuses = 8,
+    HaltClosures = 9,
+    LedgerAge = 10,
+}
+
+impl Section {
+    /// To change a released section's items, raise its version here, and move the old encoding to
+    /// `legacy_snapshot`.
+    fn get_id(self) -> SectionId {
+        SectionId::new(self as u16, 1)
+    }
+
+    pub fn from_id(id: SectionId) -> io::Result<Self> {
+        (borsh::from_slice::<Self>(&[id.tag as u8]).ok())
+            .filter(|section| section.get_id() == id)
+            .ok_or_else(|| id.create_unknown_error())
+    }
+}
+
+/// What a chunk holds, in either format.
+#[derive(Clone, Copy)]
+pub enum Part<'a> {
+    Ledger(&'a [u8]),
+    Section(Section, &'a [u8]),
     End,
-    /// It precedes `End`, as the later kinds do.
-    Closures,
-    EarlierStatuses,
-    HaltClosures,
-    LedgerAge,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -54,6 +80,15 @@ impl MatchingEngine {
     /// Shares the state's segments with the returned iterator, which does the encoding.
     pub fn capture_snapshot(&self) -> Box<dyn Iterator<Item = Vec<u8>> + Send> {
         self.assert_final();
+        let (ledger, sections) = (self.get_ledger().clone(), self.capture_sections());
+        if !ledger.get_protocol_config().has_snapshot_sections {
+            return Box::new(legacy_snapshot::encode_chunks(ledger.into_chunks(), sections));
+        }
+        let sections = sections.into_iter().map(|(section, bodies)| (section.get_id(), bodies));
+        Box::new(ledger.into_chunks().chain(encode_sections(MAGIC, sections.collect())))
+    }
+
+    fn capture_sections(&self) -> Vec<(Section, Bodies)> {
         let clearing = &self.clearing;
         let log_time = clearing.get_log_time();
         let summary = Summary {
@@ -64,59 +99,22 @@ impl MatchingEngine {
             slot_cursor: self.books.slots.cursor,
             open_receipts: clearing.batcher.open_receipts.iter().map(Receipt::encode).collect(),
         };
-        let mut summary = encode_value(&summary);
-        if !clearing.reference_prices.is_empty() {
-            summary.extend(encode_value(&clearing.reference_prices));
-        }
-        let ledger = clearing.ledger.clone();
-        let timers = clearing.timers.capture_accounts();
-        let orders = self.books.slots.capture_entries();
-        let batches = self.get_unresolved_batches().clone();
-        let retained_results = self.retained_results.capture_records(log_time);
-        let closed_orders = clearing.closed_orders.capture_records(log_time);
-        let closures = self.books.capture_closures();
-        let chunks = (ledger.into_chunks().map(|chunk| finish_chunk(ChunkKind::Ledger, chunk)))
-            .chain([finish_chunk(ChunkKind::Summary, summary)])
-            .chain(encode_items(ChunkKind::Timers, timers))
-            .chain(encode_items(ChunkKind::Orders, orders))
-            .chain(encode_items(ChunkKind::UnresolvedBatches, batches))
-            .chain(fill_chunks(ChunkKind::RetainedResults, retained_results))
-            .chain(fill_chunks(ChunkKind::ClosedOrders, closed_orders))
-            .chain(encode_items(ChunkKind::Closures, closures))
-            .chain(encode_items(ChunkKind::EarlierStatuses, self.books.earlier_statuses.clone()))
-            .chain(encode_items(ChunkKind::HaltClosures, clearing.halt_closures.clone()))
-            .chain(encode_items(ChunkKind::LedgerAge, self.ledger_age))
-            .chain([finish_chunk(ChunkKind::End, Vec::new())]);
-        Box::new(chunks)
+        let reference_prices = Some(clearing.reference_prices.clone()).filter(|it| !it.is_empty());
+        vec![
+            (Section::Summary, encode_items([summary])),
+            (Section::ReferencePrices, encode_items(reference_prices)),
+            (Section::Timers, encode_items(clearing.timers.capture_accounts())),
+            (Section::Orders, encode_items(self.books.slots.capture_entries())),
+            (Section::UnresolvedBatches, encode_items(self.get_unresolved_batches().clone())),
+            (
+                Section::RetainedResults,
+                fill_bodies(self.retained_results.capture_records(log_time)),
+            ),
+            (Section::ClosedOrders, fill_bodies(clearing.closed_orders.capture_records(log_time))),
+            (Section::Closures, encode_items(self.books.capture_closures())),
+            (Section::EarlierStatuses, encode_items(self.books.earlier_statuses.clone())),
+            (Section::HaltClosures, encode_items(clearing.halt_closures.clone())),
+            (Section::LedgerAge, encode_items(self.ledger_age)),
+        ]
     }
-}
-
-fn finish_chunk(kind: ChunkKind, mut chunk: Vec<u8>) -> Vec<u8> {
-    chunk.push(kind as u8);
-    chunk
-}
-
-/// `append_item` returns `false` when it has no more items.
-fn fill_chunks(
-    kind: ChunkKind,
-    mut append_item: impl FnMut(&mut Vec<u8>) -> bool,
-) -> impl Iterator<Item = Vec<u8>> {
-    let mut capacity = 0;
-    std::iter::from_fn(move || {
-        let mut chunk = Vec::with_capacity(std::mem::take(&mut capacity));
-        while chunk.len() < CHUNK_TARGET_BYTES && append_item(&mut chunk) {}
-        // Only a full chunk has a successor.
-        capacity = if chunk.len() < CHUNK_TARGET_BYTES { 0 } else { CHUNK_TARGET_BYTES + 4_096 };
-        (!chunk.is_empty()).then(|| finish_chunk(kind, chunk))
-    })
-}
-
-fn encode_items(
-    kind: ChunkKind,
-    items: impl IntoIterator<Item: BorshSerialize>,
-) -> impl Iterator<Item = Vec<u8>> {
-    let mut items = items.into_iter().fuse();
-    fill_chunks(kind, move |chunk| {
-        items.next().map(|item| item.serialize(chunk).expect("a Vec is unbounded")).is_some()
-    })
 }

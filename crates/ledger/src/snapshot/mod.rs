@@ -1,0 +1,71 @@
+//! The ledger as a sequence of chunks: one that opens it, one per `ACCOUNTS_PER_CHUNK` accounts,
+//! and then the state outside the accounts.
+//!
+//! The state's own rules version selects the format: `sections` from version 4 on, and `legacy`
+//! before. Both have the same account chunks at the same indexes, which balance proofs expose.
+//!
+//! The encoding is canonical: it depends on the state, not on the layout in memory. Each chunk
+//! opens with a magic. A block header opens with an epoch, which never reaches a magic's value.
+
+mod accounts;
+pub(crate) mod legacy;
+mod restore;
+mod sections;
+
+use bexley_types::{AccountId, ChainId};
+
+pub(crate) use self::accounts::encode_genesis_accounts;
+pub use self::{
+    accounts::{ACCOUNTS_PER_CHUNK, decode_account_from_chunk, get_account_chunk_index},
+    restore::LedgerRestorer,
+    sections::is_sectioned_snapshot,
+};
+use crate::{Ledger, account_store::AccountStore, ledger::Globals};
+
+impl Ledger {
+    /// Returns about the total length of `into_chunks`, without trading keys and globals.
+    pub fn estimate_snapshot_bytes(&self) -> u64 {
+        let (record_count, amount_count) =
+            (self.accounts.get_count().into(), self.accounts.get_amount_count());
+        accounts::compute_record_bytes(record_count, amount_count)
+    }
+
+    /// Encodes the finalized state, and releases the accounts as it goes. All the work, including
+    /// that of reverting speculative blocks, is done by the returned iterator.
+    pub fn into_chunks(mut self) -> impl Iterator<Item = Vec<u8>> + Send {
+        let create_chunks = move || {
+            self.revert_speculative_blocks();
+            let account_chunks = accounts::encode_all(self.accounts);
+            encode_chunks(Some(self.chain.chain_id), self.globals, account_chunks)
+        };
+        std::iter::once_with(create_chunks).flatten()
+    }
+
+    /// Returns the chunk of `into_chunks` that holds `account`. The ledger has no speculative block.
+    pub fn encode_account_chunk(&self, account: AccountId) -> Option<Vec<u8>> {
+        let first_account = AccountId(account.0 - account.0 % ACCOUNTS_PER_CHUNK);
+        (account.0 < self.globals.account_count)
+            .then(|| accounts::encode_chunk(&self.accounts, first_account))
+    }
+
+    /// Frees the accounts of a ledger that a snapshot will replace. Afterwards no account exists,
+    /// and no block may be executed, reverted or finalized.
+    pub fn discard_accounts(&mut self) {
+        (self.accounts, self.preexecuted) = (AccountStore::new(), Default::default());
+    }
+}
+
+/// `chain_id` is `None` for a genesis ledger, from whose chunks the chain ID derives.
+pub(crate) fn encode_chunks(
+    chain_id: Option<ChainId>,
+    globals: Globals,
+    account_chunks: impl Iterator<Item = Vec<u8>> + Send,
+) -> impl Iterator<Item = Vec<u8>> + Send {
+    let mut chunks: Box<dyn Iterator<Item = Vec<u8>> + Send> =
+        if globals.get_protocol_config().has_snapshot_sections {
+            Box::new(sections::encode_globals(chain_id, globals))
+        } else {
+            Box::new(legacy::encode_globals(chain_id, &globals).into_iter())
+        };
+    chunks.next().into_iter().chain(account_chunks).chain(chunks)
+}

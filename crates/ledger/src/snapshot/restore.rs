@@ -1,0 +1,203 @@
+//! Rebuilds a ledger from its chunks in either format, and checks the state's invariants.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use bexley_crypto::{SharedCrypto, has_small_order};
+use bexley_types::{AccountId, BlockHeight, ChainId, DecodeError, GenesisHeader, RulesVersion};
+
+use super::{
+    ACCOUNTS_PER_CHUNK, accounts, is_sectioned_snapshot, legacy::LegacyDecoder,
+    sections::SectionDecoder,
+};
+use crate::{
+    Ledger, ReplayRecord, SnapshotError, UnsupportedRules,
+    account_record::AccountRecord,
+    account_store::AccountStore,
+    epochs::EpochRegistry,
+    ledger::{ChainContext, Globals},
+    listings::AssetRecord,
+};
+
+/// What the first chunk states.
+pub(super) struct Opening {
+    /// `None` in a genesis ledger.
+    pub chain_id: Option<ChainId>,
+    /// The chunks after the accounts complete it.
+    pub globals: Globals,
+    pub asset_count: usize,
+}
+
+enum Decoder {
+    Sections(SectionDecoder),
+    Legacy(LegacyDecoder),
+}
+
+/// Takes genesis chunks or snapshot chunks, which the caller authenticates against a Merkle root.
+pub struct LedgerRestorer {
+    chain: Arc<ChainContext>,
+    /// `None` before the first chunk.
+    state: Option<(Decoder, Opening)>,
+    accounts: AccountStore,
+    chunk_count: u32,
+}
+
+fn create_error(reason: String) -> SnapshotError {
+    SnapshotError::InvalidState { reason }
+}
+
+fn require_state(is_valid: bool, reason: impl FnOnce() -> String) -> Result<(), SnapshotError> {
+    if is_valid { Ok(()) } else { Err(create_error(reason())) }
+}
+
+pub(super) fn check_version(
+    version: RulesVersion,
+    height: BlockHeight,
+) -> Result<(), UnsupportedRules> {
+    version.is_supported().then_some(()).ok_or(UnsupportedRules { version, height })
+}
+
+impl LedgerRestorer {
+    pub fn new(genesis: Arc<GenesisHeader>, crypto: SharedCrypto) -> Self {
+        let chain =
+            Arc::new(ChainContext { chain_id: genesis.compute_chain_id(), genesis, crypto });
+        Self { chain, state: None, accounts: AccountStore::new(), chunk_count: 0 }
+    }
+
+    /// Returns whether every chunk of the ledger has been added.
+    pub fn is_complete(&self) -> bool {
+        self.state.as_ref().is_some_and(|(decoder, opening)| {
+            let has_globals = match decoder {
+                Decoder::Sections(decoder) => decoder.is_complete(),
+                Decoder::Legacy(decoder) => decoder.is_complete(),
+            };
+            has_globals && opening.globals.account_count == self.accounts.get_count()
+        })
+    }
+
+    pub fn add_chunk(&mut self, chunk: &[u8]) -> Result<(), SnapshotError> {
+        let (index, first_account) = (self.chunk_count, AccountId(self.accounts.get_count()));
+        let missing_count =
+            self.state.as_ref().map_or(0, |it| it.1.globals.account_count - first_account.0);
+        match (accounts::decode_chunk(chunk)?, &mut self.state) {
+            (None, None) => self.state = Some(self.open_snapshot(chunk)?),
+            (Some((first, records)), Some((_, opening)))
+                if first == first_account
+                    && !records.is_empty()
+                    && records.len() == ACCOUNTS_PER_CHUNK.min(missing_count) as usize =>
+            {
+                add_accounts(&mut self.accounts, records, opening.asset_count)?;
+            }
+            (None, Some((decoder, Opening { globals, .. }))) if missing_count == 0 => match decoder
+            {
+                Decoder::Sections(decoder) => {
+                    decoder.add_chunk(chunk, globals).map_err(DecodeError::new::<Globals>)?;
+                }
+                Decoder::Legacy(decoder) => decoder.add_chunk((index, chunk), globals)?,
+            },
+            _ => return Err(SnapshotError::UnexpectedChunk { index }),
+        }
+        self.chunk_count += 1;
+        Ok(())
+    }
+
+    fn open_snapshot(&self, chunk: &[u8]) -> Result<(Decoder, Opening), SnapshotError> {
+        let (decoder, opening) = if is_sectioned_snapshot(chunk) {
+            SectionDecoder::open(chunk).map(|(decoder, it)| (Decoder::Sections(decoder), it))?
+        } else {
+            LegacyDecoder::open(chunk).map(|(decoder, it)| (Decoder::Legacy(decoder), it))?
+        };
+        if let Some(chain_id) = opening.chain_id.filter(|id| *id != self.chain.chain_id) {
+            return Err(create_error(format!("chain_id {chain_id} is of another chain")));
+        }
+        require_state(opening.asset_count <= crate::MAX_ASSET_COUNT, || {
+            format!("asset_count {} exceeds {}", opening.asset_count, crate::MAX_ASSET_COUNT)
+        })?;
+        Ok((decoder, opening))
+    }
+
+    pub fn finish(mut self) -> Result<Ledger, SnapshotError> {
+        let is_complete = self.is_complete();
+        let (decoder, Opening { chain_id, mut globals, asset_count }) =
+            (self.state.filter(|_| is_complete))
+                .ok_or(SnapshotError::Incomplete { chunk_count: self.chunk_count })?;
+        let has_sections = matches!(decoder, Decoder::Sections(_));
+        require_state(has_sections == globals.get_protocol_config().has_snapshot_sections, || {
+            format!("the format is not that of rules version {}", globals.extended.rules.version)
+        })?;
+        require_state(asset_count == globals.listings.assets.len(), || {
+            format!("asset_count {asset_count} differs from the number of listed assets")
+        })?;
+        if chain_id.is_none() {
+            complete_genesis(&mut globals, &self.chain.genesis)?;
+        }
+        check_globals(&globals, &self.chain.genesis)?;
+        let asset_totals = self.accounts.get_asset_totals().iter().copied();
+        if let Some(asset) = globals.listings.find_supply_mismatch(asset_totals) {
+            let reason = format!("the balances of asset {asset} do not sum to its supply, a u64");
+            return Err(create_error(reason));
+        }
+        self.accounts.build_owner_index().map_err(|account| {
+            create_error(format!("account {account} has the owner_key of an earlier account"))
+        })?;
+        Ok(Ledger {
+            chain: self.chain,
+            globals,
+            accounts: self.accounts,
+            undo_frames: VecDeque::new(),
+            preexecuted: Default::default(),
+            spare_buffers: Default::default(),
+        })
+    }
+}
+
+fn add_accounts(
+    accounts: &mut AccountStore,
+    records: Vec<AccountRecord>,
+    asset_count: usize,
+) -> Result<(), SnapshotError> {
+    for record in records {
+        let account = accounts.get_count();
+        require_state(record.is_well_formed(asset_count), || {
+            format!("account {account} has an unlisted or repeated asset, or too many keys")
+        })?;
+        require_state(!has_small_order(&record.credentials.owner_key), || {
+            format!("the owner_key of account {account} has small order")
+        })?;
+        accounts.push_record(record);
+    }
+    Ok(())
+}
+
+/// Adds what the genesis header, which hashes the chunks, determines.
+fn complete_genesis(globals: &mut Globals, genesis: &GenesisHeader) -> Result<(), SnapshotError> {
+    if let Some(field) = globals.find_post_genesis_field() {
+        return Err(create_error(format!("a genesis ledger must not set {field}")));
+    }
+    globals.timestamp = genesis.timestamp;
+    globals.state_digest = genesis.state_root;
+    globals.replay_record = ReplayRecord::new(globals.listings.markets.len());
+    globals.epoch_registry = Arc::new(EpochRegistry::new(genesis.matchers.clone()));
+    globals.initialize_new_rules(RulesVersion::V1.get_config());
+    Ok(())
+}
+
+fn check_globals(globals: &Globals, genesis: &GenesisHeader) -> Result<(), SnapshotError> {
+    let parameters = &genesis.parameters;
+    (globals.listings.check_rules(parameters.max_fee_rate_ppm, globals.extended.rules.version))
+        .map_err(|failure| create_error(failure.error.to_string()))?;
+    for AssetRecord { asset, .. } in globals.listings.assets.iter() {
+        require_state(!has_small_order(&asset.issuer_key), || {
+            format!("the issuer_key of {} has small order", asset.symbol)
+        })?;
+    }
+    require_state(parameters.fee_account.0 < globals.account_count, || {
+        format!("fee_account {} does not exist", parameters.fee_account)
+    })?;
+    let market_count = globals.listings.markets.len();
+    require_state(globals.replay_record.get_market_count() == Some(market_count), || {
+        format!("the replay record does not cover {market_count} markets")
+    })?;
+    require_state(globals.epoch_registry.is_well_formed(), || {
+        "the matcher epochs do not count from 0".to_owned()
+    })
+}
