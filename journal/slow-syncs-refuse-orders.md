@@ -26,3 +26,17 @@ follows, of about two blocks. Three bugs extended it:
   waited 1.5 s for its window, as the orders of a long stall do when blocks take seconds. That refusal is retryable.
   A matcher asks at most about 15 validators in 3 s, so in a large committee each log block that slow still starts a hold, if settlement is as slow.
 - **Rejected:** Measuring the block interval from fewer than four blocks would shorten the hold. Two stalls in a row would then let a revoked key trade.
+
+## The window of a slow log
+
+The remaining refusals came from the window. Outside an overload it was at least 2,048 units whatever a block took, and it grows only with
+measured throughput, which a burst has not had yet. With 1 s syncs, the rest of a burst waited for a second block, and so for longer than its 1.5 s.
+
+| Option | Outcome |
+|---|---|
+| Let the queue wait longer | The SDK leaves a matcher that is silent for its timeout, and a cancel behind the order waits as long. Not built. |
+| A larger fixed minimum | A burst on a fast log would put 8 times as much ahead of every cancel. Not built. |
+| **Scale the minimum with the base latency** | Chosen. The minimum exists to bound queueing to about 100 ms, so a log that needs k times that without load gets k times the work, up to 16,384 units. |
+
+A burst of 12,800 actions with 1 s syncs now has no refusal in `a_burst_of_orders_is_not_refused_while_syncs_take_1_s`, which failed before.
+The base latency rises only while the window is nearly unused, so load cannot raise it and thereby enlarge the window.

@@ -237,7 +237,6 @@ fn a_stale_ledger_after_slow_syncs_is_not_reported_as_a_full_queue() {
 
 /// Clients resend such a burst after a stall. It exceeds each matcher's window.
 #[test]
-#[should_panic(expected = "refusals with sync_us 1000000")]
 fn a_burst_of_orders_is_not_refused_while_syncs_take_1_s() {
     for sync_us in [SECOND_US / 50, SECOND_US] {
         run_script(false, |simulation| {

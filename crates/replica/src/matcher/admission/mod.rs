@@ -33,8 +33,6 @@ use self::{
 };
 use crate::Caller;
 
-/// Until an overload is sustained, the window is at least this, so that jitter holds no order.
-const OVERLOAD_WORK: usize = 2_048;
 /// Cancels of accounts within their allowance need no look at the book below this many windows.
 const CANCEL_WINDOW_COUNT: usize = 4;
 /// Even a cancel that can remove an order waits above this.
@@ -334,7 +332,7 @@ impl Admission {
             Lane::Normal if self.is_overload_sustained(now) => {
                 pipeline.normal < self.window.get_size()
             }
-            Lane::Normal => pipeline.normal < self.window.get_size().max(OVERLOAD_WORK),
+            Lane::Normal => pipeline.normal < self.window.get_burst_size(),
             Lane::Excess => {
                 queued_work == 0
                     && pipeline.excess < EXCESS_WINDOW_WORK
@@ -345,7 +343,7 @@ impl Admission {
 
     fn has_cancel_capacity(&self) -> bool {
         let max_work = CANCEL_WINDOW_COUNT * self.window.get_size();
-        self.pipeline.normal < max_work.clamp(2 * OVERLOAD_WORK, MAX_PIPELINE_WORK)
+        self.pipeline.normal < max_work.max(2 * self.window.get_burst_size()).min(MAX_PIPELINE_WORK)
     }
 
     fn release_request(&mut self, now: MonotonicTime, waiting: WaitingRequest, lane: Lane) {

@@ -7,7 +7,10 @@ use bexley_types::{
     NewOrder, Request, Side, TimeInForce,
 };
 
-use super::{window::MIN_WINDOW_WORK, *};
+use super::{
+    window::{MIN_BURST_WORK, MIN_WINDOW_WORK},
+    *,
+};
 use crate::{
     matcher::tests::{create_amend, create_engine, execute_requests},
     tests::{Fixture, START},
@@ -141,7 +144,7 @@ impl TestMatcher {
 #[test]
 fn a_cancel_overtakes_queued_orders_but_follows_the_one_that_it_names() {
     let mut matcher = TestMatcher::new();
-    let work = matcher.fill_pipeline(create_amend(0), OVERLOAD_WORK);
+    let work = matcher.fill_pipeline(create_amend(0), MIN_BURST_WORK);
     let actions = [1, 2, 3].map(create_amend).into_iter().chain([0, 2].map(create_cancel));
     let ids: Vec<_> = actions.map(|action| matcher.send_actions(TRADER, vec![action])).collect();
     assert_eq!(matcher.take_released_ids(), [ids[3], ids[0], ids[1], ids[4]]);
@@ -170,7 +173,7 @@ fn absorbs_a_burst_in_order() {
 fn a_full_queue_refuses_the_heaviest_account_and_serves_the_lightest() {
     for account in [MAKER, FLOODER] {
         let mut matcher = TestMatcher::new();
-        let work = matcher.fill_pipeline(create_amend(0), OVERLOAD_WORK);
+        let work = matcher.fill_pipeline(create_amend(0), MIN_BURST_WORK);
         let flood_ids: Vec<_> =
             (0..200).map(|_| matcher.send_actions(account, vec![create_amend(0); 256])).collect();
         let id = matcher.send_actions(TRADER, vec![create_amend(0)]);
@@ -238,7 +241,7 @@ fn an_account_without_allowance_can_only_cancel_resting_orders() {
     let mut matcher = TestMatcher::new();
     matcher.rest_orders(FLOODER, 4);
     matcher.record_usage(FLOODER, 100_000, 0);
-    matcher.fill_pipeline(create_amend(0), OVERLOAD_WORK);
+    matcher.fill_pipeline(create_amend(0), MIN_BURST_WORK);
     let [first, _copy, missing, diluted, _second_diluted, mixed, cancel_all] = [
         vec![create_cancel(0)],
         vec![create_cancel(0)],
@@ -260,7 +263,7 @@ fn an_account_without_allowance_can_only_cancel_resting_orders() {
 fn cancels_of_missing_orders_lose_their_priority_under_overload() {
     let mut matcher = TestMatcher::new();
     matcher.rest_orders(TRADER, 1);
-    matcher.fill_pipeline(create_cancel(0), 2 * OVERLOAD_WORK);
+    matcher.fill_pipeline(create_cancel(0), 2 * MIN_BURST_WORK);
     let [_missing, resting] =
         [7, 0].map(|id| matcher.send_actions(TRADER, vec![create_cancel(id)]));
     assert_eq!(matcher.take_released_ids(), [resting]);
@@ -280,7 +283,7 @@ fn a_cancel_takes_no_excess_orders_around_the_queue() {
 #[test]
 fn a_stalled_pipeline_refuses_the_queue_before_the_clients_time_out() {
     let mut matcher = TestMatcher::new();
-    matcher.fill_pipeline(create_amend(0), OVERLOAD_WORK);
+    matcher.fill_pipeline(create_amend(0), MIN_BURST_WORK);
     let id = matcher.send_actions(TRADER, vec![create_amend(0)]);
     matcher.admission.expire_requests(START.add_us(MAX_WAIT_US));
     assert_eq!(matcher.take_refusals(), []);
@@ -350,7 +353,7 @@ fn a_latency_of_100_ms_does_not_limit_a_matcher_without_a_backlog() {
 #[test]
 fn an_overload_stays_sustained_while_its_refusals_empty_the_queue() {
     let mut matcher = TestMatcher::new();
-    matcher.fill_pipeline(create_amend(0), OVERLOAD_WORK);
+    matcher.fill_pipeline(create_amend(0), MIN_BURST_WORK);
     for wait_us in [MAX_BURST_US, SUSTAINED_WAIT_US + 1, SUSTAINED_WAIT_US + 1] {
         let id = matcher.send_actions(TRADER, vec![create_amend(0)]);
         matcher.now = matcher.now.add_us(wait_us);
@@ -365,7 +368,7 @@ fn a_cancel_that_removes_an_order_is_never_refused_for_the_allowance() {
     let mut matcher = TestMatcher::new();
     matcher.rest_orders(FLOODER, 2);
     matcher.record_usage(FLOODER, 100_000, 0);
-    matcher.fill_pipeline(create_amend(0), OVERLOAD_WORK);
+    matcher.fill_pipeline(create_amend(0), MIN_BURST_WORK);
     matcher.send_actions(TRADER, vec![create_amend(0)]);
     let [first, second] =
         [0, 1].map(|id| matcher.send_actions(FLOODER, [id, 7, 8].map(create_cancel).to_vec()));
@@ -409,7 +412,7 @@ fn a_changed_default_multiplier_clears_the_debts_that_it_covers() {
 fn a_cancel_takes_priority_from_other_connections_only_once_its_signature_is_valid() {
     let mut matcher = TestMatcher::new();
     matcher.rest_orders(TRADER, 1);
-    matcher.fill_pipeline(create_cancel(0), 2 * OVERLOAD_WORK);
+    matcher.fill_pipeline(create_cancel(0), 2 * MIN_BURST_WORK);
     for (connection_id, is_valid, is_released) in
         [(1, false, true), (2, true, true), (3, true, false)]
     {
@@ -431,7 +434,7 @@ fn a_cancel_of_an_unexecuted_order_is_not_refused_for_the_allowance() {
     {
         let mut matcher = TestMatcher::new();
         matcher.record_usage(FLOODER, 400, 0);
-        let work = matcher.fill_pipeline(create_amend(0), OVERLOAD_WORK);
+        let work = matcher.fill_pipeline(create_amend(0), MIN_BURST_WORK);
         let order_id = matcher.send_actions(FLOODER, vec![create_bid(1)]);
         let other_id = matcher.send_actions(TRADER, vec![create_amend(0)]);
         matcher.record_usage(FLOODER, if is_queued { 0 } else { 100_000 }, 0);
@@ -452,7 +455,7 @@ fn a_cancel_follows_a_queued_order_with_an_open_copy_up_to_twice_the_debt_limit(
         let mut matcher = TestMatcher::new();
         matcher.rest_orders(if resting_count > 0 { FLOODER } else { TRADER }, 1);
         matcher.record_usage(FLOODER, debt_work, 0);
-        let work = matcher.fill_pipeline(create_amend(0), OVERLOAD_WORK);
+        let work = matcher.fill_pipeline(create_amend(0), MIN_BURST_WORK);
         matcher.send_actions(TRADER, vec![create_amend(0)]);
         let order = matcher.create_waiting(FLOODER, vec![create_bid(1)]);
         assert!(matcher.offer_request(WaitingRequest { has_open_copy: true, ..order }).is_none());

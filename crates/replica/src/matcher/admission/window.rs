@@ -13,6 +13,10 @@ const BUSY_DELAY_TARGET_US: u64 = 100 * MILLISECOND_US;
 const OVERLOAD_DELAY_TARGET_US: u64 = 25 * MILLISECOND_US;
 /// Twelve such windows carry 60,000 actions/s at a latency 100 ms above the target.
 pub(super) const MIN_WINDOW_WORK: usize = 512;
+/// The least window for a burst, so that jitter holds no order. It executes in `BUSY_DELAY_TARGET_US`.
+pub(super) const MIN_BURST_WORK: usize = 2_048;
+/// Half of the pipeline's limit, which leaves room for cancels.
+const MAX_BURST_WORK: usize = super::MAX_PIPELINE_WORK / 2;
 const LATENCY_PERIOD_US: u64 = 500 * MILLISECOND_US;
 /// More periods with a small window than one stall spans.
 const MIN_SMALL_PERIOD_COUNT: u64 = 4;
@@ -82,6 +86,15 @@ pub(super) struct Window {
 impl Window {
     pub fn get_size(&self) -> usize {
         self.target_work + MIN_WINDOW_WORK
+    }
+
+    /// Returns the window outside a sustained overload, in which a burst need not have had any throughput
+    /// before it. A log that is slow without load, as with slow syncs, has time to execute more of it
+    /// per block, and a second block would come too late for the rest.
+    pub fn get_burst_size(&self) -> usize {
+        let delay_count = (self.base_latency.estimate_us / BUSY_DELAY_TARGET_US).max(1);
+        let burst_work = (MIN_BURST_WORK * delay_count as usize).min(MAX_BURST_WORK);
+        self.get_size().max(burst_work)
     }
 
     /// Adapts to a batch of `work` that executed `latency_us` after its release.
