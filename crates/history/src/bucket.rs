@@ -1,38 +1,27 @@
 //! One archive's objects in the store, which are under the prefix `CHAIN_ID/NODE_KEY`.
 
 use std::{
-    fs,
     future::ready,
     ops::Range,
     path::{Path, PathBuf},
-    time::Duration,
 };
 
 use bexley_storage::write_paced_file;
 use futures_util::{Stream, StreamExt, TryStreamExt};
 use object_store::{
-    ClientOptions, GetOptions, GetResult, GetResultPayload, ObjectStore, ObjectStoreExt,
-    RetryConfig, aws::AmazonS3Builder, local::LocalFileSystem, prefix::PrefixStore,
+    GetOptions, GetResult, GetResultPayload, ObjectStore, ObjectStoreExt, local::LocalFileSystem,
+    path::Path as ObjectPath, prefix::PrefixStore,
 };
 use rangemap::RangeSet;
-use serde::Deserialize;
+use rustix::fs::{Access, access};
 
 use crate::{
-    HistoryError, HistorySettings, S3Settings,
+    HistoryError, HistorySettings,
     error::Result,
     name::ObjectName,
     object::{FrameLocation, MAX_INDEX_BYTES, decode_index, describe_damage},
+    s3::S3Connector,
 };
-
-/// An upload of 96 MiB may be as slow as 0.8 MiB/s.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Credentials {
-    access_key_id: String,
-    secret_access_key: String,
-}
 
 #[derive(Default)]
 pub(crate) struct ObjectCheck {
@@ -47,60 +36,58 @@ pub(crate) struct ListedObject {
     pub is_empty: bool,
 }
 
-pub(crate) struct Bucket {
-    store: Box<dyn ObjectStore>,
-    /// The prefix's directory, if the store is local.
-    directory: Option<PathBuf>,
+enum Backend {
+    /// The prefix's directory.
+    Directory(PathBuf),
+    S3(S3Connector),
 }
 
-fn open_s3_store(settings: &S3Settings) -> Result<impl ObjectStore> {
-    let path = &settings.credentials_file;
-    let text = fs::read_to_string(path).map_err(HistoryError::for_file("read", path))?;
-    let is_printable =
-        |text: &str| !text.is_empty() && text.chars().all(|it| it.is_ascii_graphic());
-    // The parser's message would quote the secret.
-    let credentials = (toml::from_str::<Credentials>(&text).ok())
-        .filter(|it| is_printable(&it.access_key_id) && is_printable(&it.secret_access_key))
-        .ok_or_else(|| HistoryError::InvalidCredentials { path: path.clone() })?;
-    // It fails only if the process already has a provider.
-    #[allow(deprecated, reason = "the ring provider has no post-quantum key exchange")]
-    let _ = rustls::crypto::ring::default_provider().install_default();
-    Ok(AmazonS3Builder::new()
-        .with_client_options(
-            ClientOptions::new().with_timeout(REQUEST_TIMEOUT).with_allow_http(true),
-        )
-        .with_retry(RetryConfig { max_retries: 2, ..RetryConfig::default() })
-        .with_endpoint(&settings.endpoint)
-        .with_region(&settings.region)
-        .with_bucket_name(&settings.bucket)
-        .with_access_key_id(credentials.access_key_id)
-        .with_secret_access_key(credentials.secret_access_key)
-        .build()?)
+pub(crate) struct Bucket {
+    backend: Backend,
+    prefix: ObjectPath,
 }
 
 impl Bucket {
-    /// It makes no request, and creates no directory.
+    /// It makes no request, reads no file, and creates no directory.
     pub fn open(settings: &HistorySettings, data_directory: &Path, prefix: &str) -> Result<Self> {
         if let Some(s3) = &settings.s3 {
-            let store = Box::new(PrefixStore::new(open_s3_store(s3)?, prefix));
-            return Ok(Self { store, directory: None });
+            return Ok(Self { backend: Backend::S3(S3Connector::new(s3)), prefix: prefix.into() });
         }
         let root = settings.directory.clone().unwrap_or_else(|| data_directory.join("history"));
         let directory = (std::path::absolute(root.join(prefix)))
             .map_err(HistoryError::for_file("resolve", &root))?;
         let directory = resolve_parent_components(&directory);
-        let prefix = object_store::path::Path::from_absolute_path(&directory);
-        let store =
-            PrefixStore::new(LocalFileSystem::new(), prefix.map_err(object_store::Error::from)?);
-        Ok(Self { store: Box::new(store), directory: Some(directory) })
+        let prefix =
+            ObjectPath::from_absolute_path(&directory).map_err(object_store::Error::from)?;
+        Ok(Self { backend: Backend::Directory(directory), prefix })
+    }
+
+    fn get_store(&self) -> Result<Box<dyn ObjectStore>> {
+        let prefix = self.prefix.clone();
+        Ok(match &self.backend {
+            Backend::Directory(_) => Box::new(PrefixStore::new(LocalFileSystem::new(), prefix)),
+            Backend::S3(connector) => Box::new(PrefixStore::new(connector.get_client()?, prefix)),
+        })
+    }
+
+    /// Fails if the store is a directory in which this process cannot create files.
+    pub fn check_write_access(&self) -> Result<()> {
+        let Backend::Directory(directory) = &self.backend else { return Ok(()) };
+        let path = directory.ancestors().find(|path| path.exists()).unwrap_or(directory);
+        access(path, Access::WRITE_OK)
+            .map_err(|errno| HistoryError::for_file("write to", path)(errno.into()))
     }
 
     /// The object is durable when this returns.
     pub async fn write_object(&self, name: &ObjectName, bytes: Vec<u8>) -> Result<()> {
-        match &self.directory {
+        match &self.backend {
             // The library would sync a whole object at once, and a vote's sync would wait behind it.
-            Some(directory) => write_paced_file(&directory.join(name.to_string()), &bytes)?,
-            None => drop(self.store.put(&name.to_string().into(), bytes.into()).await?),
+            Backend::Directory(directory) => {
+                write_paced_file(&directory.join(name.to_string()), &bytes)?
+            }
+            Backend::S3(_) => {
+                drop(self.get_store()?.put(&name.to_string().into(), bytes.into()).await?)
+            }
         }
         Ok(())
     }
@@ -110,9 +97,17 @@ impl Bucket {
         &self,
         directory: &str,
     ) -> impl Stream<Item = Result<ListedObject>> + Unpin {
-        (self.store.list(Some(&directory.into())).map_err(HistoryError::from))
-            .try_filter_map(async |object| {
-                let name = ObjectName::parse(object.location.as_ref());
+        let path = self.prefix.clone().join(directory);
+        let objects = match &self.backend {
+            Backend::Directory(_) => LocalFileSystem::new().list(Some(&path)).err_into().boxed(),
+            // Each name starts with a zero. A foreign key such as `a//b` would fail its whole page.
+            Backend::S3(connector) => connector.list_objects(format!("{path}/0")).boxed(),
+        };
+        let prefix_length = self.prefix.as_ref().len() + 1;
+        objects
+            .try_filter_map(move |object| async move {
+                let name =
+                    object.location.as_ref().get(prefix_length..).and_then(ObjectName::parse);
                 Ok(name.map(|name| ListedObject {
                     name,
                     is_empty: object.size <= name.index_bytes.into(),
@@ -131,12 +126,11 @@ impl Bucket {
     async fn read_range(&self, name: &ObjectName, offsets: Range<u64>) -> Result<Vec<u8>> {
         let (path, byte_count) = (name.to_string().into(), (offsets.end - offsets.start) as usize);
         let options = GetOptions::new().with_range(Some(offsets.clone()));
-        match self.store.get_opts(&path, options).await {
+        let store = self.get_store()?;
+        match store.get_opts(&path, options).await {
             Ok(response) => read_body(response, byte_count).await,
             // A range that starts after the end of a truncated object has no error type.
-            Err(_) if self.store.head(&path).await?.size < offsets.end => {
-                Err(describe_damage(name))
-            }
+            Err(_) if store.head(&path).await?.size < offsets.end => Err(describe_damage(name)),
             Err(error) => Err(error.into()),
         }
     }
@@ -154,13 +148,18 @@ impl Bucket {
         frame.decode_entries(name, &self.read_range(name, frame.offsets.clone()).await?)
     }
 
-    /// Like `verify_object`, but fails only if the store does not work.
-    pub async fn check_object(&self, name: &ObjectName) -> Result<ObjectCheck> {
+    /// Like `verify_object`, but returns the damage instead of failing on it. An error that does not
+    /// prove a loss counts as damage only if `is_error_persistent`.
+    pub async fn check_object(
+        &self,
+        name: &ObjectName,
+        is_error_persistent: bool,
+    ) -> Result<ObjectCheck> {
         let mut check = ObjectCheck::default();
         let frames = match self.read_index(name).await {
             Ok(frames) => frames,
             Err(error) => {
-                self.confirm_damage(error).await?;
+                self.confirm_damage(name, error, is_error_persistent).await?;
                 check.damaged_keys.insert(name.get_keys());
                 return Ok(check);
             }
@@ -168,17 +167,25 @@ impl Bucket {
         for frame in frames {
             check.byte_count = frame.offsets.end;
             if let Err(error) = self.read_frame(name, &frame).await {
-                self.confirm_damage(error).await?;
+                self.confirm_damage(name, error, is_error_persistent).await?;
                 check.damaged_keys.insert(frame.keys);
             }
         }
         Ok(check)
     }
 
-    /// Returns `error` unless the store answers another request. A server reports the damage that it
-    /// finds itself as an internal error.
-    async fn confirm_damage(&self, error: HistoryError) -> Result<()> {
-        let answer = self.store.head(&"absent".into()).await;
+    /// Returns `error` unless it shows damage. A server answers a read of an object that it finds
+    /// corrupt with the same status as a throttled one, but it throttles a whole key prefix.
+    async fn confirm_damage(
+        &self,
+        name: &ObjectName,
+        error: HistoryError,
+        is_error_persistent: bool,
+    ) -> Result<()> {
+        if !error.is_data_loss() && !is_error_persistent {
+            return Err(error);
+        }
+        let answer = self.get_store()?.get(&format!("{name}.absent").into()).await;
         if !matches!(answer, Err(object_store::Error::NotFound { .. })) {
             return Err(error);
         }
@@ -222,6 +229,8 @@ fn resolve_parent_components(path: &Path) -> PathBuf {
 
 #[cfg(test)]
 mod tests {
+    use std::{fs, time::Duration};
+
     use super::*;
 
     #[tokio::test]
@@ -243,6 +252,18 @@ mod tests {
         std::os::unix::fs::symlink(&directory, &path).unwrap();
         let settings = HistorySettings { directory: Some(path.clone()), s3: None };
         let bucket = Bucket::open(&settings, directory.path(), "prefix").unwrap();
-        assert_eq!(bucket.directory, Some(path.join("prefix")));
+        assert!(matches!(bucket.backend, Backend::Directory(it) if it == path.join("prefix")));
+    }
+
+    #[test]
+    fn reports_a_read_only_directory_before_any_write() {
+        let check_directory = |path: &Path| {
+            let settings = HistorySettings { directory: Some(path.join("history")), s3: None };
+            Bucket::open(&settings, path, "prefix").unwrap().check_write_access()
+        };
+        check_directory(tempfile::tempdir().unwrap().path()).unwrap();
+        // Not even root can write there.
+        let error = check_directory(Path::new("/proc/sys")).unwrap_err().to_string();
+        assert!(error.starts_with("cannot write to /proc/sys"), "{error}");
     }
 }

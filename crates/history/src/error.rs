@@ -11,7 +11,8 @@ pub enum HistoryError {
     #[error("cannot {operation} {path}: {cause}")]
     File { operation: &'static str, path: PathBuf, cause: io::Error },
     #[error(
-        "{path} must be TOML with the strings access_key_id and secret_access_key, and no other key"
+        "{path} must be TOML with the strings access_key_id, secret_access_key and an optional \
+         session_token, and no other key"
     )]
     InvalidCredentials { path: PathBuf },
     #[error("cannot start the history threads: {0}")]

@@ -15,6 +15,7 @@ mod mover;
 mod name;
 mod object;
 mod reader;
+mod s3;
 mod scrub_state;
 mod settings;
 mod tiered_store;

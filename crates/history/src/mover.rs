@@ -2,7 +2,7 @@
 //! reads old objects to find damage.
 
 use std::{
-    collections::HashSet,
+    collections::{HashMap, HashSet},
     ops::Range,
     sync::{
         Arc,
@@ -56,6 +56,8 @@ pub struct MoverOptions {
     /// For this long after the start, an object that is far above the node's newest snapshot is not
     /// adopted. Without peers, the node needs it after all.
     pub snapshot_timeout: Duration,
+    /// An object counts as damaged once every read of it has failed for this long.
+    pub damage_timeout: Duration,
 }
 
 /// Since the start of the process.
@@ -92,6 +94,8 @@ struct Worker {
     deferred_end_keys: [Option<u64>; 2],
     /// Those that count as damaged only because a listing lacked them, so that a listing restores them.
     absent_objects: HashSet<ObjectName>,
+    /// For each object whose checks fail, the time of the first failure.
+    failure_times: HashMap<ObjectName, Instant>,
     /// The settlement blocks that have moved since the last copy of a checkpoint.
     uncheckpointed_bytes: u64,
     has_copied_checkpoint: bool,
@@ -127,6 +131,7 @@ impl Mover {
             adoption_limits: [0; 2],
             deferred_end_keys: [None; 2],
             absent_objects: HashSet::new(),
+            failure_times: HashMap::new(),
             uncheckpointed_bytes: 0,
             has_copied_checkpoint: false,
             scrub_file,
@@ -169,7 +174,7 @@ impl Worker {
                 Ok(()) => self.options.poll_interval,
                 Err(error) => {
                     self.statistics.failure_count.fetch_add(1, Relaxed);
-                    tracing::warn!(%error, "the history store failed; blocks stay on the local disk");
+                    tracing::warn!(%error, "the history store failed; unmoved blocks stay on the local disk");
                     MAX_RETRY_DELAY.min(2 * delay)
                 }
             };
@@ -189,19 +194,8 @@ impl Worker {
             tiers.iter().for_each(|tier| self.sealed.retry_lost_blocks(*tier));
             self.next_retry_at = Instant::now() + LOST_BLOCK_RETRY_INTERVAL;
         }
-        tiers.iter().for_each(|tier| self.update_adoption_limit(*tier));
-        let has_adoptable_object = tiers.iter().any(|tier| {
-            self.deferred_end_keys[*tier as usize]
-                .is_some_and(|key| key <= self.adoption_limits[*tier as usize])
-        });
-        // A directory that is not mounted yet lists as empty.
-        if Instant::now() >= self.next_listing_at || has_adoptable_object {
-            for tier in &tiers {
-                self.adopt_objects(*tier).await?;
-            }
-            self.next_listing_at = Instant::now() + self.listing_interval;
-            self.listing_interval = MAX_LISTING_INTERVAL.min(2 * self.listing_interval);
-        }
+        // Blocks must leave the local disk even if the store refuses listings.
+        let listing_result = self.list_store_if_due(&tiers).await;
         for tier in &tiers {
             while let Some(heights) = self.find_movable_heights(*tier)
                 && self.move_blocks(*tier, heights).await?
@@ -209,7 +203,26 @@ impl Worker {
         }
         self.copy_checkpoint().await?;
         self.restore_damaged_object().await?;
-        self.scrub_object(tiers[rand::random_range(..tiers.len())]).await
+        self.scrub_object(tiers[rand::random_range(..tiers.len())]).await?;
+        listing_result
+    }
+
+    async fn list_store_if_due(&mut self, tiers: &[Tier]) -> Result<()> {
+        tiers.iter().for_each(|tier| self.update_adoption_limit(*tier));
+        let has_adoptable_object = tiers.iter().any(|tier| {
+            self.deferred_end_keys[*tier as usize]
+                .is_some_and(|key| key <= self.adoption_limits[*tier as usize])
+        });
+        // A directory that is not mounted yet lists as empty.
+        if Instant::now() >= self.next_listing_at || has_adoptable_object {
+            for tier in tiers {
+                self.adopt_objects(*tier).await?;
+            }
+            self.shared.bucket.check_write_access()?;
+            self.next_listing_at = Instant::now() + self.listing_interval;
+            self.listing_interval = MAX_LISTING_INTERVAL.min(2 * self.listing_interval);
+        }
+        Ok(())
     }
 
     /// A snapshot within the limit may come from the replay itself, and so does not raise it.
@@ -238,7 +251,8 @@ impl Worker {
             .map(|(_, name)| **name)
             .collect();
         let (end_key_limit, mut deferred_end_key) = (self.adoption_limits[tier as usize], None);
-        let listing = self.shared.bucket.list_objects(get_block_directory(tier));
+        let shared = self.shared.clone();
+        let listing = shared.bucket.list_objects(get_block_directory(tier));
         let mut pages = listing.try_chunks(ADOPTED_NAMES_PER_SYNC);
         while let Some(objects) = pages.try_next().await.map_err(|error| error.1)? {
             let mut names: Vec<_> =
@@ -373,8 +387,13 @@ impl Worker {
     }
 
     /// Updates the catalog, and returns the object's length.
-    async fn check_object(&self, name: ObjectName) -> Result<u64> {
-        let check = self.shared.bucket.check_object(&name).await?;
+    async fn check_object(&mut self, name: ObjectName) -> Result<u64> {
+        let failed_at = *self.failure_times.entry(name).or_insert_with(Instant::now);
+        let is_error_persistent = failed_at.elapsed() >= self.options.damage_timeout;
+        let check = self.shared.bucket.check_object(&name, is_error_persistent).await?;
+        if check.damaged_keys.is_empty() {
+            self.failure_times.remove(&name);
+        }
         let names = self.shared.catalog.lock().record_check(name, &check.damaged_keys);
         if !names.is_empty() {
             append_names(&self.store.history.catalog_path, &names)?;

@@ -13,6 +13,7 @@ use crate::{NodeConfig, NodeError, NodeRole};
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const STALL_TIMEOUT: Duration = Duration::from_secs(150);
 const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(300);
+const DAMAGE_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub(crate) struct ArchiveHistory {
     store: Arc<TieredStore>,
@@ -52,6 +53,7 @@ impl ArchiveHistory {
             scrub_interval,
             stall_timeout: STALL_TIMEOUT,
             snapshot_timeout: SNAPSHOT_TIMEOUT,
+            damage_timeout: DAMAGE_TIMEOUT,
         };
         Ok(Some(Self { store, options, statistics: Arc::default() }))
     }

@@ -1,4 +1,6 @@
-//! The mover and the reader on a local directory. `crates/cli/tests/history_store` uses S3.
+//! The mover and the reader on a local directory. `crates/cli/tests/history_store` uses a real S3 server.
+
+mod s3;
 
 use std::{
     collections::BTreeSet,
@@ -26,6 +28,7 @@ const OPTIONS: MoverOptions = MoverOptions {
     scrub_interval: Duration::from_secs(3_600),
     stall_timeout: Duration::from_secs(3_600),
     snapshot_timeout: Duration::from_secs(3_600),
+    damage_timeout: Duration::ZERO,
 };
 
 struct Archive {
@@ -100,11 +103,20 @@ impl Fixture {
     }
 
     fn start_archive_with_options(&self, seed: [u8; 32], options: MoverOptions) -> Archive {
-        let directory = self.open_directory();
         let settings =
             HistorySettings { directory: Some(self.get_path("data/../a store")), s3: None };
+        self.start_archive_on(&settings, seed, options)
+    }
+
+    fn start_archive_on(
+        &self,
+        settings: &HistorySettings,
+        seed: [u8; 32],
+        options: MoverOptions,
+    ) -> Archive {
+        let directory = self.open_directory();
         let history =
-            History::open(&settings, &self.get_path("data"), (CHAIN_ID, NODE_KEY), Some(&seed));
+            History::open(settings, &self.get_path("data"), (CHAIN_ID, NODE_KEY), Some(&seed));
         let (local, history) = (directory.get_store(), Arc::new(history.unwrap()));
         let store = Arc::new(TieredStore { local, history, tiers: vec![TIER] });
         let (writer, statistics) = (directory.start_writer(Box::new(|_| {})), Arc::default());

@@ -51,7 +51,10 @@ const KEY_COMMENTS: &[(&str, &str)] = &[
     ("endpoint", "The URL of the S3-compatible server that holds an archive's old blocks."),
     ("region", "The region for which requests are signed."),
     ("bucket", "An existing bucket. Archives may share one."),
-    ("credentials_file", "A TOML file with access_key_id and secret_access_key."),
+    (
+        "credentials_file",
+        "A TOML file with access_key_id, secret_access_key and optionally session_token.",
+    ),
     ("http_address", "Serves the gateway's REST API, WebSocket and web page."),
     (
         "max_weight_per_second",
