@@ -48,7 +48,7 @@ impl AdapterCommand {
     pub const THREAD_COUNT: usize = 2;
 
     pub async fn run_command(self, output: Output) -> Result<()> {
-        init_logging(&LogSettings::default());
+        let _log_guard = init_logging(&LogSettings::default());
         let options = AdapterOptions {
             listen_address: self.listen,
             gateway_urls: self.gateway,

@@ -46,7 +46,7 @@ impl NodeCommand {
             config.role == NodeRole::Validator || self.restart_with_survivors.is_none(),
             "--restart-with-survivors is for validators; for matchers, close the epoch"
         );
-        init_logging(&config.log);
+        let _log_guard = init_logging(&config.log);
         install_initial_data(&self.config, &config)?;
         crate::heap::prefault_for_loading(&config);
         if config.role != NodeRole::Validator {

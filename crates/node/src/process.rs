@@ -57,6 +57,10 @@ pub(crate) fn bind_listener(
 
 /// It must run within a Tokio runtime.
 pub(crate) fn stop_on_signals(node: &NodeHandle) -> Result<(), NodeError> {
+    // Log rotation sends these to other servers. Tokio keeps a handler after its stream is dropped.
+    for kind in [SignalKind::hangup(), SignalKind::user_defined1(), SignalKind::user_defined2()] {
+        drop(signal(kind).map_err(NodeError::for_system("handle signals"))?);
+    }
     for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
         let mut signals = signal(kind).map_err(NodeError::for_system("handle signals"))?;
         let node = node.clone();

@@ -30,7 +30,7 @@ const MAX_CONCURRENT_BOOK_QUERIES: usize = 256;
 
 pub async fn follow_order_log(state: SharedState, mut events: Receiver<Event>) {
     let mut publisher = Publisher { state: &state, log_height: None };
-    let (mut timer, mut phase) = (interval(BOOK_UPDATE_INTERVAL / PHASE_COUNT.into()), 0);
+    let (mut timer, mut phase) = (interval(BOOK_UPDATE_INTERVAL / u32::from(PHASE_COUNT)), 0);
     loop {
         tokio::select! {
             _ = timer.tick() => {

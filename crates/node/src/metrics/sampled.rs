@@ -72,6 +72,9 @@ fn sample_history(registry: &MetricRegistry, statistics: &MoverStatistics) {
 }
 
 fn sample_process(registry: &MetricRegistry) {
+    let (name, help) = ("log_lines_dropped_total", "Log lines that a blocked stderr did not take");
+    (registry.register(Counter::new(prefix_name(name), help)))
+        .inc_by(crate::logging::count_dropped_lines() as f64);
     let cpu_time = clock_gettime(ClockId::ProcessCPUTime);
     (registry.register(Counter::new("process_cpu_seconds_total", "User and system CPU time")))
         .inc_by(cpu_time.tv_sec as f64 + cpu_time.tv_nsec as f64 / 1e9);

@@ -101,6 +101,10 @@ async fn stops_cleanly_on_a_signal() {
     for signal in [Signal::TERM, Signal::INT] {
         let node = files.try_start(true, |_| Ok(())).unwrap();
         node.wait_until_ready().await;
+        // Each of these ends a process that does not handle it.
+        for ignored in [Signal::HUP, Signal::USR1, Signal::USR2] {
+            kill_process(getpid(), ignored).unwrap();
+        }
         kill_process(getpid(), signal).unwrap();
         assert!(node.handle.wait().is_ok());
     }
