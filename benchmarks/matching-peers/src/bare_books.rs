@@ -1,32 +1,17 @@
 //! The Bexley books alone: no funds, retry record, order records or receipts, and no prefetching.
 
-use bexley_matching::book::{BookListener, Order, OrderBooks};
-use bexley_types::{Action, Fill, MarketId, NewOrder, Timestamp, client_protocol::OrderStatus};
+use bexley_matching::{
+    CloseReason,
+    book::{MatchEvent, MatchPolicy, Order, OrderBooks},
+};
+use bexley_types::{Action, NewOrder, Timestamp};
 use bexley_workload::{GenerateArguments, trace::TraceRow};
 
 use crate::{Replay, get_thread_time};
 
-struct FillList(Vec<(MarketId, Fill)>);
+struct NoLimits;
 
-impl BookListener for FillList {
-    fn record_fill(&mut self, market: MarketId, fill: Fill) {
-        self.0.push((market, fill));
-    }
-}
-
-/// Collects a cancel for each resting order that closes without filling.
-struct CancelList(Vec<Action>);
-
-impl BookListener for CancelList {
-    fn record_fill(&mut self, _market: MarketId, _fill: Fill) {}
-
-    fn record_status(&mut self, order: &Order, status: OrderStatus) {
-        let NewOrder { client_order_id, market, .. } = order.terms;
-        if status == OrderStatus::Cancelled && order.can_rest() {
-            self.0.push(Action::Cancel { client_order_id, market });
-        }
-    }
-}
+impl MatchPolicy for NoLimits {}
 
 fn create_books(trace: &GenerateArguments) -> OrderBooks {
     let mut books = OrderBooks::default();
@@ -39,10 +24,13 @@ fn create_books(trace: &GenerateArguments) -> OrderBooks {
 pub fn remove_self_trades(rows: Vec<TraceRow>, trace: &GenerateArguments) -> Vec<TraceRow> {
     let (mut books, mut output) = (create_books(trace), Vec::new());
     for row in rows {
-        let mut cancels = CancelList(Vec::new());
-        execute_row(&mut books, &row, &mut cancels);
-        if !row.action.is_cancel() {
-            output.extend(cancels.0.into_iter().map(|action| TraceRow { action, ..row }));
+        let mut events = Vec::new();
+        execute_row(&mut books, &row, &mut events);
+        for event in events {
+            if let MatchEvent::Closed { order, reason: CloseReason::SelfTrade, .. } = event {
+                let NewOrder { client_order_id, market, .. } = order.terms;
+                output.push(TraceRow { action: Action::Cancel { client_order_id, market }, ..row });
+            }
         }
         output.push(row);
     }
@@ -50,40 +38,44 @@ pub fn remove_self_trades(rows: Vec<TraceRow>, trace: &GenerateArguments) -> Vec
 }
 
 pub fn replay_trace(rows: &[TraceRow], trace: &GenerateArguments) -> Replay {
-    let (mut books, mut fills) = (create_books(trace), FillList(Vec::with_capacity(rows.len())));
-    let started_at = get_thread_time();
+    let (mut books, mut fills) = (create_books(trace), Vec::with_capacity(rows.len()));
+    let (mut events, started_at) = (Vec::new(), get_thread_time());
     for row in rows {
-        execute_row(&mut books, row, &mut fills);
+        execute_row(&mut books, row, &mut events);
+        fills.extend(events.drain(..).filter_map(|event| match event {
+            MatchEvent::Filled { order, fill, .. } => Some((order.terms.market, fill)),
+            _ => None,
+        }));
     }
-    Replay { elapsed: get_thread_time() - started_at, fills: fills.0 }
+    Replay { elapsed: get_thread_time() - started_at, fills }
 }
 
 fn execute_row(
     books: &mut OrderBooks,
     &TraceRow { account, action, .. }: &TraceRow,
-    listener: &mut impl BookListener,
+    events: &mut Vec<MatchEvent>,
 ) {
     match action {
         Action::Place(terms) if books.find_slot(account, terms.client_order_id).is_none() => {
-            _ = books.place_order(Order::new(account, terms, Timestamp(0)), listener);
+            _ = books.place_order(Order::new(account, terms, Timestamp(0)), &mut NoLimits, events);
         }
         Action::Amend { client_order_id, price_ticks, quantity_lots, .. } => {
             if let Some(slot) = books.find_slot(account, client_order_id) {
                 let amended = books.get_order(slot).to_amended(price_ticks, quantity_lots);
-                _ = books.amend_order(slot, amended, listener);
+                _ = books.amend_order(slot, amended, &mut NoLimits, events);
             }
         }
         Action::Cancel { client_order_id, .. } => {
             if let Some(slot) = books.find_slot(account, client_order_id) {
-                books.close_order(slot, OrderStatus::Cancelled, listener);
+                books.close_order(slot, CloseReason::UserCancel, events);
             }
         }
         Action::CancelAll { market } => {
             books.close_account_orders(
                 (account, market),
                 usize::MAX,
-                OrderStatus::Cancelled,
-                listener,
+                CloseReason::UserCancel,
+                events,
             );
         }
         _ => {}

@@ -9,8 +9,10 @@ pub mod book;
 mod collections;
 mod encoding;
 mod engine;
+mod feed_events;
 
 pub use engine::{
-    AdmissionRule, BookEvent, EngineRestorer, LogBlockResult, MatchingEngine, PayloadResults,
-    PayloadUsage, RestoreError,
+    AdmissionRule, EngineRestorer, LogBlockResult, MatchingEngine, PayloadResults, PayloadUsage,
+    RestoreError,
 };
+pub use feed_events::{BookEvent, CloseReason, OrderEvent, OrderEventKind, OrderId};

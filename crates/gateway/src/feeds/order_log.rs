@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bexley_api::{ApiResult, Topic};
-use bexley_matching::BookEvent;
+use bexley_matching::{BookEvent, OrderEvent};
 use bexley_replica::Event;
 use bexley_types::{
     BlockHeight, MarketId,
@@ -83,7 +83,9 @@ impl Publisher<'_> {
         let feeds = &self.state.feeds;
         let (mut history, mut entries) = (feeds.orders.lock(), Vec::new());
         for event in events {
-            if let BookEvent::OrderChanged { account, order } = *event {
+            if let BookEvent::OrderChanged(event @ OrderEvent { account, order, .. }) = *event
+                && !event.is_rejected_repeat()
+            {
                 let change = OrderChange { account, position, order };
                 entries.extend(
                     history.append_change(change).then_some((Topic::Orders(account), change)),

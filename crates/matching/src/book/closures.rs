@@ -6,7 +6,8 @@
 use bexley_types::{AccountId, MarketId, Timestamp, client_protocol::OrderStatus};
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{BookChange, BookListener, Order, OrderBooks, OrderSlot};
+use super::{BookChange, MatchEvent, MatchPolicy, Order, OrderBooks, OrderSlot};
+use crate::CloseReason;
 
 pub(crate) type ClosureKey = (AccountId, MarketId);
 /// A closure, and the first priority that lacks the status.
@@ -23,7 +24,24 @@ pub(crate) struct Closure {
     newest_slot: OrderSlot,
 }
 
+/// A closure stores only a status, for which this returns one of the possible reasons. The feed has
+/// the exact one from `MatchEvent::RemovalDeferred`.
+fn get_generic_reason(status: OrderStatus) -> CloseReason {
+    if status == OrderStatus::Expired { CloseReason::Expired } else { CloseReason::UserCancel }
+}
+
 impl OrderBooks {
+    /// Yields the orders that `mark_orders_closed` would close, in the order of `iter_account_slots`.
+    pub(crate) fn iter_unmarked_slots(
+        &self,
+        (account, market): (AccountId, Option<MarketId>),
+    ) -> impl Iterator<Item = OrderSlot> {
+        self.accounts.iter_lists(account, market).flat_map(move |list| {
+            let open_count = list.order_count - self.count_closed_orders(list.key);
+            self.iter_account_slots(account, Some(list.key.1)).take(open_count as usize)
+        })
+    }
+
     /// Precedes `mark_orders_closed`, so that only the orders which that call closes get `status`.
     pub(crate) fn retain_closed_statuses(
         &mut self,
@@ -78,12 +96,6 @@ impl OrderBooks {
         closed_count as usize
     }
 
-    /// Returns the status of a closed order that awaits removal.
-    #[inline]
-    pub(crate) fn find_closed_status(&self, order: &Order) -> Option<OrderStatus> {
-        self.find_closure(order).map(|closure| self.get_closed_status(order, closure))
-    }
-
     fn get_closed_status(&self, order: &Order, closure: &Closure) -> OrderStatus {
         let key = (order.account, order.terms.market);
         self.find_earlier_status(key, order.priority + 1)
@@ -107,14 +119,17 @@ impl OrderBooks {
         self.undo_log.record_change(|| BookChange::EarlierStatusChanged { key, previous });
     }
 
-    /// Returns the status of a resting order that must no longer match, for any reason.
+    /// Returns why a resting order must no longer match.
     #[inline]
-    pub(crate) fn find_closing_status(
+    pub(crate) fn find_close_reason(
         &self,
         order: &Order,
-        listener: &impl BookListener,
-    ) -> Option<OrderStatus> {
-        self.find_closed_status(order).or_else(|| listener.find_closing_status(order))
+        policy: &impl MatchPolicy,
+    ) -> Option<CloseReason> {
+        match self.find_closure(order) {
+            Some(closure) => Some(get_generic_reason(self.get_closed_status(order, closure))),
+            None => policy.find_close_reason(order),
+        }
     }
 
     #[inline]
@@ -138,26 +153,26 @@ impl OrderBooks {
         &mut self,
         (account, market): (AccountId, Option<MarketId>),
         max_count: usize,
-        listener: &mut impl BookListener,
+        events: &mut Vec<MatchEvent>,
     ) -> usize {
         let [first, last] = [0, u16::MAX].map(|id| (account, market.unwrap_or(MarketId(id))));
         let mut count = 0;
         while count < max_count
             && let Some((_, &closure)) = self.closures.range(first..=last).next()
         {
-            self.close_order(closure.newest_slot, closure.status, listener);
+            self.close_order(closure.newest_slot, get_generic_reason(closure.status), events);
             count += 1;
         }
         count
     }
 
-    /// Precedes the removal of `slot`. If its order is closed, returns the closure's status and
-    /// `request_expires_at`.
+    /// Precedes the removal of `slot`. If its order is closed, returns a reason with its status and the
+    /// closure's `request_expires_at`.
     #[inline]
     pub(super) fn detach_from_closure(
         &mut self,
         slot: OrderSlot,
-    ) -> Option<(OrderStatus, Timestamp)> {
+    ) -> Option<(CloseReason, Timestamp)> {
         let order = self.get_order(slot);
         let (key, mut closure) = ((order.account, order.terms.market), *self.find_closure(order)?);
         let status = self.get_closed_status(order, &closure);
@@ -171,7 +186,7 @@ impl OrderBooks {
         {
             self.set_earlier_status(status_key, None);
         }
-        Some((status, closure.request_expires_at))
+        Some((get_generic_reason(status), closure.request_expires_at))
     }
 
     pub(super) fn set_closure(&mut self, key: ClosureKey, closure: Option<Closure>) {

@@ -1,13 +1,14 @@
 //! Price levels, each a doubly linked FIFO queue of order slots. An indexed level is never empty.
 //!
 //! A book is never crossed, so a market and a price identify a level. A hash table finds it; the
-//! sorted tree is read only when a level is created or removed.
+//! market's `OrderBook` is read only when a level is created or removed.
 
-use std::{collections::BTreeMap, ops::Bound};
+use bexley_types::{MarketId, NewOrder, Side};
 
-use bexley_types::{MarketId, NewOrder, Side, client_protocol::PriceLevelView};
-
-use super::{NO_SLOT, Order, OrderSlot};
+use super::{
+    NO_SLOT, Order, OrderSlot,
+    order_book::{LevelIndex, OrderBook},
+};
 use crate::collections::{SegmentedVector, ShardedTable};
 
 /// A market and a price.
@@ -24,56 +25,33 @@ pub struct Level {
     last_slot: OrderSlot,
 }
 
-impl Level {
-    pub fn to_view(self) -> PriceLevelView {
-        let quantity_lots = u64::try_from(self.total_lots).unwrap_or(u64::MAX);
-        PriceLevelView { price_ticks: self.price_ticks, quantity_lots }
-    }
-}
-
 #[derive(Clone, Copy, Default)]
 struct QueueLink {
     previous: OrderSlot,
     next: OrderSlot,
-    level_index: u32,
-}
-
-#[derive(Clone, Default)]
-struct BookSide {
-    /// By `compute_sort_key`.
-    level_indexes: BTreeMap<u64, u32>,
-    /// The first entry of `level_indexes`.
-    best: Option<(u64, u32)>,
+    level_index: LevelIndex,
 }
 
 #[derive(Clone, Default)]
 pub struct PriceLevels {
-    /// By market and side.
-    sides: Vec<[BookSide; 2]>,
+    /// By market.
+    books: Vec<OrderBook>,
     /// By market and price.
-    level_indexes: ShardedTable<u32, 64>,
+    level_indexes: ShardedTable<LevelIndex, 64>,
     levels: SegmentedVector<Level>,
     allocated_level_count: u32,
-    vacant_level_indexes: Vec<u32>,
+    vacant_level_indexes: Vec<LevelIndex>,
     /// By order slot.
     links: SegmentedVector<QueueLink>,
 }
 
-/// The best price has the lowest key on both sides.
-fn compute_sort_key(terms: &NewOrder) -> u64 {
-    match terms.side {
-        Side::Buy => !terms.price_ticks,
-        Side::Sell => terms.price_ticks,
-    }
-}
-
 impl PriceLevels {
     pub fn grow_to(&mut self, market_count: usize) {
-        self.sides.resize_with(market_count.max(self.sides.len()), Default::default);
+        self.books.resize_with(market_count.max(self.books.len()), Default::default);
     }
 
     pub fn iter_levels(&self, market: MarketId, side: Side) -> impl Iterator<Item = &Level> {
-        self.get_side(market, side).level_indexes.values().map(|index| &self.levels[*index])
+        self.get_book(market).iter_levels(side).map(|index| &self.levels[index])
     }
 
     pub fn iter_queue(&self, level: &Level) -> impl Iterator<Item = OrderSlot> {
@@ -82,28 +60,22 @@ impl PriceLevels {
         std::iter::successors(Some(level.first_slot), get_next)
     }
 
-    fn get_side(&self, market: MarketId, side: Side) -> &BookSide {
-        &self.sides[usize::from(market.0)][side as usize]
+    fn get_book(&self, market: MarketId) -> &OrderBook {
+        &self.books[usize::from(market.0)]
     }
 
     pub fn find_best_slot(&self, market: MarketId, side: Side) -> Option<OrderSlot> {
-        self.get_side(market, side).best.map(|(_, index)| self.levels[index].first_slot)
+        Some(self.levels[self.get_book(market).find_best_level(side)?].first_slot)
     }
 
     /// Returns the first order of the lowest level, on either side, at or above `min_price_ticks`.
     pub fn find_lowest_slot(&self, market: MarketId, min_price_ticks: u64) -> Option<OrderSlot> {
-        let [bids, asks] =
-            [Side::Buy, Side::Sell].map(|side| &self.get_side(market, side).level_indexes);
-        (bids.range(..=!min_price_ticks).next_back())
-            .or_else(|| asks.range(min_price_ticks..).next())
-            .map(|(_, index)| self.levels[*index].first_slot)
+        Some(self.levels[self.get_book(market).find_lowest_level(min_price_ticks)?].first_slot)
     }
 
     /// Returns the resting order that `taker` would match first.
     pub fn find_maker_slot(&self, taker: &NewOrder) -> Option<OrderSlot> {
-        let (sort_key, index) = self.get_side(taker.market, taker.side.get_opposite()).best?;
-        // The two sides' sort keys are complements.
-        (sort_key <= !compute_sort_key(taker)).then(|| self.levels[index].first_slot)
+        Some(self.levels[self.get_book(taker.market).find_maker_level(taker)?].first_slot)
     }
 
     /// Returns the order that `taker` would match after `maker`, which is in `slot`.
@@ -117,10 +89,10 @@ impl PriceLevels {
         if next != NO_SLOT {
             return Some(next);
         }
-        let keys = (Bound::Excluded(compute_sort_key(maker)), Bound::Unbounded);
-        let side = self.get_side(maker.market, maker.side);
-        let (sort_key, index) = side.level_indexes.range(keys).next()?;
-        (*sort_key <= !compute_sort_key(taker)).then(|| self.levels[*index].first_slot)
+        Some(
+            self.levels[self.get_book(maker.market).find_next_maker_level(maker, taker)?]
+                .first_slot,
+        )
     }
 
     pub fn prefetch_index(&self, key: LevelKey) {
@@ -137,7 +109,7 @@ impl PriceLevels {
     }
 
     /// Compares only hashes, so it does not wait for the level.
-    fn find_probable_index(&self, key: LevelKey) -> Option<u32> {
+    fn find_probable_index(&self, key: LevelKey) -> Option<LevelIndex> {
         self.level_indexes.find_value(self.level_indexes.hash_key(key), |_| true).copied()
     }
 
@@ -158,13 +130,14 @@ impl PriceLevels {
     }
 
     /// Inserts `slot` after `previous`, which may be `NO_SLOT`, or without it at the queue's end.
+    /// Returns the level's new total, as `subtract_lots` and `remove_slot` do.
     #[inline]
     pub fn insert_slot(
         &mut self,
         slot: OrderSlot,
         order: &Order,
         previous: Option<OrderSlot>,
-    ) -> PriceLevelView {
+    ) -> u128 {
         let level_index = self.find_or_create_level(&order.terms);
         let level = &mut self.levels[level_index];
         let previous = previous.unwrap_or(level.last_slot);
@@ -179,13 +152,13 @@ impl PriceLevels {
         self.links.grow_to(slot as usize + 1);
         self.links[slot] = QueueLink { previous, next, level_index };
         level.total_lots += u128::from(order.remaining_lots);
-        level.to_view()
+        level.total_lots
     }
 
-    fn find_or_create_level(&mut self, terms: &NewOrder) -> u32 {
+    fn find_or_create_level(&mut self, terms: &NewOrder) -> LevelIndex {
         let NewOrder { market, price_ticks, .. } = *terms;
         let hash = self.level_indexes.hash_key((market, price_ticks));
-        let is_match = |index: &u32| {
+        let is_match = |index: &LevelIndex| {
             let level = &self.levels[*index];
             (level.market, level.price_ticks) == (market, price_ticks)
         };
@@ -200,35 +173,33 @@ impl PriceLevels {
         self.levels[index] =
             Level { market, price_ticks, total_lots: 0, first_slot: NO_SLOT, last_slot: NO_SLOT };
         self.level_indexes.insert_value(hash, index, |_| true);
-        let side = &mut self.sides[usize::from(market.0)][terms.side as usize];
-        let entry = (compute_sort_key(terms), index);
-        side.level_indexes.insert(entry.0, index);
-        side.best = Some(side.best.map_or(entry, |best| best.min(entry)));
+        self.books[usize::from(market.0)].insert_level(terms, index);
         index
     }
 
-    fn remove_level(&mut self, index: u32, terms: &NewOrder) {
+    fn remove_level(&mut self, index: LevelIndex, terms: &NewOrder) {
         let hash = self.level_indexes.hash_key((terms.market, terms.price_ticks));
         self.level_indexes.remove_value(hash, |indexed| *indexed == index);
         self.vacant_level_indexes.push(index);
-        let side = &mut self.sides[usize::from(terms.market.0)][terms.side as usize];
-        side.level_indexes.remove(&compute_sort_key(terms));
-        if side.best.is_some_and(|best| best.1 == index) {
-            side.best = side.level_indexes.first_key_value().map(|(key, index)| (*key, *index));
-        }
+        self.books[usize::from(terms.market.0)].remove_level(terms);
+    }
+
+    /// Returns the total of the level that holds `slot`.
+    pub fn get_level_lots(&self, slot: OrderSlot) -> u128 {
+        self.levels[self.links[slot].level_index].total_lots
     }
 
     pub fn add_lots(&mut self, slot: OrderSlot, quantity_lots: u64) {
         self.levels[self.links[slot].level_index].total_lots += u128::from(quantity_lots);
     }
 
-    pub fn subtract_lots(&mut self, slot: OrderSlot, quantity_lots: u64) -> PriceLevelView {
+    pub fn subtract_lots(&mut self, slot: OrderSlot, quantity_lots: u64) -> u128 {
         let level = &mut self.levels[self.links[slot].level_index];
         level.total_lots -= u128::from(quantity_lots);
-        level.to_view()
+        level.total_lots
     }
 
-    pub fn remove_slot(&mut self, slot: OrderSlot, order: &Order) -> PriceLevelView {
+    pub fn remove_slot(&mut self, slot: OrderSlot, order: &Order) -> u128 {
         let QueueLink { previous, next, level_index } = self.links[slot];
         let level = &mut self.levels[level_index];
         match previous {

@@ -2,11 +2,10 @@
 
 use std::cell::Cell;
 
-use bexley_types::{
-    ActionError, Fill, OrderEffect, SelfTradeMode, TimeInForce, client_protocol::OrderStatus,
-};
+use bexley_types::{ActionError, Fill, OrderEffect, SelfTradeMode, TimeInForce};
 
-use super::{BookListener, Order, OrderBooks, OrderSlot, Sweep, levels::Level};
+use super::{MatchEvent, MatchPolicy, Order, OrderBooks, OrderSlot, Sweep, levels::Level};
+use crate::CloseReason;
 
 /// Counts the levels and orders that one check visits.
 struct Scan {
@@ -27,10 +26,11 @@ impl OrderBooks {
     pub fn place_order(
         &mut self,
         order: Order,
-        listener: &mut impl BookListener,
+        policy: &mut impl MatchPolicy,
+        events: &mut Vec<MatchEvent>,
     ) -> Result<OrderEffect, ActionError> {
-        self.check_time_in_force(&order, listener)?;
-        Ok(self.enter_order(order, listener))
+        self.check_time_in_force(&order, policy, events)?;
+        Ok(self.enter_order(order, false, policy, events))
     }
 
     /// Replaces the order in `slot` with `amended`, which [`Order::to_amended`] made from it.
@@ -38,26 +38,31 @@ impl OrderBooks {
         &mut self,
         slot: OrderSlot,
         amended: Order,
-        listener: &mut impl BookListener,
+        policy: &mut impl MatchPolicy,
+        events: &mut Vec<MatchEvent>,
     ) -> Result<OrderEffect, ActionError> {
         let current = self.get_order(slot);
         if amended.terms.price_ticks == current.terms.price_ticks
             && amended.remaining_lots < current.remaining_lots
         {
-            self.reduce_order(slot, amended, 0, listener);
+            let released_lots = current.remaining_lots - amended.remaining_lots;
+            let level_lots = self.reduce_order(slot, amended);
+            events.push(MatchEvent::Reduced { order: amended, released_lots, level_lots });
             return Ok(OrderEffect { resting_lots: amended.remaining_lots, ..Default::default() });
         }
-        self.check_time_in_force(&amended, listener)?;
-        self.remove_order(slot, listener);
-        Ok(self.enter_order(amended, listener))
+        self.check_time_in_force(&amended, policy, events)?;
+        let (order, level_lots) = self.remove_order(slot);
+        events.push(MatchEvent::Detached { order, level_lots });
+        Ok(self.enter_order(amended, true, policy, events))
     }
 
     /// A check that passes is paid for by the orders that then leave the book. One that fails
-    /// changes nothing, so the listener limits it.
+    /// changes nothing, so the policy limits it.
     fn check_time_in_force(
         &self,
         taker: &Order,
-        listener: &mut impl BookListener,
+        policy: &impl MatchPolicy,
+        events: &mut Vec<MatchEvent>,
     ) -> Result<(), ActionError> {
         let is_fok = taker.terms.time_in_force == TimeInForce::Fok;
         let crosses_as_post_only = taker.terms.time_in_force == TimeInForce::PostOnly
@@ -65,16 +70,16 @@ impl OrderBooks {
         if !is_fok && !crosses_as_post_only {
             return Ok(());
         }
-        let scan = Scan { limit: listener.get_scan_limit(taker.account), visit_count: 0.into() };
+        let scan = Scan { limit: policy.get_scan_limit(taker.account), visit_count: 0.into() };
         let error = match is_fok {
-            true => (!self.can_fill(taker, &scan, listener)).then_some(ActionError::FokNotFillable),
-            false => (self.iter_makers(taker, &scan, listener).next())
+            true => (!self.can_fill(taker, &scan, policy)).then_some(ActionError::FokNotFillable),
+            false => (self.iter_makers(taker, &scan, policy).next())
                 .map(|_| ActionError::PostOnlyWouldCross),
         };
         let visit_count = scan.visit_count.get();
         let error = (visit_count > scan.limit).then_some(ActionError::ScanLimitExceeded).or(error);
         error.map_or(Ok(()), |error| {
-            listener.record_failed_scan(taker.account, visit_count);
+            events.push(MatchEvent::ScanFailed { account: taker.account, visit_count });
             Err(error)
         })
     }
@@ -89,19 +94,19 @@ impl OrderBooks {
         &self,
         taker: &Order,
         scan: &Scan,
-        listener: &impl BookListener,
+        policy: &impl MatchPolicy,
     ) -> impl Iterator<Item = &Order> {
         (self.iter_crossed_levels(taker, scan))
             .flat_map(|level| self.levels.iter_queue(level))
             .take_while(|_| scan.try_visit())
             .map(|slot| self.get_order(slot))
-            .filter(|maker| self.find_closing_status(maker, listener).is_none())
+            .filter(|maker| self.find_close_reason(maker, policy).is_none())
     }
 
-    fn can_fill(&self, taker: &Order, scan: &Scan, listener: &impl BookListener) -> bool {
+    fn can_fill(&self, taker: &Order, scan: &Scan, policy: &impl MatchPolicy) -> bool {
         let skips_own_orders = taker.terms.self_trade_mode == SelfTradeMode::CancelMaker;
         let level_lots = self.iter_crossed_levels(taker, scan).map(|level| level.total_lots);
-        let maker_lots = (self.iter_makers(taker, scan, listener))
+        let maker_lots = (self.iter_makers(taker, scan, policy))
             .take_while(|maker| skips_own_orders || maker.account != taker.account)
             .filter(|maker| maker.account != taker.account)
             .map(|maker| u128::from(maker.remaining_lots));
@@ -110,57 +115,65 @@ impl OrderBooks {
             && reaches_sum(maker_lots, taker.remaining_lots)
     }
 
-    fn enter_order(&mut self, mut taker: Order, listener: &mut impl BookListener) -> OrderEffect {
+    fn enter_order(
+        &mut self,
+        mut order: Order,
+        is_amend: bool,
+        policy: &mut impl MatchPolicy,
+        events: &mut Vec<MatchEvent>,
+    ) -> OrderEffect {
         let mut effect = OrderEffect::default();
-        let is_cancelled = self.match_order(&mut taker, &mut effect, listener);
-        let status = if taker.remaining_lots == 0 {
-            OrderStatus::Filled
-        } else if is_cancelled || !taker.can_rest() {
-            OrderStatus::Cancelled
-        } else {
-            effect.resting_lots = taker.remaining_lots;
-            self.insert_order(taker, listener);
-            OrderStatus::Resting
-        };
-        listener.record_status(&taker, status);
+        let reason = self.match_order(&mut order, &mut effect, policy, events);
+        match reason.or((!order.can_rest()).then_some(CloseReason::IocRemainder)) {
+            Some(reason) => events.push(MatchEvent::Finished { order, is_amend, reason }),
+            None => {
+                effect.resting_lots = order.remaining_lots;
+                let level_lots = self.insert_order(&mut order);
+                events.push(MatchEvent::Rested { order, is_amend, level_lots });
+            }
+        }
         effect
     }
 
-    /// Returns whether self-trade prevention or the sweep limit cancelled `taker`.
+    /// Returns why matching closed `taker`, or `None` if its remainder crosses no order.
     fn match_order(
         &mut self,
         taker: &mut Order,
         effect: &mut OrderEffect,
-        listener: &mut impl BookListener,
-    ) -> bool {
-        let (mut sweep, mut is_cancelled) = (Sweep::default(), false);
-        let limit = listener.get_sweep_limit();
-        while taker.remaining_lots > 0
-            && !is_cancelled
-            && let Some(slot) = self.levels.find_maker_slot(&taker.terms)
-        {
+        policy: &mut impl MatchPolicy,
+        events: &mut Vec<MatchEvent>,
+    ) -> Option<CloseReason> {
+        let mut slot = self.levels.find_maker_slot(&taker.terms)?;
+        let (mut sweep, limit) = (Sweep::default(), policy.get_sweep_limit());
+        let reason = loop {
             if sweep.fill_count == limit.fill_count || sweep.removal_count == limit.removal_count {
-                is_cancelled = true;
-                break;
+                break Some(CloseReason::SweepLimit);
             }
             let maker = self.get_order(slot);
-            if let Some(status) = self.find_closing_status(maker, listener) {
-                self.close_order(slot, status, listener);
+            if let Some(reason) = self.find_close_reason(maker, policy) {
+                self.close_order(slot, reason, events);
                 sweep.removal_count += 1;
             } else if maker.account != taker.account {
-                effect.filled_lots += self.fill_order(slot, taker, listener);
+                effect.filled_lots += self.fill_order(slot, taker, events);
                 sweep.fill_count += 1;
+                if taker.remaining_lots == 0 {
+                    break Some(CloseReason::Filled);
+                }
             } else {
                 if taker.terms.self_trade_mode != SelfTradeMode::CancelTaker {
-                    self.close_order(slot, OrderStatus::Cancelled, listener);
+                    self.close_order(slot, CloseReason::SelfTrade, events);
                     sweep.removal_count += 1;
                 }
-                is_cancelled = taker.terms.self_trade_mode != SelfTradeMode::CancelMaker;
+                if taker.terms.self_trade_mode != SelfTradeMode::CancelMaker {
+                    break Some(CloseReason::SelfTrade);
+                }
             }
-        }
+            let Some(next_slot) = self.levels.find_maker_slot(&taker.terms) else { break None };
+            slot = next_slot;
+        };
         effect.fill_count = sweep.fill_count as u32;
-        listener.record_sweep(sweep);
-        is_cancelled
+        policy.record_sweep(sweep);
+        reason
     }
 
     /// Returns the filled quantity.
@@ -168,7 +181,7 @@ impl OrderBooks {
         &mut self,
         maker_slot: OrderSlot,
         taker: &mut Order,
-        listener: &mut impl BookListener,
+        events: &mut Vec<MatchEvent>,
     ) -> u64 {
         let mut maker = *self.get_order(maker_slot);
         let quantity_lots = maker.remaining_lots.min(taker.remaining_lots);
@@ -183,13 +196,11 @@ impl OrderBooks {
             price_ticks: maker.terms.price_ticks,
             quantity_lots,
         };
-        listener.record_fill(taker.terms.market, fill);
-        if maker.remaining_lots == 0 {
-            self.remove_filled_order(maker_slot, quantity_lots, listener);
-            listener.record_status(&maker, OrderStatus::Filled);
-        } else {
-            self.reduce_order(maker_slot, maker, quantity_lots, listener);
-        }
+        let level_lots = match maker.remaining_lots {
+            0 => self.remove_order(maker_slot).1,
+            _ => self.reduce_order(maker_slot, maker),
+        };
+        events.push(MatchEvent::Filled { order: maker, fill, level_lots });
         quantity_lots
     }
 }

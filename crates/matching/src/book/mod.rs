@@ -1,18 +1,21 @@
-//! The order books of all markets, with price-time priority and no knowledge of funds.
+//! The engine's second stage: an order book for each market, with price-time priority and no
+//! knowledge of funds. It reports each change as a [`MatchEvent`].
 //!
 //! A book is never crossed. Only `slots`, `closures` and `earlier_statuses` are part of a snapshot;
 //! every index is derived from them.
 
 mod account_index;
 mod closures;
+mod events;
 mod levels;
 mod matching;
 mod order;
+mod order_book;
 mod prefetch;
 mod slots;
 mod undo;
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use account_index::AccountIndex;
 use bexley_types::{
@@ -21,14 +24,18 @@ use bexley_types::{
 };
 pub(crate) use closures::StatusKey;
 use closures::{Closure, ClosureKey};
+pub use events::MatchEvent;
 use levels::PriceLevels;
-pub use order::{BookListener, Order, Sweep};
+pub use order::{MatchPolicy, Order, Sweep};
 pub(crate) use prefetch::{MakerSearch, OrderHint};
 use slots::OrderSlots;
 pub(crate) use slots::{SlotCursor, SlotEntry};
 use undo::BookChange;
 
-use crate::collections::{ShardedTable, UndoLog};
+use crate::{
+    CloseReason,
+    collections::{ShardedTable, UndoLog},
+};
 
 /// Identifies a resting order until it leaves the book.
 pub type OrderSlot = u32;
@@ -92,14 +99,31 @@ impl OrderBooks {
         market: MarketId,
         side: Side,
     ) -> impl Iterator<Item = PriceLevelView> {
-        self.levels.iter_levels(market, side).map(|level| level.to_view())
+        (self.levels.iter_levels(market, side))
+            .map(|level| create_level_view(level.price_ticks, level.total_lots))
+    }
+
+    /// Like `iter_levels`, with only the orders that `is_open` accepts. It visits each order.
+    pub(crate) fn iter_open_levels(
+        &self,
+        (market, side): (MarketId, Side),
+        is_open: impl Fn(&Order) -> bool,
+    ) -> impl Iterator<Item = PriceLevelView> {
+        self.levels.iter_levels(market, side).filter_map(move |level| {
+            let orders = self.levels.iter_queue(level).map(|slot| self.get_order(slot));
+            let open_orders = orders.filter(|order| is_open(order));
+            let open_lots = open_orders.map(|order| u128::from(order.remaining_lots)).sum();
+            (open_lots > 0).then(|| create_level_view(level.price_ticks, open_lots))
+        })
     }
 
     /// Yields in match order.
-    pub(crate) fn iter_orders(&self, market: MarketId, side: Side) -> impl Iterator<Item = &Order> {
-        (self.levels.iter_levels(market, side))
-            .flat_map(|level| self.levels.iter_queue(level))
-            .map(|slot| self.get_order(slot))
+    pub(crate) fn iter_slots(
+        &self,
+        market: MarketId,
+        side: Side,
+    ) -> impl Iterator<Item = OrderSlot> {
+        self.levels.iter_levels(market, side).flat_map(|level| self.levels.iter_queue(level))
     }
 
     /// See `PriceLevels::find_lowest_slot`.
@@ -111,18 +135,17 @@ impl OrderBooks {
         self.levels.find_lowest_slot(market, min_price_ticks)
     }
 
-    /// Removes a resting order and reports it to `listener` with `status`, or with that of its
-    /// closure.
+    /// Removes a resting order. If a closure holds it, that one's status replaces `reason`.
     pub fn close_order(
         &mut self,
         slot: OrderSlot,
-        status: OrderStatus,
-        listener: &mut impl BookListener,
+        reason: CloseReason,
+        events: &mut Vec<MatchEvent>,
     ) {
-        let (status, expires_at) = self.detach_from_closure(slot).unwrap_or((status, Timestamp(0)));
-        let mut order = self.remove_order(slot, listener);
+        let (reason, expires_at) = self.detach_from_closure(slot).unwrap_or((reason, Timestamp(0)));
+        let (mut order, level_lots) = self.remove_order(slot);
         order.request_expires_at = order.request_expires_at.max(expires_at);
-        listener.record_status(&order, status);
+        events.push(MatchEvent::Closed { order, reason, level_lots });
     }
 
     /// Closes up to `max_count` orders in the order of `iter_account_slots`; returns their count.
@@ -130,12 +153,17 @@ impl OrderBooks {
         &mut self,
         (account, market): (AccountId, Option<MarketId>),
         max_count: usize,
-        status: OrderStatus,
-        listener: &mut impl BookListener,
+        reason: CloseReason,
+        events: &mut Vec<MatchEvent>,
     ) -> usize {
         let slots: Vec<_> = self.iter_account_slots(account, market).take(max_count).collect();
-        slots.iter().for_each(|slot| self.close_order(*slot, status, listener));
+        slots.iter().for_each(|slot| self.close_order(*slot, reason, events));
         slots.len()
+    }
+
+    pub(crate) fn create_deferral(&self, slot: OrderSlot, reason: CloseReason) -> MatchEvent {
+        let (order, level_lots) = (*self.get_order(slot), self.levels.get_level_lots(slot));
+        MatchEvent::RemovalDeferred { order, reason, level_lots }
     }
 
     /// Returns the best bid, or the best ask if there is no bid.
@@ -153,27 +181,30 @@ impl OrderBooks {
         self.expiries.first_key_value().map(|((expires_at, _), slot)| (*expires_at, *slot))
     }
 
-    /// Appends `order` to its price level without matching it. It must not cross the book, and its
-    /// key must not be in use.
-    pub(crate) fn insert_order(&mut self, mut order: Order, listener: &mut impl BookListener) {
-        let is_new_slot = !self.slots.has_vacant_slot();
-        let slot = self.slots.insert_order(&mut order);
-        self.undo_log.record_change(|| BookChange::Inserted { slot, is_new_slot });
-        self.index_order(slot, order, listener);
+    /// Yields the orders whose `expires_at` is in `times`.
+    pub(crate) fn iter_expiring_slots(
+        &self,
+        times: Range<Timestamp>,
+    ) -> impl Iterator<Item = OrderSlot> {
+        self.expiries.range((times.start, 0)..(times.end, 0)).map(|(_, slot)| *slot)
     }
 
-    /// `order` is in `slot`, and has a later priority than every indexed order.
+    /// Gives `order` a priority and appends it to its price level, whose total it returns. It must
+    /// not cross the book, and its key must not be in use.
+    fn insert_order(&mut self, order: &mut Order) -> u128 {
+        let is_new_slot = !self.slots.has_vacant_slot();
+        let slot = self.slots.insert_order(order);
+        self.undo_log.record_change(|| BookChange::Inserted { slot, is_new_slot });
+        self.index_order(slot, order)
+    }
+
+    /// `order` is in `slot`, and has a later priority than every indexed order. Returns its level's
+    /// total.
     #[inline]
-    pub(crate) fn index_order(
-        &mut self,
-        slot: OrderSlot,
-        order: Order,
-        listener: &mut impl BookListener,
-    ) {
-        self.index_keys(slot, &order);
+    pub(crate) fn index_order(&mut self, slot: OrderSlot, order: &Order) -> u128 {
+        self.index_keys(slot, order);
         self.accounts.insert_slot(slot, order.account, order.terms.market, NO_SLOT);
-        let level = self.levels.insert_slot(slot, &order, None);
-        listener.record_resting_change(&order, 0, level);
+        self.levels.insert_slot(slot, order, None)
     }
 
     #[inline]
@@ -185,7 +216,7 @@ impl OrderBooks {
     }
 
     #[inline]
-    fn unindex_order(&mut self, slot: OrderSlot, order: &Order) -> PriceLevelView {
+    fn unindex_order(&mut self, slot: OrderSlot, order: &Order) -> u128 {
         let hash = self.slots_by_id.hash_key(order.get_key());
         self.slots_by_id.remove_value(hash, |indexed| *indexed == slot);
         self.accounts.remove_slot(slot, order.account, order.terms.market);
@@ -195,17 +226,8 @@ impl OrderBooks {
         self.levels.remove_slot(slot, order)
     }
 
-    fn remove_order(&mut self, slot: OrderSlot, listener: &mut impl BookListener) -> Order {
-        self.remove_filled_order(slot, 0, listener)
-    }
-
-    /// `filled_lots` of the order have just filled, here and in `reduce_order`.
-    fn remove_filled_order(
-        &mut self,
-        slot: OrderSlot,
-        filled_lots: u64,
-        listener: &mut impl BookListener,
-    ) -> Order {
+    /// Returns the order and its level's new total.
+    fn remove_order(&mut self, slot: OrderSlot) -> (Order, u128) {
         let order = self.slots.remove_order(slot);
         self.undo_log.record_change(|| BookChange::Removed {
             slot,
@@ -213,25 +235,19 @@ impl OrderBooks {
             previous_in_level: self.levels.get_previous_slot(slot),
             newer_in_account: self.accounts.get_newer_slot(slot),
         });
-        let level = self.unindex_order(slot, &order);
-        let removed = Order { remaining_lots: 0, ..order };
-        listener.record_resting_change(&removed, order.remaining_lots - filled_lots, level);
-        order
+        let level_lots = self.unindex_order(slot, &order);
+        (order, level_lots)
     }
 
-    /// Overwrites a resting order with one of fewer `remaining_lots`, and keeps its priority.
-    fn reduce_order(
-        &mut self,
-        slot: OrderSlot,
-        order: Order,
-        filled_lots: u64,
-        listener: &mut impl BookListener,
-    ) {
+    /// Overwrites a resting order with one of fewer `remaining_lots`, and keeps its priority. Returns
+    /// its level's new total.
+    fn reduce_order(&mut self, slot: OrderSlot, order: Order) -> u128 {
         let previous = self.slots.replace_order(slot, order);
         self.undo_log.record_change(|| BookChange::Reduced { slot, previous });
-        let previous_lots = previous.remaining_lots;
-        let level = self.levels.subtract_lots(slot, previous_lots - order.remaining_lots);
-        listener.record_resting_change(&order, previous_lots - filled_lots, level);
-        listener.record_status(&order, OrderStatus::Resting);
+        self.levels.subtract_lots(slot, previous.remaining_lots - order.remaining_lots)
     }
+}
+
+fn create_level_view(price_ticks: u64, total_lots: u128) -> PriceLevelView {
+    PriceLevelView { price_ticks, quantity_lots: u64::try_from(total_lots).unwrap_or(u64::MAX) }
 }

@@ -1,10 +1,12 @@
-//! An order's state, and the interface through which the books report changes to it.
+//! An order's state, and the interface through which pre-trade risk limits matching.
 
 use bexley_types::{
-    AccountId, ClientOrderId, Fill, MarketId, NewOrder, Side, TimeInForce, Timestamp,
-    client_protocol::{OrderStatus, OrderView, PriceLevelView},
+    AccountId, ClientOrderId, NewOrder, Side, TimeInForce, Timestamp,
+    client_protocol::{OrderStatus, OrderView},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::CloseReason;
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Order {
@@ -80,10 +82,10 @@ impl Sweep {
     pub const UNLIMITED: Self = Self { fill_count: usize::MAX, removal_count: usize::MAX };
 }
 
-/// Receives every change to the books, in order.
-pub trait BookListener {
-    /// Returns the closing status of a resting order that must no longer match.
-    fn find_closing_status(&self, _order: &Order) -> Option<OrderStatus> {
+/// Limits matching. The defaults allow everything.
+pub trait MatchPolicy {
+    /// Returns why a resting order must no longer match.
+    fn find_close_reason(&self, _order: &Order) -> Option<CloseReason> {
         None
     }
 
@@ -92,9 +94,6 @@ pub trait BookListener {
         usize::MAX
     }
 
-    /// A check visited `visit_count` levels and orders, and rejected the order.
-    fn record_failed_scan(&mut self, _account: AccountId, _visit_count: usize) {}
-
     /// Returns what the next action may sweep. Both counts are at least `get_scan_limit`, so an order
     /// that passed its check is never cut short.
     fn get_sweep_limit(&self) -> Sweep {
@@ -102,19 +101,4 @@ pub trait BookListener {
     }
 
     fn record_sweep(&mut self, _sweep: Sweep) {}
-
-    fn record_fill(&mut self, market: MarketId, fill: Fill);
-
-    /// The quantity that `order` has in the book changed to its `remaining_lots`. `previous_lots`
-    /// excludes the lots of a fill that caused this. `level` is its price level afterwards.
-    fn record_resting_change(
-        &mut self,
-        _order: &Order,
-        _previous_lots: u64,
-        _level: PriceLevelView,
-    ) {
-    }
-
-    /// `order` was entered, filled, amended or closed.
-    fn record_status(&mut self, _order: &Order, _status: OrderStatus) {}
 }

@@ -2,11 +2,12 @@
 //! cancel, or a market halt.
 //!
 //! Removal is spread over blocks. A due order never matches in the meantime, because the books
-//! consult `find_closing_status` and a halted market admits no order.
+//! consult `find_close_reason` and a halted market admits no order.
 
-use bexley_types::{AccountId, LedgerTime, MarketId, Timestamp, client_protocol::OrderStatus};
+use bexley_types::{AccountId, LedgerTime, MarketId, Timestamp};
 
 use super::MatchingEngine;
+use crate::CloseReason;
 
 /// One to two milliseconds of work. It is a consensus rule: every node must use the same value.
 pub const MAX_EXPIRIES_PER_BLOCK: usize = 2_048;
@@ -23,15 +24,18 @@ impl MatchingEngine {
     /// order. It may be in the past.
     pub fn get_next_due_time(&self) -> Option<Timestamp> {
         let expiry = self.books.get_first_expiry().map(|(time, _)| time.add_us(1));
-        let trigger = self.clearing.timers.get_first_trigger().map(|(time, _)| time.add_us(1));
-        let has_backlog =
-            self.find_due_work().is_some() || self.books.find_closed_account().is_some();
-        let backlog = has_backlog.then(|| self.clearing.get_log_time());
+        let trigger = self.risk.timers.get_first_trigger().map(|(time, _)| time.add_us(1));
+        let backlog = self.has_deferred_work().then(|| self.risk.get_log_time());
         [self.get_batch_close_time(), expiry, trigger, backlog].into_iter().flatten().min()
     }
 
+    /// `false` implies that every resting order can match.
+    pub(super) fn has_deferred_work(&self) -> bool {
+        self.find_due_work().is_some() || self.books.find_closed_account().is_some()
+    }
+
     fn find_due_work(&self) -> Option<DueWork> {
-        let (timers, log_time) = (&self.clearing.timers, self.clearing.get_log_time());
+        let (timers, log_time) = (&self.risk.timers, self.risk.get_log_time());
         if let Some((trigger_at, account)) = timers.get_first_trigger()
             && trigger_at < log_time
         {
@@ -43,14 +47,13 @@ impl MatchingEngine {
             return Some(DueWork::Order(slot));
         }
         if let Some((deadline, account)) = timers.get_first_lock_deadline()
-            && self.clearing.is_lock_too_near(deadline)
+            && self.risk.is_lock_too_near(deadline)
         {
             return Some(DueWork::Account(account));
         }
         let has_order = |market: &MarketId| self.books.find_market_slot(*market).is_some();
-        (self.halted_markets.iter().copied().find(has_order).map(DueWork::Market)).or_else(|| {
-            self.clearing.halt_closures.keys().next().copied().map(DueWork::HaltClosure)
-        })
+        (self.halted_markets.iter().copied().find(has_order).map(DueWork::Market))
+            .or_else(|| self.risk.halt_closures.keys().next().copied().map(DueWork::HaltClosure))
     }
 
     pub(super) fn close_due_orders(&mut self) {
@@ -66,19 +69,20 @@ impl MatchingEngine {
                     1
                 }
                 DueWork::Order(slot) => {
-                    self.books.close_order(slot, OrderStatus::Expired, &mut self.clearing);
+                    self.books.close_order(slot, CloseReason::Expired, &mut self.events);
                     1
                 }
             };
         }
+        self.process_events();
     }
 
     /// Closes up to `max_count` orders if one of the account's timers is due, and clears the due
     /// timers once no order remains. Returns the number of closed orders.
     fn close_due_account(&mut self, account: AccountId, max_count: usize) -> usize {
-        let clearing = &mut self.clearing;
-        let Some(status) = clearing.find_account_closing_status(account) else { return 0 };
-        let count = self.books.close_account_orders((account, None), max_count, status, clearing);
+        let Some(reason) = self.risk.find_account_close_reason(account) else { return 0 };
+        let count =
+            self.books.close_account_orders((account, None), max_count, reason, &mut self.events);
         if self.books.count_account_orders(account) == 0 {
             self.clear_due_timers(account);
         }
@@ -87,20 +91,21 @@ impl MatchingEngine {
 
     /// Precedes the account's request, which could otherwise revive its due orders.
     pub(super) fn close_all_due_orders(&mut self, account: AccountId) {
-        if let Some(status) = self.clearing.find_account_closing_status(account) {
-            self.close_all_orders((account, None), status);
+        if let Some(reason) = self.risk.find_account_close_reason(account) {
+            self.close_all_orders((account, None), reason);
             self.clear_due_timers(account);
+            self.process_events();
         }
     }
 
     /// The account has no open order. It keeps its lock timer while a closed one awaits removal.
     fn clear_due_timers(&mut self, account: AccountId) {
-        let clearing = &mut self.clearing;
-        let trigger_at = clearing.timers.get_account(account).cancel_all_trigger_at;
-        let future_trigger_at = trigger_at.filter(|time| *time >= clearing.get_log_time());
-        clearing.timers.set_trigger(account, future_trigger_at);
+        let risk = &mut self.risk;
+        let trigger_at = risk.timers.get_account(account).cancel_all_trigger_at;
+        let future_trigger_at = trigger_at.filter(|time| *time >= risk.get_log_time());
+        risk.timers.set_trigger(account, future_trigger_at);
         if self.books.count_account_orders(account) == 0 {
-            clearing.timers.set_lock(account, None);
+            risk.timers.set_lock(account, None);
         }
     }
 
@@ -109,7 +114,7 @@ impl MatchingEngine {
         while count < max_count
             && let Some(slot) = self.books.find_market_slot(market)
         {
-            self.books.close_order(slot, OrderStatus::Cancelled, &mut self.clearing);
+            self.books.close_order(slot, CloseReason::Halted, &mut self.events);
             count += 1;
         }
         count
@@ -123,14 +128,14 @@ impl MatchingEngine {
         account: AccountId,
         previous_receipt_deadline: LedgerTime,
     ) {
-        let clearing = &self.clearing;
-        let Some((deadline, generation)) = clearing.timers.get_account(account).lock else {
+        let risk = &self.risk;
+        let Some((deadline, generation)) = risk.timers.get_account(account).lock else {
             return;
         };
-        let Some(lock) = clearing.ledger.get_lock(account) else { return };
+        let Some(lock) = risk.ledger.get_lock(account) else { return };
         if lock.generation != generation || deadline < previous_receipt_deadline {
-            self.close_all_orders((account, None), OrderStatus::Expired);
+            self.close_all_orders((account, None), CloseReason::LockExpired);
         }
-        self.clearing.timers.set_lock(account, Some((lock.deadline, lock.generation)));
+        self.risk.timers.set_lock(account, Some((lock.deadline, lock.generation)));
     }
 }

@@ -12,7 +12,7 @@ use bexley_types::{
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::MatchingEngine;
-use crate::book::Order;
+use crate::{CloseReason, book::Order};
 
 pub type HaltClosures = BTreeMap<MarketId, HaltClosure>;
 
@@ -36,7 +36,7 @@ impl MatchingEngine {
             (&executed.transaction, &executed.outcome)
             && let GovernanceOperation::SetMarketStatus { market, status: MarketStatus::Halted } =
                 proposal.operation
-            && self.clearing.ledger.get_protocol_config().closes_orders_on_every_halt
+            && self.risk.ledger.get_protocol_config().closes_orders_on_every_halt
         {
             self.halted_markets.push(market);
         }
@@ -44,12 +44,12 @@ impl MatchingEngine {
 
     /// No order survives a halt, however short.
     pub(super) fn end_halt(&mut self, market: MarketId) {
-        if !self.clearing.ledger.get_protocol_config().closes_orders_on_every_halt {
+        if !self.risk.ledger.get_protocol_config().closes_orders_on_every_halt {
             self.close_market_orders(market, usize::MAX);
         } else if self.books.find_market_slot(market).is_some() {
             let first_open_priority = self.books.slots.get_next_priority();
             let closure = HaltClosure { first_open_priority, min_price_ticks: 0 };
-            self.clearing.halt_closures.insert(market, closure);
+            self.risk.halt_closures.insert(market, closure);
         }
     }
 
@@ -57,8 +57,8 @@ impl MatchingEngine {
     /// can remove them. It precedes each new order, so all of a list's orders are closed, or it has moved.
     #[inline]
     pub(super) fn adopt_halted_orders(&mut self, account: AccountId) {
-        let Self { books, clearing, .. } = self;
-        for (&market, closure) in &clearing.halt_closures {
+        let Self { books, risk, .. } = self;
+        for (&market, closure) in &risk.halt_closures {
             let scope = (account, Some(market));
             let newest_slot = books.iter_account_slots(account, Some(market)).next();
             if newest_slot.is_some_and(|slot| closure.contains_order(books.get_order(slot))) {
@@ -70,15 +70,15 @@ impl MatchingEngine {
 
     /// Removes one closed order, skips one level that has none, or ends the closure.
     pub(super) fn advance_halt_closure(&mut self, market: MarketId) {
-        let closure = self.clearing.halt_closures.get_mut(&market).expect("the market has one");
+        let closure = self.risk.halt_closures.get_mut(&market).expect("the market has one");
         let slot = self.books.find_lowest_slot(market, closure.min_price_ticks);
         if let Some(slot) = slot.filter(|slot| closure.contains_order(self.books.get_order(*slot)))
         {
-            return self.books.close_order(slot, OrderStatus::Cancelled, &mut self.clearing);
+            return self.books.close_order(slot, CloseReason::Halted, &mut self.events);
         }
         match slot.and_then(|slot| self.books.get_order(slot).terms.price_ticks.checked_add(1)) {
             Some(price_ticks) => closure.min_price_ticks = price_ticks,
-            None => _ = self.clearing.halt_closures.remove(&market),
+            None => _ = self.risk.halt_closures.remove(&market),
         }
     }
 }

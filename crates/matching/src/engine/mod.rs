@@ -1,47 +1,52 @@
 //! Executes order log blocks against the books and the embedded ledger.
 //!
+//! An action passes three stages: `PreTradeRisk`, its market's book in `OrderBooks`, and `PostTrade`,
+//! which reads only the ordered stream of `MatchEvent`s.
+//!
 //! The ledger is exactly at the last block's `settlement_height`, and never speculates. Every
 //! expiry uses log time or the ledger clock.
 
 mod actions;
-mod batcher;
-mod clearing;
+mod deferred_closes;
 mod expiry;
-mod funds;
 mod halts;
 mod ledger_age;
 mod legacy_snapshot;
-mod order_limits;
+mod post_trade;
 mod prefetch;
 mod queries;
 mod removals;
 mod requests;
 mod restore;
 mod results;
-mod scan_budget;
+mod risk;
 mod snapshot;
 mod speculation;
 mod timers;
-mod usage;
 
-use batcher::Batcher;
 use bexley_ledger::{BlockError, Ledger};
 use bexley_types::{
     BatchHeader, Block, BlockHeader, BlockHeight, Digest, Epoch, LedgerTime, LogPayload, MarketId,
     MarketStatus, ReceiptBatch, RequestResult, SettlementBlock, Timestamp, Transaction,
 };
-pub use clearing::BookEvent;
-use clearing::Clearing;
-use funds::list_receipt_debits;
 use ledger_age::LedgerAge;
+pub use post_trade::PayloadUsage;
+use post_trade::{EventContext, Feed, PostTrade};
 use prefetch::Prefetcher;
 pub use requests::AdmissionRule;
 pub use restore::{EngineRestorer, RestoreError};
 pub use results::PayloadResults;
+use risk::{PreTradeRisk, funds::list_receipt_debits};
 use speculation::Savepoint;
-pub use usage::PayloadUsage;
 
-use crate::{book::OrderBooks, collections::RetentionLog};
+use crate::{
+    BookEvent,
+    book::{MatchEvent, OrderBooks},
+    collections::RetentionLog,
+};
+
+/// Between blocks, the event buffer keeps at most this capacity, which one large sweep can exceed.
+const MAX_IDLE_EVENT_CAPACITY: usize = 4_096;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct LogBlockResult {
@@ -64,8 +69,13 @@ impl LogBlockResult {
 
 #[derive(Clone)]
 pub struct MatchingEngine {
+    risk: PreTradeRisk,
     books: OrderBooks,
-    clearing: Clearing,
+    post_trade: PostTrade,
+    /// The events that `process_events` has not consumed yet.
+    events: Vec<MatchEvent>,
+    /// The `expires_at` of the executing request; 0 between requests.
+    request_expires_at: Timestamp,
     /// The retry record, by account and request ID.
     retained_results: RetentionLog,
     log_height: BlockHeight,
@@ -108,30 +118,13 @@ impl MatchingEngine {
             ledger_age: None,
             expiry_budget: 0,
             savepoint: None,
-            clearing: Clearing {
-                batcher: Batcher::new(&ledger),
-                ledger,
-                funds: Default::default(),
-                reference_prices: Default::default(),
-                halt_closures: Default::default(),
-                timers: Default::default(),
-                closed_orders: RetentionLog::default(),
-                template,
-                request_expires_at: Timestamp(0),
-                events: None,
-                block_fill_count: 0,
-                scan_budget: Default::default(),
-                sweep_budget: Default::default(),
-                usage: PayloadUsage::default(),
-            },
+            post_trade: PostTrade::new(&ledger),
+            risk: PreTradeRisk::new(ledger, template),
+            events: Vec::new(),
+            request_expires_at: Timestamp(0),
         };
         engine.refresh_from_ledger();
         engine
-    }
-
-    /// Recording is off by default, and after a restore, because only gateways read events.
-    pub fn set_event_recording(&mut self, is_enabled: bool) {
-        self.clearing.events = is_enabled.then(Vec::new);
     }
 
     /// Executes a finalized log block, whose request signatures are already verified.
@@ -154,35 +147,39 @@ impl MatchingEngine {
     ) -> LogBlockResult {
         self.assert_final();
         // The previous block's time is final, even if this block is speculative.
-        let final_time = self.clearing.get_log_time();
+        let final_time = self.risk.get_log_time();
         self.retained_results.free_expired_segments(final_time);
-        self.clearing.closed_orders.free_expired_segments(final_time);
+        self.post_trade.closed_orders.free_expired_segments(final_time);
 
         let header = block.get_header();
         self.log_height = header.height;
-        let template = &mut self.clearing.template;
+        let template = &mut self.risk.template;
         template.epoch = header.epoch;
         template.log_block_digest = block.get_digest();
         let log_time = header.timestamp.max(final_time);
         self.close_overdue_batch(log_time);
-        self.clearing.template.log_time = log_time;
-        self.advance_reference_prices(final_time);
+        self.risk.template.log_time = log_time;
+        self.risk.advance_reference_prices(&self.books, final_time);
+        if let Some(feed) = &mut self.post_trade.feed {
+            feed.start_block(self.risk.template.book_generation, header.height);
+        }
 
         let mut results = Vec::with_capacity(payloads.len());
         let mut usage = Vec::with_capacity(payloads.len());
         self.expiry_budget = expiry::MAX_EXPIRIES_PER_BLOCK;
+        self.close_due_orders();
+        self.report_elapsed_timers(final_time..log_time);
         let requests: Vec<_> =
             payloads.iter().flat_map(LogPayload::get_requests).map(|s| &s.request).collect();
         let (mut end_index, mut prefetcher) = (0, Prefetcher::default());
         for payload in payloads {
-            self.close_due_orders();
             let start_index = end_index;
             end_index += payload.get_requests().len();
-            self.clearing.usage = PayloadUsage::new(&requests[start_index..end_index]);
+            self.post_trade.usage = PayloadUsage::new(&requests[start_index..end_index]);
             results.push(self.execute_requests(&requests, start_index..end_index, &mut prefetcher));
-            usage.push(std::mem::take(&mut self.clearing.usage));
+            usage.push(std::mem::take(&mut self.post_trade.usage));
+            self.close_due_orders();
         }
-        self.close_due_orders();
         self.remove_deferred_orders();
         let closes_batch = header.ends_epoch() || payloads.iter().any(LogPayload::is_settlement);
         self.finish_block(closes_batch, results, usage)
@@ -196,15 +193,38 @@ impl MatchingEngine {
         self.assert_final();
         for payload in payloads {
             if let LogPayload::Settlement(block) = payload {
+                let previous_receipt_deadline = self.risk.template.deadline;
                 self.apply_settlement(block)?;
                 self.close_due_orders();
+                self.report_settlement_closes(block, previous_receipt_deadline);
             }
         }
-        Ok(self.take_events())
+        Ok(self.take_feed_events())
     }
 
-    fn take_events(&mut self) -> Vec<BookEvent> {
-        self.clearing.events.as_mut().map(std::mem::take).unwrap_or_default()
+    /// Passes the pending events to both consumers. It precedes each read of the funds or the
+    /// receipts, and each change to the `EventContext`.
+    #[inline]
+    fn process_events(&mut self) {
+        if !self.events.is_empty() {
+            self.drain_events();
+        }
+    }
+
+    #[inline(never)]
+    fn drain_events(&mut self) {
+        let Self { risk, post_trade, events, request_expires_at, .. } = self;
+        events.iter().for_each(|event| risk.apply_event(event));
+        let (ledger, template) = (&risk.ledger, &risk.template);
+        let context = EventContext { ledger, template, request_expires_at: *request_expires_at };
+        events.iter().for_each(|event| post_trade.apply_event(&context, event));
+        events.clear();
+    }
+
+    fn take_feed_events(&mut self) -> Vec<BookEvent> {
+        assert!(self.events.is_empty(), "process_events precedes the end of a block");
+        self.events.shrink_to(MAX_IDLE_EVENT_CAPACITY);
+        self.post_trade.feed.as_mut().map(Feed::take_events).unwrap_or_default()
     }
 
     fn finish_block(
@@ -213,67 +233,63 @@ impl MatchingEngine {
         results: Vec<PayloadResults>,
         usage: Vec<PayloadUsage>,
     ) -> LogBlockResult {
-        let log_time = self.clearing.get_log_time();
+        let log_time = self.risk.get_log_time();
         let is_close_due = self.get_batch_close_time().is_some_and(|time| time <= log_time);
-        let clearing = &mut self.clearing;
+        let Self { risk, post_trade, .. } = self;
         if closes_batch || is_close_due {
-            clearing.batcher.close_batch(&clearing.template);
+            post_trade.batcher.close_batch(&risk.template);
         }
-        clearing
-            .batcher
-            .close_first_batch((&clearing.template, clearing.ledger.get_rules_version()));
-        (clearing.scan_budget, clearing.sweep_budget) = Default::default();
+        post_trade.batcher.close_first_batch((&risk.template, risk.ledger.get_rules_version()));
+        (risk.scan_budget, risk.sweep_budget) = Default::default();
         LogBlockResult {
             results,
             usage,
-            closed_batches: std::mem::take(&mut clearing.batcher.newly_closed),
-            fill_count: std::mem::take(&mut clearing.block_fill_count),
-            events: self.take_events(),
+            closed_batches: std::mem::take(&mut post_trade.batcher.newly_closed),
+            fill_count: std::mem::take(&mut post_trade.block_fill_count),
+            events: self.take_feed_events(),
         }
     }
 
     /// A batch's time is that of its fills, so one that a stall kept open closes at the previous
     /// block's time, which `template` still has.
     fn close_overdue_batch(&mut self, log_time: Timestamp) {
-        let ledger = &self.clearing.ledger;
+        let ledger = &self.risk.ledger;
         let interval_us = ledger.get_parameters().receipt_batch_interval_us;
         if ledger.get_protocol_config().closes_overdue_batch
             && self.get_batch_close_time().is_some_and(|time| time.add_us(interval_us) < log_time)
         {
-            self.clearing.batcher.close_batch(&self.clearing.template);
+            self.post_trade.batcher.close_batch(&self.risk.template);
         }
     }
 
     fn get_batch_close_time(&self) -> Option<Timestamp> {
-        let interval_us = self.clearing.ledger.get_parameters().receipt_batch_interval_us;
-        self.clearing.batcher.get_close_time(interval_us)
+        let interval_us = self.risk.ledger.get_parameters().receipt_batch_interval_us;
+        self.post_trade.batcher.get_close_time(interval_us)
     }
 
     fn apply_settlement(&mut self, settlement: &SettlementBlock) -> Result<(), BlockError> {
-        let clearing = &mut self.clearing;
-        let (parent_timestamp, log_time) =
-            (clearing.ledger.get_timestamp(), clearing.get_log_time());
-        clearing.ledger.apply_finalized_block(settlement)?;
-        if clearing.ledger.get_protocol_config().tracks_ledger_age {
+        let Self { risk, post_trade, .. } = self;
+        let (parent_timestamp, log_time) = (risk.ledger.get_timestamp(), risk.get_log_time());
+        risk.ledger.apply_finalized_block(settlement)?;
+        if risk.ledger.get_protocol_config().tracks_ledger_age {
             self.ledger_age.get_or_insert(LedgerAge::new(parent_timestamp, log_time)).record_block(
-                clearing.ledger.get_timestamp(),
+                risk.ledger.get_timestamp(),
                 log_time,
-                clearing.ledger.get_parameters().receipt_ttl_us,
+                risk.ledger.get_parameters().receipt_ttl_us,
             );
         }
 
         // Whatever a receipt's outcome, `locked` now reflects it.
-        let next_sequence = clearing.ledger.get_finalized_replay_position().next_batch_sequence;
-        while let Some(batch) = clearing.batcher.pop_resolved_batch(next_sequence) {
-            let debits =
-                list_receipt_debits(clearing.ledger.get_markets(), batch.get_body().iter());
-            clearing.funds.release_pending(&debits.expect("the engine's own batch is valid"));
+        let next_sequence = risk.ledger.get_finalized_replay_position().next_batch_sequence;
+        while let Some(batch) = post_trade.batcher.pop_resolved_batch(next_sequence) {
+            let debits = list_receipt_debits(risk.ledger.get_markets(), batch.get_body().iter());
+            risk.funds.release_pending(&debits.expect("the engine's own batch is valid"));
         }
-        let previous_receipt_deadline = clearing.template.deadline;
+        let previous_receipt_deadline = risk.template.deadline;
         settlement.block.get_transactions().iter().for_each(|executed| self.record_halt(executed));
         self.refresh_from_ledger();
         for executed in settlement.block.get_transactions() {
-            self.clearing.reference_prices.apply_transaction(executed);
+            self.risk.reference_prices.apply_transaction(executed);
             if let Transaction::Owner { command, .. } = &executed.transaction {
                 self.refresh_lock(command.account, previous_receipt_deadline);
             }
@@ -283,18 +299,18 @@ impl MatchingEngine {
 
     /// Updates what is derived from the ledger's clock, listings and account count.
     fn refresh_from_ledger(&mut self) {
-        let Clearing { ledger, template, timers, batcher, .. } = &mut self.clearing;
+        let PreTradeRisk { ledger, template, timers, .. } = &mut self.risk;
         template.deadline = ledger.get_clock().add_us(ledger.get_parameters().receipt_ttl_us);
         let (markets, account_count) = (ledger.get_markets(), ledger.get_account_count() as usize);
         self.books.grow_to(markets.len(), account_count);
         timers.grow_to(account_count);
-        batcher.add_listed_markets(ledger);
+        self.post_trade.batcher.add_listed_markets(ledger);
 
         let halted_markets = ((0..u16::MAX).map(MarketId).zip(markets))
             .filter_map(|(id, market)| (market.status == MarketStatus::Halted).then_some(id))
             .collect();
         for market in std::mem::replace(&mut self.halted_markets, halted_markets) {
-            if self.clearing.get_market(market).status != MarketStatus::Halted {
+            if self.risk.get_market(market).status != MarketStatus::Halted {
                 self.end_halt(market);
             }
         }

@@ -7,7 +7,7 @@
 
 use bexley_types::{AccountId, Action, NewOrder, Request, prefetch_address};
 
-use super::{MatchingEngine, funds::get_paid_asset};
+use super::{MatchingEngine, risk::funds::get_paid_asset};
 use crate::book::{MakerSearch, OrderHint, OrderSlot};
 
 /// A larger group's pages would no longer fit in the address translation cache.
@@ -53,7 +53,7 @@ impl MatchingEngine {
             previous_count < GROUP_ACTION_COUNT
         };
         let (group, later) = requests.split_at(requests.iter().take_while(is_in_group).count());
-        let ledger = &self.clearing.ledger;
+        let ledger = &self.risk.ledger;
         group.iter().for_each(|request| prefetch_address(request.actions.as_ptr()));
         group.iter().for_each(|request| ledger.prefetch_account(request.account));
         for request in group {
@@ -78,7 +78,7 @@ impl MatchingEngine {
             for action in actions {
                 let Some(hint) = OrderHint::from_action(account, action) else { continue };
                 match action {
-                    _ if self.find_market(hint.market).is_err() => {}
+                    _ if self.risk.find_market(hint.market).is_err() => {}
                     Action::Place(terms) => {
                         placed.push((account, *terms));
                         match self.books.add_taker(makers, terms) {
@@ -95,14 +95,14 @@ impl MatchingEngine {
 
     fn prefetch_actions(&self, prefetcher: &mut Prefetcher) {
         let Prefetcher { placed, resting, closing, slots, makers, .. } = prefetcher;
-        let (books, clearing) = (&self.books, &self.clearing);
+        let (books, risk) = (&self.books, &self.risk);
         closing.iter().chain(&*resting).for_each(|hint| books.prefetch_id(hint.key));
         closing.iter().for_each(|hint| books.prefetch_summary(hint.key.0));
         closing.iter().for_each(|hint| self.prefetch_record(*hint));
         resting.iter().for_each(|hint| books.prefetch_insertion_indexes(*hint));
-        resting.iter().for_each(|hint| clearing.timers.prefetch_account(hint.key.0));
+        resting.iter().for_each(|hint| risk.timers.prefetch_account(hint.key.0));
         placed.iter().for_each(|(account, terms)| self.prefetch_claim(*account, terms));
-        placed.iter().for_each(|(account, _)| clearing.ledger.prefetch_overlay_lock(*account));
+        placed.iter().for_each(|(account, _)| risk.ledger.prefetch_overlay_lock(*account));
 
         slots.clear();
         slots.extend(closing.iter().filter_map(|hint| books.find_probable_slot(*hint)));
@@ -111,7 +111,7 @@ impl MatchingEngine {
         let named_count = slots.len();
         books.list_probable_makers(makers, slots);
         for (account, terms) in &*placed {
-            clearing.ledger.prefetch_locked_amounts(*account, terms.market);
+            risk.ledger.prefetch_locked_amounts(*account, terms.market);
         }
 
         resting.iter().for_each(|hint| books.prefetch_queue_end(*hint));
@@ -124,12 +124,14 @@ impl MatchingEngine {
             .for_each(|order| self.prefetch_claim(order.account, &order.terms));
         for maker in orders.skip(named_count) {
             books.prefetch_id(maker.get_key());
-            clearing.closed_orders.prefetch_key((maker.account, maker.terms.client_order_id.0));
+            self.post_trade
+                .closed_orders
+                .prefetch_key((maker.account, maker.terms.client_order_id.0));
         }
     }
 
     fn prefetch_record(&self, OrderHint { key: (account, id), .. }: OrderHint) {
-        self.clearing.closed_orders.prefetch_key((account, id.0));
+        self.post_trade.closed_orders.prefetch_key((account, id.0));
     }
 
     /// Starts loading what `OrderBooks::index_order` reads first.
@@ -138,14 +140,14 @@ impl MatchingEngine {
             self.books.prefetch_id(hint.key);
             self.books.prefetch_insertion_indexes(hint);
         }
-        self.clearing.timers.prefetch_account(account);
+        self.risk.timers.prefetch_account(account);
         self.prefetch_claim(account, &terms);
     }
 
     #[inline]
     fn prefetch_claim(&self, account: AccountId, terms: &NewOrder) {
-        if let Ok(market) = self.find_market(terms.market) {
-            self.clearing.funds.prefetch_claim((account, get_paid_asset(market, terms.side)));
+        if let Ok(market) = self.risk.find_market(terms.market) {
+            self.risk.funds.prefetch_claim((account, get_paid_asset(market, terms.side)));
         }
     }
 }

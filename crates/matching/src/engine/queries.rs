@@ -11,51 +11,49 @@ use bexley_types::{
     },
 };
 
-use super::{MatchingEngine, funds::get_paid_asset};
-use crate::book::OrderSlot;
+use super::MatchingEngine;
+use crate::{CloseReason, book::OrderSlot};
 
 impl MatchingEngine {
     pub fn get_position(&self) -> LogPosition {
         LogPosition {
             log_height: self.log_height,
-            log_time: self.clearing.get_log_time(),
-            settlement_height: self.clearing.ledger.get_height(),
-            book_generation: self.clearing.template.book_generation,
+            log_time: self.risk.get_log_time(),
+            settlement_height: self.risk.ledger.get_height(),
+            book_generation: self.risk.template.book_generation,
         }
     }
 
     pub fn get_ledger(&self) -> &Ledger {
-        &self.clearing.ledger
+        &self.risk.ledger
     }
 
     /// Returns the closed batches that the embedded ledger has not consumed, oldest first.
     pub fn get_unresolved_batches(&self) -> &VecDeque<ReceiptBatch> {
-        self.clearing.batcher.get_unresolved_batches()
+        self.post_trade.batcher.get_unresolved_batches()
     }
 
     /// Includes the receipts of the open batch.
     pub fn get_unresolved_receipt_count(&self) -> u64 {
-        self.clearing.batcher.count_unresolved_receipts()
+        self.post_trade.batcher.count_unresolved_receipts()
     }
 
     /// Returns the position after the last closed batch.
     pub fn get_batch_position(&self) -> ReplayPosition {
-        self.clearing.batcher.get_position()
+        self.post_trade.batcher.get_position()
     }
 
     pub fn get_trading_account(&self, account: AccountId) -> Option<TradingAccountView> {
-        let view = self.clearing.ledger.get_account_view(AccountSelector::Id(account))?;
+        let view = self.risk.ledger.get_account_view(AccountSelector::Id(account))?;
         let mut reservations = BTreeMap::<_, u64>::new();
         for slot in self.books.iter_account_slots(account, None) {
             let order = self.books.get_order(slot);
-            let asset =
-                get_paid_asset(self.clearing.get_market(order.terms.market), order.terms.side);
-            *reservations.entry(asset).or_default() +=
-                self.clearing.compute_reservation(order, order.remaining_lots);
+            let ((_, asset), atoms) = self.risk.compute_reservation(order, order.remaining_lots);
+            *reservations.entry(asset).or_default() += atoms;
         }
         let create_funds_view = |&BalanceView { asset, locked, .. }| {
             let reserved = reservations.get(&asset).copied().unwrap_or(0);
-            let pending = self.clearing.funds.get_claimed_atoms((account, asset)) - reserved;
+            let pending = self.risk.funds.get_claimed_atoms((account, asset)) - reserved;
             TradingFundsView { asset, locked, reserved: Amount(reserved), pending: Amount(pending) }
         };
         let orders =
@@ -63,17 +61,17 @@ impl MatchingEngine {
         Some(TradingAccountView {
             funds: view.balances.iter().map(create_funds_view).collect(),
             open_orders: orders.filter(|view| view.status == OrderStatus::Resting).collect(),
-            cancel_all_trigger_at: self.clearing.timers.get_account(account).cancel_all_trigger_at,
-            fee_tier: self.clearing.ledger.get_fee_tiers().find_account_tier(account),
+            cancel_all_trigger_at: self.risk.timers.get_account(account).cancel_all_trigger_at,
+            fee_tier: self.risk.ledger.get_fee_tiers().find_account_tier(account),
         })
     }
 
     /// Returns the resting order with this ID, or else the closed or rejected one that
-    /// `Clearing::record_status` retained.
+    /// `PostTrade::closed_orders` retained.
     pub fn get_order(&self, account: AccountId, id: ClientOrderId) -> Option<OrderView> {
-        let log_time = self.clearing.get_log_time();
+        let log_time = self.risk.get_log_time();
         (self.books.find_slot(account, id).map(|slot| self.create_order_view(slot)))
-            .or_else(|| self.clearing.closed_orders.find_value((account, id.0), log_time))
+            .or_else(|| self.post_trade.closed_orders.find_value((account, id.0), log_time))
     }
 
     /// Returns whether `action` is a cancel that would remove an order now.
@@ -94,22 +92,28 @@ impl MatchingEngine {
         market: MarketId,
         max_level_count: usize,
     ) -> Option<OrderBookView> {
-        self.find_market(market).ok()?;
-        let list_levels =
-            |side| self.books.iter_levels(market, side).take(max_level_count).collect();
+        self.risk.find_market(market).ok()?;
+        let is_open = |order: &_| self.find_close_reason(order).is_none();
+        let list_levels = |side| match self.has_deferred_work() {
+            true => {
+                self.books.iter_open_levels((market, side), is_open).take(max_level_count).collect()
+            }
+            false => self.books.iter_levels(market, side).take(max_level_count).collect(),
+        };
         Some(OrderBookView {
             market,
             bids: list_levels(Side::Buy),
             asks: list_levels(Side::Sell),
-            next_fill_sequence: self.clearing.batcher.get_next_fill_sequence(market),
-            reference_price_ticks: self.clearing.get_reference_price(market),
+            next_fill_sequence: self.post_trade.batcher.get_next_fill_sequence(market),
+            reference_price_ticks: self.risk.get_reference_price(market),
         })
     }
 
-    /// An order that is due to close rests until its removal, as it does in its price level and in
-    /// the events. One that a request closed has its status at once.
+    /// An order that awaits removal is closed, as it is in the depth and in the events.
     fn create_order_view(&self, slot: OrderSlot) -> OrderView {
         let order = self.books.get_order(slot);
-        order.to_view(self.books.find_closed_status(order).unwrap_or(OrderStatus::Resting))
+        order.to_view(
+            self.find_close_reason(order).map_or(OrderStatus::Resting, CloseReason::get_status),
+        )
     }
 }

@@ -2,10 +2,13 @@
 //!
 //! The constants are consensus rules. See `journal/bounded-removals.md`.
 
-use bexley_types::{AccountId, ActionError, MarketId, RulesVersion, client_protocol::OrderStatus};
+use bexley_types::{AccountId, ActionError, MarketId, RulesVersion};
 
 use super::MatchingEngine;
-use crate::book::{BookListener, Sweep};
+use crate::{
+    CloseReason,
+    book::{MatchPolicy, Sweep},
+};
 
 /// Any action may fill this many orders and remove as many, whatever the block's other actions did.
 const FREE_REMOVAL_COUNT: usize = 64;
@@ -45,21 +48,23 @@ impl MatchingEngine {
     pub(super) fn close_all_orders(
         &mut self,
         scope @ (account, _): (AccountId, Option<MarketId>),
-        status: OrderStatus,
+        reason: CloseReason,
     ) -> usize {
-        let Self { books, clearing, expiry_budget, .. } = self;
+        let (books, config) = (&mut self.books, self.risk.ledger.get_protocol_config());
         let is_small = books.count_account_orders(account) as usize <= FREE_REMOVAL_COUNT
             && books.find_closed_account().is_none();
-        if is_small || !clearing.ledger.get_protocol_config().bounds_block_removals {
-            return books.close_account_orders(scope, usize::MAX, status, clearing);
+        if is_small || !config.bounds_block_removals {
+            return books.close_account_orders(scope, usize::MAX, reason, &mut self.events);
         }
-        if clearing.ledger.get_protocol_config().isolates_closed_orders {
+        self.report_mass_close(scope, reason);
+        let Self { books, events, expiry_budget, request_expires_at, .. } = self;
+        let status = reason.get_status();
+        if config.isolates_closed_orders {
             books.retain_closed_statuses(scope, status);
         }
-        let closed_count = books.mark_orders_closed(scope, status, clearing.request_expires_at);
+        let closed_count = books.mark_orders_closed(scope, status, *request_expires_at);
         let free_count = if closed_count <= FREE_REMOVAL_COUNT { FREE_REMOVAL_COUNT } else { 0 };
-        let removed_count =
-            books.remove_closed_orders(scope, free_count + *expiry_budget, clearing);
+        let removed_count = books.remove_closed_orders(scope, free_count + *expiry_budget, events);
         *expiry_budget -= removed_count.saturating_sub(free_count);
         closed_count
     }
@@ -71,10 +76,10 @@ impl MatchingEngine {
         while budget > 0
             && let Some(account) = self.books.find_closed_account()
         {
-            let count =
-                self.books.remove_closed_orders((account, None), budget, &mut self.clearing);
+            let count = self.books.remove_closed_orders((account, None), budget, &mut self.events);
             (budget, self.expiry_budget) = (budget - count, self.expiry_budget - count);
         }
+        self.process_events();
     }
 
     /// Repeats a failing `check` after removing each of the account's closed orders, which still count
@@ -85,16 +90,18 @@ impl MatchingEngine {
         check: impl Fn(&Self) -> Result<(), ActionError>,
     ) -> Result<(), ActionError> {
         self.adopt_halted_orders(account);
+        self.process_events();
         let (mut result, mut removed_count) = (check(self), 0);
         while result.is_err()
-            && removed_count < self.clearing.get_sweep_limit().removal_count
+            && removed_count < self.risk.get_sweep_limit().removal_count
             && [market, None].into_iter().any(|market| {
-                self.books.remove_closed_orders((account, market), 1, &mut self.clearing) > 0
+                self.books.remove_closed_orders((account, market), 1, &mut self.events) > 0
             })
         {
+            self.process_events();
             (result, removed_count) = (check(self), removed_count + 1);
         }
-        self.clearing.record_sweep(Sweep { fill_count: 0, removal_count: removed_count });
+        self.risk.record_sweep(Sweep { fill_count: 0, removal_count: removed_count });
         result
     }
 }

@@ -12,7 +12,7 @@ use bexley_types::{
     RulesVersion, SECOND_US, Timestamp, client_protocol::LogPosition,
 };
 
-use super::{MatchingEngine, PayloadResults, order_limits::RequestKey, prefetch::Prefetcher};
+use super::{MatchingEngine, PayloadResults, prefetch::Prefetcher, risk::order_limits::RequestKey};
 
 /// Lets a retry pass after its key is revoked. It guards no secret: the order log is public.
 type KeyPrefix = [u8; 4];
@@ -68,10 +68,10 @@ impl AdmissionRule {
 impl MatchingEngine {
     pub fn get_admission_rule(&self) -> AdmissionRule {
         AdmissionRule {
-            book_generation: self.clearing.template.book_generation,
-            rules_version: self.clearing.ledger.get_rules_version(),
-            log_time: self.clearing.get_log_time(),
-            settlement_height: self.clearing.ledger.get_height(),
+            book_generation: self.risk.template.book_generation,
+            rules_version: self.risk.ledger.get_rules_version(),
+            log_time: self.risk.get_log_time(),
+            settlement_height: self.risk.ledger.get_height(),
             backlogged_after: self.get_backlog_time(),
         }
     }
@@ -80,7 +80,7 @@ impl MatchingEngine {
     /// result passes. Only log time expires a request, a result or a key, because a block with an
     /// earlier timestamp than `now` may still become final.
     pub fn check_request(&self, request: &Request, now: Timestamp) -> Result<(), RequestError> {
-        let log_time = self.clearing.get_log_time();
+        let log_time = self.risk.get_log_time();
         match self.admit_request(request, now.max(log_time))? {
             Admission::New { is_backlogged: true, .. } if !has_cancel(request) => {
                 Err(RequestError::SettlementBacklog)
@@ -95,7 +95,7 @@ impl MatchingEngine {
 
     /// Returns the ack that `request` would get from the log as a retry, unless the log must record it.
     pub fn find_retained_ack(&self, request: &Request) -> Option<RequestAck> {
-        match self.admit_request(request, self.clearing.get_log_time()) {
+        match self.admit_request(request, self.risk.get_log_time()) {
             Ok(Admission::Retry(ack)) => Some(ack),
             _ => None,
         }
@@ -103,7 +103,7 @@ impl MatchingEngine {
 
     pub fn get_request_status(&self, request: &RequestIdentity) -> RequestStatus {
         let LogPosition { log_time, book_generation, .. } = self.get_position();
-        let retention_us = self.clearing.ledger.get_parameters().result_retention_us;
+        let retention_us = self.risk.ledger.get_parameters().result_retention_us;
         let result: Option<(KeyPrefix, RequestAck)> =
             self.retained_results.find_value((request.account, request.request_id), log_time);
         match (request.book_generation.cmp(&book_generation), result) {
@@ -127,7 +127,7 @@ impl MatchingEngine {
         for index in indexes {
             self.prefetch_requests(requests, index, prefetcher);
             let request = requests[index];
-            match self.admit_request(request, self.clearing.get_log_time()) {
+            match self.admit_request(request, self.risk.get_log_time()) {
                 Ok(Admission::New { key_role, is_backlogged }) => {
                     self.execute_request(request, key_role, is_backlogged, &mut results);
                 }
@@ -155,19 +155,24 @@ impl MatchingEngine {
     ) {
         let log_height = self.log_height;
         self.close_all_due_orders(request.account);
-        self.clearing.request_expires_at = request.expires_at;
+        self.request_expires_at = request.expires_at;
         let key = RequestKey { role: key_role, public_key: &request.public_key };
         let execute_action = |action: &Action| {
-            if (is_backlogged || !self.has_settlement_capacity()) && !action.is_cancel() {
-                self.record_rejection(request.account, action);
-                return Err(ActionError::SettlementBacklog);
-            }
-            self.execute_action(request.account, key, action)
+            self.risk.fill_capacity =
+                self.post_trade.batcher.compute_fill_capacity(&self.risk.ledger);
+            let result = if (is_backlogged || self.risk.fill_capacity == 0) && !action.is_cancel() {
+                self.record_rejection(request.account, action, ActionError::SettlementBacklog);
+                Err(ActionError::SettlementBacklog)
+            } else {
+                self.execute_action(request.account, key, action)
+            };
+            self.process_events();
+            result
         };
         let results =
             payload_results.push_ack(log_height, request.actions.iter().map(execute_action));
-        self.clearing.usage.record_request(request, results);
-        self.clearing.request_expires_at = Timestamp(0);
+        self.post_trade.usage.record_request(request, results);
+        self.request_expires_at = Timestamp(0);
 
         // It has the encoding of a `RequestAck`.
         let ack = (log_height, results);
@@ -179,13 +184,13 @@ impl MatchingEngine {
     }
 
     fn compute_retention_end(&self, request: &Request) -> Timestamp {
-        request.expires_at.add_us(self.clearing.ledger.get_parameters().result_retention_us)
+        request.expires_at.add_us(self.risk.ledger.get_parameters().result_retention_us)
     }
 
     fn admit_request(&self, request: &Request, now: Timestamp) -> Result<Admission, RequestError> {
         self.check_envelope(request)?;
-        let (account, ledger) = (request.account, &self.clearing.ledger);
-        let log_time = self.clearing.get_log_time();
+        let (account, ledger) = (request.account, &self.risk.ledger);
+        let log_time = self.risk.get_log_time();
         let key_role = ledger.authorize_key(account, &request.public_key, log_time);
         let find_result = |time| -> Option<(KeyPrefix, RequestAck)> {
             self.retained_results.find_value((account, request.request_id), time)
@@ -229,17 +234,17 @@ impl MatchingEngine {
             return Err(RequestError::InvalidActionCount { action_count });
         }
         let required_version = request.get_required_rules_version();
-        if required_version > self.clearing.ledger.get_rules_version()
+        if required_version > self.risk.ledger.get_rules_version()
             || required_version == RulesVersion::V4
-                && !self.clearing.ledger.get_protocol_config().has_sessions
+                && !self.risk.ledger.get_protocol_config().has_sessions
         {
             return Err(RequestError::UnsupportedAction { required_version });
         }
-        let book_generation = self.clearing.template.book_generation;
+        let book_generation = self.risk.template.book_generation;
         match request.book_generation.cmp(&book_generation) {
             Ordering::Less => Err(RequestError::OutcomeUnknown { book_generation }),
             Ordering::Greater => Err(RequestError::FutureGeneration { book_generation }),
-            Ordering::Equal if request.account.0 >= self.clearing.ledger.get_account_count() => {
+            Ordering::Equal if request.account.0 >= self.risk.ledger.get_account_count() => {
                 Err(RequestError::UnknownAccount { account: request.account })
             }
             Ordering::Equal => Ok(()),
@@ -248,7 +253,7 @@ impl MatchingEngine {
 
     /// Returns the time after which settlement counts as backlogged, or `None` if it already does.
     fn get_backlog_time(&self) -> Option<Timestamp> {
-        let (batcher, ledger) = (&self.clearing.batcher, &self.clearing.ledger);
+        let (batcher, ledger) = (&self.post_trade.batcher, &self.risk.ledger);
         let parameters = ledger.get_parameters();
         let half_ttl_us = parameters.receipt_ttl_us / 2;
         let oldest_batch = batcher.get_unresolved_batches().front();
@@ -263,7 +268,7 @@ impl MatchingEngine {
     }
 
     fn has_settlement_capacity(&self) -> bool {
-        self.clearing.batcher.compute_fill_capacity(&self.clearing.ledger) > 0
+        self.post_trade.batcher.compute_fill_capacity(&self.risk.ledger) > 0
     }
 }
 

@@ -13,10 +13,8 @@ use bexley_types::{
 use borsh::BorshDeserialize;
 
 use super::{
-    MatchingEngine,
-    actions::check_market_limits,
-    funds::list_receipt_debits,
-    legacy_snapshot,
+    MatchingEngine, legacy_snapshot,
+    risk::{check_market_limits, funds::list_receipt_debits},
     snapshot::{MAGIC, Part, Section, Summary},
     timers::AccountTimers,
 };
@@ -131,16 +129,16 @@ impl EngineRestorer {
 impl MatchingEngine {
     fn restore_summary(&mut self, summary: Summary) -> io::Result<()> {
         self.books.slots.cursor = summary.slot_cursor;
-        let clearing = &mut self.clearing;
-        clearing.template.book_generation = summary.book_generation;
-        clearing.batcher.cursor = summary.batch_cursor;
-        clearing.batcher.add_listed_markets(&clearing.ledger);
+        let Self { risk, post_trade, .. } = self;
+        risk.template.book_generation = summary.book_generation;
+        post_trade.batcher.cursor = summary.batch_cursor;
+        post_trade.batcher.add_listed_markets(&risk.ledger);
         let open_receipts = summary.open_receipts.iter().map(Vec::as_slice);
-        let debits = list_receipt_debits(clearing.ledger.get_markets(), open_receipts.clone())
+        let debits = list_receipt_debits(risk.ledger.get_markets(), open_receipts.clone())
             .ok_or_else(|| create_error("an open receipt is invalid"))?;
-        clearing.batcher.open_receipts =
+        post_trade.batcher.open_receipts =
             open_receipts.map(Receipt::decode).collect::<Result<_, _>>().map_err(create_error)?;
-        debits.into_iter().for_each(|debit| clearing.funds.add_pending(debit));
+        debits.into_iter().for_each(|debit| risk.funds.add_claim(debit));
         Ok(())
     }
 
@@ -149,7 +147,7 @@ impl MatchingEngine {
             Section::Summary => unreachable!("it creates the engine"),
             Section::ReferencePrices => {
                 for prices in decode_items(body, BorshDeserialize::deserialize)? {
-                    self.clearing.reference_prices = prices;
+                    self.risk.reference_prices = prices;
                 }
             }
             Section::Timers => (decode_items(body, BorshDeserialize::deserialize)?.into_iter())
@@ -163,7 +161,7 @@ impl MatchingEngine {
                 self.retained_results.restore_records(&decode_items(body, Record::decode)?);
             }
             Section::ClosedOrders => {
-                self.clearing.closed_orders.restore_records(&decode_items(body, Record::decode)?);
+                self.post_trade.closed_orders.restore_records(&decode_items(body, Record::decode)?);
             }
             Section::Closures => {
                 for (key, closure) in decode_items(body, BorshDeserialize::deserialize)? {
@@ -179,8 +177,8 @@ impl MatchingEngine {
             }
             Section::HaltClosures => {
                 for (market, closure) in decode_items(body, BorshDeserialize::deserialize)? {
-                    self.find_market(market).map_err(create_error)?;
-                    self.clearing.halt_closures.insert(market, closure);
+                    self.risk.find_market(market).map_err(create_error)?;
+                    self.risk.halt_closures.insert(market, closure);
                 }
             }
             Section::LedgerAge => self.ledger_age = Some(borsh::from_slice(body)?),
@@ -189,11 +187,11 @@ impl MatchingEngine {
     }
 
     fn restore_timers(&mut self, account: AccountId, timers: AccountTimers) -> io::Result<()> {
-        if account.0 >= self.clearing.ledger.get_account_count() {
+        if account.0 >= self.risk.ledger.get_account_count() {
             return Err(create_error(format!("account {account} does not exist")));
         }
-        self.clearing.timers.set_lock(account, timers.lock);
-        self.clearing.timers.set_trigger(account, timers.cancel_all_trigger_at);
+        self.risk.timers.set_lock(account, timers.lock);
+        self.risk.timers.set_trigger(account, timers.cancel_all_trigger_at);
         Ok(())
     }
 
@@ -210,28 +208,28 @@ impl MatchingEngine {
         }
         for slot in slots {
             let order = *self.books.get_order(*slot);
-            let market = self.find_market(order.terms.market).map_err(create_error)?;
+            let market = self.risk.find_market(order.terms.market).map_err(create_error)?;
             check_market_limits(market, order.terms.price_ticks, order.remaining_lots)
                 .map_err(create_error)?;
             let (account, id) = order.get_key();
-            if self.clearing.timers.get_account(account).lock.is_none()
+            if self.risk.timers.get_account(account).lock.is_none()
                 || self.books.find_slot(account, id).is_some()
                 || self.books.find_maker_slot(&order.terms).is_some()
                 || order.remaining_lots > order.terms.quantity_lots
             {
                 return Err(create_error(format!("order {id} of account {account} is invalid")));
             }
-            self.books.index_order(*slot, order, &mut self.clearing);
+            self.books.index_order(*slot, &order);
+            self.risk.reserve_funds(&order);
         }
         Ok(())
     }
 
     fn restore_batch(&mut self, batch: ReceiptBatch) -> io::Result<()> {
-        let debits =
-            list_receipt_debits(self.clearing.ledger.get_markets(), batch.get_body().iter())
-                .ok_or_else(|| create_error("an unresolved batch holds an invalid receipt"))?;
-        debits.into_iter().for_each(|debit| self.clearing.funds.add_pending(debit));
-        self.clearing.batcher.push_unresolved_batch(batch);
+        let debits = list_receipt_debits(self.risk.ledger.get_markets(), batch.get_body().iter())
+            .ok_or_else(|| create_error("an unresolved batch holds an invalid receipt"))?;
+        debits.into_iter().for_each(|debit| self.risk.funds.add_claim(debit));
+        self.post_trade.batcher.push_unresolved_batch(batch);
         Ok(())
     }
 }

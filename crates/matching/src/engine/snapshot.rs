@@ -12,7 +12,7 @@ use bexley_types::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{MatchingEngine, batcher::BatchCursor, legacy_snapshot};
+use super::{MatchingEngine, legacy_snapshot, post_trade::batcher::BatchCursor};
 use crate::book::SlotCursor;
 
 pub const MAGIC: Magic = *b"engine/2";
@@ -71,10 +71,10 @@ pub struct Summary {
 impl MatchingEngine {
     /// Returns about the total length of `capture_snapshot`, without timers and batches.
     pub fn estimate_snapshot_bytes(&self) -> u64 {
-        self.clearing.ledger.estimate_snapshot_bytes()
+        self.risk.ledger.estimate_snapshot_bytes()
             + self.books.slots.estimate_snapshot_bytes()
             + self.retained_results.estimate_snapshot_bytes()
-            + self.clearing.closed_orders.estimate_snapshot_bytes()
+            + self.post_trade.closed_orders.estimate_snapshot_bytes()
     }
 
     /// Shares the state's segments with the returned iterator, which does the encoding.
@@ -89,31 +89,34 @@ impl MatchingEngine {
     }
 
     fn capture_sections(&self) -> Vec<(Section, Bodies)> {
-        let clearing = &self.clearing;
-        let log_time = clearing.get_log_time();
+        let Self { risk, post_trade, .. } = self;
+        let log_time = risk.get_log_time();
         let summary = Summary {
             log_height: self.log_height,
             log_time,
-            book_generation: clearing.template.book_generation,
-            batch_cursor: clearing.batcher.cursor.clone(),
+            book_generation: risk.template.book_generation,
+            batch_cursor: post_trade.batcher.cursor.clone(),
             slot_cursor: self.books.slots.cursor,
-            open_receipts: clearing.batcher.open_receipts.iter().map(Receipt::encode).collect(),
+            open_receipts: post_trade.batcher.open_receipts.iter().map(Receipt::encode).collect(),
         };
-        let reference_prices = Some(clearing.reference_prices.clone()).filter(|it| !it.is_empty());
+        let reference_prices = Some(risk.reference_prices.clone()).filter(|it| !it.is_empty());
         vec![
             (Section::Summary, encode_items([summary])),
             (Section::ReferencePrices, encode_items(reference_prices)),
-            (Section::Timers, encode_items(clearing.timers.capture_accounts())),
+            (Section::Timers, encode_items(risk.timers.capture_accounts())),
             (Section::Orders, encode_items(self.books.slots.capture_entries())),
             (Section::UnresolvedBatches, encode_items(self.get_unresolved_batches().clone())),
             (
                 Section::RetainedResults,
                 fill_bodies(self.retained_results.capture_records(log_time)),
             ),
-            (Section::ClosedOrders, fill_bodies(clearing.closed_orders.capture_records(log_time))),
+            (
+                Section::ClosedOrders,
+                fill_bodies(post_trade.closed_orders.capture_records(log_time)),
+            ),
             (Section::Closures, encode_items(self.books.capture_closures())),
             (Section::EarlierStatuses, encode_items(self.books.earlier_statuses.clone())),
-            (Section::HaltClosures, encode_items(clearing.halt_closures.clone())),
+            (Section::HaltClosures, encode_items(risk.halt_closures.clone())),
             (Section::LedgerAge, encode_items(self.ledger_age)),
         ]
     }

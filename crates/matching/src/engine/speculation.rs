@@ -6,8 +6,10 @@
 use bexley_types::{BatchHeader, Block, BlockHeight, LogPayload};
 
 use super::{
-    Clearing, LogBlockResult, MatchingEngine, batcher::BatcherSavepoint, halts::HaltClosures,
-    order_limits::ReferencePrices,
+    LogBlockResult, MatchingEngine,
+    halts::HaltClosures,
+    post_trade::{PostTrade, batcher::BatcherSavepoint},
+    risk::{PreTradeRisk, order_limits::ReferencePrices},
 };
 
 /// The state before the speculative block that no undo log covers.
@@ -28,10 +30,11 @@ impl MatchingEngine {
         block: &Block,
         payloads: &[LogPayload],
     ) -> LogBlockResult {
-        // Both patterns are exhaustive, so that a new field needs a decision here.
+        // The patterns are exhaustive, so that a new field needs a decision here.
         let Self {
             books,
-            clearing,
+            risk,
+            post_trade,
             retained_results,
             log_height,
             // Only settlement changes these.
@@ -40,25 +43,32 @@ impl MatchingEngine {
             // Each block resets these.
             expiry_budget: _,
             savepoint: _,
+            // These are empty between blocks.
+            events: _,
+            request_expires_at: _,
         } = self;
-        let Clearing {
+        let PreTradeRisk {
             funds,
             timers,
             reference_prices,
             halt_closures,
-            batcher,
-            closed_orders,
             template,
             // Only settlement changes it.
             ledger: _,
-            // These are empty between blocks.
-            request_expires_at: _,
-            events: _,
-            block_fill_count: _,
+            // Each action or block resets these.
+            fill_capacity: _,
             scan_budget: _,
             sweep_budget: _,
+        } = risk;
+        let PostTrade {
+            batcher,
+            closed_orders,
+            // A revert rebuilds it.
+            feed: _,
+            // These are empty between blocks.
+            block_fill_count: _,
             usage: _,
-        } = clearing;
+        } = post_trade;
         let savepoint = Savepoint {
             log_height: *log_height,
             template: *template,
@@ -85,17 +95,17 @@ impl MatchingEngine {
     pub fn revert_speculation(&mut self) {
         let Savepoint { log_height, template, batcher, reference_prices, halt_closures } =
             self.finish_speculation(true);
-        (self.log_height, self.clearing.template) = (log_height, template);
-        self.clearing.reference_prices = reference_prices;
-        self.clearing.halt_closures = halt_closures;
-        self.clearing.batcher.restore_savepoint(batcher);
+        (self.log_height, self.risk.template) = (log_height, template);
+        self.risk.reference_prices = reference_prices;
+        self.risk.halt_closures = halt_closures;
+        self.post_trade.batcher.restore_savepoint(batcher);
+        self.set_event_recording(self.post_trade.feed.is_some());
     }
 
     fn finish_speculation(&mut self, reverts: bool) -> Savepoint {
-        let Clearing { funds, timers, closed_orders, .. } = &mut self.clearing;
-        funds.finish_speculation(reverts);
-        timers.finish_speculation(reverts);
-        closed_orders.finish_speculation(reverts);
+        self.risk.funds.finish_speculation(reverts);
+        self.risk.timers.finish_speculation(reverts);
+        self.post_trade.closed_orders.finish_speculation(reverts);
         self.retained_results.finish_speculation(reverts);
         self.books.finish_speculation(reverts);
         self.savepoint.take().expect("speculate_block_requests precedes this call")

@@ -3,7 +3,7 @@
 //! An account with a resting order has a `lock` that equals the ledger's, unless both are too
 //! near to trade. The entry outlives the orders, so that placing an order rarely writes here.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, ops::Range};
 
 use bexley_types::{AccountId, LedgerTime, OverlayVector, Timestamp, prefetch_address};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -108,6 +108,25 @@ impl Timers {
         self.triggers.first().copied()
     }
 
+    /// Yields the accounts whose `cancel_all_trigger_at` is in `times`.
+    pub fn iter_triggered_accounts(
+        &self,
+        times: Range<Timestamp>,
+    ) -> impl Iterator<Item = AccountId> {
+        let entries = self.triggers.range((times.start, AccountId(0))..(times.end, AccountId(0)));
+        entries.map(|(_, account)| *account)
+    }
+
+    /// Yields the accounts whose `lock_deadline` is in `deadlines`.
+    pub fn iter_locked_accounts(
+        &self,
+        deadlines: Range<LedgerTime>,
+    ) -> impl Iterator<Item = AccountId> {
+        (self.lock_deadlines.range(..(deadlines.end, AccountId(0))))
+            .flat_map(|(_, account)| self.iter_group_locks(account.0 as usize / GROUP_LENGTH))
+            .filter_map(move |(deadline, account)| deadlines.contains(&deadline).then_some(account))
+    }
+
     pub fn set_lock(&mut self, account: AccountId, lock: Option<(LedgerTime, u32)>) {
         if self.get_account(account).lock == lock {
             return;
@@ -116,7 +135,7 @@ impl Timers {
         let group_index = account.0 as usize / GROUP_LENGTH;
         let previous = self.group_minimums[group_index];
         let minimum = if previous.is_some_and(|entry| entry.1 == account) {
-            self.find_group_minimum(group_index)
+            self.iter_group_locks(group_index).min()
         } else {
             previous.into_iter().chain(lock.map(|(deadline, _)| (deadline, account))).min()
         };
@@ -126,10 +145,10 @@ impl Timers {
         }
     }
 
-    fn find_group_minimum(&self, group_index: usize) -> Option<LockEntry> {
-        let accounts =
-            (0..GROUP_LENGTH).map(|offset| AccountId((group_index * GROUP_LENGTH + offset) as u32));
-        accounts.filter_map(|account| Some((self.get_account(account).lock?.0, account))).min()
+    fn iter_group_locks(&self, group_index: usize) -> impl Iterator<Item = LockEntry> {
+        let accounts = (0..GROUP_LENGTH)
+            .map(move |offset| AccountId((group_index * GROUP_LENGTH + offset) as u32));
+        accounts.filter_map(|account| Some((self.get_account(account).lock?.0, account)))
     }
 
     pub fn set_trigger(&mut self, account: AccountId, trigger_at: Option<Timestamp>) {

@@ -44,11 +44,10 @@ fn due_orders_never_match_while_they_await_removal() {
         let mut exchange = Exchange::new();
         exchange.enter_order(CAROL, create_ask(1, 200, 1));
         expire_orders(&mut exchange);
-        assert!(exchange.list_levels(Side::Sell).len() > 5, "removal takes several blocks");
-        let book = exchange.engine.get_order_book(MarketId(0), usize::MAX).unwrap();
-        let book_lots: u64 = book.asks.iter().map(|level| level.quantity_lots).sum();
-        let open_orders = exchange.engine.get_trading_account(ALICE).unwrap().open_orders;
-        assert_eq!(open_orders.len() as u64, book_lots - 1, "each has one lot, like Carol's");
+        let stored_count = exchange.get_claims(ALICE, BASE).0 / 1_000;
+        assert!(stored_count > 4_000, "removal takes several blocks");
+        assert_eq!(exchange.list_levels(Side::Sell), [(200, 1)]);
+        assert_eq!(exchange.engine.get_trading_account(ALICE).unwrap().open_orders, []);
         let results = exchange.submit_actions(
             BOB,
             [
@@ -130,7 +129,7 @@ fn no_order_survives_a_short_halt() {
     let mut exchange = Exchange::with_config(|config| config.rules_version = RulesVersion::V2);
     rest_many_asks(&mut exchange, TimeInForce::Gtc);
     for status in [MarketStatus::Halted, MarketStatus::Open] {
-        assert_ne!(exchange.list_levels(Side::Sell), []);
+        assert_ne!(exchange.get_claims(ALICE, BASE).0, 0, "the orders await removal");
         exchange.commit_proposal(GovernanceOperation::SetMarketStatus { market: MARKET, status });
     }
     assert_eq!(

@@ -2,33 +2,33 @@
 //!
 //! Release 0.3.3's engine produced every digest. Never change a digest or this file's traffic.
 
-use bexley_matching::BookEvent;
+use bexley_matching::{BookEvent, OrderEvent};
 use bexley_types::{client_protocol::OrderStatus, *};
 use rand::{RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::harness::*;
 
-const ACCOUNT_COUNT: u64 = 4;
-const MARKET_COUNT: u64 = 2;
+pub const ACCOUNT_COUNT: u64 = 4;
+pub const MARKET_COUNT: u64 = 2;
 
 #[derive(Clone, Copy, PartialEq)]
-enum Profile {
+pub enum Profile {
     /// Few orders, scarce funds and short locks, so that most errors occur.
     Shallow,
     /// More orders than one block may remove, so that removals are deferred.
     Deep,
 }
 
-struct Traffic {
-    exchange: Exchange,
+pub struct Traffic {
+    pub exchange: Exchange,
     rng: ChaCha8Rng,
     profile: Profile,
     previous_request: Option<Request>,
 }
 
 impl Traffic {
-    fn new(rules_version: RulesVersion, profile: Profile, seed: u64) -> Self {
+    pub fn new(rules_version: RulesVersion, profile: Profile, seed: u64) -> Self {
         let is_deep = profile == Profile::Deep;
         let exchange = Exchange::with_config(|config| {
             config.rules_version = rules_version;
@@ -51,7 +51,7 @@ impl Traffic {
         values[self.draw_below(values.len() as u64) as usize]
     }
 
-    fn execute_block(&mut self) {
+    pub fn execute_block(&mut self) {
         let is_deep = self.profile == Profile::Deep;
         let (mut payloads, mut elapsed_us) = (Vec::new(), self.draw_below(4) * 5 * MILLISECOND_US);
         if self.draw_below(10) < 6 {
@@ -234,7 +234,8 @@ fn append_events(transcript: &mut Transcript, exchange: &Exchange, profile: Prof
             (BookEvent::LevelChanged { market, side, price_ticks, quantity_lots }, _) => {
                 transcript.append_value(&(market, side, price_ticks, quantity_lots));
             }
-            (BookEvent::OrderChanged { account, order }, _) => match profile {
+            (BookEvent::OrderChanged(event), _) if event.is_rejected_repeat() => {}
+            (BookEvent::OrderChanged(OrderEvent { account, order, .. }), _) => match profile {
                 Profile::Shallow => transcript.append_value(&(account, order)),
                 Profile::Deep if order.status == OrderStatus::Rejected => {}
                 Profile::Deep => {

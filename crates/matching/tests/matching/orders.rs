@@ -1,8 +1,8 @@
 //! Matching rules and feed events, by example.
 
 use bexley_matching::{
-    BookEvent,
-    book::{BookListener, Order, OrderBooks},
+    BookEvent, CloseReason,
+    book::{MatchEvent, MatchPolicy, Order, OrderBooks},
 };
 use bexley_types::{client_protocol::OrderStatus, *};
 
@@ -106,32 +106,36 @@ fn market_and_account_added_after_genesis_trade() {
     assert_eq!(exchange.settle_batches(1), [ReceiptOutcome::Settled]);
 }
 
-struct MakerIds(Vec<u64>);
+struct NoLimits;
 
-impl BookListener for MakerIds {
-    fn record_fill(&mut self, _market: MarketId, fill: Fill) {
-        self.0.push(fill.maker_client_order_id.0);
-    }
-}
+impl MatchPolicy for NoLimits {}
 
 /// An operation that is linear in the queue length would take hours here.
 #[test]
 fn million_orders_at_one_price_cancel_from_the_middle() {
     const ORDER_COUNT: u64 = 1_000_000;
-    let (mut books, mut makers) = (OrderBooks::default(), MakerIds(Vec::new()));
+    let (mut books, events) = (OrderBooks::default(), &mut Vec::new());
     books.grow_to(1, 4);
     let create_order = |account, terms| Order::new(account, terms, Timestamp(0));
     for id in 0..ORDER_COUNT {
-        books.place_order(create_order(ALICE, create_ask(id, 100, 1)), &mut makers).unwrap();
+        books
+            .place_order(create_order(ALICE, create_ask(id, 100, 1)), &mut NoLimits, events)
+            .unwrap();
+        events.clear();
     }
     let fok = set_time_in_force(TimeInForce::Fok, create_bid(0, 100, 2 * ORDER_COUNT));
     for id in (ORDER_COUNT / 2..ORDER_COUNT - 2).chain((2..ORDER_COUNT / 2).rev()) {
         let slot = books.find_slot(ALICE, ClientOrderId(id)).unwrap();
-        books.close_order(slot, OrderStatus::Cancelled, &mut makers);
-        assert!(books.place_order(create_order(BOB, fok), &mut makers).is_err());
+        books.close_order(slot, CloseReason::UserCancel, events);
+        assert!(books.place_order(create_order(BOB, fok), &mut NoLimits, events).is_err());
+        events.clear();
     }
-    books.place_order(create_order(BOB, create_bid(0, 100, 9)), &mut makers).unwrap();
-    assert_eq!(makers.0, [0, 1, ORDER_COUNT - 2, ORDER_COUNT - 1]);
+    books.place_order(create_order(BOB, create_bid(0, 100, 9)), &mut NoLimits, events).unwrap();
+    let maker_ids = events.iter().filter_map(|event| match event {
+        MatchEvent::Filled { fill, .. } => Some(fill.maker_client_order_id.0),
+        _ => None,
+    });
+    assert_eq!(maker_ids.collect::<Vec<_>>(), [0, 1, ORDER_COUNT - 2, ORDER_COUNT - 1]);
     assert_eq!(books.iter_levels(MARKET, Side::Sell).count(), 0);
 }
 

@@ -296,6 +296,6 @@ fn cancelled_orders_do_not_move_the_reference_price() {
     exchange.submit_actions(ALICE, (0..9_000).map(|id| create_ask(id, 500, 1)));
     exchange.submit_action(ALICE, Action::CancelAll { market: None }).unwrap();
     exchange.execute_block(SECOND_US, Vec::new());
-    assert_ne!(exchange.list_levels(Side::Sell), []);
+    assert_ne!(exchange.get_claims(ALICE, BASE).0, 0, "the orders await removal");
     assert_eq!(get_reference(exchange), Some(1_000));
 }

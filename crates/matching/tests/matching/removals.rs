@@ -1,12 +1,13 @@
 //! The bounds on the orders that one block removes.
 
-use bexley_matching::BookEvent;
+use bexley_matching::CloseReason;
 use bexley_types::{client_protocol::OrderStatus, *};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
-    harness::*, snapshots::assert_restores_match, speculation::assert_reverts_change_nothing,
+    harness::*, order_events::list_closes, snapshots::assert_restores_match,
+    speculation::assert_reverts_change_nothing,
 };
 
 const CANCEL_ALL: Action = Action::CancelAll { market: None };
@@ -25,9 +26,16 @@ fn create_full_account(rules_version: RulesVersion, order_count: u64) -> Exchang
     exchange
 }
 
-fn count_removals(exchange: &Exchange) -> usize {
-    let is_removal = |event: &&BookEvent| matches!(event, BookEvent::OrderChanged { account: ALICE, order } if order.status != OrderStatus::Resting);
-    exchange.get_last_result().events.iter().filter(is_removal).count()
+/// Returns how many orders of `ALICE` are in the books, by the funds that closed ones reserve until
+/// their removal. Each is an ask of one lot, or a bid of 2,520 atoms.
+fn count_stored_orders(exchange: &Exchange) -> u64 {
+    exchange.get_claims(ALICE, BASE).0 / 1_000 + exchange.get_claims(ALICE, QUOTE).0 / 2_520
+}
+
+fn count_removals(exchange: &mut Exchange, execute_block: impl FnOnce(&mut Exchange)) -> u64 {
+    let previous_count = count_stored_orders(exchange);
+    execute_block(exchange);
+    previous_count - count_stored_orders(exchange)
 }
 
 #[test]
@@ -36,15 +44,15 @@ fn a_large_cancel_all_takes_effect_at_once_and_leaves_over_several_blocks() {
         let mut exchange = create_full_account(rules_version, ORDER_COUNT);
         let result = exchange.submit_action(ALICE, CANCEL_ALL);
         assert_eq!(result, Ok(ActionEffect::Cancelled { order_count: 40_000 }));
-        assert_eq!(count_removals(&exchange), expected_count);
+        assert_eq!(ORDER_COUNT - count_stored_orders(&exchange), expected_count);
         assert_eq!(exchange.engine.get_trading_account(ALICE).unwrap().open_orders, []);
         assert_eq!(exchange.get_order_status(ALICE, 0), Some(OrderStatus::Cancelled));
         assert!(!exchange.engine.is_effective_cancel(ALICE, &CANCEL_ALL));
         assert!(!exchange.engine.is_effective_cancel(ALICE, &create_cancel(0)));
         exchange.restart_engine();
         while exchange.engine.get_next_due_time().is_some() {
-            exchange.execute_block(0, Vec::new());
-            assert!((1..=512).contains(&count_removals(&exchange)));
+            let count = count_removals(&mut exchange, |it| _ = it.execute_block(0, Vec::new()));
+            assert!((1..=512).contains(&count));
         }
         assert_eq!(exchange.list_levels(Side::Sell), []);
         assert_eq!(exchange.get_claims(ALICE, BASE), (0, 0));
@@ -69,7 +77,7 @@ fn a_scheduled_cancel_and_a_request_remove_no_more_than_a_cancel_all() {
     let trigger_at = Some(exchange.get_log_time().add_us(BLOCK_INTERVAL_US + 1));
     exchange.submit_action(ALICE, Action::ScheduleCancelAll { trigger_at }).unwrap();
     assert_eq!(exchange.enter_order(ALICE, create_ask(ORDER_COUNT, 1, 1)).resting_lots, 1);
-    assert_eq!(count_removals(&exchange), 2_048);
+    assert_eq!(count_stored_orders(&exchange), ORDER_COUNT - 2_048 + 1);
     assert_eq!(exchange.engine.get_trading_account(ALICE).unwrap().open_orders.len(), 1);
 }
 
@@ -109,6 +117,7 @@ fn a_sweep_beyond_the_blocks_budget_loses_its_remainder() {
             assert_eq!(results[2], Err(ActionError::ScanLimitExceeded));
             assert_eq!(exchange.get_order_status(BOB, 1), Some(OrderStatus::Cancelled));
             assert_eq!(exchange.list_levels(Side::Buy), []);
+            assert!(list_closes(&exchange).iter().any(|close| close.0 == CloseReason::SweepLimit));
         }
     }
 }
@@ -147,8 +156,9 @@ fn deferred_removal_changes_no_result_and_survives_restores_and_reverts() {
         let list_orders =
             |it: &Exchange| it.engine.get_trading_account(account).unwrap().open_orders;
         assert!(list_orders(&deferred) == list_orders(&eager), "block {index}");
-        let [eager_levels, levels] = [&eager, &deferred].map(|it| it.list_levels(Side::Sell));
-        deferred_block_count += usize::from(levels != eager_levels);
+        assert_eq!(deferred.list_levels(Side::Sell), eager.list_levels(Side::Sell));
+        let list_claims = |it: &Exchange| [ALICE, BOB].map(|account| it.get_claims(account, BASE));
+        deferred_block_count += usize::from(list_claims(&deferred) != list_claims(&eager));
         snapshots.push(list_chunks(&deferred.engine));
     }
     assert!(deferred_block_count >= 8, "{deferred_block_count}");
@@ -204,7 +214,8 @@ fn the_orders_that_a_halt_cancelled_leave_room_for_new_ones() {
 fn a_short_halt_cancels_every_order_and_removes_them_over_several_blocks() {
     for transactions_per_block in [1, 2] {
         let mut exchange = Exchange::new();
-        exchange.submit_actions(ALICE, (0..5_000).map(|id| create_bid(id, 10 + id % 9, 1)));
+        let create_order = |id| create_bid(id, 1 + id % 9, 2_520 / (1 + id % 9));
+        exchange.submit_actions(ALICE, (0..5_000).map(create_order));
         exchange.submit_actions(ALICE, (5_000..10_000).map(|id| create_ask(id, 20 + id % 9, 1)));
         let proposals =
             [(0, MarketStatus::Halted), (1, MarketStatus::Open)].map(|(nonce, status)| {
@@ -212,14 +223,14 @@ fn a_short_halt_cancels_every_order_and_removes_them_over_several_blocks() {
                 exchange.chain.genesis.sign_proposal(GovernanceProposal::new(nonce, operation))
             });
         for transactions in proposals.chunks(transactions_per_block) {
-            exchange.advance_settlement(0, transactions, 0);
-            assert_eq!(count_removals(&exchange), 2_048);
+            let count =
+                count_removals(&mut exchange, |it| _ = it.advance_settlement(0, transactions, 0));
+            assert_eq!(count, 2_048);
         }
         let results = exchange.submit_actions(BOB, [create_bid(1, 20, 1), create_ask(2, 27, 1)]);
         assert!(results.iter().all(Result::is_ok));
         finish_removals(&mut exchange, |exchange| {
-            exchange.execute_block(0, Vec::new());
-            assert!(count_removals(exchange) <= 2_048);
+            assert!(count_removals(exchange, |it| _ = it.execute_block(0, Vec::new())) <= 2_048);
         });
         assert_eq!(
             [Side::Buy, Side::Sell].map(|side| exchange.list_levels(side)),

@@ -1,5 +1,6 @@
 //! Admission, trading keys, retries and backpressure.
 
+use bexley_matching::BookEvent;
 use bexley_types::{client_protocol::OrderStatus, *};
 
 use crate::harness::*;
@@ -251,8 +252,11 @@ fn repeat_that_did_nothing_does_not_hide_the_executed_order() {
             assert_eq!(exchange.enter_order(BOB, order).filled_lots, 5);
             exchange.advance_settlement(RETENTION_US, &[], usize::MAX);
             _ = exchange.submit_action(BOB, order);
-            let has_event = !exchange.get_last_result().events.is_empty();
-            assert_eq!(has_event, version == RulesVersion::V1 || time_in_force == TimeInForce::Ioc);
+            let [BookEvent::OrderChanged(event)] = exchange.get_last_result().events[..] else {
+                panic!("expected one order event");
+            };
+            let is_repeat = version == RulesVersion::V2 && time_in_force == TimeInForce::Fok;
+            assert_eq!(event.is_rejected_repeat(), is_repeat);
             // The record lasts as long as the repeat's own would.
             exchange.advance_settlement(RETENTION_US, &[], usize::MAX);
             exchange.restart_engine();

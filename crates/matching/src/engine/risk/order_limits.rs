@@ -14,12 +14,12 @@ use bexley_types::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{Clearing, MatchingEngine};
-use crate::book::Order;
+use super::PreTradeRisk;
+use crate::book::{Order, OrderBooks};
 
 /// The key that signed a request.
 #[derive(Clone, Copy)]
-pub(super) struct RequestKey<'a> {
+pub struct RequestKey<'a> {
     pub role: KeyRole,
     pub public_key: &'a Ed25519PublicKey,
 }
@@ -67,7 +67,7 @@ impl ReferencePrices {
     }
 }
 
-impl Clearing {
+impl PreTradeRisk {
     /// Until the book moves it, it is the price that governance stated.
     #[inline]
     fn find_reference(&self, market: MarketId) -> Option<Reference> {
@@ -77,13 +77,13 @@ impl Clearing {
         })
     }
 
-    pub(super) fn get_reference_price(&self, market: MarketId) -> Option<u64> {
+    pub fn get_reference_price(&self, market: MarketId) -> Option<u64> {
         self.find_reference(market).map(|reference| reference.price_ticks)
     }
 
     /// The first fill gives a market its reference price, unless it has one.
     #[inline(always)]
-    pub(super) fn seed_reference_price(&mut self, market: MarketId, price_ticks: u64) {
+    pub fn seed_reference_price(&mut self, market: MarketId, price_ticks: u64) {
         if self.reference_prices.find_reference(market).is_none() {
             self.seed_unstated_price(market, price_ticks);
         }
@@ -101,7 +101,7 @@ impl Clearing {
 
     /// `order` is within its market's maximum price and quantity.
     #[inline(always)]
-    pub(super) fn check_order_limits(
+    pub fn check_order_limits(
         &self,
         key: RequestKey<'_>,
         order: &Order,
@@ -152,38 +152,35 @@ impl Clearing {
         }
         Ok(())
     }
-}
 
-impl MatchingEngine {
     /// From rules version 3, it ignores the orders that await removal.
-    fn find_best_price(&self, market: MarketId, side: Side) -> Option<u64> {
-        let Self { books, clearing, .. } = self;
-        let counts_closed_orders = !clearing.ledger.get_protocol_config().isolates_closed_orders;
-        let is_halted = clearing.get_market(market).status == MarketStatus::Halted;
-        let is_open = |order| !is_halted && books.find_closing_status(order, clearing).is_none();
-        (books.iter_orders(market, side).take(MAX_PRICE_SCAN_COUNT))
+    fn find_best_price(&self, books: &OrderBooks, market: MarketId, side: Side) -> Option<u64> {
+        let counts_closed_orders = !self.ledger.get_protocol_config().isolates_closed_orders;
+        let is_halted = self.get_market(market).status == MarketStatus::Halted;
+        let is_open = |order| !is_halted && books.find_close_reason(order, self).is_none();
+        (books.iter_slots(market, side).take(MAX_PRICE_SCAN_COUNT))
+            .map(|slot| books.get_order(slot))
             .find(|order| counts_closed_orders || is_open(order))
             .map(|order| order.terms.price_ticks)
     }
 
     /// Takes one step if log time has entered a new second since `previous_time`.
-    pub(super) fn advance_reference_prices(&mut self, previous_time: Timestamp) {
-        if previous_time.0 / SECOND_US == self.clearing.get_log_time().0 / SECOND_US {
+    pub fn advance_reference_prices(&mut self, books: &OrderBooks, previous_time: Timestamp) {
+        if previous_time.0 / SECOND_US == self.get_log_time().0 / SECOND_US {
             return;
         }
-        for market in (0..self.clearing.ledger.get_markets().len() as u16).map(MarketId) {
-            let Some(limits) = self.clearing.ledger.get_market_limits(market) else { return };
+        for market in (0..self.ledger.get_markets().len() as u16).map(MarketId) {
+            let Some(limits) = self.ledger.get_market_limits(market) else { return };
             let best_prices =
-                [Side::Buy, Side::Sell].map(|side| self.find_best_price(market, side));
-            let (reference, log_time) =
-                (self.clearing.find_reference(market), self.clearing.get_log_time());
+                [Side::Buy, Side::Sell].map(|side| self.find_best_price(books, market, side));
+            let (reference, log_time) = (self.find_reference(market), self.get_log_time());
             let provisional_until = reference
                 .map_or(log_time.add_us(PROVISIONAL_DURATION_US), |it| it.provisional_until);
             let next_ticks = find_quoted_price(best_prices, limits)
                 .filter(|_| log_time < provisional_until)
                 .or_else(|| find_next_price(reference?.price_ticks, best_prices, limits));
             if let Some(next_ticks) = next_ticks {
-                self.clearing.reference_prices.set_price(market, next_ticks, provisional_until);
+                self.reference_prices.set_price(market, next_ticks, provisional_until);
             }
         }
     }

@@ -24,7 +24,7 @@ pub struct PayloadUsage {
 }
 
 impl PayloadUsage {
-    pub(super) fn new(requests: &[&Request]) -> Self {
+    pub(crate) fn new(requests: &[&Request]) -> Self {
         Self {
             charges: Vec::with_capacity(requests.len()),
             unexecuted_action_count: requests.iter().map(|request| request.actions.len()).sum(),
@@ -33,7 +33,7 @@ impl PayloadUsage {
     }
 
     /// Placing an order pays for its removal, so a cancel that removes one is free.
-    pub(super) fn record_request(&mut self, request: &Request, results: &[ActionResult]) {
+    pub(crate) fn record_request(&mut self, request: &Request, results: &[ActionResult]) {
         let compute_work = |(action, result): (&Action, &ActionResult)| match result {
             Ok(ActionEffect::Cancelled { order_count: 1.. }) => 0,
             _ => action.estimate_work(),

@@ -39,7 +39,7 @@ impl Funds {
     }
 
     #[inline]
-    pub fn update_claim(&mut self, key: BalanceKey, update: impl FnOnce(u64) -> u64) {
+    fn update_claim(&mut self, key: BalanceKey, update: impl FnOnce(u64) -> u64) {
         let hash = self.table.hash_key(key);
         if let Some(claim) = self.table.find_value_mut(hash, |claim| claim.key == key) {
             self.undo_log.record_change(|| *claim);
@@ -61,16 +61,19 @@ impl Funds {
     }
 
     #[inline]
-    pub fn add_pending(&mut self, (key, atoms): (BalanceKey, u64)) {
+    pub fn add_claim(&mut self, (key, atoms): (BalanceKey, u64)) {
         self.update_claim(key, |claimed| claimed.saturating_add(atoms));
+    }
+
+    #[inline]
+    pub fn release_claim(&mut self, (key, atoms): (BalanceKey, u64)) {
+        self.update_claim(key, |claimed| claimed - atoms);
     }
 
     pub fn release_pending(&mut self, debits: &[(BalanceKey, u64)]) {
         for group in debits.chunks(64) {
             group.iter().for_each(|(key, _)| self.prefetch_claim(*key));
-            for (key, atoms) in group {
-                self.update_claim(*key, |claimed| claimed - atoms);
-            }
+            group.iter().for_each(|debit| self.release_claim(*debit));
         }
     }
 }
@@ -90,16 +93,15 @@ pub fn compute_payment(market: &Market, side: Side, price_ticks: u64, lots: u64)
     }
 }
 
-/// Returns the taker's and the maker's debit, or `None` on overflow.
-pub fn compute_fill_debits(market: &Market, fill: &Fill) -> Option<[(BalanceKey, u64); 2]> {
-    let compute_debit = |account, side| {
-        let payment = compute_payment(market, side, fill.price_ticks, fill.quantity_lots)?;
-        Some(((account, get_paid_asset(market, side)), payment.0))
-    };
-    Some([
-        compute_debit(fill.taker_account, fill.taker_side)?,
-        compute_debit(fill.maker_account, fill.taker_side.get_opposite())?,
-    ])
+/// Returns what `account`, which is on `side` of `fill`, pays, or `None` on overflow.
+pub fn compute_debit(
+    market: &Market,
+    fill: &Fill,
+    account: AccountId,
+    side: Side,
+) -> Option<(BalanceKey, u64)> {
+    let payment = compute_payment(market, side, fill.price_ticks, fill.quantity_lots)?;
+    Some(((account, get_paid_asset(market, side)), payment.0))
 }
 
 /// Returns `None` on a malformed receipt, an unlisted market or an overflow.
@@ -115,7 +117,10 @@ pub fn list_receipt_debits<'a>(
             ReceiptBody::Fills { .. } => {
                 let market = markets.get(usize::from(receipt.market.0))?;
                 for fill in fills.drain(..) {
-                    debits.extend(compute_fill_debits(market, &fill)?);
+                    let (taker_side, maker_side) =
+                        (fill.taker_side, fill.taker_side.get_opposite());
+                    debits.push(compute_debit(market, &fill, fill.taker_account, taker_side)?);
+                    debits.push(compute_debit(market, &fill, fill.maker_account, maker_side)?);
                 }
             }
         }

@@ -152,6 +152,10 @@ impl Batcher {
         self.cursor.markets[usize::from(market.0)].next_fill_sequence
     }
 
+    pub fn get_next_unlock_sequence(&self) -> u64 {
+        self.cursor.next_unlock_sequence
+    }
+
     /// Returns `None` if the open batch is empty.
     pub fn get_close_time(&self, batch_interval_us: u64) -> Option<Timestamp> {
         (!self.open_receipts.is_empty())
@@ -193,17 +197,15 @@ impl Batcher {
         fill_sequence
     }
 
-    /// Returns the receipt's sequence.
     pub fn append_unlock(
         &mut self,
         (template, rules_version): (&BatchHeader, RulesVersion),
         body: ReceiptBody,
-    ) -> u64 {
+    ) {
         self.close_batch_if_full((template, rules_version), 0);
         let sequence = self.cursor.next_unlock_sequence;
         self.cursor.next_unlock_sequence += 1;
         self.open_receipt(Receipt { market: MarketId::UNLOCK, sequence, body });
-        sequence
     }
 
     fn open_receipt(&mut self, receipt: Receipt) {

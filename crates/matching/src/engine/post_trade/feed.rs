@@ -1,0 +1,161 @@
+//! Turns the event stream into `BookEvent`s. No replicated state depends on it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bexley_types::{
+    BlockHeight, BookGeneration, FillId, MarketId, NewOrder, client_protocol::OrderStatus,
+};
+
+use super::EventContext;
+use crate::{
+    BookEvent, CloseReason, OrderEvent, OrderEventKind, OrderId,
+    book::{MatchEvent, Order},
+};
+
+#[derive(Clone, Copy, Default)]
+struct FillTotal {
+    lots: u64,
+    quote: u128,
+}
+
+#[derive(Clone, Default)]
+pub struct Feed {
+    events: Vec<BookEvent>,
+    next_order_id: OrderId,
+    /// The fills of the order that is being matched.
+    taker_fills: FillTotal,
+    /// The priorities of the orders that it reported as closed, and that await removal.
+    closed_priorities: BTreeSet<u64>,
+    /// Their lots, by market and price.
+    closed_lots: BTreeMap<(MarketId, u64), u128>,
+}
+
+impl Feed {
+    pub fn start_block(&mut self, book_generation: BookGeneration, log_height: BlockHeight) {
+        self.next_order_id = OrderId { book_generation, log_height, index: 0 };
+    }
+
+    pub fn take_events(&mut self) -> Vec<BookEvent> {
+        std::mem::take(&mut self.events)
+    }
+
+    /// `fill_sequence` completes a `Filled`, and `is_repeat` a `Rejected`.
+    #[inline(never)]
+    pub(super) fn apply_event(
+        &mut self,
+        context: &EventContext<'_>,
+        event: &MatchEvent,
+        fill_sequence: u64,
+        is_repeat: bool,
+    ) {
+        let no_fills = FillTotal::default();
+        let (order, kind, fills, close_reason) = match *event {
+            MatchEvent::Rejected { order, error, .. } => {
+                let order_id = self.assign_order_id();
+                let kind = OrderEventKind::Rejected { order_id, error, is_repeat };
+                (order, kind, no_fills, Some(CloseReason::Rejected))
+            }
+            MatchEvent::Filled { order, fill, level_lots } => {
+                let (book_generation, market) =
+                    (context.template.book_generation, order.terms.market);
+                let fill_id = FillId { book_generation, market, fill_sequence };
+                self.events.push(BookEvent::Filled { fill_id, fill });
+                self.report_level(&order, level_lots);
+                let quote = context.ledger.get_markets()[usize::from(market.0)]
+                    .compute_quote_amount(fill.price_ticks, fill.quantity_lots)
+                    .expect("admission checked the maker's amounts");
+                let fills = FillTotal { lots: fill.quantity_lots, quote: quote.0.into() };
+                self.taker_fills.lots += fills.lots;
+                self.taker_fills.quote += fills.quote;
+                let reason = (order.remaining_lots == 0).then_some(CloseReason::Filled);
+                (order, OrderEventKind::Filled, fills, reason)
+            }
+            MatchEvent::Rested { order, is_amend, level_lots } => {
+                self.report_level(&order, level_lots);
+                let (kind, fills) = self.finish_taker(is_amend);
+                (order, kind, fills, None)
+            }
+            MatchEvent::Finished { order, is_amend, reason } => {
+                let (kind, fills) = self.finish_taker(is_amend);
+                (order, kind, fills, Some(reason))
+            }
+            MatchEvent::Reduced { order, level_lots, .. } => {
+                self.report_level(&order, level_lots);
+                (order, OrderEventKind::Amended, no_fills, None)
+            }
+            MatchEvent::Detached { order, level_lots } => {
+                return self.report_level(&order, level_lots);
+            }
+            MatchEvent::RemovalDeferred { order, reason, level_lots } => {
+                if !self.insert_closed_order(&order) {
+                    return;
+                }
+                self.report_level(&order, level_lots);
+                (order, OrderEventKind::Closed, no_fills, Some(reason))
+            }
+            MatchEvent::Closed { order, reason, level_lots } => {
+                if self.remove_closed_order(&order) {
+                    return;
+                }
+                self.report_level(&order, level_lots);
+                (order, OrderEventKind::Closed, no_fills, Some(reason))
+            }
+            MatchEvent::ScanFailed { .. } | MatchEvent::Unlocked { .. } => return,
+        };
+        self.events.push(BookEvent::OrderChanged(OrderEvent {
+            account: order.account,
+            order: order
+                .to_view(close_reason.map_or(OrderStatus::Resting, CloseReason::get_status)),
+            log_time: context.template.log_time,
+            kind,
+            filled_lots: fills.lots,
+            filled_quote: fills.quote,
+            close_reason,
+        }));
+    }
+
+    fn assign_order_id(&mut self) -> OrderId {
+        let order_id = self.next_order_id;
+        self.next_order_id.index += 1;
+        order_id
+    }
+
+    fn finish_taker(&mut self, is_amend: bool) -> (OrderEventKind, FillTotal) {
+        let kind = match is_amend {
+            true => OrderEventKind::Amended,
+            false => OrderEventKind::Placed { order_id: self.assign_order_id() },
+        };
+        (kind, std::mem::take(&mut self.taker_fills))
+    }
+
+    fn report_level(&mut self, order: &Order, level_lots: u128) {
+        let NewOrder { market, side, price_ticks, .. } = order.terms;
+        let open_lots = level_lots - self.closed_lots.get(&(market, price_ticks)).unwrap_or(&0);
+        let quantity_lots = u64::try_from(open_lots).unwrap_or(u64::MAX);
+        self.events.push(BookEvent::LevelChanged { market, side, price_ticks, quantity_lots });
+    }
+
+    /// Treats a resting order as already reported closed. Returns `false` if it did so before.
+    pub fn insert_closed_order(&mut self, order: &Order) -> bool {
+        let is_new = self.closed_priorities.insert(order.priority);
+        if is_new {
+            let key = (order.terms.market, order.terms.price_ticks);
+            *self.closed_lots.entry(key).or_default() += u128::from(order.remaining_lots);
+        }
+        is_new
+    }
+
+    /// Returns whether the order was reported closed.
+    fn remove_closed_order(&mut self, order: &Order) -> bool {
+        let is_reported = self.closed_priorities.remove(&order.priority);
+        if is_reported {
+            let key = (order.terms.market, order.terms.price_ticks);
+            let lots = self.closed_lots.get_mut(&key).expect("insert_closed_order added its lots");
+            *lots -= u128::from(order.remaining_lots);
+            if *lots == 0 {
+                self.closed_lots.remove(&key);
+            }
+        }
+        is_reported
+    }
+}

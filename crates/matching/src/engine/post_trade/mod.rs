@@ -1,0 +1,138 @@
+//! The third stage: turns the event stream into receipts, order records, usage and feed events.
+//!
+//! It reads no book, reservation or timer. Only the `Batcher`'s counters affect later actions, as
+//! the sequences in their results and as settlement's capacity.
+
+pub mod batcher;
+mod feed;
+mod usage;
+
+use batcher::Batcher;
+use bexley_ledger::Ledger;
+use bexley_types::{
+    BatchHeader, Fill, MarketId, ReceiptBody, Timestamp,
+    client_protocol::{OrderStatus, OrderView},
+};
+pub use feed::Feed;
+pub use usage::PayloadUsage;
+
+use crate::{
+    book::{MatchEvent, Order},
+    collections::RetentionLog,
+};
+
+/// What consecutive events have in common.
+pub struct EventContext<'a> {
+    pub ledger: &'a Ledger,
+    pub template: &'a BatchHeader,
+    /// The `expires_at` of the request that caused the events, or 0.
+    pub request_expires_at: Timestamp,
+}
+
+#[derive(Clone)]
+pub struct PostTrade {
+    pub batcher: Batcher,
+    /// The last `OrderView` of closed and rejected orders, by account and client order ID.
+    pub closed_orders: RetentionLog,
+    /// `None` while recording is off.
+    pub feed: Option<Feed>,
+    pub block_fill_count: u64,
+    /// Empty between payloads.
+    pub usage: PayloadUsage,
+}
+
+impl PostTrade {
+    pub fn new(ledger: &Ledger) -> Self {
+        Self {
+            batcher: Batcher::new(ledger),
+            closed_orders: RetentionLog::default(),
+            feed: None,
+            block_fill_count: 0,
+            usage: PayloadUsage::default(),
+        }
+    }
+
+    #[inline]
+    pub fn apply_event(&mut self, context: &EventContext<'_>, event: &MatchEvent) {
+        let (mut fill_sequence, mut is_repeat) = (0, false);
+        match event {
+            MatchEvent::Rejected { order, is_duplicate, .. } => {
+                is_repeat = *is_duplicate
+                    || !self.record_closed_order(context, order, OrderStatus::Rejected);
+            }
+            MatchEvent::Filled { order, fill, .. } => {
+                fill_sequence = self.record_fill(context, order.terms.market, fill);
+                if order.remaining_lots == 0 {
+                    self.record_closed_order(context, order, OrderStatus::Filled);
+                }
+            }
+            MatchEvent::Finished { order, reason, .. }
+            | MatchEvent::Closed { order, reason, .. } => {
+                self.record_closed_order(context, order, reason.get_status());
+            }
+            &MatchEvent::ScanFailed { account, visit_count } => {
+                self.usage.record_failed_scan(account, visit_count);
+            }
+            &MatchEvent::Unlocked { account, asset, atoms } => {
+                let batch_rules = (context.template, context.ledger.get_rules_version());
+                self.batcher
+                    .append_unlock(batch_rules, ReceiptBody::Unlock { account, asset, atoms });
+            }
+            MatchEvent::Rested { .. }
+            | MatchEvent::Reduced { .. }
+            | MatchEvent::Detached { .. }
+            | MatchEvent::RemovalDeferred { .. } => {}
+        }
+        if let Some(feed) = &mut self.feed {
+            feed.apply_event(context, event, fill_sequence, is_repeat);
+        }
+    }
+
+    /// Returns the fill's sequence.
+    fn record_fill(&mut self, context: &EventContext<'_>, market: MarketId, fill: &Fill) -> u64 {
+        let EventContext { ledger, template, .. } = *context;
+        let listing = &ledger.get_markets()[usize::from(market.0)];
+        let fee_rates = ledger.get_fee_tiers().select_fill_rates(listing.fee_rates, fill);
+        self.block_fill_count += 1;
+        self.usage.record_fill(ledger, listing, fee_rates, fill);
+        self.batcher.append_fill((template, ledger.get_rules_version()), market, fee_rates, *fill)
+    }
+
+    /// Returns `false` if the record keeps an earlier order with the same key instead.
+    fn record_closed_order(
+        &mut self,
+        context: &EventContext<'_>,
+        order: &Order,
+        status: OrderStatus,
+    ) -> bool {
+        // The record outlives the results of the requests that placed and closed the order.
+        let expires_at = order.request_expires_at.max(context.request_expires_at);
+        let retention_us = context.ledger.get_parameters().result_retention_us;
+        let retain_until = expires_at.max(context.template.log_time).add_us(retention_us);
+        let (key, view) = ((order.account, order.terms.client_order_id.0), order.to_view(status));
+        let original = self.find_original_order(context, order, &view);
+        self.closed_orders.insert_value(key, retain_until, original.as_ref().unwrap_or(&view));
+        original.is_none()
+    }
+
+    /// Returns the retained order that `closed` must not replace. A lookup by client order ID is
+    /// how a client recovers a lost ack, so a repeat that did nothing must not hide the original.
+    fn find_original_order(
+        &self,
+        context: &EventContext<'_>,
+        order: &Order,
+        closed: &OrderView,
+    ) -> Option<OrderView> {
+        let is_rejected = closed.status == OrderStatus::Rejected;
+        let is_unfilled_taker = !order.can_rest() && closed.filled_lots == 0;
+        if !(is_rejected || is_unfilled_taker)
+            || !context.ledger.get_protocol_config().keeps_original_closed_order
+        {
+            return None;
+        }
+        let key = (order.account, order.terms.client_order_id.0);
+        let earlier: OrderView = self.closed_orders.find_value(key, context.template.log_time)?;
+        (earlier.filled_lots > 0 || (is_rejected && earlier.status != OrderStatus::Rejected))
+            .then_some(earlier)
+    }
+}

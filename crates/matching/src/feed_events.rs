@@ -1,0 +1,126 @@
+//! What the engine reports to market data feeds and order histories.
+//!
+//! Every engine that executes a block reports the same events, whichever snapshot it started from.
+
+use bexley_types::{
+    AccountId, ActionError, BlockHeight, BookGeneration, Fill, FillId, MarketId, Side, Timestamp,
+    client_protocol::{OrderStatus, OrderView},
+};
+
+/// One change to the books. An order leaves them in the block from which it can no longer match,
+/// even if the engine defers its removal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BookEvent {
+    /// `quantity_lots` is the level's new total; 0 removes the level.
+    LevelChanged {
+        market: MarketId,
+        side: Side,
+        price_ticks: u64,
+        quantity_lots: u64,
+    },
+    OrderChanged(OrderEvent),
+    /// It precedes the `OrderChanged` of its maker and of its taker.
+    Filled {
+        fill_id: FillId,
+        fill: Fill,
+    },
+}
+
+/// Identifies one executed `Place` action, and orders them as the log does.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct OrderId {
+    pub book_generation: BookGeneration,
+    pub log_height: BlockHeight,
+    /// The number of the block's earlier `Place` actions, rejected ones included.
+    pub index: u32,
+}
+
+/// What one action or timer did to one order.
+///
+/// An event without an `order_id` belongs to the account's open order with that `client_order_id`.
+/// Each order has exactly one event with a `close_reason`, which precedes any reuse of that ID.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct OrderEvent {
+    pub account: AccountId,
+    /// The state after the event.
+    pub order: OrderView,
+    pub log_time: Timestamp,
+    pub kind: OrderEventKind,
+    /// What this event filled.
+    pub filled_lots: u64,
+    /// The value of `filled_lots` in atoms of the quote asset, before fees.
+    pub filled_quote: u128,
+    /// `None` while the order rests.
+    pub close_reason: Option<CloseReason>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OrderEventKind {
+    /// The order was accepted and matched.
+    Placed { order_id: OrderId },
+    /// With `is_repeat`, `get_order` still returns an earlier order with the same `client_order_id`.
+    Rejected { order_id: OrderId, error: ActionError, is_repeat: bool },
+    /// The order got a new price or quantity, and was matched if it lost its priority.
+    Amended,
+    /// The order was the maker of one fill.
+    Filled,
+    /// The resting order closed without a fill.
+    Closed,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum CloseReason {
+    Filled,
+    /// A `Cancel`, a `CancelAll`, or an `AmendTotal` that left no remainder.
+    UserCancel,
+    SelfTrade,
+    ScheduledCancel,
+    /// Its `expires_at` passed.
+    Expired,
+    /// Its account's `lock_deadline` came too near.
+    LockExpired,
+    /// Its market was halted or delisted.
+    Halted,
+    IocRemainder,
+    /// It reached the limit on one block's fills or removals, and lost its remainder.
+    SweepLimit,
+    Rejected,
+}
+
+impl OrderEvent {
+    /// Returns whether this is a rejection that left an earlier order with its ID in place.
+    pub fn is_rejected_repeat(&self) -> bool {
+        matches!(self.kind, OrderEventKind::Rejected { is_repeat: true, .. })
+    }
+}
+
+impl CloseReason {
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Filled => "filled",
+            Self::UserCancel => "user_cancel",
+            Self::SelfTrade => "self_trade",
+            Self::ScheduledCancel => "scheduled_cancel",
+            Self::Expired => "expired",
+            Self::LockExpired => "lock_expired",
+            Self::Halted => "halted",
+            Self::IocRemainder => "ioc_remainder",
+            Self::SweepLimit => "sweep_limit",
+            Self::Rejected => "rejected",
+        }
+    }
+
+    pub fn get_status(self) -> OrderStatus {
+        match self {
+            Self::Filled => OrderStatus::Filled,
+            Self::Expired | Self::LockExpired => OrderStatus::Expired,
+            Self::Rejected => OrderStatus::Rejected,
+            Self::UserCancel
+            | Self::SelfTrade
+            | Self::ScheduledCancel
+            | Self::Halted
+            | Self::IocRemainder
+            | Self::SweepLimit => OrderStatus::Cancelled,
+        }
+    }
+}

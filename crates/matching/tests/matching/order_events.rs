@@ -1,0 +1,206 @@
+//! The events suffice to follow every order and every price level.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bexley_matching::{BookEvent, CloseReason, OrderEvent, OrderEventKind, OrderId};
+use bexley_types::{client_protocol::*, *};
+
+use crate::{
+    golden::{ACCOUNT_COUNT, MARKET_COUNT, Profile, Traffic},
+    harness::*,
+    speculation::assert_reverts_change_nothing,
+};
+
+type OrderKey = (AccountId, ClientOrderId);
+
+/// A consumer that reads only events.
+#[derive(Default)]
+struct Subscriber {
+    orders: BTreeMap<OrderKey, OrderView>,
+    levels: BTreeMap<(MarketId, Side, u64), u64>,
+    /// The lots and quote atoms of the fills that no `OrderChanged` has reported yet.
+    unreported_fills: BTreeMap<OrderKey, (u64, u128)>,
+    last_order_id: Option<OrderId>,
+    close_reasons: BTreeSet<CloseReason>,
+}
+
+impl Subscriber {
+    fn apply_event(&mut self, event: &BookEvent) {
+        match *event {
+            BookEvent::LevelChanged { market, side, price_ticks, quantity_lots: 0 } => {
+                self.levels.remove(&(market, side, price_ticks)).unwrap();
+            }
+            BookEvent::LevelChanged { market, side, price_ticks, quantity_lots } => {
+                self.levels.insert((market, side, price_ticks), quantity_lots);
+            }
+            BookEvent::Filled { fill, .. } => {
+                let maker = (fill.maker_account, fill.maker_client_order_id);
+                for key in [maker, (fill.taker_account, fill.taker_client_order_id)] {
+                    let (lots, quote) = self.unreported_fills.entry(key).or_default();
+                    *lots += fill.quantity_lots;
+                    *quote += u128::from(fill.quantity_lots * fill.price_ticks);
+                }
+            }
+            BookEvent::OrderChanged(event) => self.apply_order_event(event),
+        }
+    }
+
+    fn apply_order_event(&mut self, event: OrderEvent) {
+        let key = (event.account, event.order.order.client_order_id);
+        self.close_reasons.extend(event.close_reason);
+        if let OrderEventKind::Placed { order_id } | OrderEventKind::Rejected { order_id, .. } =
+            event.kind
+        {
+            assert!(self.last_order_id.replace(order_id) < Some(order_id), "{event:?}");
+        }
+        if event.close_reason == Some(CloseReason::Rejected) {
+            return assert!(event.is_rejected_repeat() || !self.orders.contains_key(&key));
+        }
+        let previous = self.orders.remove(&key);
+        let is_placed = matches!(event.kind, OrderEventKind::Placed { .. });
+        assert_eq!(previous.is_none(), is_placed, "{event:?}");
+        let fills = self.unreported_fills.remove(&key).unwrap_or_default();
+        assert_eq!((event.filled_lots, event.filled_quote), fills);
+        assert_eq!(previous.map_or(0, |it| it.filled_lots) + fills.0, event.order.filled_lots);
+        if event.close_reason.is_none() {
+            self.orders.insert(key, event.order);
+        }
+    }
+
+    fn assert_equals_queries(&self, exchange: &Exchange) {
+        let (mut orders, mut levels) = (BTreeMap::new(), BTreeMap::new());
+        for account in (0..ACCOUNT_COUNT as u32).map(AccountId) {
+            let views = exchange.engine.get_trading_account(account).unwrap().open_orders;
+            orders.extend(views.iter().map(|view| ((account, view.order.client_order_id), *view)));
+        }
+        for market in (0..MARKET_COUNT as u16).map(MarketId) {
+            let book = exchange.engine.get_order_book(market, usize::MAX).unwrap();
+            for (side, views) in [(Side::Buy, book.bids), (Side::Sell, book.asks)] {
+                levels.extend(
+                    views.iter().map(|it| ((market, side, it.price_ticks), it.quantity_lots)),
+                );
+            }
+        }
+        let mut order_totals = BTreeMap::new();
+        for OrderView { order, resting_lots, .. } in orders.values() {
+            *order_totals.entry((order.market, order.side, order.price_ticks)).or_default() +=
+                resting_lots;
+        }
+        assert_eq!(levels, order_totals);
+        assert_eq!(self.levels, levels);
+        assert!(self.orders == orders && self.unreported_fills.is_empty());
+    }
+}
+
+fn follow_traffic(profile: Profile, seeds: std::ops::Range<u64>) -> BTreeSet<CloseReason> {
+    let mut close_reasons = BTreeSet::new();
+    for seed in seeds {
+        let rules_version = RulesVersion(1 + seed as u16 % RulesVersion::NEWEST.0);
+        let mut traffic = Traffic::new(rules_version, profile, seed);
+        let (initial_engine, mut subscriber) =
+            (traffic.exchange.engine.clone(), Subscriber::default());
+        for _ in 0..100 {
+            traffic.execute_block();
+            let events = &traffic.exchange.get_last_result().events;
+            events.iter().for_each(|event| subscriber.apply_event(event));
+            subscriber.assert_equals_queries(&traffic.exchange);
+            if seed / 4 % 2 == 1 {
+                traffic.exchange.restart_engine();
+            }
+        }
+        // It also compares the events with those of an engine that never restarted.
+        assert_reverts_change_nothing(initial_engine, &traffic.exchange, 2);
+        close_reasons.extend(subscriber.close_reasons);
+    }
+    close_reasons
+}
+
+#[test]
+fn events_equal_queries_after_restores_and_reverts() {
+    let close_reasons = follow_traffic(Profile::Shallow, 0..40);
+    // All but `SweepLimit`.
+    assert_eq!(close_reasons.len(), 9, "{close_reasons:?}");
+}
+
+#[test]
+fn events_equal_queries_while_removals_are_deferred() {
+    let close_reasons = follow_traffic(Profile::Deep, 0..12);
+    assert_eq!(close_reasons.len(), 9, "{close_reasons:?}");
+}
+
+/// Returns the reason and the time of each order that the last block closed.
+pub fn list_closes(exchange: &Exchange) -> Vec<(CloseReason, Timestamp)> {
+    let events = exchange.get_last_result().events.iter();
+    let closes = events.filter_map(|event| match event {
+        BookEvent::OrderChanged(event) => Some((event.close_reason?, event.log_time)),
+        _ => None,
+    });
+    closes.collect()
+}
+
+#[test]
+fn mass_close_reports_its_reason_and_leaves_the_depth_at_once() {
+    use CloseReason::*;
+    const ORDER_COUNT: u64 = 9_000;
+    for rules_version in (1..=RulesVersion::NEWEST.0).map(RulesVersion) {
+        for reason in [UserCancel, ScheduledCancel, Expired, LockExpired, Halted] {
+            let mut exchange = Exchange::with_config(|config| config.rules_version = rules_version);
+            let expires_at = exchange.get_log_time().add_us(SECOND_US);
+            let time_in_force = match reason {
+                Expired => TimeInForce::GoodTillTime { expires_at },
+                _ => TimeInForce::Gtc,
+            };
+            let create_order =
+                |id| set_time_in_force(time_in_force, create_bid(id, 10 + id % 3, 1));
+            exchange.submit_actions(ALICE, (0..ORDER_COUNT).map(create_order));
+            match reason {
+                UserCancel => _ = exchange.submit_action(ALICE, Action::CancelAll { market: None }),
+                ScheduledCancel => {
+                    let trigger_at = Some(expires_at);
+                    exchange
+                        .submit_action(ALICE, Action::ScheduleCancelAll { trigger_at })
+                        .unwrap();
+                    exchange.execute_block(SECOND_US, Vec::new());
+                }
+                Expired => _ = exchange.execute_block(SECOND_US, Vec::new()),
+                LockExpired => _ = exchange.advance_settlement(86_400 * SECOND_US, &[], 0),
+                _ => exchange.commit_proposal(GovernanceOperation::SetMarketStatus {
+                    market: MARKET,
+                    status: MarketStatus::Halted,
+                }),
+            }
+            let expected = vec![(reason, exchange.get_log_time()); ORDER_COUNT as usize];
+            assert!(list_closes(&exchange) == expected, "{reason:?}, {rules_version:?}");
+            exchange.restart_engine();
+            while exchange.engine.get_next_due_time().is_some() {
+                assert_eq!(exchange.list_levels(Side::Buy), []);
+                assert_eq!(exchange.get_order_status(ALICE, 0), Some(reason.get_status()));
+                assert_eq!(exchange.execute_block(1, Vec::new()).events, []);
+            }
+            assert_eq!(exchange.get_claims(ALICE, QUOTE), (0, 0));
+        }
+    }
+}
+
+#[test]
+fn each_order_reports_why_it_closed() {
+    use {CloseReason::*, SelfTradeMode::*};
+    let ioc = set_time_in_force(TimeInForce::Ioc, create_bid(2, 100, 9));
+    let create_self_trade = |self_trade_mode| NewOrder { self_trade_mode, ..create_bid(2, 100, 5) };
+    for (account, action, expected) in [
+        (BOB, create_bid(2, 100, 5).to_action(), vec![Filled, Filled]),
+        (BOB, ioc.to_action(), vec![Filled, IocRemainder]),
+        (BOB, create_bid(2, 0, 5).to_action(), vec![Rejected]),
+        (ALICE, create_ask(1, 100, 5).to_action(), vec![Rejected]),
+        (ALICE, create_cancel(1), vec![UserCancel]),
+        (ALICE, create_amend(1, 101, 9), vec![]),
+        (ALICE, create_self_trade(CancelMaker).to_action(), vec![SelfTrade]),
+        (ALICE, create_self_trade(CancelBoth).to_action(), vec![SelfTrade, SelfTrade]),
+    ] {
+        let mut exchange = Exchange::new();
+        exchange.enter_order(ALICE, create_ask(1, 100, 5));
+        _ = exchange.submit_action(account, action);
+        let reasons: Vec<_> = list_closes(&exchange).iter().map(|close| close.0).collect();
+        assert_eq!(reasons, expected, "{action:?}");
+    }
+}
