@@ -1,8 +1,36 @@
-# A gateway whose clock is fast refuses books and orders (open)
+# A gateway whose clock was fast refused books and orders
 
-- **Found by:** the design of [the staleness check](stale-data.md), and a model's review of the stated limits.
-- **Symptom:** With its clock 10 s fast, a current gateway reports both chains stale, and serves no book. It gives no wrong answer.
-- **Cause:** A block that is over 5 s older than the local clock counts as evidence of a lag, and a fast clock gives the same difference.
-- **Why it is open:** No fix was built. Ignoring the clock would let a gateway that advances far behind the chain serve old data as current.
-  Telling the two apart needs a round trip to f + 1 members for their heights.
-- **Test:** The script of this name is an expected failure.
+## Problem
+
+With its clock 10 s fast, a current gateway reported both chains stale, and served no book. If it started with that clock, it never became
+ready. [The staleness check](stale-data.md) counts a block that is over 5 s older than the local clock as evidence of a lag, and a fast
+clock gives the same difference. A reproduction script with `libfaketime` showed it.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Ignore the clock once blocks arrive | A gateway that advances a minute behind the chain would serve old data as current. Not built. |
+| Ask the members for their clocks | It needs a new peer message, which released nodes count as malformed, and it misses a chain whose timestamps lag those clocks. Not built. |
+| Require f + 1 recent answers at the gateway's height | A follower asks about five members a second, so it cannot keep 334 answers recent. Not built. |
+| Take a member's tip as the time of the request | Every member of a halted chain names an old tip, which would pass for a fast clock. Rejected on paper. |
+| **Compare the time of the request with the first block above that tip** | Chosen. It measures the clock and not one moment's lag, so the answers need not be recent. A halted chain has no such block. |
+
+## Design
+
+While its commits continue and look over 4 s old, a follower asks members for their tips, with the existing request. Each answer gives one
+sample once a higher block commits. A follower that is really behind gets samples near 0, because that block's timestamp is near the time of
+its request. The lead is the greatest that f + 1 members support, so false members can neither cause nor prevent it. A block that looks
+newer than the lead allows shows a corrected clock, and discards all samples.
+
+The lead is limited to an hour. Without a limit, f + 1 retired validators could present their last epoch as current to a node that reaches
+nobody else, which otherwise takes a quorum of their keys.
+
+## Limits
+
+- The lead includes the chain's finality latency, so that much real lag goes uncounted on such a node.
+- At five requests a second, 334 of 1,000 validators take over a minute to answer. That was computed, not measured.
+
+## Tests
+
+Simulator `a_follower_that_starts_with_a_fast_clock_becomes_ready`, the unit tests of `ClockLead`, and the script of this name.

@@ -208,8 +208,10 @@ impl SharedStatus {
 
     pub fn get_staleness(&self) -> Staleness {
         let report = self.0.lock();
-        let log_time = report.status.log_position.map(|position| position.log_time);
-        let block_time = report.status.settlement.timestamp;
+        // The blocks' times as this node's clock would show them.
+        let Readiness { settlement_clock_lead_us, log_clock_lead_us, .. } = report.readiness;
+        let log_time = report.status.log_position.map(|it| it.log_time.add_us(log_clock_lead_us));
+        let block_time = report.status.settlement.timestamp.add_us(settlement_clock_lead_us);
         // A node that reaches no validator cannot relay a transaction.
         let is_settlement_stale = report.direct_settlement.is_stale(block_time);
         Staleness {

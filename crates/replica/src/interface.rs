@@ -188,6 +188,10 @@ pub struct Readiness {
     pub is_log_ready: bool,
     /// The last settlement block came from a matcher, so the validators may be unreachable.
     pub is_settlement_indirect: bool,
+    /// How far this node's clock is ahead of the settlement chain, as f + 1 validators have confirmed.
+    pub settlement_clock_lead_us: u64,
+    /// The same for the order log and the matchers.
+    pub log_clock_lead_us: u64,
 }
 
 impl From<NodeStatus> for Readiness {
@@ -195,7 +199,7 @@ impl From<NodeStatus> for Readiness {
         Self {
             is_settlement_ready: status.is_ready,
             is_log_ready: status.is_ready,
-            is_settlement_indirect: false,
+            ..Self::default()
         }
     }
 }

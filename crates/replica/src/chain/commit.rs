@@ -109,7 +109,10 @@ impl<A: Application> Chain<A> {
         let payload_bytes: usize = finalized.payloads.iter().map(Payload::count_bytes).sum();
         self.checkpoints.add_payload_bytes(payload_bytes as u64);
         self.capture_due_checkpoint(context, application, source);
-        let lag_us = context.latest_wall_time.get_us_since(header.timestamp);
+        if source == CommitSource::Network {
+            self.synchronizer.record_commit(context, &self.state);
+        }
+        let lag_us = self.synchronizer.compute_block_age_us(context, &self.state);
         if source == CommitSource::Network
             && self.state.lifecycle == Lifecycle::CatchingUp
             && self.backlog.get_final_height().0 <= header.height.0 + 1

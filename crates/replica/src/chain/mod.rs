@@ -434,6 +434,11 @@ impl<A: Application> Chain<A> {
         self.synchronizer.get_contact_time()
     }
 
+    /// See `ClockLead::get_lead_us`.
+    pub fn get_clock_lead_us(&self) -> u64 {
+        self.synchronizer.get_clock_lead_us()
+    }
+
     /// See `History::set_holders`.
     pub fn set_holders(&mut self, holders: Holders) {
         self.history.set_holders(holders);

@@ -314,6 +314,8 @@ impl RoleLogic for Matcher {
             is_log_ready: order_log.check_readable(books, BlockHeight(0)).is_ok()
                 || self.get_status().is_ready,
             is_settlement_indirect: settlement.is_tip_from_fallback(),
+            settlement_clock_lead_us: settlement.get_clock_lead_us(),
+            log_clock_lead_us: order_log.get_clock_lead_us(),
         }
     }
 

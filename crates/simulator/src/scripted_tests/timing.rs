@@ -7,7 +7,7 @@ use bexley_types::{
     AccountId, Action, MarketId, SECOND_US, Side, Tier, client_protocol::Query, compute_fault_limit,
 };
 
-use super::{STEP_US, run_script, run_sized_script};
+use super::{ARCHIVE, STEP_US, run_script, run_sized_script};
 use crate::{cluster::NodeId, faults::Condition, simulation::Simulation};
 
 const HOUR_US: u64 = 3_600 * SECOND_US;
@@ -329,4 +329,22 @@ fn a_pause_that_is_extended_keeps_the_order_of_link_changes() {
         simulation.advance_time(4 * SECOND_US);
         simulation.assert_trades_settle(5 * SECOND_US);
     });
+}
+
+/// The archive follows both chains without voting, as a gateway does.
+#[test]
+fn a_follower_that_starts_with_a_fast_clock_becomes_ready() {
+    for lead_us in [10 * SECOND_US, 600 * SECOND_US] {
+        run_script(false, |simulation| {
+            simulation.advance_time(2 * SECOND_US);
+            simulation.nodes[ARCHIVE].clock_skew_us = lead_us as i64;
+            simulation.restart_nodes(&[ARCHIVE]);
+            simulation.advance_time(8 * SECOND_US);
+            let readiness = simulation.get_process(ARCHIVE).replica.get_readiness();
+            assert!(readiness.is_settlement_ready && readiness.is_log_ready, "{readiness:?}");
+            for measured_us in [readiness.settlement_clock_lead_us, readiness.log_clock_lead_us] {
+                assert!(measured_us.abs_diff(lead_us) < 2 * SECOND_US, "{readiness:?}");
+            }
+        });
+    }
 }

@@ -167,6 +167,10 @@ impl CatchUp {
         self.contact_time = request_times.min().filter(|_| self.responders.len() == count);
     }
 
+    pub fn get_answered_request_time(&self) -> MonotonicTime {
+        self.requests.get_answered_request_time()
+    }
+
     fn has_recent_tip(&self, now: MonotonicTime) -> bool {
         self.tip_received_at.is_some_and(|it| now.get_us_since(it) <= MAX_COMMIT_AGE_US)
     }

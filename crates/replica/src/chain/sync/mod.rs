@@ -3,6 +3,7 @@
 
 mod catch_up;
 mod chunk_spool;
+mod clock_lead;
 mod download;
 mod policy;
 mod subscription;
@@ -12,7 +13,7 @@ use std::marker::PhantomData;
 
 use bexley_types::{
     Block, BlockHeader, BlockHeight, BookGeneration, Checkpoint, Epoch, MonotonicTime, NodeKey,
-    SECOND_US, SnapshotId, Tier,
+    SECOND_US, SnapshotId, Tier, Timestamp,
 };
 use rand::Rng;
 
@@ -20,6 +21,7 @@ use rand::Rng;
 pub(super) use self::chunk_spool::ChunkSpool;
 use self::{
     catch_up::{CatchUp, TIP_REQUEST_HEIGHT},
+    clock_lead::ClockLead,
     policy::{STALL_TIMEOUT_US, SyncPolicy},
     subscription::Subscription,
     verification::{BlockOrigin, verify_announcement, verify_history},
@@ -39,6 +41,8 @@ use crate::{JobPriority, ProvenBlock, Role, budget::Budget, context::Context};
 
 /// A node whose newest block is this much older than a final block, or than its clock, is syncing.
 pub(super) const MAX_READY_LAG_US: u64 = 5 * SECOND_US;
+/// A follower whose new blocks look this old measures its clock, before they count as stale.
+const MAX_UNEXPLAINED_AGE_US: u64 = MAX_READY_LAG_US - SECOND_US;
 const MAX_ANNOUNCEMENTS_IN_FLIGHT: usize = 64;
 /// Announcements further ahead than this are left to history requests.
 const MAX_ANNOUNCEMENT_DISTANCE: u64 = 128;
@@ -55,6 +59,7 @@ pub(super) enum SyncEvent<P> {
 
 pub(super) struct Synchronizer<A> {
     catch_up: CatchUp,
+    clock_lead: ClockLead,
     subscription: Subscription,
     download: Option<Download>,
     /// The highest tip that a peer has shown and that the application trusted.
@@ -72,6 +77,7 @@ impl<A: Application> Synchronizer<A> {
     pub fn new() -> Self {
         Self {
             catch_up: CatchUp::new(),
+            clock_lead: ClockLead::default(),
             subscription: Subscription::default(),
             download: None,
             peer_tip: None,
@@ -156,6 +162,37 @@ impl<A: Application> Synchronizer<A> {
     pub fn poll_subscription(&mut self, context: &mut Context<'_>, state: &ChainState) {
         if self.subscription.poll::<A>(context, &state.sync_peers, self.subscribes_to_payloads) {
             self.catch_up.record_silent_publisher();
+        }
+    }
+
+    /// See `ClockLead::get_lead_us`.
+    pub fn get_clock_lead_us(&self) -> u64 {
+        self.clock_lead.get_lead_us()
+    }
+
+    /// Returns the age of the committed block, without the confirmed lead of the local clock.
+    pub fn compute_block_age_us(&self, context: &Context<'_>, state: &ChainState) -> u64 {
+        let timestamp = state.get_header().timestamp.add_us(self.get_clock_lead_us());
+        context.latest_wall_time.get_us_since(timestamp)
+    }
+
+    /// The committed block of `state` has just come from the network.
+    pub fn record_commit(&mut self, context: &Context<'_>, state: &ChainState) {
+        let block = (state.get_height(), state.get_header().timestamp);
+        self.clock_lead.record_commit(&state.sync_peers, block, context.latest_wall_time);
+    }
+
+    /// Asks the members for their tips while a follower's commits continue and look old.
+    pub fn poll_clock_lead(
+        &mut self,
+        context: &mut Context<'_>,
+        state: &ChainState,
+        final_height: BlockHeight,
+    ) {
+        if self.compute_block_age_us(context, state) > MAX_UNEXPLAINED_AGE_US
+            && !self.catch_up.is_stalled(context, state, final_height)
+        {
+            self.catch_up.request_history::<A>(context, state, TIP_REQUEST_HEIGHT, false);
         }
     }
 
@@ -277,6 +314,11 @@ impl<A: Application> Synchronizer<A> {
             return;
         }
         let ReceivedHistory { from_height, encoded_blocks, tip } = &mut history;
+        if let Some(tip) = tip.as_ref().filter(|_| state.sync_peers.contains(&sender)) {
+            let elapsed_us = context.now.get_us_since(self.catch_up.get_answered_request_time());
+            let requested_at = Timestamp(context.latest_wall_time.0.saturating_sub(elapsed_us));
+            self.clock_lead.record_tip(sender, tip.block.get_header().height, requested_at);
+        }
         let height = state.get_height();
         tip.take_if(|tip| tip.block.get_header().height <= height && state.is_intact());
         if self.find_stalled_download_height() == Some(*from_height) {
