@@ -37,3 +37,5 @@ Admission's window for large removals, its set of large accounts, and the inspec
 
 Rules version 1 still removes at once, so it is the reference: 288,000 random actions give the same results and open orders under both
 versions, and the same state after a restore or a reverted block. [Flood latency](flood-latency.md) has the measurements.
+
+Closed orders that await removal [no longer count in the depth or the feeds](deferred-closes.md).

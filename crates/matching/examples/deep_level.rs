@@ -1,5 +1,5 @@
 //! Times the engine with 10,000 to 1,000,000 orders at one price: placing them, cancelling half
-//! from the middle, and expiring the rest at one instant.
+//! from the middle, and expiring the rest at one instant, with a read of the depth meanwhile.
 
 use std::time::{Duration, Instant};
 
@@ -69,7 +69,7 @@ fn print_durations(phase: &str, durations: impl Iterator<Item = Duration>) {
     durations.sort_unstable();
     let (count, median, max) =
         (durations.len(), durations[durations.len() / 2], durations[durations.len() - 1]);
-    println!("  {phase}: {count} blocks, median {median:.2?}, max {max:.2?}");
+    println!("  {phase}: {count} samples, median {median:.2?}, max {max:.2?}");
 }
 
 fn main() {
@@ -103,6 +103,14 @@ fn main() {
             ids.chunks(ACTIONS_PER_BLOCK).map(|ids| driver.execute_block(ids, create_cancel)),
         );
         driver.header.timestamp = expires_at.add_us(1);
+        driver.execute_block(&[], create_cancel);
+        let time_read = |_| {
+            let started_at = Instant::now();
+            let book = driver.engine.get_order_book(MARKET, 20).expect("the market is listed");
+            assert!(book.bids.is_empty());
+            started_at.elapsed()
+        };
+        print_durations("read", (0..5).map(time_read));
         print_durations(
             "expire",
             std::iter::from_fn(|| {

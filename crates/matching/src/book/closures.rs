@@ -142,6 +142,10 @@ impl OrderBooks {
         self.closures.get(&key).map_or(0, |closure| closure.order_count)
     }
 
+    pub(crate) fn has_closed_orders(&self, market: MarketId) -> bool {
+        self.closures.keys().any(|key| key.1 == market)
+    }
+
     /// Returns an account with a closed order.
     pub(crate) fn find_closed_account(&self) -> Option<AccountId> {
         self.closures.first_key_value().map(|((account, _), _)| *account)

@@ -31,7 +31,11 @@ impl MatchingEngine {
 
     /// `false` implies that every resting order can match.
     pub(super) fn has_deferred_work(&self) -> bool {
-        self.find_due_work().is_some() || self.books.find_closed_account().is_some()
+        self.has_due_work() || self.books.find_closed_account().is_some()
+    }
+
+    pub(super) fn has_due_work(&self) -> bool {
+        self.find_due_work().is_some()
     }
 
     fn find_due_work(&self) -> Option<DueWork> {

@@ -93,8 +93,10 @@ impl MatchingEngine {
         max_level_count: usize,
     ) -> Option<OrderBookView> {
         self.risk.find_market(market).ok()?;
+        // Only a book that may hold closed orders is read order by order.
+        let may_hold_closed_orders = self.has_due_work() || self.books.has_closed_orders(market);
         let is_open = |order: &_| self.find_close_reason(order).is_none();
-        let list_levels = |side| match self.has_deferred_work() {
+        let list_levels = |side| match may_hold_closed_orders {
             true => {
                 self.books.iter_open_levels((market, side), is_open).take(max_level_count).collect()
             }
