@@ -95,7 +95,7 @@ impl Scenario {
             healing_at_us: random.draw_duration(6_000..16_000),
             mean_fault_gap_us: random.draw_duration(400..3_000),
             faults: random.choose_subset(&Fault::BASIC),
-            behaviors: random.choose_subset(&Behavior::ALL),
+            behaviors: random.choose_subset(&Behavior::BASIC),
             rotation_count: random.choose_weighted(&[(45, 0), (35, 1), (15, 2), (5, 3)]),
             has_prepared_keys: random.draw_bool(30),
             first_rules_version: RulesVersion::NEWEST,
@@ -114,7 +114,10 @@ impl Scenario {
         if has_validator_changes && !options.no_faults && !options.seed.is_multiple_of(7) {
             scenario.validator_rotation_count = random.choose_weighted(&[(6, 1), (3, 2), (1, 4)]);
         }
-        scenario.behaviors.truncate(random.choose_item(&[0, 0, 0, 1, 2, Behavior::ALL.len()]));
+        scenario.behaviors.truncate(random.choose_item(&[0, 0, 0, 1, 2, Behavior::BASIC.len()]));
+        if options.seed % 11 == 5 {
+            scenario.behaviors.push(Behavior::ReorderedRequests);
+        }
         if options.seed % 5 == 4 {
             // These snapshots are small, and only short slices make their scans span several jobs.
             scenario.replica.settlement.snapshot_slice_bytes = 2_048;

@@ -5,13 +5,15 @@
 mod consensus;
 mod forged_parent;
 mod forger;
+mod requests;
 mod synchronization;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use bexley_replica::{ChainMessage, MatcherMessage, PeerMessage};
 use bexley_types::{
-    BlsShare, CertifiedBatch, Digest, NodeKey, Payload, RequestBatch, Tier, encode_value,
+    BlsShare, CertifiedBatch, Digest, NodeKey, Payload, RequestBatch, SignedRequest, Tier,
+    encode_value,
 };
 use bytes::Bytes;
 
@@ -41,10 +43,13 @@ pub(crate) enum Behavior {
     LyingSyncPeer,
     /// Random changes of single bytes.
     CorruptFrames,
+    /// Clients' requests are withheld, and relayed later in any order and more than once.
+    ReorderedRequests,
 }
 
 impl Behavior {
-    pub const ALL: [Self; 12] = [
+    /// A scenario draws among these. Its seed alone selects `ReorderedRequests`.
+    pub const BASIC: [Self; 12] = [
         Self::Twins,
         Self::Equivocation,
         Self::FalseTimestamps,
@@ -66,6 +71,8 @@ pub(crate) struct Adversary {
     pub twin_pairing: u64,
     /// Each forged parent's proposer, and the frame that delivers it.
     forged_parents: BTreeMap<Digest, (NodeId, Bytes)>,
+    /// The requests that Byzantine matchers have received most recently, oldest first.
+    captured_requests: VecDeque<SignedRequest>,
 }
 
 /// The share stays on the curve, or leaves it.
@@ -198,6 +205,10 @@ impl Simulation {
                 *batch = RequestBatch::new(self.random.draw_integer(0..u64::MAX).into(), requests);
                 *previous = is_variant.then(|| Digest(self.random.draw_bytes()));
                 "byzantine.forged_request_batch"
+            }
+            (Behavior::ReorderedRequests, MatcherMessage::Requests { batch, previous }) => {
+                (*batch, *previous) = (self.reorder_requests(batch), None);
+                "byzantine.reordered_requests"
             }
             _ => return None,
         })
