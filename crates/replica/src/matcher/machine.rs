@@ -8,7 +8,7 @@ use bexley_matching::{
 };
 use bexley_types::{
     Block, BlockHeader, BlockHeight, Digest, LogPayload, MonotonicTime, OrderLogBlock, Payload,
-    ReceiptBatch, Request, Timestamp, client_protocol::LogPosition,
+    ReceiptBatch, Request, RulesVersion, Timestamp, client_protocol::LogPosition,
 };
 
 use super::admission::Inspection;
@@ -67,6 +67,7 @@ pub(crate) struct EngineView {
     pub position: LogPosition,
     pub unresolved_receipt_count: u64,
     pub unresolved_batch_count: usize,
+    pub rules_version: RulesVersion,
     pub admission_rule: AdmissionRule,
     pub account_count: u32,
     pub allowances: Option<Arc<AllowanceMultipliers>>,
@@ -89,6 +90,7 @@ impl EngineView {
             position: engine.get_position(),
             unresolved_receipt_count: engine.get_unresolved_receipt_count(),
             unresolved_batch_count: engine.get_unresolved_batches().len(),
+            rules_version: engine.get_ledger().get_rules_version(),
             admission_rule: engine.get_admission_rule(),
             account_count: engine.get_ledger().get_account_count(),
             allowances: engine.get_ledger().get_allowances().cloned(),

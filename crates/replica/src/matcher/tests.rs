@@ -1,12 +1,12 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use bexley_crypto::ValidatorHistory;
-use bexley_ledger::fixtures::{TestChain, TestConfig};
+use bexley_ledger::fixtures::{TestChain, TestConfig, TestGenesis};
 use bexley_matching::{LogBlockResult, MatchingEngine};
 use bexley_types::{
     AccountId, Action, Block, BlockHeader, BookGeneration, ClientOrderId, Digest, Ed25519PublicKey,
     Epoch, LogPayload, MAX_REQUEST_LIFETIME_US, MarketId, NodeKey, Request, RequestBatch,
-    RequestError, SignedRequest, Timestamp,
+    RequestError, RulesVersion, SignedRequest, Timestamp,
     client_protocol::{CallError, Response},
 };
 
@@ -18,7 +18,7 @@ use super::{
 };
 use crate::{
     Caller,
-    chain::Application,
+    chain::{Application, Branch, Build, CompleteBlock, Verdict},
     completion::{Completion, MatcherCompletion},
     tests::{Fixture, START},
 };
@@ -374,4 +374,35 @@ fn a_request_enters_a_batch_only_after_its_predecessors() {
     assert_eq!(submit_requests(&mut ingress, &requests), [4, 5]);
     // The batch with request 3 was abandoned, and may enter the log at any time.
     assert_eq!(submit_requests(&mut ingress, &[(4, &[3])]), [4]);
+}
+
+#[test]
+fn no_block_takes_an_action_of_rules_version_4_before_its_activation() {
+    for (rules_version, expected) in [(RulesVersion::V3, false), (RulesVersion::V4, true)] {
+        let mut fixture = Fixture::new();
+        let (crypto, config) =
+            (fixture.genesis.crypto.clone(), TestConfig { rules_version, ..TestConfig::default() });
+        fixture.genesis = TestGenesis::new(crypto.clone(), config);
+        let validators = Arc::new(ValidatorHistory::new(crypto, &fixture.genesis.header).unwrap());
+        let (anchor, engine) = (create_anchor(&fixture), create_engine(&fixture));
+        let batch = RequestBatch::new(0, vec![sign_request(&fixture, vec![Action::FenceAccount])]);
+        let context = &mut fixture.create_context();
+        let mut books = OrderLogApplication::new(context, &anchor, engine, validators);
+        books.get_request_pool().add_batch(
+            START,
+            BYZANTINE,
+            batch.clone(),
+            None,
+            CheckState::Valid,
+        );
+        let parent = Block::new(anchor.clone(), Vec::new());
+        let branch = Branch { ancestors: Vec::new(), parent: parent.clone() };
+        let proposal = CompleteBlock { block: parent, payloads: vec![LogPayload::Requests(batch)] };
+        let verdict = books.verify_block(context, &branch, &proposal);
+        assert_eq!(matches!(verdict, Verdict::Valid), expected, "{rules_version}");
+        let Build::Finished(built) = books.build_block(context, &branch, anchor, true) else {
+            panic!("no block was built")
+        };
+        assert_eq!(built.payloads == proposal.payloads, expected, "{rules_version}");
+    }
 }

@@ -8,7 +8,8 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use bexley_types::{
     Block, BlockContent, BlockHeader, BlockHeight, LogPayload, MAX_PAYLOADS_PER_BLOCK,
-    OrderLogContent, Payload, SECOND_US, SettlementBlock, Timestamp, View,
+    OrderLogContent, Payload, RequestBatch, RulesVersion, SECOND_US, SettlementBlock, Timestamp,
+    View,
 };
 
 use super::{OrderLogApplication, OrderLogEvent};
@@ -55,6 +56,16 @@ impl OrderLogApplication {
     /// Returns whether this node would vote for no order on the engine's current ledger.
     pub fn is_engine_ledger_stale(&self, context: &Context<'_>) -> bool {
         self.is_ledger_stale(context, self.get_view().position.settlement_height, VOTER_LAG_FACTOR)
+    }
+
+    /// Returns whether `batch` has an action that nodes without the next rules cannot decode. The
+    /// engine's rules are final, so every later block has them too.
+    fn has_inactive_action(&self, batch: &RequestBatch) -> bool {
+        // Released voters accept every action up to version 3, whichever rules are active.
+        let max_version = self.get_view().rules_version.max(RulesVersion::V3);
+        max_version < RulesVersion::NEWEST
+            && (batch.get_requests().iter())
+                .any(|signed| signed.request.get_required_rules_version() > max_version)
     }
 
     /// Returns whether the settlement block after `height` has been final for over `lag_factor` times
@@ -161,7 +172,9 @@ impl OrderLogApplication {
         let member_count = self.committees.values().last().map_or(0, |set| set.get_members().len());
         let requests = self
             .requests
-            .iter_proposable(included, member_count, |batch| is_stale && has_orders(batch))
+            .iter_proposable(included, member_count, |batch| {
+                (is_stale && has_orders(batch)) || self.has_inactive_action(batch)
+            })
             .cloned()
             .map(LogPayload::Requests);
         let (mut byte_count, mut action_count) = (0, 0);
@@ -221,7 +234,9 @@ impl OrderLogApplication {
             };
             match self.requests.require_check(context.now, batch) {
                 CheckState::Invalid => return Verdict::Invalid("a request is invalid".into()),
-                state => is_pending |= state != CheckState::Valid,
+                state => {
+                    is_pending |= state != CheckState::Valid || self.has_inactive_action(batch)
+                }
             }
         }
         match self.verify_settlement_payloads(
