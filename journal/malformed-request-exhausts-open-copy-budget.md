@@ -9,3 +9,5 @@
   `one_account_cannot_use_up_the_limit_on_open_copies` is an expected failure. A limit for each account was not built: alone it does not bound the disk's growth,
   and as a part of the 64 it slows an honest account, while a few accounts still use up the whole.
 - **Test:** Cli `only_valid_requests_count_toward_the_limit_on_open_copies`.
+
+Later fixed: a second budget of 64 actions a second serves only accounts below 8 a second, so the total stays bounded and one account blocks no other. A session's cancel needs no marker.

@@ -3,7 +3,7 @@
 //! Costs are estimates in nanoseconds, from a frame's content, so that they are deterministic and a
 //! slow machine does not turn against its honest peers.
 
-use bexley_types::{LogPayload, NodeKey, ReceiptBatch, RequestBatch, decode_value};
+use bexley_types::{LogPayload, NodeKey, ReceiptBatch, decode_value};
 
 use crate::{ChainMessage, MatcherMessage, PeerMessage, budget::Budget, context::Context};
 
@@ -58,12 +58,12 @@ fn count_items(message: &PeerMessage) -> usize {
     match message {
         PeerMessage::Settlement(message) => count_chain_items(message, count_receipts),
         PeerMessage::OrderLog(message) => count_chain_items(message, |payload| match payload {
-            LogPayload::Requests(batch) => count_actions(batch),
+            LogPayload::Requests(batch) => batch.count_actions(),
             LogPayload::Settlement(block) => block.payloads.iter().map(count_receipts).sum(),
         }),
         PeerMessage::ReceiptBatch(delivery) => count_receipts(&delivery.certified.batch),
         PeerMessage::Transactions(transactions) => transactions.len(),
-        PeerMessage::Matcher(MatcherMessage::Requests { batch, .. }) => count_actions(batch),
+        PeerMessage::Matcher(MatcherMessage::Requests { batch, .. }) => batch.count_actions(),
         PeerMessage::Handovers(handovers) => handovers.len(),
         PeerMessage::Addresses(records) => records.len(),
         PeerMessage::Matcher(_)
@@ -83,8 +83,4 @@ fn count_chain_items<P>(message: &ChainMessage<P>, count_payload: impl Fn(&P) ->
 
 fn count_receipts(batch: &ReceiptBatch) -> usize {
     batch.get_header().receipt_count as usize
-}
-
-fn count_actions(batch: &RequestBatch) -> usize {
-    batch.get_requests().iter().map(|signed| signed.request.actions.len()).sum()
 }

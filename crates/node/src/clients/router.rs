@@ -233,9 +233,9 @@ fn has_open_copy(query: &Query) -> bool {
 /// Weighs a query by its memory and its time on the replica thread, in single-action requests.
 fn estimate_cost(query: &Query) -> usize {
     match query {
-        Query::SubmitRequest(signed) => 1 + signed.request.actions.len() / 16,
+        Query::SubmitRequest(signed) => 1 + signed.request.get_actions().len() / 16,
         Query::SubmitRequestAfter { signed, predecessor_ids } => {
-            1 + signed.request.actions.len() / 16 + predecessor_ids.len() / 64
+            1 + signed.request.get_actions().len() / 16 + predecessor_ids.len() / 64
         }
         Query::GetStatus | Query::GetOrder { .. } | Query::GetRequestStatus { .. } => 1,
         Query::GetRequestAck(request) => 1 + request.actions.len() / 16,

@@ -11,7 +11,7 @@ use bexley_matching::{PayloadResults, PayloadUsage};
 use bexley_types::{
     BlockHeader, Digest, MAX_REQUEST_BATCH_BYTES, MILLISECOND_US, MonotonicTime, NodeKey, Request,
     RequestBatch, RequestError, SignedRequest,
-    client_protocol::{CallError, OPEN_COPY_ACTIONS_PER_SECOND, Response, has_open_copy_marker},
+    client_protocol::{CallError, Response, has_open_copy_marker},
 };
 use rand::Rng;
 
@@ -19,6 +19,7 @@ use super::{
     admission::{
         Admission, DeferredRequests, EXPIRY_INTERVAL_US, Inspection, PipelineWork, WaitingRequest,
     },
+    open_copies::OpenCopyLimit,
     predecessors::BatchedRequests,
     request_pool::{
         CheckState, MAX_BATCH_ACTION_COUNT, RequestPool, find_invalid_signatures, has_orders,
@@ -29,16 +30,14 @@ use crate::{
     completion::MatcherCompletion, context::Context,
 };
 
-/// Upper bounds of the encoded sizes.
-const REQUEST_BYTES: usize = 128;
-const ACTION_BYTES: usize = 40;
+/// Upper bounds of the encoded sizes. A request's includes a session header.
+const REQUEST_BYTES: usize = 160;
+const ACTION_BYTES: usize = 48;
 /// Each action counts as `ACTION_BYTES`, however short it is.
 const _: () = assert!(MAX_REQUEST_BATCH_BYTES / ACTION_BYTES <= MAX_BATCH_ACTION_COUNT);
 const RESEND_INTERVAL_US: u64 = 250 * MILLISECOND_US;
 /// How long a batch with orders may delay the cancels behind it while no block takes orders.
 const MAX_HOLD_US: u64 = 1_000 * MILLISECOND_US;
-/// Above a request's longest wait for admission.
-const OPEN_COPY_LIMIT_DURATION_US: u64 = 3_000 * MILLISECOND_US;
 /// One bad signature makes its whole group cost four times as much.
 const INVALID_SIGNATURES_PER_SECOND: u64 = 20;
 /// Checking this many signatures takes about as long as the sync that the replica thread awaits.
@@ -84,8 +83,7 @@ pub(super) struct Ingress {
     unsent_count: usize,
     next_resend_at: MonotonicTime,
     invalid_signatures: Budget<u64>,
-    open_copy_actions: Budget<()>,
-    open_copies_limited_until: MonotonicTime,
+    open_copies: OpenCopyLimit,
 }
 
 pub(super) fn refuse_request(context: &mut Context<'_>, caller: Caller, error: RequestError) {
@@ -113,14 +111,13 @@ impl Ingress {
             unsent_count: 0,
             next_resend_at: MonotonicTime(0),
             invalid_signatures: Budget::new(INVALID_SIGNATURES_PER_SECOND),
-            open_copy_actions: Budget::new(OPEN_COPY_ACTIONS_PER_SECOND),
-            open_copies_limited_until: MonotonicTime(0),
+            open_copies: OpenCopyLimit::new(),
         }
     }
 
     /// Precedes each order that passes despite low disk space, because it has an open copy.
     pub fn limit_open_copies(&mut self, now: MonotonicTime) {
-        self.open_copies_limited_until = now.add_us(OPEN_COPY_LIMIT_DURATION_US);
+        self.open_copies.enable_limit(now);
     }
 
     pub fn add_request(
@@ -286,22 +283,21 @@ impl Ingress {
         }
     }
 
-    /// `waiting` has a valid key and signature, so no forgery uses up `open_copy_actions`.
+    /// `waiting` has a valid key and signature, so no forgery uses up `open_copies`.
     fn record_as_batched(
         &mut self,
         now: MonotonicTime,
         waiting: &WaitingRequest,
     ) -> Result<(), RequestError> {
         let request = &waiting.signed.request;
-        let is_limited = waiting.has_open_copy
-            && now < self.open_copies_limited_until
-            && !request.is_cancel_only();
-        if is_limited && !self.open_copy_actions.has_allowance(now, &()) {
+        let is_limited =
+            waiting.has_open_copy && self.open_copies.is_enabled(now) && !request.is_cancel_only();
+        if is_limited && !self.open_copies.has_allowance(now, request.account) {
             return Err(RequestError::Overloaded);
         }
         self.batched.add_request(now, request, &waiting.predecessor_ids)?;
         if is_limited {
-            self.open_copy_actions.charge_sender(now, (), request.actions.len());
+            self.open_copies.charge_account(now, request.account, waiting.count_actions());
         }
         Ok(())
     }
@@ -495,20 +491,19 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "account 1 has used up the limit of account 2")]
     fn one_account_cannot_use_up_the_limit_on_open_copies() {
         let (fixture, mut ingress) = (Fixture::new(), Ingress::new());
         ingress.limit_open_copies(START);
-        let [first_result, second_result] = [(1, 256), (2, 1)].map(|(account, action_count)| {
-            let mut signed = sign_request(&fixture, vec![create_amend(0); action_count]);
-            signed.request.account = AccountId(account);
-            let caller = Caller { connection_id: account.into(), call_id: 0 };
-            let mut waiting = WaitingRequest::new(START, caller, signed);
-            waiting.has_open_copy = true;
-            ingress.record_as_batched(START, &waiting)
-        });
-        assert_eq!(first_result, Ok(()));
-        second_result.expect("account 1 has used up the limit of account 2");
+        let results =
+            [(1, 256), (1, 1), (2, 1), (3, 256), (4, 1)].map(|(account, action_count)| {
+                let mut signed = sign_request(&fixture, vec![create_amend(0); action_count]);
+                signed.request.account = AccountId(account);
+                let caller = Caller { connection_id: account.into(), call_id: 0 };
+                let mut waiting = WaitingRequest::new(START, caller, signed);
+                waiting.has_open_copy = true;
+                ingress.record_as_batched(START, &waiting)
+            });
+        assert_eq!(results.map(|result| result.is_ok()), [true, false, true, true, false]);
     }
 
     #[test]

@@ -15,6 +15,7 @@ mod handover;
 mod ingress;
 mod machine;
 mod membership;
+mod open_copies;
 mod order_path;
 mod origin_shares;
 mod predecessors;

@@ -11,7 +11,7 @@ use bexley_types::{AccountId, Action, ClientOrderId, MILLISECOND_US, MarketId, M
 use super::WaitingRequest;
 
 /// Longer than a cancel's time in a healthy pipeline.
-const CLAIM_LIFETIME_US: u64 = 100 * MILLISECOND_US;
+pub(super) const CLAIM_LIFETIME_US: u64 = 100 * MILLISECOND_US;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Claim {
@@ -21,6 +21,9 @@ pub(super) enum Claim {
     SparseRemoval,
     /// The account's one request that only schedules a cancel.
     Schedule,
+    /// The account's one request that may only supersede an order that is not in the log.
+    Tombstone,
+    KeySuspension,
 }
 
 /// With the connection that it binds, or `None` for all.
@@ -43,24 +46,30 @@ impl CancelClaims {
             self.claims.remove(&key);
         }
         let (request, connection_id) = (&waiting.signed.request, waiting.caller.connection_id);
+        let (actions, may_supersede_order) = (request.get_actions(), waiting.may_supersede_order());
         let Some(inspection) = &mut waiting.inspection else { return false };
         let is_unclaimed = |claim: &Claim| {
             [None, Some(connection_id)]
                 .iter()
                 .all(|scope| !self.claims.contains(&(request.account, *claim, *scope)))
         };
-        let removals = request.actions.iter().zip(&inspection.removals);
+        let removals = actions.iter().zip(&inspection.removals);
         let mut claims: BTreeSet<_> = (removals.filter(|(_, is_removal)| **is_removal))
             .filter_map(|(action, _)| match *action {
                 Action::CancelAll { market } => Some(Claim::AllOrders(market)),
+                Action::FenceAccount => Some(Claim::AllOrders(None)),
+                Action::SuspendKey { .. } => Some(Claim::KeySuspension),
                 _ => action.get_order_key().map(|(id, _)| Claim::Order(id)),
             })
             .filter(is_unclaimed)
             .collect();
-        if 2 * claims.len() < request.actions.len() {
-            let claim = match request.actions[..] {
-                [Action::ScheduleCancelAll { .. }] => Some(Claim::Schedule),
-                _ => (!claims.is_empty()).then_some(Claim::SparseRemoval),
+        if 2 * claims.len() < actions.len() {
+            let claim = match actions {
+                [Action::ScheduleCancelAll { .. } | Action::ScheduleSessionCancel { .. }] => {
+                    Some(Claim::Schedule)
+                }
+                _ if !claims.is_empty() => Some(Claim::SparseRemoval),
+                _ => may_supersede_order.then_some(Claim::Tombstone),
             };
             let Some(claim) = claim.filter(is_unclaimed) else { return false };
             claims.insert(claim);

@@ -52,9 +52,12 @@ impl Inspections {
 }
 
 fn count_lookups(request: &Request) -> usize {
-    let is_cancel_all = |action: &&Action| matches!(action, Action::CancelAll { .. });
+    let is_cancel_all =
+        |action: &&Action| matches!(action, Action::CancelAll { .. } | Action::FenceAccount);
     let cancel_all_count = request.actions.iter().filter(is_cancel_all).count();
-    LOOKUPS_PER_REQUEST + request.actions.len() + LOOKUPS_PER_CANCEL_ALL * cancel_all_count.min(1)
+    LOOKUPS_PER_REQUEST
+        + request.get_actions().len()
+        + LOOKUPS_PER_CANCEL_ALL * cancel_all_count.min(1)
 }
 
 impl DeferredRequests {

@@ -25,7 +25,7 @@ impl Inspection {
         let verdict =
             engine.check_request(request, now).map(|()| engine.find_retained_ack(request));
         let is_removal = |action| engine.is_effective_cancel(request.account, action);
-        let actions = if verdict == Ok(None) { &request.actions[..] } else { &[] };
+        let actions = if verdict == Ok(None) { request.get_actions() } else { &[] };
         Self {
             is_refusal_recordable: verdict == Err(RequestError::SettlementBacklog)
                 && engine.get_ledger().get_protocol_config().records_backlogged_requests,

@@ -2,8 +2,8 @@
 //!
 //! While the pipeline has room, a request enters at once, in constant time. Otherwise it waits in
 //! a fair queue. Accounts above their allowance share a small, paced window of their own, so they never
-//! fill the pipeline. A cancel that can remove an order passes the queue, but never a request of its
-//! own flow that names the same order.
+//! fill the pipeline. A cancel that can remove an order passes the queue. Without a session, it never
+//! passes a request of its own flow that names the same order.
 
 mod cancels;
 mod deferred;
@@ -21,15 +21,19 @@ use std::{collections::VecDeque, sync::Arc};
 use bexley_ledger::AllowanceMultipliers;
 use bexley_matching::PayloadUsage;
 use bexley_types::{
-    AccountId, MAX_ALLOWANCE_DEBT_US, MILLISECOND_US, MonotonicTime, RequestError, RequestResult,
-    SECOND_US, SignedRequest, Timestamp,
+    AccountId, Action, MAX_ALLOWANCE_DEBT_US, MILLISECOND_US, MonotonicTime, RequestError,
+    RequestResult, SECOND_US, SessionHeader, SignedRequest, Timestamp,
 };
 
 pub(super) use self::deferred::DeferredRequests;
 pub(crate) use self::inspection::Inspection;
 use self::{
-    cancels::CancelClaims, excess_pace::ExcessPace, meter::UsageMeter, queue::FairQueue,
-    recent_orders::RecentOrders, window::Window,
+    cancels::{CLAIM_LIFETIME_US, CancelClaims},
+    excess_pace::ExcessPace,
+    meter::UsageMeter,
+    queue::FairQueue,
+    recent_orders::RecentOrders,
+    window::Window,
 };
 use crate::Caller;
 
@@ -121,7 +125,28 @@ impl WaitingRequest {
     }
 
     pub fn count_actions(&self) -> usize {
-        self.signed.request.actions.len()
+        self.signed.request.get_actions().len()
+    }
+
+    /// A session's cancel needs no position in its flow, because the engine orders it.
+    fn is_unordered_cancel(&self) -> bool {
+        let request = &self.signed.request;
+        self.predecessor_ids.is_empty()
+            && request.get_session().is_some()
+            && request.is_cancel_only()
+    }
+
+    /// Returns whether this is a cancel that may supersede an order which another matcher still holds.
+    fn may_supersede_order(&self) -> bool {
+        let request = &self.signed.request;
+        let is_covering = |action: &Action, header: &SessionHeader| match action {
+            Action::Cancel { .. } | Action::CancelAll { .. } => header.floor < header.sequence,
+            action => *action == Action::FenceAccount,
+        };
+        request.is_cancel_only()
+            && request.get_session().is_some_and(|header| {
+                request.get_actions().iter().any(|action| is_covering(action, header))
+            })
     }
 
     fn estimate_work(&self) -> usize {
@@ -237,6 +262,11 @@ impl Admission {
             Some(retry_after_us)
                 if retry_after_us > tolerance_us && !self.may_only_remove_orders(waiting) =>
             {
+                // Such a cancel gets priority once the account's previous claim has ended.
+                let retry_after_us = match waiting.may_supersede_order() {
+                    true => retry_after_us.min(CLAIM_LIFETIME_US),
+                    false => retry_after_us,
+                };
                 Err(RequestError::AllowanceExceeded { retry_after_us })
             }
             _ => Ok(()),

@@ -138,9 +138,9 @@ impl FairQueue {
     /// Returns the sequence of the last request in its flow that `cancel` must not pass.
     pub fn find_last_predecessor(&self, cancel: &WaitingRequest) -> Option<u64> {
         let (key, request) = (cancel.get_flow_key(), &cancel.signed.request);
-        let (_, flow) = self.flows.get(&key)?;
+        let (_, flow) = self.flows.get(&key).filter(|_| !cancel.is_unordered_cancel())?;
         if !cancel.predecessor_ids.is_empty()
-            || iter_order_ids(request).count() < request.actions.len()
+            || iter_order_ids(request).count() < cancel.count_actions()
         {
             return flow.requests.back().map(|(sequence, _)| *sequence);
         }

@@ -4,7 +4,7 @@ use bexley_ledger::fixtures::TestChain;
 use bexley_matching::MatchingEngine;
 use bexley_types::{
     Action, BookGeneration, ClientOrderId, Ed25519Signature, GovernanceOperation, MarketId,
-    NewOrder, Request, Side, TimeInForce,
+    NewOrder, Request, SessionId, Side, TimeInForce,
 };
 
 use super::{
@@ -463,4 +463,24 @@ fn a_cancel_follows_a_queued_order_with_an_open_copy_up_to_twice_the_debt_limit(
         matcher.admission.finish_work(START, work);
         assert_eq!(matcher.take_released_ids().len(), 1 + expected_count, "{debt_work}");
     }
+}
+
+/// With a `floor` below the sequence, the session has an unanswered order.
+fn create_header(floor: u64) -> Action {
+    let (session_id, requires_switch) = (SessionId(1), false);
+    Action::Session(SessionHeader { session_id, sequence: 2, floor, requires_switch })
+}
+
+#[test]
+fn a_sessions_cancel_passes_the_queued_orders_that_it_covers() {
+    let mut matcher = TestMatcher::new();
+    matcher.fill_pipeline(create_amend(0), MIN_BURST_WORK);
+    let order = matcher.send_actions(TRADER, vec![create_bid(1), create_header(1)]);
+    let cancels = [create_cancel(1), CANCEL_ALL]
+        .map(|action| matcher.send_actions(TRADER, vec![action, create_header(1)]));
+    assert_eq!(matcher.take_released_ids(), cancels);
+    let mut ordered = matcher.create_waiting(TRADER, vec![CANCEL_ALL, create_header(1)]);
+    ordered.predecessor_ids = vec![order];
+    assert!(matcher.offer_request(ordered).is_none());
+    assert_eq!(matcher.take_released_ids(), [order, matcher.last_call_id]);
 }
