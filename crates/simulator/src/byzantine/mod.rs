@@ -208,7 +208,7 @@ impl Simulation {
             }
             (Behavior::ReorderedRequests, MatcherMessage::Requests { batch, previous }) => {
                 (*batch, *previous) = (self.reorder_requests(batch), None);
-                "byzantine.reordered_requests"
+                "byzantine.withheld_requests"
             }
             _ => return None,
         })

@@ -1,14 +1,37 @@
-//! A matcher that withholds, reorders and duplicates its clients' requests.
+//! A matcher that withholds, reorders and duplicates the requests that it sees.
 
-use bexley_types::RequestBatch;
+use bexley_replica::{MatcherMessage, PeerMessage};
+use bexley_types::{NodeKey, RequestBatch, encode_value};
 
-use crate::simulation::Simulation;
+use super::Behavior;
+use crate::{cluster::NodeId, simulation::Simulation};
 
 const MAX_CAPTURED_REQUEST_COUNT: usize = 64;
 /// A replacement batch holds up to this many more requests than the genuine one.
 const MAX_EXTRA_REQUEST_COUNT: usize = 3;
 
 impl Simulation {
+    /// Precedes an honest matcher's message. A Byzantine recipient of a request batch sends its own
+    /// sample of recent requests, which can reach the leader first.
+    pub fn race_requests(&mut self, recipients: &[NodeKey], message: &PeerMessage) {
+        let PeerMessage::Matcher(MatcherMessage::Requests { batch, .. }) = message else { return };
+        if !self.scenario.behaviors.contains(&Behavior::ReorderedRequests) {
+            return;
+        }
+        let relays: Vec<NodeId> = self.list_nodes(|node| {
+            node.is_byzantine && node.process.is_some() && recipients.contains(&node.key)
+        });
+        let Some(relay) = self.random.choose_optional(&relays) else { return };
+        let message =
+            MatcherMessage::Requests { batch: self.reorder_requests(batch), previous: None };
+        let frame = encode_value(&PeerMessage::Matcher(message)).into();
+        self.coverage.record_path("byzantine.reordered_requests");
+        let relay_key = self.nodes[relay].key;
+        for recipient in recipients.iter().filter(|key| **key != relay_key) {
+            self.transmit_frame(relay, recipient, &frame);
+        }
+    }
+
     /// Captures the requests of `batch`, and returns a random sample of all captured ones.
     pub(super) fn reorder_requests(&mut self, batch: &RequestBatch) -> RequestBatch {
         let (captured, random) = (&mut self.adversary.captured_requests, &mut self.random);

@@ -101,6 +101,7 @@ impl Simulation {
             self.send_tampered(node, &recipients, &message, &frame);
             return Ok(());
         }
+        self.race_requests(&recipients, &message);
         self.check_seal_durability(node, &message)?;
         if let PeerMessage::Matcher(MatcherMessage::BatchShare { header_digest, .. }) = message {
             let heights = self.get_process(node).log_heights;
