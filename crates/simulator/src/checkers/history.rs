@@ -1,5 +1,5 @@
 //! Archives hold every block, and nothing is pruned before the first archive durably holds it.
-//! Once governance has replaced the archives, any honest archive suffices.
+//! While governance replaces the archives, any honest archive suffices.
 //!
 //! The exceptions are a closed generation's blocks whose every honest copy is destroyed, and their
 //! ancestors in a sealed epoch, which an archive must refuse because nothing links them to the seal.
@@ -37,8 +37,9 @@ impl Simulation {
     ) -> CheckResult {
         let archives = &self.archives[&tier];
         // A replacement lists more archives than must confirm, so the first need not be among them.
-        let is_replaced = self.operator.replaced_archives.contains_key(&tier);
-        let archives = if is_replaced { archives } else { &archives[..1] };
+        let old_archives = self.operator.replaced_archives.get(&tier);
+        let is_replacing = old_archives.is_some_and(|old| old.contains(&archives[0]));
+        let archives = if is_replacing { archives } else { &archives[..1] };
         let runs = self.nodes[node].disk.list_block_ranges(tier).into_iter();
         let pruned =
             runs.flat_map(|run| run.start.max(heights.start).0..run.end.min(heights.end).0);
