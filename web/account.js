@@ -29,7 +29,7 @@ export function renderBalances(table, { balances, log_height }, catalog) {
     if (log_height === "0") amounts.fill("unknown", 0, 2);
     return createRow([asset.symbol, ...amounts]);
   };
-  const headings = ["Asset", "Tradable", "In orders", "Unlocked"];
+  const headings = ["Asset", "Tradable", "Reserved", "Unlocked"];
   renderTable(table, headings, balances.map(createBalanceRow));
 }
 

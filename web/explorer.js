@@ -24,6 +24,13 @@ const dialog = /** @type {HTMLDialogElement} */ (getElement("record"));
 /** Aborts the calls for the previous record. */
 let controller = new AbortController();
 
+/** A path that matches a route is invalid only if one of its numbers is out of range.
+ * @param {unknown} error */
+const describeLoadError = (error) =>
+  getErrorCode(error) === "invalid_argument"
+    ? "there is no such record: the number is out of range"
+    : getErrorMessage(error);
+
 /** @param {string} title @param {Node[]} content */
 function renderRecord(title, content) {
   const element = getElement("record-content");
@@ -51,7 +58,7 @@ async function showRecord(catalog) {
     const { content, isFinal } = await route
       .load({ catalog, signal }, ...values)
       .catch((error) => ({
-        content: [createFieldList({ Error: getErrorMessage(error) })],
+        content: [createFieldList({ Error: describeLoadError(error) })],
         isFinal: PERMANENT_CODES.includes(getErrorCode(error) ?? ""),
       }));
     if (signal.aborted) return;

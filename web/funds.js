@@ -10,13 +10,14 @@ import {
   waitForJson,
 } from "./api.js";
 import { createElement, getElement, getField, ignoreRepeatedInput } from "./dom.js";
-import { rewordError } from "./messages.js";
-import { RETRY_TEXT, reportOutcome } from "./outcomes.js";
+import { describeError, describeShortfall, rewordError } from "./messages.js";
+import { createRetryHandler, reportOutcome } from "./outcomes.js";
 import { STALE_AFTER_MS } from "./polling.js";
 import { submitAction } from "./requests.js";
 import { encodeLock, encodeUnlock, encodeWithdrawal } from "./signing.js";
 import {
   findPendingCommand,
+  readOwnAccount,
   resolveCommand,
   sentTransactions,
   submitOwnerCommand,
@@ -30,7 +31,7 @@ const UNLOCK_MARKET = 65535;
 /** A validator refuses these without a block, which would leave the outcome unknown for an hour. */
 const INVISIBLE_CHARACTER = /[\p{Cc}\p{Cf}]/u;
 
-/** @typedef {{signer: Signer, asset: Asset, atoms: bigint, onRetry: () => void}} Payment */
+/** @typedef {{signer: Signer, asset: Asset, atoms: bigint, onRetry: (refusal?: string) => void}} Payment */
 
 /** It waits briefly for the matchers to get the lock.
  * @param {Payment} payment @param {bigint} dayCount */
@@ -88,10 +89,10 @@ export async function resumePendingCommand(account) {
   const command = findPendingCommand(await waitForJson("status"), account);
   if (!command || sentTransactions.has(command.transaction)) return;
   await reportOutcome(async (showProgress) => {
-    const onRetry = () => showProgress(`${RETRY_TEXT}: ${command.description}`);
+    const onRetry = createRetryHandler(showProgress, command.description);
     onRetry();
     const { height } = await resolveCommand(command, onRetry).catch((error) => {
-      throw new Error(`Refused: ${command.description} (${getErrorMessage(error)})`);
+      throw new Error(`Refused: ${command.description} (${describeError(error)})`);
     });
     return `Executed: ${command.description}, in block ${height}`;
   }, true);
@@ -104,7 +105,8 @@ const OPERATIONS = {
     const dayCount = new Unit(1n, 1n).parseCount("days", getField("funds-form", "days").value);
     if (dayCount < 1n || dayCount > MAX_LOCK_DAYS)
       throw new Error(`days must be from 1 to ${MAX_LOCK_DAYS}`);
-    return () => lockFunds(payment, dayCount).then(() => `Locked ${subject}`);
+    const text = payment.atoms > 0n ? `Locked ${subject}` : "Extended the lock";
+    return () => lockFunds(payment, dayCount).then(() => text);
   },
   unlock: (payment, subject) => () =>
     unlockFunds(payment, subject).then(() => `Unlocked ${subject}`),
@@ -139,7 +141,7 @@ export class FundsDialog {
   #operation = "";
   /** @type {Set<string>} */
   #busyTiers = new Set();
-  /** Aborts the read for All, whose late result would replace a newer amount. */
+  /** Aborts a read of the balance, whose late result would apply to newer input. */
   #readController = new AbortController();
 
   /** @param {Catalog} catalog */
@@ -150,6 +152,10 @@ export class FundsDialog {
     getElement("funds-all").onclick = () => this.#selectAll().catch(this.#showError);
     this.#form.oninput = ({ target }) => {
       if (target === getElement("funds-amount")) this.#readController.abort();
+      // An amount of one asset means nothing for another.
+      if (target !== getElement("funds-asset")) return;
+      this.#readController.abort();
+      getField(this.#form.id, "amount").value = "";
     };
     this.#form.onsubmit = (event) => {
       event.preventDefault();
@@ -195,18 +201,23 @@ export class FundsDialog {
     return this.#catalog.assets[Number(getField(this.#form.id, "asset").value)];
   }
 
-  async #selectAll() {
+  /** Returns the atoms that the operation can move, or undefined if the input changed meanwhile. */
+  async #readMovableAtoms() {
     this.#readController.abort();
     const { signal } = (this.#readController = new AbortController());
-    getField(this.#form.id, "amount").value = "";
-    /** @type {Account} */
-    const { balances } = await getJson(`accounts/${this.#signer?.account}`);
-    if (signal.aborted) return;
-    const asset = this.#getAsset();
-    const balance = balances.find((balance) => balance.asset === asset.asset);
-    const atoms =
-      balance && (this.#operation === "unlock" ? getTradableAtoms(balance) : balance.available);
-    getField(this.#form.id, "amount").value = Unit.forAsset(asset).formatTrimmed(atoms ?? 0, 1);
+    const { balances, log_height } = await readOwnAccount(Number(this.#signer?.account));
+    if (signal.aborted) return undefined;
+    const balance = balances.find(({ asset }) => asset === this.#getAsset().asset);
+    if (this.#operation !== "unlock") return BigInt(balance?.available ?? 0);
+    if (log_height === "0") throw new Error("the tradable amount is unknown without the matchers");
+    return balance ? getTradableAtoms(balance) : 0n;
+  }
+
+  async #selectAll() {
+    const field = getField(this.#form.id, "amount");
+    field.value = "";
+    const atoms = await this.#readMovableAtoms();
+    if (atoms !== undefined) field.value = Unit.forAsset(this.#getAsset()).formatTrimmed(atoms, 1);
   }
 
   async #submitForm() {
@@ -218,17 +229,27 @@ export class FundsDialog {
     );
     if (atoms === 0n && operation !== "lock") throw new Error("the amount is zero");
     const subject = formatAmount(atoms, asset);
+    /** @type {(refusal?: string) => void} */
     let onRetry = () => {};
     const execute = OPERATIONS[operation](
-      { signer, asset, atoms, onRetry: () => onRetry() },
+      { signer, asset, atoms, onRetry: (refusal) => onRetry(refusal) },
       subject,
     );
+    // The ledger checks the amount too, so a failed read does not stop the operation.
+    const read = this.#readMovableAtoms();
+    const { signal } = this.#readController;
+    const movableAtoms = await read.catch(() => undefined);
+    if (signal.aborted || !this.#dialog.open) return;
+    if (movableAtoms !== undefined && movableAtoms < atoms) {
+      const column = operation === "unlock" ? "tradable" : "unlocked";
+      throw new Error(describeShortfall(atoms, movableAtoms, column, asset));
+    }
     this.#dialog.close();
     this.#busyTiers.add(getTier(operation));
     this.#renderButtons();
     await reportOutcome((showProgress) => {
       showProgress(`Sending: ${operation} ${subject}`);
-      onRetry = () => showProgress(`${RETRY_TEXT}: ${operation} ${subject}`);
+      onRetry = createRetryHandler(showProgress, `${operation} ${subject}`);
       return execute().catch(rewordError({ asset }));
     });
     this.#busyTiers.delete(getTier(operation));

@@ -56,6 +56,7 @@ export async function manageKeys(onChange) {
         else storage.setItem(ACCOUNT_STORAGE_KEY, String(signer.account));
       }
       onChange(signer.account, signer, isDemo);
+      getField("key-form", "account").value = "";
       details.open = false;
       return `Loaded the key of account ${signer.account}`;
     });
@@ -66,7 +67,7 @@ export async function manageKeys(onChange) {
     const [seed, accountText] = ["seed", "account"].map((name) =>
       getField(form.id, name).value.trim(),
     );
-    form.reset();
+    getField(form.id, "seed").value = "";
     loadKey(() => seed, accountText, false);
   };
   getElement("load-key").removeAttribute("disabled");

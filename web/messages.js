@@ -1,7 +1,25 @@
-// Words the protocol's errors in the units that the page shows, instead of atoms, ticks and lots.
+// Words the protocol's errors for a trader, in the units that the page shows.
 
-import { CallError } from "./api.js";
+import { CallError, getErrorMessage } from "./api.js";
 import { formatAmount } from "./units.js";
+
+/** By `reason`, or by the `code` of a rejected transaction.
+ * @type {Record<string, string | undefined>} */
+const GENERAL_TEXTS = {
+  unauthorized_key: "this key has been revoked or has expired; load another one",
+  unauthorized: "this key no longer owns the account, so no funds moved",
+  sequence_used: "another operation of this account executed first, so no funds moved",
+  transaction_expired: "it did not reach the validators in time, so no funds moved",
+  settlement_backlog: "trading is paused until settlement catches up; cancels still work",
+  superseded: "a later cancel or order of this account executed first",
+};
+
+/** @param {CallError} error */
+const findGeneralText = ({ reason, details }) => GENERAL_TEXTS[details.code ?? reason];
+
+/** @param {unknown} error */
+export const describeError = (error) =>
+  (error instanceof CallError && findGeneralText(error)) || getErrorMessage(error);
 
 /** @param {CallError} error @param {Market} market */
 function describeOrderError({ reason, details }, { base, quote, symbol, tick, lot }) {
@@ -33,13 +51,17 @@ function describeOrderError({ reason, details }, { base, quote, symbol, tick, lo
   }
 }
 
+/** @param {bigint | Uint64} requiredAtoms @param {bigint | Uint64} atoms
+ * @param {string} column Of the balances. @param {Asset} asset */
+export const describeShortfall = (requiredAtoms, atoms, column, asset) =>
+  `it needs ${formatAmount(requiredAtoms, asset)}, but only ${formatAmount(atoms, asset)} is ${column}`;
+
 /** @param {CallError} error @param {Asset | undefined} asset */
 function describeFundsError({ reason, details }, asset) {
   if (reason === "insufficient_funds" && asset) {
     const [atoms, column] =
       "spendable" in details ? [details.spendable, "tradable"] : [details.available, "unlocked"];
-    const required = formatAmount(details.required, asset);
-    return `it needs ${required}, but only ${formatAmount(atoms, asset)} is ${column}`;
+    return describeShortfall(details.required, atoms, column, asset);
   }
   if (reason === "invalid_amount") return "the amount is zero or too large";
   if (reason === "lock_deadline_too_near")
@@ -56,6 +78,7 @@ export const rewordError =
     const isBase = Number(error.details.asset) === market?.base_asset;
     const text =
       (market && describeOrderError(error, market)) ??
-      describeFundsError(error, asset ?? (isBase ? market?.base : market?.quote));
+      describeFundsError(error, asset ?? (isBase ? market?.base : market?.quote)) ??
+      findGeneralText(error);
     throw text ? new Error(`Refused: ${text}`) : error;
   };

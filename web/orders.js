@@ -27,6 +27,13 @@ export class OpenOrders extends EventTarget {
   }
 }
 
+/** By market, then as in the book. A snapshot lists orders in another order than their updates.
+ * @param {Order} left @param {Order} right */
+const compareOrders = (left, right) =>
+  left.market - right.market ||
+  Number(BigInt(right.price_ticks) - BigInt(left.price_ticks)) ||
+  Number(BigInt(left.client_order_id) - BigInt(right.client_order_id));
+
 /** @param {Order} order @param {Market} market @param {Signer} [signer] */
 function createOrderRow(order, { symbol, tick }, signer) {
   const price = tick.formatCount(order.price_ticks);
@@ -53,7 +60,8 @@ export function showOrders({ stream, catalog, openOrders, signal }, account, sig
   const getKey = (order) =>
     [order.client_order_id, order.market, order.side, order.price_ticks].join();
   const scheduleRender = createScheduler(() => {
-    openOrders.replaceOrders([...orders.values()].filter(({ market }) => catalog.markets[market]));
+    const listed = [...orders.values()].filter(({ market }) => catalog.markets[market]);
+    openOrders.replaceOrders(listed.sort(compareOrders));
     rows.renderItems(new Map(openOrders.list.map((order) => [getKey(order), order])));
   }, signal);
   /** @type {RowList<Order, HTMLTableRowElement>} */

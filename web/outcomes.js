@@ -3,7 +3,14 @@
 import { getErrorMessage } from "./api.js";
 import { getElement } from "./dom.js";
 
-export const RETRY_TEXT = "No confirmation yet, and it may have executed. Checking";
+const RETRY_TEXT = "No confirmation yet, and it may have executed. Checking";
+
+/** Returns a function that shows that `subject` has no outcome yet, with the last refusal if any.
+ * @param {(text: string) => void} showProgress @param {string} subject */
+export const createRetryHandler =
+  (showProgress, subject) =>
+  (refusal = "") =>
+    showProgress(`${RETRY_TEXT}: ${subject}${refusal}`);
 
 /** @type {{text: string, isPending: boolean, isFailure: boolean}[]} */
 let outcomes = [];

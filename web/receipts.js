@@ -13,6 +13,8 @@ import { certifiedFills, recordFill } from "./fills.js";
 import { describeLeg, hasFailed } from "./legs.js";
 import { convertLedgerTime, formatAmount, formatExactTime } from "./units.js";
 
+const CLAIM_TEXT = "All of this is the gateway's claim. This page has verified no signature.";
+
 /** The object URL of the last proof. */
 let proofUrl = "";
 
@@ -62,7 +64,13 @@ async function describeBody({ market: marketId, fills, unlock }, catalog) {
 }
 
 /** @type {RecordLoader} */
-export async function loadReceipt({ catalog, signal }, market, sequence) {
+export const loadReceipt = (context, market, sequence) =>
+  loadProvenReceipt(context, market, sequence);
+
+/** Offers the proof of `fillId`, or else of the receipt's first fill.
+ * @param {Parameters<RecordLoader>[0]} context @param {string} market @param {string} sequence
+ * @param {string} [fillId] */
+async function loadProvenReceipt({ catalog, signal }, market, sequence, fillId) {
   /** @type {Receipt} */
   const receipt = await getJson(`receipts/${market}/${sequence}`, signal);
   /** @type {[Epoch[], {blocks: Block[]}, [string, Node]]} */
@@ -97,7 +105,30 @@ export async function loadReceipt({ catalog, signal }, market, sequence) {
     Signers: `${signers.length} of ${members.length}, quorum ${quorum_size}: ${signers.join(", ")}`,
     [`Matchers of epoch ${receipt.epoch}`]: grid,
   });
-  return { content: [summary, body, certificate], isFinal: true };
+  fillId ??= receipt.fills[0]?.id;
+  const content = [summary, body, certificate, createElement("p", {}, CLAIM_TEXT)];
+  if (fillId === undefined) return { content, isFinal: true };
+  const proof = await fetchProofFile(fillId, signal).catch(getErrorMessage);
+  signal.throwIfAborted();
+  if (typeof proof === "string")
+    return { content: [...content, createFieldList({ "No proof yet": proof })], isFinal: false };
+  return { content: [...content, createProofLink(fillId, proof)], isFinal: true };
+}
+
+/** @param {string} fillId @param {Blob} proof */
+function createProofLink(fillId, proof) {
+  URL.revokeObjectURL(proofUrl);
+  proofUrl = URL.createObjectURL(proof);
+  const download = `fill-${fillId}.json`;
+  const properties = { id: "receipt-proof", href: proofUrl, download };
+  const link = createElement("a", properties, `Download the proof of fill ${fillId}`);
+  const command = createElement(
+    "code",
+    {},
+    `bexley proof verify ${download} --genesis genesis.json`,
+  );
+  const advice = ". Take genesis.json from a source that you trust, not from this gateway.";
+  return createElement("p", {}, link, ", and run ", command, advice);
 }
 
 /** Returns the proof with the validator handovers from genesis to its block.
@@ -137,16 +168,5 @@ export async function loadFill(context, fillId) {
     });
     return { content: [summary, createLegTable([fill], market)], isFinal };
   }
-  const [{ content }, proof] = await Promise.all([
-    loadReceipt(context, String(fill.market), fill.receipt_sequence),
-    fetchProofFile(fillId, signal).catch(getErrorMessage),
-  ]);
-  signal.throwIfAborted();
-  if (typeof proof === "string")
-    return { content: [...content, createFieldList({ "No proof yet": proof })], isFinal: false };
-  URL.revokeObjectURL(proofUrl);
-  proofUrl = URL.createObjectURL(proof);
-  const properties = { id: "receipt-proof", href: proofUrl, download: `fill-${fillId}.json` };
-  const link = createElement("a", properties, "Download the proof, for bexley proof verify");
-  return { content: [...content, createElement("p", {}, link)], isFinal: true };
+  return loadProvenReceipt(context, String(fill.market), fill.receipt_sequence, fillId);
 }

@@ -9,6 +9,7 @@ import {
   relayBytes,
   sleep,
 } from "./api.js";
+import { describeError } from "./messages.js";
 import { signRequest } from "./signing.js";
 
 const REQUEST_LIFETIME_MS = 10_000;
@@ -37,7 +38,7 @@ async function lookUpOrder(path, expiresAtUs, bookGeneration) {
  * only if the action did not execute. An action without an order is sent until the matchers report
  * its expiry, so that `lookup.isComplete` means that it did not execute.
  * @param {Signer} signer @param {number[]} action @param {bigint | undefined} clientOrderId
- * @param {() => void} onRetry Called while the outcome is unknown. */
+ * @param {(refusal: string) => void} onRetry Called while the outcome is unknown. */
 export async function submitAction(signer, action, clientOrderId, onRetry) {
   /** @type {Status} */
   const status = await getJson("status", AbortSignal.timeout(STATUS_TIMEOUT_MS)).catch((error) => {
@@ -55,16 +56,15 @@ export async function submitAction(signer, action, clientOrderId, onRetry) {
     const timeout = AbortSignal.timeout(RELAY_TIMEOUT_MS);
     const ack = await relayBytes("requests", signedRequest, timeout).catch((error) => {
       if (!REFUSAL_CODES.includes(getErrorCode(error) ?? "")) return;
-      // The refusal of a later copy says nothing about an earlier one.
-      // The gateway's own limit may have refused a copy that the browser resent by itself.
-      if (isFirstAttempt && (error.code !== "rate_limited" || error.reason)) throw error;
+      // Any other refusal says nothing about an earlier copy, which the browser may have sent itself.
+      if (isFirstAttempt && error.code === "invalid_argument") throw error;
       isExpired ||= error.reason === "expired" || error.code === "request_refused";
-      refusal ||= ` (${getErrorMessage(error)})`;
+      refusal ||= ` (${describeError(error)})`;
     });
     const result = ack?.results?.[0];
     if (result?.type === "error") throw new CallError(result);
     if (result) return { result, bookGeneration: status.book_generation };
-    onRetry();
+    onRetry(refusal);
     if (performance.now() > expiresAtMs) {
       const lookup = await lookUpOrder(orderPath, expiresAtUs, status.book_generation).catch(
         console.warn,

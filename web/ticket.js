@@ -3,7 +3,7 @@
 import { sleep } from "./api.js";
 import { DOUBLE_CLICK_MS, getElement, getField, ignoreRepeatedInput } from "./dom.js";
 import { rewordError } from "./messages.js";
-import { RETRY_TEXT, reportOutcome } from "./outcomes.js";
+import { createRetryHandler, reportOutcome } from "./outcomes.js";
 import { submitAction } from "./requests.js";
 import { encodeCancel, encodePlace, generateId } from "./signing.js";
 import { formatAmount } from "./units.js";
@@ -79,7 +79,9 @@ export class Ticket {
 
   #renderButton() {
     Object.assign(getElement("submit"), {
-      disabled: this.#isBusy || !this.#signer || !this.#market,
+      disabled: !this.#signer || !this.#market,
+      // A disabled button would lose the keyboard focus.
+      ariaDisabled: this.#isBusy ? "true" : null,
       textContent: this.#signer ? "Sign and place order" : "Load a key to trade",
     });
   }
@@ -110,7 +112,7 @@ async function placeOrder(signer, listing, restingOrders, showProgress) {
   });
   const subject = `${side} ${lot.formatCount(quantityLots)} ${symbol} at ${tick.formatCount(priceTicks)}`;
   showProgress(`Sending: ${subject}`);
-  const onRetry = () => showProgress(`${RETRY_TEXT}: ${subject}`);
+  const onRetry = createRetryHandler(showProgress, subject);
   const { result, lookup, refusal } = await submitAction(signer, action, clientOrderId, onRetry);
   if (lookup && !lookup.order && !lookup.isComplete) {
     throw new Error(
@@ -143,8 +145,13 @@ export function cancelOrder(signer, order, subject) {
     const clientOrderId = BigInt(order.client_order_id);
     const action = encodeCancel(clientOrderId, order.market);
     showProgress(`Cancelling: ${subject}`);
-    const onRetry = () => showProgress(`${RETRY_TEXT}: cancel ${subject}`);
-    const { lookup, refusal } = await submitAction(signer, action, clientOrderId, onRetry);
+    const onRetry = createRetryHandler(showProgress, `cancel ${subject}`);
+    const { lookup, refusal } = await submitAction(signer, action, clientOrderId, onRetry).catch(
+      (error) => {
+        if (error.reason !== "order_not_resting") return rewordError({})(error);
+        throw new Error(`No longer open: ${subject} had already filled or been cancelled`);
+      },
+    );
     const status = lookup ? lookup.order?.status : "cancelled";
     if (status === "resting") throw new Error(`Still open: ${subject}${refusal}`);
     return `${status === "cancelled" ? "Cancelled" : "No longer open"}: ${subject}`;

@@ -5,6 +5,7 @@ import { encodeExpiry, signOwnerCommand } from "./signing.js";
 
 const RELAY_TIMEOUT_MS = 10_000;
 const SYNC_TIMEOUT_MS = 10_000;
+const BALANCE_TIMEOUT_MS = 3000;
 const COMMAND_LIFETIME_US = 3_600_000_000n;
 const FIRST_RULES_VERSION_WITH_EXPIRY = 2;
 
@@ -34,6 +35,11 @@ export async function submitTransaction(transaction, onRetry, isNew = true) {
     await sleep(RETRY_DELAY_MS);
   }
 }
+
+/** Returns the account, with the effects of this page's transactions.
+ * @param {number} account @returns {Promise<Account>} */
+export const readOwnAccount = (account) =>
+  getJson(`accounts/${account}?min_height=${lastHeight}`, AbortSignal.timeout(BALANCE_TIMEOUT_MS));
 
 /** @param {Status} status @param {number} account */
 const getStorageKey = (status, account) => `pending-command-${status.chain_id}-${account}`;

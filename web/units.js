@@ -42,11 +42,16 @@ export class Unit {
     return this.formatCount(count).replace(new RegExp(`(\\.\\d{${minDecimals}}\\d*?)0+$`), "$1");
   }
 
-  /** Throws instead of rounding.
+  /** Throws instead of rounding. The decimal separator is a point or a comma.
    * @param {string} name @param {string} text */
   parseCount(name, text) {
-    const [, whole, fraction = ""] = /^(?=.*\d)(\d*)(?:\.(\d*))?$/.exec(text.trim()) ?? [];
-    if (whole === undefined) throw new Error(`${name} "${text}" is not a decimal number`);
+    const [, whole, fraction = ""] = /^(?=.*\d)(\d*)(?:[.,](\d*))?$/.exec(text.trim()) ?? [];
+    if (whole === undefined)
+      throw new Error(`${name} "${text}" is not a decimal number, such as 1234.5 or 1234,5`);
+    if (/^[1-9]\d{0,2},\d{3}$/.test(text.trim())) {
+      const [grouped, decimal] = [whole + fraction, `${whole},${fraction}0`];
+      throw new Error(`${name} "${text}" is ambiguous; enter ${grouped} or ${decimal}`);
+    }
     const dividend = BigInt(whole + fraction) * this.denominator;
     const divisor = 10n ** BigInt(fraction.length) * this.numerator;
     if (dividend % divisor !== 0n) {

@@ -111,9 +111,33 @@ test("shows a receipt's whole amounts at 390 px", async (context) => {
   await tab.waitForText("#record[open]", "Less a fee of");
   const cutTexts = await tab.page.$$eval("#record td", (cells) => {
     const { right } = document.querySelector("#record").getBoundingClientRect();
+    const hasSplitWord = (cell) =>
+      [...(cell.firstChild.data ?? "").matchAll(/[\d.]+/g)].some(({ index, 0: word }) => {
+        const range = new Range();
+        range.setStart(cell.firstChild, index);
+        range.setEnd(cell.firstChild, index + word.length);
+        return range.getClientRects().length > 1;
+      });
     const isCut = (cell) =>
-      cell.scrollWidth > cell.clientWidth || cell.getBoundingClientRect().right > right;
+      hasSplitWord(cell) ||
+      cell.scrollWidth > cell.clientWidth ||
+      cell.getBoundingClientRect().right > right;
     return cells.filter(isCut).map((cell) => cell.textContent);
   });
   assert.deepEqual(cutTexts, []);
+});
+
+test("a receipt offers a proof, and says how to check it", async (context) => {
+  const tab = await cluster.openTab(context);
+  await tab.search("0/0");
+  await tab.waitForText(
+    "#record",
+    /the gateway's claim.*Download the proof.*--genesis genesis.json/,
+  );
+});
+
+test("a number that is out of range finds no record", async (context) => {
+  const tab = await cluster.openTab(context);
+  await tab.search("account 99999999999");
+  await tab.waitForText("#record", "there is no such record");
 });

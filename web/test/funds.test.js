@@ -10,6 +10,14 @@ const cluster = new Cluster();
 
 const openOwnerTab = async (context) => cluster.openTraderTab(context, await cluster.createOwner());
 
+async function openLockedOwnerTab(context) {
+  const opened = await openOwnerTab(context);
+  await opened.tab.moveFunds("Lock", { amount: "10" });
+  await opened.tab.waitForText("#ticket-result", "Locked 10 USD");
+  await cluster.waitForMatchers();
+  return opened;
+}
+
 function getAvailableAtoms({ account }) {
   return cluster.runCommand(`account show --account ${account}`).account.balances[0].available;
 }
@@ -35,25 +43,38 @@ test("locks, trades, unlocks and withdraws", async (context) => {
   await tab.placeOrder("10");
   await tab.waitForText("#balances", "USD50.50010.00039.500");
   await tab.moveFunds("Unlock", { amount: "51" });
-  await tab.waitForText("#ticket-result", "it needs 51 USD, but only 50.5 USD is tradable");
-  await page.click("button[value=unlock]");
+  await tab.waitForText(
+    "#funds[open] #funds-error",
+    "it needs 51 USD, but only 50.5 USD is tradable",
+  );
   await page.click("#funds-all");
   await page.waitForFunction(() => document.querySelector("#funds-amount").value === "50.5");
   await page.click("#funds-submit");
   await tab.waitForText("#ticket-result", "Unlocked 50.5 USD");
+  await tab.moveFunds("Withdraw", { amount: "91", destination: "bank" });
+  await tab.waitForText(
+    "#funds[open] #funds-error",
+    "it needs 91 USD, but only 90 USD is unlocked",
+  );
+  await page.selectOption("#funds-asset", "1");
+  assert.equal(await page.inputValue("#funds-amount"), "");
+  await page.keyboard.press("Escape");
+  // Without the balance, the ledger refuses the amount.
+  await page.route(/min_height/, sendBadGateway, { times: 1 });
   await tab.moveFunds("Withdraw", { amount: "91", destination: "bank" });
   await tab.waitForText("#ticket-result", "it needs 91 USD, but only 90 USD is unlocked");
   await tab.moveFunds("Withdraw", { amount: "89.25", destination: "Zürich <b>" });
   await tab.waitForText("#ticket-result", "Withdrew 89.25 USD to Zürich <b>, in block");
   assert.equal(getAvailableAtoms(trader), "750000");
   await tab.moveFunds("Lock", { amount: "0", days: "800" });
+  await tab.waitForText("#ticket-result", "Extended the lock");
   await waitForLockEnd(tab, 800);
 });
 
 test("keeps the dialog open on invalid input, and sends nothing", async (context) => {
   const { trader, tab, page } = await openOwnerTab(context);
   for (const [button, fields, message] of [
-    ["Withdraw", { amount: "1,5", destination: "bank" }, "not a decimal number"],
+    ["Withdraw", { amount: "1 5", destination: "bank" }, "not a decimal number"],
     ["Withdraw", { amount: "0.0000001", destination: "bank" }, "not a multiple of 0.000001"],
     ["Withdraw", { amount: "1", destination: " " }, "the destination must have 1 to 128 bytes"],
     ["Withdraw", { amount: "1", destination: "a\u{1d173}" }, "an invisible one"],
@@ -107,7 +128,7 @@ test("a withdrawal expires after an hour", async (context) => {
     await route.fulfill({ json: { ...json, server_time_us } });
   });
   await tab.moveFunds("Withdraw", { amount: "10", destination: "bank" });
-  await tab.waitForText("#ticket-result.failure", "expires_at has passed");
+  await tab.waitForText("#ticket-result.failure", "did not reach the validators in time");
   assert.equal(getAvailableAtoms(trader), "100000000");
 });
 
@@ -149,7 +170,7 @@ test("reports a withdrawal that had no outcome before a reload", async (context)
 
 test("a late balance for All does not replace a typed amount", async (context) => {
   const { trader, tab, page } = await openOwnerTab(context);
-  const accountPattern = /accounts\/\d+$/;
+  const accountPattern = /accounts\/\d+(\?|$)/;
   const { release } = await holdResponses(page, accountPattern);
   await page.click("button[value=withdraw]");
   await page.click("#funds-all");
@@ -176,10 +197,7 @@ test("withdraws twice without the matchers, and keeps the validators lit", async
 });
 
 test("learns the outcome of an unlock after its request has expired", async (context) => {
-  const { tab, page } = await openOwnerTab(context);
-  await tab.moveFunds("Lock", { amount: "10" });
-  await tab.waitForText("#ticket-result", "Locked 10 USD");
-  await cluster.waitForMatchers();
+  const { tab, page } = await openLockedOwnerTab(context);
   for (const [isDelivered, expectedText] of [
     [true, "Unlocked 1 USD"],
     [false, "Not unlocked: 1 USD"],
@@ -198,7 +216,7 @@ test("learns the outcome of an unlock after its request has expired", async (con
 });
 
 test("withdraws while an unlock waits for the matchers", async (context) => {
-  const { tab, page } = await openOwnerTab(context);
+  const { tab, page } = await openLockedOwnerTab(context);
   await page.route(/v1\/requests/, sendBadGateway);
   await tab.moveFunds("Unlock", { amount: "1" });
   await tab.waitForText("#ticket-result", "may have executed");
@@ -209,7 +227,7 @@ test("withdraws while an unlock waits for the matchers", async (context) => {
 });
 
 test("reports an unlock whose receipt a forced closure made void", async (context) => {
-  const { tab, page } = await openOwnerTab(context);
+  const { tab, page } = await openLockedOwnerTab(context);
   const results = [{ type: "unlock_issued", receipt_sequence: "999" }];
   await page.route(/v1\/requests/, (route) => route.fulfill({ json: { results } }));
   await tab.moveFunds("Unlock", { amount: "1" });

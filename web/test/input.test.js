@@ -117,3 +117,39 @@ test("a phone trades by touch, with no horizontal scrolling", async (context) =>
   const widths = await page.evaluate(() => [document.documentElement.scrollWidth, innerWidth]);
   assert.deepEqual(widths, [PHONE.viewport.width, PHONE.viewport.width]);
 });
+
+test("a tap on the message bar does not press the button under it", async (context) => {
+  const { trader, tab, page } = await cluster.openTraderTab(context, undefined, PHONE);
+  await tab.placeOrder();
+  await tab.waitForText("#ticket-result", "Accepted");
+  await page.locator("#submit:not([aria-disabled]):enabled").waitFor();
+  await page.$eval("#submit", (button) =>
+    scrollBy(0, button.getBoundingClientRect().bottom - innerHeight),
+  );
+  const { x, y, width, height } = await page.locator("#submit").boundingBox();
+  const point = [x + width / 2, y + height - 4];
+  const getTargetId = (point) => document.elementFromPoint(...point).id;
+  assert.equal(await page.evaluate(getTargetId, point), "ticket-result");
+  await page.touchscreen.tap(...point);
+  await tab.waitForPolls(/v1\/status/);
+  assert.equal(cluster.countOpenOrders(trader), 1);
+});
+
+test("the order button keeps the focus, and open orders keep their order", async (context) => {
+  const { tab, page } = await cluster.openTraderTab(context);
+  for (const price of ["0.002", "0.003", "0.001"]) {
+    await page.fill("[name=price]", price);
+    await page.locator("#submit:not([aria-disabled]):enabled").press("Enter");
+    await tab.waitForText("#orders", price);
+    assert.equal(await page.evaluate(() => document.activeElement.id), "submit");
+  }
+  const prices = await page.locator("#orders td:nth-child(3)").allTextContents();
+  assert.deepEqual(prices, ["0.003", "0.002", "0.001"]);
+});
+
+test("every chart button fits 320 px", async (context) => {
+  const viewport = { width: 320, height: 568 };
+  const { page } = await cluster.openTab(context, undefined, { ...PHONE, viewport });
+  const { x, width } = await page.locator("#intervals button").last().boundingBox();
+  assert.ok(x + width <= viewport.width - 4, `the last button ends at ${x + width} px`);
+});

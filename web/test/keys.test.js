@@ -59,6 +59,7 @@ test("refuses a wrong or expired key, and unloads the previous one", async (cont
     await tab.waitForText("#ticket-result.failure", message);
     assert.ok(await page.isDisabled("#submit"));
     assert.equal(await page.textContent("#account-name"), "");
+    assert.equal(await page.inputValue("[name=account]"), String(key.account ?? ""));
   }
 });
 

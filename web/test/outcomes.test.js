@@ -65,10 +65,45 @@ test("shows why the gateway refused an order", async (context) => {
   const json = { code: "rate_limited", reason: "allowance_exceeded", message };
   await page.route(RELAY, (route) => route.fulfill({ status: 429, json }));
   await tab.placeOrder();
-  await tab.waitForText("#ticket-result.failure", json.message);
-  await page.route(RELAY, sendBadGateway, { times: 1 });
-  await tab.placeOrder();
+  await tab.waitForText("#ticket-result:not(.failure)", json.message);
   await tab.waitForText("#ticket-result.failure", /Not placed.*above its allowance/);
+});
+
+test("takes no refusal as final while a copy of the order can execute", async (context) => {
+  const { trader, tab, page } = await cluster.openTraderTab(context);
+  for (const [index, json] of [
+    { code: "rate_limited", reason: "allowance_exceeded", message: "retry" },
+    { code: "request_refused", reason: "overloaded", message: "retry" },
+  ].entries()) {
+    const refuse = (route) => route.fetch().then(() => route.fulfill({ status: 429, json }));
+    await page.route(RELAY, refuse, { times: 1 });
+    await tab.placeOrder(`0.00${index + 1}`);
+    await tab.waitForText("#ticket-result", new RegExp(`^Accepted.*0.00${index + 1}\\)|^retry`));
+    assert.match(await page.textContent("#ticket-result"), /^Accepted/);
+  }
+  assert.equal(cluster.countOpenOrders(trader), 2);
+});
+
+test("says what happened to a cancelled order, and to an order of a revoked key", async (context) => {
+  const { trader, tab, page } = await cluster.openTraderTab(context);
+  await tab.placeOrder();
+  await tab.waitForText("#ticket-result", "Accepted");
+  await page.route(
+    RELAY,
+    (route) => {
+      cluster.runCommand(`order cancel-all --account ${trader.account}`);
+      return route.continue();
+    },
+    { times: 1 },
+  );
+  await page.click("#orders button");
+  await tab.waitForText("#ticket-result", /No longer open: buy .* had already filled or been/);
+  cluster.runCommand(
+    `account revoke-key --account ${trader.account} --public-key ${trader.publicKey}`,
+  );
+  await cluster.waitForMatchers();
+  await tab.placeOrder();
+  await tab.waitForText("#ticket-result.failure", /Not placed.*this key has been revoked/);
 });
 
 test("does not send an order late after the gateway hung", async (context) => {

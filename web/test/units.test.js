@@ -28,9 +28,15 @@ test("an amount of 2^53 + 1 keeps every digit", () => {
 test("a value is refused instead of rounded or wrapped", () => {
   assert.throws(() => tick.parseCount("price", "25.201"), /not a multiple of 0.005/);
   assert.throws(() => lot.parseCount("size", "18446744073709551.616"), /too large/);
-  for (const price of ["", ".", "-1", "1e3", "1,5", "1.2.3", "0x10"]) {
+  for (const price of ["", ".", "-1", "1e3", "1,2,3", "1,000.5", "1.2.3", "0x10"]) {
     assert.throws(() => tick.parseCount("price", price), /not a decimal number/);
   }
+});
+
+test("a comma is a decimal separator, unless it may group thousands", () => {
+  const counts = ["95,5", "0,125", "95,1250", "1234,125"].map((it) => tick.parseCount("price", it));
+  assert.deepEqual(counts, [19_100n, 25n, 19_025n, 246_825n]);
+  assert.throws(() => tick.parseCount("price", "1,250"), /ambiguous; enter 1250 or 1,2500/);
 });
 
 test("a small amount keeps its last digit", () => {
