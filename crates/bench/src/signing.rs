@@ -6,11 +6,11 @@ use std::{
 };
 
 use anyhow::Result;
-use bexley_client::sign_request;
+use bexley_client::{Client, Delivery, Session, sign_request};
 use bexley_cluster::{Cluster, capacity::Machine};
 use bexley_crypto::{Ed25519Signer, NativeCrypto, derive_test_seed};
 use bexley_terminal::progress::create_spinner;
-use bexley_types::{AccountId, BookGeneration, ChainId, Request, SignedRequest};
+use bexley_types::{AccountId, ChainId, Request, SignedRequest};
 use rayon::prelude::*;
 
 use super::{
@@ -71,8 +71,11 @@ pub fn sign_requests(
     mut planner: RequestPlanner,
     keys: Arc<AccountKeys>,
     settings: RunSettings,
-    book_generation: BookGeneration,
-) -> impl Iterator<Item = Result<SignedChunk>> {
+    client: &Client,
+) -> impl Iterator<Item = Result<SignedChunk>> + use<> {
+    let book_generation = client.get_book_generation();
+    let mut session =
+        client.has_sessions().then(|| Session::new(client.get_session_id(), Delivery::Presigned));
     let (sender, chunks) =
         mpsc::sync_channel(get_max_queued_request_count() as usize / CHUNK_REQUEST_COUNT);
     thread::spawn(move || {
@@ -80,26 +83,32 @@ pub fn sign_requests(
         let mut next_request_id = rand::random::<u64>() >> 1;
         loop {
             let requests = planner.plan_requests(CHUNK_REQUEST_COUNT);
-            let (request_count, first_id) =
-                (requests.as_ref().map_or(0, Vec::len), next_request_id);
-            next_request_id += request_count as u64;
-            let ((chunk_sender, chunk), keys) = (mpsc::sync_channel(1), keys.clone());
-            let sign = move |(planned, request_id): (PlannedRequest, u64)| {
-                let lifetime_us = planned.rows[0].time_us.saturating_add(settings.timeout_us);
-                let request = Request {
+            let request_count = requests.as_ref().map_or(0, Vec::len);
+            let create_request = |planned: PlannedRequest| {
+                let planned_at = settings.start_time.add_us(planned.rows[0].time_us);
+                next_request_id += 1;
+                // With room for the session header.
+                let mut actions = Vec::with_capacity(planned.rows.len() + 1);
+                actions.extend(planned.rows.iter().map(|row| row.action));
+                let mut request = Request {
                     book_generation,
                     account: planned.rows[0].account,
                     public_key: bexley_types::Ed25519PublicKey([0; 32]),
-                    request_id,
-                    expires_at: settings.start_time.add_us(lifetime_us),
-                    actions: planned.rows.iter().map(|row| row.action).collect(),
+                    request_id: next_request_id,
+                    expires_at: planned_at.add_us(settings.timeout_us),
+                    actions,
                 };
-                (planned, keys.sign_request(request))
+                if let Some(session) = &mut session {
+                    session.add_header(&mut request, false, planned_at);
+                }
+                (planned, request)
             };
+            let requests =
+                requests.map(|list| list.into_iter().map(create_request).collect::<Vec<_>>());
+            let ((chunk_sender, chunk), keys) = (mpsc::sync_channel(1), keys.clone());
             rayon::spawn_fifo(move || {
-                chunk_sender
-                    .send(requests.map(|list| list.into_iter().zip(first_id..).map(sign).collect()))
-                    .ok();
+                let sign = |(planned, request)| (planned, keys.sign_request(request));
+                chunk_sender.send(requests.map(|list| list.into_iter().map(sign).collect())).ok();
             });
             if sender.send(chunk).is_err() || request_count == 0 {
                 return;

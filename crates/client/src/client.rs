@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use bexley_types::{
-    BookGeneration, ChainId, Digest, GenesisHeader, LedgerTime, MatcherSet, RequestAck,
+    BookGeneration, ChainId, Digest, GenesisHeader, LedgerTime, MatcherSet, RequestAck, SessionId,
     SignedRequest, Timestamp,
 };
 use parking_lot::Mutex;
@@ -12,7 +12,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     ClientError, ClientOptions, SubmitError, VerificationError, Verifier, directory::Directory,
-    submission::SubmissionQueue,
+    session_signer::SessionSigner, session_support::SessionSupport, submission::SubmissionQueue,
 };
 
 /// Cloning is cheap. Its tasks end once every clone and stream is dropped and every request has
@@ -20,7 +20,8 @@ use crate::{
 #[derive(Clone)]
 pub struct Client {
     pub(crate) directory: Arc<Directory>,
-    submissions: SubmissionQueue,
+    pub(crate) submissions: SubmissionQueue,
+    pub(crate) session: Arc<SessionSigner>,
     /// The transactions of this client's traders whose outcome no call has returned.
     pub(crate) pending_digests: Arc<Mutex<BTreeSet<Digest>>>,
 }
@@ -51,16 +52,31 @@ impl Client {
             directory.add_matcher_candidates(matchers);
         }
         directory.read_initial_ledger().await?;
-        let submissions = SubmissionQueue::start(directory.clone(), None);
-        Ok(Self { submissions, directory, pending_digests: Arc::default() })
+        let session_support = Arc::new(SessionSupport::read(&directory).await);
+        let submissions = SubmissionQueue::start(directory.clone(), session_support, None);
+        let ClientOptions { session_id, shares_session, .. } = directory.options;
+        let session = Arc::new(SessionSigner::new(session_id, shares_session));
+        Ok(Self { submissions, session, directory, pending_digests: Arc::default() })
     }
 
-    /// Returns a client with its own request queue and its own connection to each matcher. It
+    /// Returns a client with its own session, request queue and connection to each matcher. It
     /// shares this client's verifier and view of the ledger. It must run inside a Tokio runtime.
     pub fn clone_with_new_connections(&self) -> Self {
         let (directory, parent) = (self.directory.clone(), Some(self.submissions.clone()));
-        let submissions = SubmissionQueue::start(directory.clone(), parent);
-        Self { submissions, directory, pending_digests: self.pending_digests.clone() }
+        let session_support = self.submissions.session_support.clone();
+        let submissions = SubmissionQueue::start(directory.clone(), session_support, parent);
+        let session = Arc::new(SessionSigner::new(None, false));
+        Self { submissions, session, directory, pending_digests: self.pending_digests.clone() }
+    }
+
+    /// Returns the session in which this client's traders sign, once `has_sessions`.
+    pub fn get_session_id(&self) -> SessionId {
+        self.session.get_session_id()
+    }
+
+    /// Returns whether the network runs rules version 4 or a later one.
+    pub fn has_sessions(&self) -> bool {
+        self.submissions.session_support.is_active()
     }
 
     pub fn get_genesis(&self) -> &GenesisHeader {
@@ -98,7 +114,7 @@ impl Client {
 
     /// Queues `request` without waiting, from any thread. The same bytes are retried until
     /// `expires_at`. An account's requests execute in the order of these calls, or not at all. Only
-    /// a cancel may run ahead, and never of a request that places or amends an order that it names.
+    /// a cancel may run ahead. It passes an order that it removes only if both have a session header.
     ///
     /// `on_outcome` runs exactly once, normally on the submission task, so it must not block.
     pub fn enqueue_request(
@@ -122,7 +138,7 @@ impl Client {
         self.submissions.enqueue(request, Some(source_id), None, Box::new(on_outcome));
     }
 
-    /// Like [`Self::enqueue_relayed_request`]. Once `withdrawal` is cancelled, `request` ends as
+    /// Like [`Self::enqueue_relayed_request`]. Once `cancellation_token` is cancelled, `request` ends as
     /// `Refused` instead of waiting for a retry. That applies only if it contains no cancel, has no
     /// unanswered attempt, and is its account's last pending request with this `source_id`.
     /// With an unanswered attempt, it is instead treated as if a cancel waited behind it.
@@ -130,10 +146,15 @@ impl Client {
         &self,
         request: SignedRequest,
         source_id: u64,
-        withdrawal: CancellationToken,
+        cancellation_token: CancellationToken,
         on_outcome: impl FnOnce(Result<RequestAck, SubmitError>) + Send + 'static,
     ) {
-        self.submissions.enqueue(request, Some(source_id), Some(withdrawal), Box::new(on_outcome));
+        self.submissions.enqueue(
+            request,
+            Some(source_id),
+            Some(cancellation_token),
+            Box::new(on_outcome),
+        );
     }
 
     /// Like [`Self::enqueue_request`]: the request is queued by this call, not by the first poll.

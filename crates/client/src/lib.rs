@@ -17,6 +17,9 @@ mod log_clock;
 mod options;
 mod order_lookup;
 mod queries;
+mod session_signer;
+mod session_support;
+mod session_switch;
 mod signing;
 mod streams;
 mod submission;
@@ -27,12 +30,16 @@ mod validators;
 mod verification;
 
 pub use anchor::*;
+pub use bexley_session::{
+    AttemptEvent, AttemptKind, Delivery, RefusalReason, Session, SubmitError,
+};
 pub use channel::NodeEndpoint;
 pub use client::Client;
 pub use confirmation::{AccountCredentials, IssuerCredentials};
 pub use connection::{NodeConnection, ResponseStream};
 pub use error::*;
 pub use options::*;
+pub use session_switch::SessionSwitch;
 pub use signing::*;
 pub use streams::{EventStream, FillCursor, FillEvent, FillStatus};
 pub use trader::Trader;

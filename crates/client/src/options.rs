@@ -2,12 +2,20 @@
 
 use std::{sync::Arc, time::Duration};
 
-use bexley_types::{NodeKey, SignedRequest, client_protocol::Response};
+pub(crate) use bexley_session::compute_backoff;
+use bexley_session::{AttemptEvent, SubmissionOptions, compute_attempt_timeout};
+use bexley_types::SessionId;
 
 use crate::{Anchor, DAY, DEFAULT_MAX_ANCHOR_AGE_DAYS};
 
 #[derive(Clone)]
 pub struct ClientOptions {
+    /// The session of the client's traders, which is otherwise random. With a fixed one, a program's
+    /// orders and switch stay its own across restarts.
+    pub session_id: Option<SessionId>,
+    /// Set it if other running processes use `session_id`. The engine then keeps orders from
+    /// executing after their cancels, but not after later orders.
+    pub shares_session: bool,
     /// Requires equal acks from f + 1 matchers, so that no Byzantine matcher can invent one. It is
     /// off because it multiplies each request's load by f + 1; turn it on to act on an ack without
     /// waiting for the fill stream (journal/client-failover.md).
@@ -47,14 +55,17 @@ pub struct ClientOptions {
 
 impl Default for ClientOptions {
     fn default() -> Self {
+        let submission = SubmissionOptions::default();
         Self {
-            requires_ack_quorum: false,
-            permits_cancel_overtaking: true,
+            session_id: None,
+            shares_session: false,
+            requires_ack_quorum: submission.requires_ack_quorum,
+            permits_cancel_overtaking: submission.permits_cancel_overtaking,
             // About 4 s of the 60,000/s peak.
             max_pending_request_count: 1 << 18,
-            max_burst_duration: Duration::from_secs(4),
-            silence_timeout: Duration::from_millis(500),
-            attempt_timeout: Duration::from_secs(2),
+            max_burst_duration: submission.max_burst_duration,
+            silence_timeout: submission.silence_timeout,
+            attempt_timeout: submission.attempt_timeout,
             operation_timeout: Duration::from_secs(30),
             ledger_refresh_interval: Duration::from_secs(5),
             status_interval: Duration::from_secs(1),
@@ -68,31 +79,6 @@ impl Default for ClientOptions {
 
 pub type AttemptObserver = Arc<dyn Fn(AttemptEvent<'_>) + Send + Sync>;
 
-#[derive(Clone, Copy, Debug)]
-pub struct AttemptEvent<'a> {
-    pub request: &'a SignedRequest,
-    pub matcher: &'a NodeKey,
-    pub kind: AttemptKind<'a>,
-}
-
-#[derive(Clone, Copy, Debug)]
-pub enum AttemptKind<'a> {
-    Sent,
-    /// Responses that arrive after the request's outcome are not reported.
-    Answered(&'a Response),
-    /// The client stopped waiting for this matcher. The attempt may still execute.
-    Abandoned,
-}
-
-/// Returns `initial_delay` doubled `failure_count` times, but at most `max_delay`.
-pub(crate) fn compute_backoff(
-    initial_delay: Duration,
-    failure_count: u32,
-    max_delay: Duration,
-) -> Duration {
-    initial_delay.saturating_mul(1 << failure_count.min(16)).min(max_delay)
-}
-
 /// Returns the delay before trying another node, after `failure_count` consecutive failures.
 pub(crate) fn compute_failover_delay(failure_count: u32) -> Duration {
     compute_backoff(Duration::from_millis(1), failure_count, Duration::from_millis(100))
@@ -100,6 +86,16 @@ pub(crate) fn compute_failover_delay(failure_count: u32) -> Duration {
 
 impl ClientOptions {
     pub(crate) fn compute_attempt_timeout(&self, retry_count: u32) -> Duration {
-        compute_backoff(self.attempt_timeout, retry_count, self.attempt_timeout.saturating_mul(8))
+        compute_attempt_timeout(self.attempt_timeout, retry_count)
+    }
+
+    pub(crate) fn to_submission_options(&self) -> SubmissionOptions {
+        SubmissionOptions {
+            requires_ack_quorum: self.requires_ack_quorum,
+            permits_cancel_overtaking: self.permits_cancel_overtaking,
+            max_burst_duration: self.max_burst_duration,
+            silence_timeout: self.silence_timeout,
+            attempt_timeout: self.attempt_timeout,
+        }
     }
 }

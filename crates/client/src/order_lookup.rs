@@ -97,7 +97,7 @@ impl OrderLookups {
             let median = *times.select_nth_unstable(attempts.len() / 2).1;
             attempts.retain(|_, validity| validity.expires_at > median);
         }
-        for (index, action) in request.actions.iter().enumerate() {
+        for (index, action) in request.get_actions().iter().enumerate() {
             if let Action::CancelAll { market } = *action {
                 let mut cancel_alls = self.cancel_alls.lock();
                 if cancel_alls.len() >= MAX_UNRESOLVED_ORDER_COUNT {
@@ -129,7 +129,7 @@ impl OrderLookups {
         if attempts.is_empty() && earlier_orders.is_empty() {
             return;
         }
-        for (action, result) in request.actions.iter().zip(&ack.results) {
+        for (action, result) in request.get_actions().iter().zip(&ack.results) {
             let Some((id, _)) = action.get_order_key() else { continue };
             let range = get_attempt_range(request.account, id);
             if !matches!(action, Action::Place(_)) {

@@ -5,10 +5,10 @@ use std::{sync::Arc, time::Duration};
 use bexley_crypto::Ed25519Signer;
 use bexley_types::{
     AccountId, Action, ActionEffect, Amount, AssetId, ClientOrderId, MarketId, NewOrder,
-    OrderEffect, Request, RequestAck, SelfTradeMode, Side, SignedRequest, TimeInForce, Timestamp,
-    client_protocol::OrderView,
+    OrderEffect, Request, RequestAck, RequestIdentity, SelfTradeMode, Side, SignedRequest,
+    TimeInForce, Timestamp, client_protocol::OrderView,
 };
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, oneshot};
 
 use crate::{
     AccountCredentials, Client, ClientError, SubmitError, error::match_response, sign_request,
@@ -23,7 +23,7 @@ pub struct Trader {
     pub(crate) client: Client,
     pub(crate) account: AccountId,
     pub(crate) signer: Arc<dyn Ed25519Signer>,
-    request_lifetime: Duration,
+    pub(crate) request_lifetime: Duration,
     /// Serializes ledger operations, each of which reads the account's nonce.
     pub(crate) pending_commands: Mutex<PendingCommands>,
     /// As of this trader's last successful ledger operation.
@@ -54,18 +54,55 @@ impl Trader {
         self.account
     }
 
-    /// Signs `actions` under a random `request_id`, so that processes may share an account.
+    /// Signs `actions` for a later submission, and so without a session header.
     pub fn sign_actions(&self, actions: Vec<Action>) -> SignedRequest {
+        self.sign_request(self.create_request(actions, self.client.get_log_time()))
+    }
+
+    fn sign_request(&self, request: Request) -> SignedRequest {
+        sign_request(self.signer.as_ref(), self.client.get_chain_id(), request)
+    }
+
+    /// `request_id` is random, so that processes may share an account.
+    fn create_request(&self, actions: Vec<Action>, now: Timestamp) -> Request {
         let lifetime_us = self.request_lifetime.as_micros().try_into().unwrap_or(u64::MAX);
-        let request = Request {
+        Request {
             book_generation: self.client.get_book_generation(),
             account: self.account,
             public_key: self.signer.get_public_key(),
             request_id: rand::random(),
-            expires_at: self.client.get_log_time().add_us(lifetime_us),
+            expires_at: now.add_us(lifetime_us),
             actions,
-        };
-        sign_request(self.signer.as_ref(), self.client.get_chain_id(), request)
+        }
+    }
+
+    /// Signs `actions` in the client's session, queues them like [`Client::enqueue_request`], and
+    /// returns the identity of the request, for [`Client::get_request_status`].
+    pub fn enqueue_actions(
+        &self,
+        actions: Vec<Action>,
+        on_outcome: impl FnOnce(Result<RequestAck, SubmitError>) + Send + 'static,
+    ) -> RequestIdentity {
+        let account_session = self.client.session.lock_account(self.account);
+        let now = self.client.get_log_time();
+        let mut request = self.create_request(actions, now);
+        // Older rules reject these requests, which is safer than ignoring what they ask for.
+        let has_session = self.client.has_sessions()
+            || account_session.requires_switch()
+            || request.get_required_rules_version().get_config().has_sessions;
+        let pending_sequence = has_session.then(|| account_session.add_header(&mut request, now));
+        let (identity, signed) = (request.get_identity(), self.sign_request(request));
+        let on_outcome = Box::new(move |outcome| {
+            drop(pending_sequence);
+            on_outcome(outcome);
+        });
+        let result = self.client.submissions.try_enqueue(signed, None, None, on_outcome);
+        // The callback may submit again.
+        drop(account_session);
+        if let Err((on_outcome, error)) = result {
+            on_outcome(Err(error));
+        }
+        identity
     }
 
     /// Executes up to 256 actions consecutively. Each succeeds or fails by itself.
@@ -73,7 +110,9 @@ impl Trader {
         &self,
         actions: Vec<Action>,
     ) -> impl Future<Output = Result<RequestAck, SubmitError>> + use<> {
-        self.client.submit_request(self.sign_actions(actions))
+        let (sender, receiver) = oneshot::channel();
+        self.enqueue_actions(actions, |outcome| drop(sender.send(outcome)));
+        async { receiver.await.unwrap_or(Err(SubmitError::Timeout)) }
     }
 
     fn submit_action(
@@ -160,7 +199,20 @@ impl Trader {
         &self,
         market: Option<MarketId>,
     ) -> impl Future<Output = Result<u32, ClientError>> + use<> {
-        let effect = self.submit_action(Action::CancelAll { market });
+        self.submit_cancel_all(Action::CancelAll { market })
+    }
+
+    /// Cancels all of the account's orders, and returns their number. No order that any session of
+    /// the account has signed before this call executes afterwards, as far as their clocks agree.
+    pub fn fence_account(&self) -> impl Future<Output = Result<u32, ClientError>> + use<> {
+        self.submit_cancel_all(Action::FenceAccount)
+    }
+
+    fn submit_cancel_all(
+        &self,
+        action: Action,
+    ) -> impl Future<Output = Result<u32, ClientError>> + use<> {
+        let effect = self.submit_action(action);
         async {
             match_response!(effect.await?, ActionEffect::Cancelled { order_count } => order_count)
         }
@@ -172,6 +224,15 @@ impl Trader {
         trigger_at: Option<Timestamp>,
     ) -> impl Future<Output = Result<(), ClientError>> + use<> {
         let effect = self.submit_action(Action::ScheduleCancelAll { trigger_at });
+        async { effect.await.map(drop) }
+    }
+
+    /// Replaces the time at which the matchers cancel the orders of this client's session.
+    pub fn schedule_session_cancel(
+        &self,
+        trigger_at: Option<Timestamp>,
+    ) -> impl Future<Output = Result<(), ClientError>> + use<> {
+        let effect = self.submit_action(Action::ScheduleSessionCancel { trigger_at });
         async { effect.await.map(drop) }
     }
 

@@ -1,5 +1,10 @@
 //! The three clocks. All count microseconds.
 
+use std::{
+    ops::{Add, Sub},
+    time::Duration,
+};
+
 use crate::identifiers::integer_types;
 
 pub const MILLISECOND_US: u64 = 1_000;
@@ -34,3 +39,23 @@ macro_rules! time_arithmetic {
 }
 
 time_arithmetic!(Timestamp, LedgerTime, MonotonicTime);
+
+/// Saturates at `MAX`.
+impl Add<Duration> for MonotonicTime {
+    type Output = Self;
+
+    #[inline]
+    fn add(self, duration: Duration) -> Self {
+        self.add_us(duration.as_micros().try_into().unwrap_or(u64::MAX))
+    }
+}
+
+/// Saturates at zero.
+impl Sub for MonotonicTime {
+    type Output = Duration;
+
+    #[inline]
+    fn sub(self, earlier: Self) -> Duration {
+        Duration::from_micros(self.get_us_since(earlier))
+    }
+}

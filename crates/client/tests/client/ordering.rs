@@ -6,8 +6,8 @@ use std::{
 };
 
 use bexley_client::{
-    AttemptEvent, AttemptKind, Client, ClientOptions, RefusalReason, SubmitError, Trader,
-    get_wall_time,
+    AttemptEvent, AttemptKind, Client, ClientOptions, Delivery, RefusalReason, Session,
+    SubmitError, Trader, get_wall_time,
 };
 use bexley_types::*;
 use tokio_util::sync::CancellationToken;
@@ -320,9 +320,7 @@ async fn cancel_does_not_end_a_requote_in_a_settlement_backlog() {
     assert!(matches!(order.await, Err(SubmitError::Refused(_))));
 }
 
-/// A known issue: see `journal/missed-cancels.md`.
 #[tokio::test]
-#[should_panic(expected = "the cancel waited for the refusal of every order")]
 async fn a_cancel_passes_unrelated_orders_in_the_submission_channel() {
     let cluster = MockCluster::start().await;
     let (sender, mut events) = tokio::sync::mpsc::unbounded_channel();
@@ -616,10 +614,11 @@ async fn relayed_scheduled_cancel_fails_over_with_only_its_account() {
 }
 
 /// Matcher 0 holds the order, and the others answer as `fault` says.
-async fn submit_cancel_behind_open_copy(
+async fn submit_cancel_behind_unanswered_order(
     cluster: &MockCluster,
     fault: Fault,
     cancel_lifetime_us: u64,
+    session_id: Option<SessionId>,
 ) -> (
     Client,
     impl Future<Output = Result<RequestAck, SubmitError>>,
@@ -640,10 +639,16 @@ async fn submit_cancel_behind_open_copy(
     cluster.set_fault([0], Fault::AbandonsRequests);
     let [mut order, mut cancel] = [0, 1].map(|request_id| create_request(0, request_id));
     (order.request.actions, cancel.request.actions) = (vec![create_place(0)], vec![CANCEL_ALL]);
+    cancel.request.expires_at = get_wall_time().add_us(cancel_lifetime_us);
+    if let Some(session_id) = session_id {
+        let mut session = Session::new(session_id, Delivery::Ordered);
+        for signed in [&mut order, &mut cancel] {
+            session.add_header(&mut signed.request, false, get_wall_time());
+        }
+    }
     drop(client.submit_request(order));
     limit_time(answer_count.clone().wait_for(|count| *count >= 2)).await.unwrap();
     cluster.set_fault([0], Fault::Down);
-    cancel.request.expires_at = get_wall_time().add_us(cancel_lifetime_us);
     let outcome = client.submit_request(cancel);
     (client, outcome, answer_count)
 }
@@ -653,17 +658,18 @@ async fn allowance_refusal_does_not_end_a_cancel_whose_order_is_retried() {
     let cluster = MockCluster::start().await;
     let fault = Fault::RefusesRequests(RequestError::AllowanceExceeded { retry_after_us: 1 });
     let (_client, cancel, mut answer_count) =
-        submit_cancel_behind_open_copy(&cluster, fault, 50 * SECOND_US).await;
+        submit_cancel_behind_unanswered_order(&cluster, fault, 50 * SECOND_US, None).await;
     limit_time(answer_count.wait_for(|count| *count >= 7)).await.unwrap();
     cluster.set_fault(MATCHERS, Fault::None);
     limit_time(cancel).await.unwrap();
 }
 
 #[tokio::test]
-#[should_panic(expected = "the cancel expired behind the order")]
-async fn a_cancel_executes_behind_an_open_copy_that_no_block_takes() {
+async fn a_sessions_cancel_passes_an_unanswered_order_that_no_block_takes() {
     let cluster = MockCluster::start().await;
     let fault = Fault::HasStaleLedger;
-    let (_client, cancel, _) = submit_cancel_behind_open_copy(&cluster, fault, 2 * SECOND_US).await;
+    let (_client, cancel, _) =
+        submit_cancel_behind_unanswered_order(&cluster, fault, 20 * SECOND_US, Some(SessionId(1)))
+            .await;
     limit_time(cancel).await.expect("the cancel expired behind the order");
 }

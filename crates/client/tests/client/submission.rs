@@ -6,8 +6,7 @@ use bexley_client::{
 };
 use bexley_types::{
     AccountId, Action, ActionError, BookGeneration, ClientOrderId, Epoch, MarketId, RequestError,
-    Side, SignedRequest, Timestamp,
-    client_protocol::{CallError, Response},
+    Side, SignedRequest, Timestamp, client_protocol::Response,
 };
 use parking_lot::Mutex;
 
@@ -235,7 +234,10 @@ async fn a_cancel_all_ends_the_orders_and_requotes_that_await_the_ledger() {
     let [order, requote, cancel] = [order, requote, cancel].map(|it| client.submit_request(it));
     limit_time(cancel).await.unwrap();
     for outcome in [order.await, requote.await] {
-        assert_eq!(outcome, Err(SubmitError::Refused(RefusalReason::Call(CallError::Overloaded))));
+        assert_eq!(
+            outcome,
+            Err(SubmitError::Refused(RefusalReason::Request(RequestError::LedgerStale)))
+        );
     }
 }
 

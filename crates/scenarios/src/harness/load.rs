@@ -79,12 +79,24 @@ impl OrderSender {
         let [Action::Place(order)] = signed.request.actions[..] else {
             panic!("the request is not one order: {:?}", signed.request.actions);
         };
-        let (account, log) = (signed.request.account, self.log.clone());
-        log.lock().expect("no holder panics").record_order(account, &order);
+        let record_outcome = self.record_order(signed.request.account, order);
         self.client.enqueue_request(signed, move |outcome| {
-            log.lock().expect("no holder panics").record_outcome(account, &order, &outcome);
+            record_outcome(&outcome);
             on_outcome(outcome);
         });
+    }
+
+    /// Returns the function that records the order's outcome.
+    fn record_order(
+        &self,
+        account: AccountId,
+        order: NewOrder,
+    ) -> impl FnOnce(&Result<RequestAck, SubmitError>) + use<> {
+        let log = self.log.clone();
+        log.lock().expect("no holder panics").record_order(account, &order);
+        move |outcome| {
+            log.lock().expect("no holder panics").record_outcome(account, &order, outcome)
+        }
     }
 
     /// Sends the orders with `order_indexes`, at `order_rate` indexes a second from `start`.
@@ -112,9 +124,9 @@ impl OrderSender {
             let order_id = scheduled_at.get_us_since(self.origin);
             let order = create_order(order_id, MarketId(market as u16), side, lots);
             let trader = traders.entry(account).or_insert_with(|| self.create_trader(account));
-            let signed = trader.sign_actions(vec![Action::Place(order)]);
             thread::sleep(Duration::from_micros(scheduled_at.get_us_since(get_wall_time())));
-            self.send_order(signed, drop);
+            let record_outcome = self.record_order(account, order);
+            trader.enqueue_actions(vec![Action::Place(order)], |outcome| record_outcome(&outcome));
         }
     }
 }

@@ -293,7 +293,7 @@ impl ClusterState {
                 if self.faults[node] == Fault::HasStaleLedger
                     && !signed.request.is_cancel_only() =>
             {
-                Response::Error(CallError::Overloaded)
+                Response::Request(Err(RequestError::LedgerStale))
             }
             Query::SubmitRequest(signed) => {
                 Response::Request(self.execute_request(node, &signed.request, &[]))
@@ -396,7 +396,7 @@ impl ClusterState {
             return Err(error);
         }
         self.acked_requests.push((node, request.account, request.request_id));
-        let results = request.actions.iter().map(|action| match action {
+        let results = request.get_actions().iter().map(|action| match action {
             Action::Place(order) => {
                 Ok(ActionEffect::Order(self.order_effect.unwrap_or(OrderEffect {
                     resting_lots: order.quantity_lots,

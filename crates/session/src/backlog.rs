@@ -1,43 +1,46 @@
 //! The unsent requests that wait for capacity in each link's window.
 //!
 //! This is controlled delay: a burst may queue, but a queue that never drains only adds latency.
-//! Only `promote_accounts` visits more requests than it removes, so a long queue does not slow the client.
+//! Only `advance_cancels` visits more requests than it removes, so a long queue does not slow the client.
 
 use std::{
     collections::{VecDeque, hash_map::Entry},
     time::Duration,
 };
 
-use bexley_types::{AccountId, Action, Request};
+use bexley_types::{AccountId, Action, MonotonicTime, Request};
 use foldhash::{HashMap, HashSet};
-use tokio::time::Instant;
 
-use super::{conflicts::ConflictIndex, pending::PendingRequest};
+use crate::{
+    SubmissionOptions,
+    conflicts::{
+        ConflictIndex, Overtaking, SCAN_INTERVAL_PER_QUEUED_REQUEST, extract_passing_cancels,
+    },
+    pending::PendingRequest,
+};
 
 /// The limit on an order's wait under sustained overload.
 pub const OVERLOAD_QUEUE_DELAY: Duration = Duration::from_millis(100);
 /// Refusals can empty a queue, so an overload ends only once none has been needed for this long.
 const OVERLOAD_MEMORY: Duration = Duration::from_secs(1);
-/// A promotion takes up to 0.1 µs per waiting request, so this limits promotions to 10% of the task.
-const PROMOTION_INTERVAL_PER_REQUEST: Duration = Duration::from_micros(1);
 
 /// Tells a burst in one queue from a sustained overload.
 #[derive(Default)]
 pub struct OverloadDetector {
-    nonempty_since: Option<Instant>,
-    overloaded_until: Option<Instant>,
+    nonempty_since: Option<MonotonicTime>,
+    overloaded_until: Option<MonotonicTime>,
     /// The part of the burst that preceded its last pause.
     earlier_duration: Duration,
     is_paused: bool,
 }
 
 impl OverloadDetector {
-    pub fn is_overloaded(&self, now: Instant) -> bool {
+    pub fn is_overloaded(&self, now: MonotonicTime) -> bool {
         self.overloaded_until.is_some_and(|until| now < until)
     }
 
     /// It has no effect during a burst.
-    pub fn start_burst(&mut self, start: Instant) {
+    pub fn start_burst(&mut self, start: MonotonicTime) {
         self.nonempty_since.get_or_insert(start);
     }
 
@@ -48,7 +51,7 @@ impl OverloadDetector {
         }
     }
 
-    fn set_paused(&mut self, is_paused: bool, now: Instant) {
+    fn set_paused(&mut self, is_paused: bool, now: MonotonicTime) {
         if is_paused && !self.is_paused {
             let is_overloaded = self.is_overloaded(now);
             self.earlier_duration =
@@ -58,7 +61,7 @@ impl OverloadDetector {
         self.is_paused = is_paused;
     }
 
-    fn get_burst_duration(&self, now: Instant) -> Duration {
+    fn get_burst_duration(&self, now: MonotonicTime) -> Duration {
         self.earlier_duration.saturating_add(now - self.nonempty_since.unwrap_or(now))
     }
 
@@ -66,9 +69,9 @@ impl OverloadDetector {
     pub fn should_refuse(
         &mut self,
         request: &Request,
-        queued_at: Instant,
+        queued_at: MonotonicTime,
         max_burst: Duration,
-        now: Instant,
+        now: MonotonicTime,
     ) -> bool {
         let mut duration = Duration::ZERO;
         if !self.is_paused {
@@ -85,30 +88,43 @@ impl OverloadDetector {
     }
 }
 
-#[derive(Default)]
-struct Queue {
+struct Queue<Caller> {
     /// Oldest first, apart from promoted accounts.
-    requests: VecDeque<Box<PendingRequest>>,
+    requests: VecDeque<Box<PendingRequest<Caller>>>,
     overload: OverloadDetector,
 }
 
 /// All of an account's waiting requests are in one queue, even if the account changes its link.
-#[derive(Default)]
-pub struct Backlogs {
+pub struct Backlogs<Caller> {
     /// One per link.
-    queues: Vec<Queue>,
+    queues: Vec<Queue<Caller>>,
     /// Each account's link index and request count.
     accounts: HashMap<AccountId, (usize, usize)>,
     conflicts: ConflictIndex,
     /// The accounts that have queued a `cancel_all` since the last promotion.
     cancelling_accounts: HashSet<AccountId>,
-    next_promotion_at: Option<Instant>,
+    session_cancel_count: usize,
+    next_scan_at: MonotonicTime,
 }
 
-impl Backlogs {
+impl<Caller> Backlogs<Caller> {
+    pub fn new() -> Self {
+        Self {
+            queues: Vec::new(),
+            accounts: HashMap::default(),
+            conflicts: ConflictIndex::default(),
+            cancelling_accounts: HashSet::default(),
+            session_cancel_count: 0,
+            next_scan_at: MonotonicTime(0),
+        }
+    }
+
     /// The backlogs must be empty.
     pub fn set_link_count(&mut self, link_count: usize) {
-        self.queues.resize_with(link_count, Queue::default);
+        self.queues.resize_with(link_count, || Queue {
+            requests: VecDeque::new(),
+            overload: OverloadDetector::default(),
+        });
     }
 
     pub fn is_empty(&self) -> bool {
@@ -123,53 +139,79 @@ impl Backlogs {
         self.accounts.get(&account).map(|(link_index, _)| *link_index)
     }
 
-    pub fn permits_overtaking(&self, request: &Request) -> bool {
-        self.conflicts.permits_overtaking(request)
+    pub fn permits_overtaking(&self, request: &Request, overtaking: Overtaking) -> bool {
+        self.conflicts.permits_overtaking(request, overtaking)
     }
 
     /// `link_index` must equal that of `find_link_index`, if there is one.
-    pub fn push_request(&mut self, link_index: usize, pending: Box<PendingRequest>) {
+    pub fn push_request(&mut self, link_index: usize, pending: Box<PendingRequest<Caller>>) {
         self.accounts.entry(pending.get_account()).or_insert((link_index, 0)).1 += 1;
-        self.conflicts.add_request(&pending.request.request);
+        self.conflicts.add_request(pending.get_request());
         let is_cancel_all = |action: &Action| matches!(action, Action::CancelAll { .. });
-        if pending.is_cancel_only() && pending.request.request.actions.iter().any(is_cancel_all) {
-            self.cancelling_accounts.insert(pending.get_account());
+        if pending.is_cancel_only() {
+            self.session_cancel_count += usize::from(pending.has_session());
+            if pending.get_request().get_actions().iter().any(is_cancel_all) {
+                self.cancelling_accounts.insert(pending.get_account());
+            }
         }
         self.queues[link_index].requests.push_back(pending);
     }
 
-    /// Moves the requests of each account with a new `cancel_all` to the front. It may not pass them,
-    /// and its account's resting orders can fill while it waits.
-    pub fn promote_accounts(&mut self, now: Instant) {
-        if self.cancelling_accounts.is_empty() || self.next_promotion_at > Some(now) {
-            return;
+    /// Removes and returns the cancels that may now pass their accounts' requests. Then moves the
+    /// requests of each account with a new `cancel_all` to the front, because the account's resting
+    /// orders can fill while that waits.
+    pub fn advance_cancels(
+        &mut self,
+        options: &SubmissionOptions,
+        now: MonotonicTime,
+    ) -> VecDeque<Box<PendingRequest<Caller>>> {
+        let mut cancels = VecDeque::new();
+        if now < self.next_scan_at
+            || (self.cancelling_accounts.is_empty() && self.session_cancel_count == 0)
+        {
+            return cancels;
         }
         let (accounts, mut request_count) = (std::mem::take(&mut self.cancelling_accounts), 0);
         for Queue { requests, .. } in &mut self.queues {
             request_count += requests.len() as u32;
+            if self.session_cancel_count > 0 {
+                cancels.extend(extract_passing_cancels(
+                    requests,
+                    |it| &it.submission,
+                    options,
+                    now,
+                ));
+            }
             let (mut promoted, mut others): (VecDeque<_>, _) =
                 requests.drain(..).partition(|pending| accounts.contains(&pending.get_account()));
             promoted.append(&mut others);
             *requests = promoted;
         }
-        self.next_promotion_at = Some(now + PROMOTION_INTERVAL_PER_REQUEST * request_count);
+        self.next_scan_at = now + SCAN_INTERVAL_PER_QUEUED_REQUEST * request_count;
+        cancels.iter().for_each(|pending| self.forget_request(pending));
+        cancels
     }
 
-    pub fn get_oldest(&self, link_index: usize) -> Option<&PendingRequest> {
+    pub fn get_oldest(&self, link_index: usize) -> Option<&PendingRequest<Caller>> {
         self.queues[link_index].requests.front().map(AsRef::as_ref)
     }
 
     /// The link must have a request.
-    pub fn pop_oldest(&mut self, link_index: usize) -> Box<PendingRequest> {
+    pub fn pop_oldest(&mut self, link_index: usize) -> Box<PendingRequest<Caller>> {
         let pending = self.queues[link_index].requests.pop_front().expect("the link has a request");
-        self.conflicts.remove_request(&pending.request.request);
+        self.forget_request(&pending);
+        pending
+    }
+
+    fn forget_request(&mut self, pending: &PendingRequest<Caller>) {
+        self.conflicts.remove_request(pending.get_request());
+        self.session_cancel_count -= usize::from(pending.has_session() && pending.is_cancel_only());
         if let Entry::Occupied(mut account) = self.accounts.entry(pending.get_account()) {
             account.get_mut().1 -= 1;
             if account.get().1 == 0 {
                 account.remove();
             }
         }
-        pending
     }
 
     /// Removes the link's oldest request if it must be refused.
@@ -177,33 +219,33 @@ impl Backlogs {
         &mut self,
         link_index: usize,
         max_burst: Duration,
-        now: Instant,
-    ) -> Option<Box<PendingRequest>> {
+        now: MonotonicTime,
+    ) -> Option<Box<PendingRequest<Caller>>> {
         let queue = &mut self.queues[link_index];
         let Some(oldest) = queue.requests.front() else {
             queue.overload.end_burst();
             return None;
         };
-        let request = &oldest.request.request;
+        let request = oldest.get_request();
         let is_shed = queue.overload.should_refuse(request, oldest.submitted_at, max_burst, now);
         (is_shed || oldest.has_waited_too_long(now)).then(|| self.pop_oldest(link_index))
     }
 
     /// Returns how many links have had to refuse an order recently.
-    pub fn count_overloaded_links(&self, now: Instant) -> usize {
+    pub fn count_overloaded_links(&self, now: MonotonicTime) -> usize {
         self.queues.iter().filter(|queue| queue.overload.is_overloaded(now)).count()
     }
 
     /// An outage is no overload, so its time does not count toward `max_burst`. It ends no burst,
     /// because an overload can time out every link too.
-    pub fn set_outage(&mut self, is_outage: bool, now: Instant) {
+    pub fn set_outage(&mut self, is_outage: bool, now: MonotonicTime) {
         self.queues.iter_mut().for_each(|queue| queue.overload.set_paused(is_outage, now));
     }
 
     /// Empties every queue, and returns the requests in submission order. They can return to any
     /// queue, so each queue continues the longest burst.
-    pub fn take_requests(&mut self) -> VecDeque<Box<PendingRequest>> {
-        (self.accounts, self.conflicts) = Default::default();
+    pub fn take_requests(&mut self) -> VecDeque<Box<PendingRequest<Caller>>> {
+        (self.accounts, self.conflicts, self.session_cancel_count) = Default::default();
         let since = self.queues.iter().filter_map(|queue| queue.overload.nonempty_since).min();
         let earlier = self.queues.iter().map(|queue| queue.overload.earlier_duration).max();
         for Queue { overload, .. } in &mut self.queues {
@@ -225,8 +267,9 @@ mod tests {
     };
 
     use super::*;
+    use crate::{Clocks, Submission};
 
-    fn create_order(now: Instant) -> Box<PendingRequest> {
+    fn create_order(now: MonotonicTime) -> Box<PendingRequest<()>> {
         let request = Request {
             book_generation: BookGeneration(0),
             account: AccountId(0),
@@ -236,30 +279,35 @@ mod tests {
             actions: vec![Action::Unlock { asset: AssetId(0), amount: Amount(1) }],
         };
         let signed = SignedRequest { request, signature: Ed25519Signature::ZERO };
-        Box::new(PendingRequest::new((signed, None, None, Box::new(drop)), Timestamp(0), now))
+        let submission =
+            Submission { request: signed, source_id: None, caller: (), queued_at: now };
+        Box::new(PendingRequest::new(
+            submission,
+            Clocks { now, wall_time: Timestamp(0), log_time: Timestamp(0) },
+        ))
     }
 
     #[test]
     fn a_cancel_all_moves_its_accounts_requests_to_the_front_in_order() {
-        let (mut backlogs, now) = (Backlogs::default(), Instant::now());
+        let (mut backlogs, now) = (Backlogs::new(), MonotonicTime(0));
         backlogs.set_link_count(1);
         for (request_id, account) in (0..).zip([1, 2, 1, 2, 2]) {
             let mut pending = create_order(now);
-            let request = &mut pending.request.request;
+            let request = &mut pending.submission.request.request;
             (request.account, request.request_id) = (AccountId(account), request_id);
             if request_id == 4 {
                 request.actions = vec![Action::CancelAll { market: None }];
             }
             backlogs.push_request(0, pending);
         }
-        backlogs.promote_accounts(now);
-        let request_ids = [(); 5].map(|()| backlogs.pop_oldest(0).request.request.request_id);
+        backlogs.advance_cancels(&SubmissionOptions::default(), now);
+        let request_ids = [(); 5].map(|()| backlogs.pop_oldest(0).get_request().request_id);
         assert_eq!(request_ids, [1, 3, 4, 0, 2]);
     }
 
     /// Calls `interrupt`, which returns the order's link index, halfway through a burst.
-    fn check_burst_continues(interrupt: impl FnOnce(&mut Backlogs) -> usize) {
-        let (mut backlogs, start) = (Backlogs::default(), Instant::now());
+    fn check_burst_continues(interrupt: impl FnOnce(&mut Backlogs<()>) -> usize) {
+        let (mut backlogs, start) = (Backlogs::new(), MonotonicTime(0));
         let max_burst = Duration::from_secs(4);
         backlogs.set_link_count(2);
         backlogs.push_request(0, create_order(start));
@@ -282,7 +330,7 @@ mod tests {
 
     #[test]
     fn a_burst_continues_after_every_link_times_out() {
-        let (mut backlogs, start) = (Backlogs::default(), Instant::now());
+        let (mut backlogs, start) = (Backlogs::new(), MonotonicTime(0));
         backlogs.set_link_count(1);
         (0..2).for_each(|_| backlogs.push_request(0, create_order(start)));
         for (time_s, is_outage, is_refused) in [
@@ -303,7 +351,7 @@ mod tests {
 
     #[test]
     fn an_overload_stays_sustained_while_its_refusals_empty_the_queue() {
-        let (mut backlogs, mut now) = (Backlogs::default(), Instant::now());
+        let (mut backlogs, mut now) = (Backlogs::new(), MonotonicTime(0));
         let max_burst = Duration::from_secs(4);
         backlogs.set_link_count(1);
         for (wait, is_refused) in
@@ -311,7 +359,7 @@ mod tests {
         {
             backlogs.push_request(0, create_order(now));
             assert!(backlogs.pop_overdue(0, max_burst, now).is_none());
-            now += wait;
+            now = now + wait;
             assert_eq!(backlogs.pop_overdue(0, max_burst, now).is_some(), is_refused, "{wait:?}");
             assert!(backlogs.pop_overdue(0, max_burst, now).is_none());
             assert_eq!(backlogs.count_overloaded_links(now), usize::from(is_refused));

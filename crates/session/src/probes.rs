@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use super::link::Link;
+use crate::link::Link;
 
 /// Also the interval of a link that is unusable, so that it returns soon.
 const MIN_INTERVAL: Duration = Duration::from_millis(50);
@@ -47,18 +47,14 @@ impl ProbeSchedule {
 
 #[cfg(test)]
 mod tests {
-    use bexley_types::{Ed25519PublicKey, client_protocol::Query};
-    use tokio::time::Instant;
+    use bexley_types::MonotonicTime;
 
     use super::*;
-    use crate::NodeEndpoint;
 
     #[test]
     fn late_acks_make_probes_rarer() {
-        let endpoint = NodeEndpoint::new(String::new(), Ed25519PublicKey::ZERO);
-        let [idle, mut busy] =
-            [0, 1].map(|index| Link::new(endpoint.clone(), index, Instant::now()));
-        busy.send_request(1, Query::GetStatus, Instant::now());
+        let [idle, mut busy] = [0, 1].map(|index| Link::new(index, MonotonicTime(0)));
+        busy.record_request(MonotonicTime(0));
         let mut schedule = ProbeSchedule::new(Duration::from_millis(500));
         for (latency_ms, expected_ms) in [(10, [1_000, 50]), (60, [1_000, 179]), (900, [250, 250])]
         {

@@ -6,14 +6,13 @@
 use std::{mem::discriminant, time::Duration};
 
 use bexley_types::{
-    AccountId, BookGeneration, Ed25519PublicKey, RequestError, RequestResult, SignedRequest,
-    Timestamp,
+    AccountId, Action, BookGeneration, Ed25519PublicKey, MonotonicTime, Request, RequestError,
+    RequestResult, Timestamp,
 };
-use tokio::time::Instant;
-use tokio_util::sync::CancellationToken;
 
-use super::{OutcomeCallback, RequestOutcome, Submission, link::LinkTag};
-use crate::{RefusalReason, SubmitError, options::compute_backoff};
+use crate::{
+    Clocks, LinkTag, RefusalReason, RequestOutcome, Submission, SubmitError, compute_backoff,
+};
 
 /// The time after `expires_at` in which a last ack may arrive.
 const EXPIRY_GRACE: Duration = Duration::from_secs(1);
@@ -37,9 +36,9 @@ pub struct Thresholds {
 
 pub struct Attempt {
     pub link_index: usize,
-    pub timeout_at: Instant,
+    pub timeout_at: MonotonicTime,
     /// When only its account leaves the link.
-    pub account_timeout_at: Option<Instant>,
+    pub account_timeout_at: Option<MonotonicTime>,
 }
 
 /// What requests of one account can have in common, so that one party sent them.
@@ -49,25 +48,51 @@ pub enum Origin {
     Source(u64),
 }
 
-pub struct PendingRequest {
-    pub request: SignedRequest,
-    /// Set for a relayed request.
-    pub source_id: Option<u64>,
-    /// Cancelled once the source no longer waits for the outcome.
-    pub withdrawal: Option<CancellationToken>,
-    pub on_outcome: OutcomeCallback,
-    pub submitted_at: Instant,
-    /// The dispatcher's `outage_duration` at `submitted_at`.
+/// Where a request stands among those of its account.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Position {
+    /// It is in a backlog, and has had no attempt.
+    Queued,
+    /// Its attempts name its predecessors.
+    InOrder,
+    /// Like `InOrder`, and an overdue cancel waits for it.
+    BlockingCancel,
+    /// A cancel whose attempts name no predecessor.
+    Ahead,
+}
+
+/// What the answers so far say about the request.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Validity {
+    Presumed,
+    /// f + 1 matchers have rejected it for a reason that can pass.
+    NotYetValid,
+}
+
+/// The last reason for which the request was not taken.
+pub struct Refusal {
+    pub reason: RefusalReason,
+    /// Whether the last answer was a refusal that matchers waive for an unacknowledged attempt.
+    pub is_waivable: bool,
+}
+
+pub struct PendingRequest<Caller> {
+    pub submission: Submission<Caller>,
+    pub position: Position,
+    validity: Validity,
+    pub submitted_at: MonotonicTime,
+    /// The session's `outage_duration` at `submitted_at`.
     pub earlier_outage_duration: Duration,
     /// When it left the backlog.
-    pub started_at: Instant,
-    /// Set for a cancel that may execute before its account's earlier requests.
-    pub may_run_ahead: bool,
-    pub deadline: Instant,
+    pub started_at: MonotonicTime,
+    pub deadline: MonotonicTime,
     /// The first value of `deadline`, which a rejection can advance.
-    pub expiry_deadline: Instant,
-    has_temporary_rejection: bool,
-    pub retry_at: Instant,
+    pub expiry_deadline: MonotonicTime,
+    /// Set once it has waited for a window. It is refused if no matcher has taken it by then.
+    send_deadline: MonotonicTime,
+    /// When the cancel that it schedules is due.
+    pub trigger_at: Option<MonotonicTime>,
+    pub retry_at: MonotonicTime,
     /// The attempts that await an answer.
     pub attempts: Vec<Attempt>,
     /// Each link's ack or rejection.
@@ -77,14 +102,9 @@ pub struct PendingRequest {
     /// The connection of each abandoned attempt that has no answer yet.
     abandoned_links: Vec<LinkTag>,
     pub delay_count: u32,
-    has_waited_for_window: bool,
-    /// Whether the last answer was a refusal that the open-copy marker can lift. `last_refusal` may be
-    /// a predecessor's.
-    pub has_waivable_refusal: bool,
     /// After this many other answers, a settlement backlog no longer counts as the reason for its wait.
     pub backlog_countdown: usize,
-    pub blocks_cancel: bool,
-    pub last_refusal: Option<RefusalReason>,
+    pub last_refusal: Option<Refusal>,
 }
 
 fn are_results_equal(left: &RequestResult, right: &RequestResult) -> bool {
@@ -101,57 +121,75 @@ fn can_become_valid(error: &RequestError) -> bool {
     matches!(error, UnknownAccount { .. } | UnauthorizedKey { .. } | ExpiryTooFar { .. })
 }
 
-impl PendingRequest {
-    pub fn new(
-        (request, source_id, withdrawal, on_outcome): Submission,
-        wall_time: Timestamp,
-        now: Instant,
-    ) -> Self {
-        let lifetime = Duration::from_micros(request.request.expires_at.get_us_since(wall_time));
+impl<Caller> PendingRequest<Caller> {
+    pub fn new(submission: Submission<Caller>, clocks: Clocks) -> Self {
+        let (request, now) = (&submission.request.request, clocks.now);
+        let lifetime = Duration::from_micros(request.expires_at.get_us_since(clocks.wall_time));
         let deadline = now + lifetime.min(MAX_LIFETIME) + EXPIRY_GRACE;
+        let trigger_at = request.get_actions().iter().find_map(|action| match action {
+            Action::ScheduleCancelAll { trigger_at }
+            | Action::ScheduleSessionCancel { trigger_at } => *trigger_at,
+            _ => None,
+        });
         Self {
-            request,
-            source_id,
-            withdrawal,
-            on_outcome,
+            submission,
+            position: Position::Queued,
+            validity: Validity::Presumed,
             submitted_at: now,
             earlier_outage_duration: Duration::ZERO,
             started_at: now,
-            may_run_ahead: false,
             deadline,
             expiry_deadline: deadline,
-            has_temporary_rejection: false,
+            send_deadline: MonotonicTime::MAX,
+            trigger_at: trigger_at.map(|time| now.add_us(time.get_us_since(clocks.log_time))),
             retry_at: now,
             attempts: Vec::new(),
             results: Vec::new(),
             unanswered_count: 0,
             abandoned_links: Vec::new(),
             delay_count: 0,
-            has_waited_for_window: false,
-            has_waivable_refusal: false,
             backlog_countdown: 0,
-            blocks_cancel: false,
             last_refusal: None,
         }
     }
 
+    pub fn get_request(&self) -> &Request {
+        &self.submission.request.request
+    }
+
+    pub fn has_session(&self) -> bool {
+        self.get_request().get_session().is_some()
+    }
+
+    pub fn has_cancel(&self) -> bool {
+        self.get_request().get_actions().iter().any(Action::is_cancel)
+    }
+
+    pub fn is_ahead(&self) -> bool {
+        self.position == Position::Ahead
+    }
+
+    pub fn has_waivable_refusal(&self) -> bool {
+        self.last_refusal.as_ref().is_some_and(|refusal| refusal.is_waivable)
+    }
+
     pub fn get_account(&self) -> AccountId {
-        self.request.request.account
+        self.get_request().account
     }
 
     pub fn iter_origins(&self) -> impl Iterator<Item = (AccountId, BookGeneration, Origin)> {
         let origins = [
-            Some(Origin::Key(self.request.request.public_key)),
-            self.source_id.map(Origin::Source),
+            Some(Origin::Key(self.get_request().public_key)),
+            self.submission.source_id.map(Origin::Source),
         ];
         origins
             .into_iter()
             .flatten()
-            .map(|origin| (self.get_account(), self.request.request.book_generation, origin))
+            .map(|origin| (self.get_account(), self.get_request().book_generation, origin))
     }
 
     pub fn is_cancel_only(&self) -> bool {
-        self.request.request.is_cancel_only()
+        self.get_request().is_cancel_only()
     }
 
     pub fn has_ack(&self) -> bool {
@@ -190,8 +228,8 @@ impl PendingRequest {
     pub fn record_attempt(
         &mut self,
         tag: LinkTag,
-        timeout_at: Instant,
-        account_timeout_at: Option<Instant>,
+        timeout_at: MonotonicTime,
+        account_timeout_at: Option<MonotonicTime>,
     ) {
         // A replaced connection delivers no answer.
         self.abandoned_links.retain(|other| other.link_index != tag.link_index || *other == tag);
@@ -214,6 +252,7 @@ impl PendingRequest {
             self.abandoned_links.swap_remove(index);
         }
         self.unanswered_count -= u32::from(!may_execute);
+        self.last_refusal.iter_mut().for_each(|refusal| refusal.is_waivable = false);
     }
 
     /// Discards results, whose link indexes belong to a replaced set.
@@ -224,21 +263,19 @@ impl PendingRequest {
     }
 
     pub fn wait_for_window(&mut self) {
-        self.has_waited_for_window = true;
-        self.last_refusal = Some(RefusalReason::Request(RequestError::Overloaded));
+        let margin_us = (MIN_LIFETIME_AFTER_WAITING + EXPIRY_GRACE).as_micros() as u64;
+        self.send_deadline = MonotonicTime(self.deadline.0.saturating_sub(margin_us));
+        self.record_refusal(RefusalReason::Request(RequestError::Overloaded));
     }
 
-    pub fn has_waited_too_long(&self, now: Instant) -> bool {
-        self.has_waited_for_window
-            && !self.may_have_executed()
-            && now + MIN_LIFETIME_AFTER_WAITING + EXPIRY_GRACE > self.deadline
+    pub fn has_waited_too_long(&self, now: MonotonicTime) -> bool {
+        now > self.send_deadline && !self.may_have_executed()
     }
 
     /// Postpones the deadlines to the expiry in `log_time`. They come from the local clock, and if that
     /// is ahead, an open attempt could execute after the request's successors.
-    pub fn extend_deadlines(&mut self, log_time: Timestamp, now: Instant) {
-        let lifetime =
-            Duration::from_micros(self.request.request.expires_at.get_us_since(log_time));
+    pub fn extend_deadlines(&mut self, log_time: Timestamp, now: MonotonicTime) {
+        let lifetime = Duration::from_micros(self.get_request().expires_at.get_us_since(log_time));
         if self.may_have_executed() && !lifetime.is_zero() {
             let end = (now + lifetime.min(MAX_LIFETIME)).min(self.submitted_at + MAX_LIFETIME);
             let end = self.expiry_deadline.max(end + EXPIRY_GRACE);
@@ -249,7 +286,20 @@ impl PendingRequest {
         }
     }
 
-    pub fn delay_retry(&mut self, now: Instant) {
+    pub fn record_refusal(&mut self, reason: RefusalReason) {
+        self.last_refusal = Some(Refusal { reason, is_waivable: self.has_waivable_refusal() });
+    }
+
+    /// Records a matcher's refusal of this request, which is retried after a delay.
+    pub fn delay_retry(&mut self, reason: RefusalReason, now: MonotonicTime) {
+        use RequestError::{AllowanceExceeded, DiskSpaceLow, Overloaded, SettlementBacklog};
+        let is_waivable = matches!(
+            reason,
+            RefusalReason::Request(
+                SettlementBacklog | AllowanceExceeded { .. } | Overloaded | DiskSpaceLow
+            )
+        );
+        self.last_refusal = Some(Refusal { reason, is_waivable });
         self.retry_at = now + compute_backoff(MIN_RETRY_DELAY, self.delay_count, MAX_RETRY_DELAY);
         self.delay_count = self.delay_count.saturating_add(1);
     }
@@ -260,7 +310,7 @@ impl PendingRequest {
         link_index: usize,
         result: RequestResult,
         thresholds: Thresholds,
-        now: Instant,
+        now: MonotonicTime,
     ) -> Option<RequestOutcome> {
         if self.results.iter().any(|(index, other)| *index == link_index && other.is_ok()) {
             // The answer to a link's second attempt neither confirms nor revokes its ack.
@@ -269,9 +319,11 @@ impl PendingRequest {
         self.results.retain(|(index, _)| *index != link_index);
         let is_agreed = self.count_missing_results(&result, thresholds) <= 1;
         let is_temporary_rejection = is_agreed && result.as_ref().is_err_and(can_become_valid);
-        self.has_temporary_rejection |= is_temporary_rejection;
+        if is_temporary_rejection {
+            self.validity = Validity::NotYetValid;
+        }
         // The client's own request blocks its successors for as long as an attempt can execute.
-        let is_relayed = self.source_id.is_some();
+        let is_relayed = self.submission.source_id.is_some();
         let awaits_answer = !(self.attempts.is_empty() && self.abandoned_links.is_empty());
         let awaits_attempt =
             is_temporary_rejection && (awaits_answer || (!is_relayed && self.unanswered_count > 0));
@@ -294,7 +346,7 @@ impl PendingRequest {
             _ if can_become_valid(&error) && self.may_have_executed() => SubmitError::Timeout,
             // The matchers that answered may be those of a closed generation.
             RequestError::FutureGeneration { .. } if self.may_have_executed() => {
-                self.has_temporary_rejection = true;
+                self.validity = Validity::NotYetValid;
                 SubmitError::Timeout
             }
             RequestError::AllowanceExceeded { .. } | RequestError::FutureGeneration { .. } => {
@@ -306,14 +358,15 @@ impl PendingRequest {
 
     /// Returns the time until which an open attempt can execute, if matchers have rejected the
     /// request for a reason that can pass.
-    pub fn find_open_attempt_end(&self) -> Option<Instant> {
-        (self.has_temporary_rejection && self.may_have_executed()).then_some(self.expiry_deadline)
+    pub fn find_open_attempt_end(&self) -> Option<MonotonicTime> {
+        (self.validity == Validity::NotYetValid && self.may_have_executed())
+            .then_some(self.expiry_deadline)
     }
 
     /// Returns whether a relayed request is rejected, and awaits only abandoned attempts.
     pub fn is_rejected_relay(&self) -> bool {
-        self.source_id.is_some()
-            && self.has_temporary_rejection
+        self.submission.source_id.is_some()
+            && self.validity == Validity::NotYetValid
             && self.attempts.is_empty()
             && !self.has_ack()
     }
@@ -327,7 +380,11 @@ impl PendingRequest {
             return SubmitError::Timeout;
         }
         let rejection = self.results.iter().find_map(|(_, result)| result.as_ref().err().copied());
-        let reason = self.last_refusal.clone().or(rejection.map(RefusalReason::Request));
+        let reason = self
+            .last_refusal
+            .as_ref()
+            .map(|it| it.reason.clone())
+            .or(rejection.map(RefusalReason::Request));
         SubmitError::Refused(reason.unwrap_or(RefusalReason::NoMatcherAvailable))
     }
 }

@@ -3,24 +3,22 @@
 //! An account keeps its link while it has a pending request, unless the link fails, refuses it
 //! or is much slower than others. It then moves only after its attempts are answered.
 
-use std::{collections::hash_map::Entry, time::Duration};
+use std::{collections::hash_map::Entry, sync::Arc, time::Duration};
 
 use bexley_types::{
-    AccountId, Action, Epoch,
-    client_protocol::{Query, Response},
+    AccountId, MatcherSet, MonotonicTime,
+    client_protocol::{Call, ClientFrame, Query, Response},
     compute_fault_limit,
 };
 use foldhash::HashMap;
-use tokio::time::Instant;
 
-use super::{
-    link::{EventSender, Link},
-    pending::{Attempt, PendingRequest, Thresholds},
+use crate::{
+    AttemptEvent, AttemptKind, Driver, RefusalReason, SubmissionOptions, compute_attempt_timeout,
+    compute_backoff,
+    link::Link,
+    pending::{PendingRequest, Thresholds},
     sequencer::Sequencer,
     steering::Steering,
-};
-use crate::{
-    AttemptEvent, AttemptKind, RefusalReason, directory::Directory, options::compute_backoff,
 };
 
 /// A move for latency pauses its account for one ack. The interval doubles with each, because an
@@ -36,43 +34,73 @@ struct Route {
     pending_count: usize,
     /// The link after the current drain, if that is for latency.
     next_link_index: Option<usize>,
-    next_move_at: Instant,
+    next_move_at: MonotonicTime,
     move_count: u32,
 }
 
 /// The links of one matcher set, and the link of each account with a pending request.
-pub struct Router<'a> {
-    pub directory: &'a Directory,
+pub struct Router<D> {
+    pub driver: D,
+    pub options: SubmissionOptions,
     pub links: Vec<Link>,
     pub thresholds: Thresholds,
     steering: Steering,
-    epoch: Epoch,
+    matchers: Arc<MatcherSet>,
     routes: HashMap<AccountId, Route>,
 }
 
-impl<'a> Router<'a> {
-    /// Dials the directory's current set.
-    pub fn new(directory: &'a Directory, events: &EventSender, now: Instant) -> Self {
-        let set = directory.get_matcher_set();
-        let members = set.members.iter().enumerate();
-        let mut links: Vec<_> =
-            members.map(|(i, member)| Link::new(member.into(), i, now)).collect();
-        links.iter_mut().for_each(|link| link.poll(directory, events, Duration::MAX, now));
-        let rejection_count = compute_fault_limit(links.len()) + 1;
-        let ack_count = if directory.options.requires_ack_quorum { rejection_count } else { 1 };
-        let thresholds = Thresholds { ack_count, rejection_count };
-        let steering = Steering::new(links.len(), now);
-        Self {
-            directory,
-            links,
-            thresholds,
-            steering,
-            epoch: set.epoch,
+fn compute_thresholds(matchers: &MatcherSet, options: &SubmissionOptions) -> Thresholds {
+    let rejection_count = compute_fault_limit(matchers.members.len()) + 1;
+    let ack_count = if options.requires_ack_quorum { rejection_count } else { 1 };
+    Thresholds { ack_count, rejection_count }
+}
+
+impl<D: Driver> Router<D> {
+    pub fn new(
+        driver: D,
+        options: SubmissionOptions,
+        matchers: Arc<MatcherSet>,
+        now: MonotonicTime,
+    ) -> Self {
+        let mut router = Self {
+            driver,
+            options,
+            links: Vec::new(),
+            thresholds: compute_thresholds(&matchers, &options),
+            steering: Steering::new(0, now),
+            matchers: matchers.clone(),
             routes: HashMap::default(),
+        };
+        router.dial_matchers(matchers, now);
+        router
+    }
+
+    /// Replaces the links, which must be closed, and forgets every route.
+    pub fn dial_matchers(&mut self, matchers: Arc<MatcherSet>, now: MonotonicTime) {
+        self.links = (0..matchers.members.len()).map(|index| Link::new(index, now)).collect();
+        self.thresholds = compute_thresholds(&matchers, &self.options);
+        self.steering = Steering::new(self.links.len(), now);
+        self.matchers = matchers;
+        self.routes.clear();
+        self.poll_links(|_| Duration::MAX, now);
+    }
+
+    pub fn poll_links(
+        &mut self,
+        get_probe_interval: impl Fn(&Link) -> Duration,
+        now: MonotonicTime,
+    ) {
+        for (link, matcher) in self.links.iter_mut().zip(&self.matchers.members) {
+            let probe_interval = get_probe_interval(link);
+            link.poll(&mut self.driver, matcher, self.options.silence_timeout, probe_interval, now);
         }
     }
 
-    pub fn retain_route(&mut self, pending: &PendingRequest) {
+    pub fn has_usable_link(&self) -> bool {
+        self.links.iter().any(|link| link.is_usable)
+    }
+
+    pub fn retain_route(&mut self, pending: &PendingRequest<D::Caller>) {
         let create_route = || Route {
             link_index: None,
             pending_count: 0,
@@ -83,8 +111,8 @@ impl<'a> Router<'a> {
         self.routes.entry(pending.get_account()).or_insert_with(create_route).pending_count += 1;
     }
 
-    pub fn release_route(&mut self, pending: &PendingRequest) {
-        if let Entry::Occupied(mut route) = self.routes.entry(pending.request.request.account) {
+    pub fn release_route(&mut self, pending: &PendingRequest<D::Caller>) {
+        if let Entry::Occupied(mut route) = self.routes.entry(pending.get_request().account) {
             route.get_mut().pending_count -= 1;
             if route.get().pending_count == 0 {
                 route.remove();
@@ -92,16 +120,16 @@ impl<'a> Router<'a> {
         }
     }
 
-    pub fn suspend_link(&mut self, link_index: usize, now: Instant) {
+    pub fn suspend_link(&mut self, link_index: usize, now: MonotonicTime) {
         if self.links[link_index].is_usable {
             self.links[link_index].suspend(now);
         }
     }
 
-    pub fn handle_status(&mut self, link_index: usize, response: &Response, now: Instant) {
+    pub fn handle_status(&mut self, link_index: usize, response: &Response, now: MonotonicTime) {
         let Response::Status(status) = response else { return };
-        if status.matcher_epoch > self.epoch {
-            self.directory.refresh_signal.notify_one();
+        if status.matcher_epoch > self.matchers.epoch {
+            self.driver.request_ledger_refresh();
         }
         if status.accepts_requests {
             self.links[link_index].try_restore(now);
@@ -132,8 +160,8 @@ impl<'a> Router<'a> {
     pub fn record_ack(
         &mut self,
         link_index: usize,
-        pending: &PendingRequest,
-        now: Instant,
+        pending: &PendingRequest<D::Caller>,
+        now: MonotonicTime,
     ) -> bool {
         self.links[link_index].record_ack();
         self.steering.record_ack(link_index, now - pending.started_at, now);
@@ -178,8 +206,8 @@ impl<'a> Router<'a> {
         &mut self,
         sequencer: &mut Sequencer,
         call_id: u64,
-        pending: &mut PendingRequest,
-        now: Instant,
+        pending: &mut PendingRequest<D::Caller>,
+        now: MonotonicTime,
     ) {
         let account = pending.get_account();
         let lacks_attempts = pending.count_missing_attempts(self.thresholds) > 0;
@@ -187,7 +215,9 @@ impl<'a> Router<'a> {
             return;
         }
         let Some(route_index) = self.select_link(account) else {
-            pending.last_refusal.get_or_insert(RefusalReason::NoMatcherAvailable);
+            if pending.last_refusal.is_none() {
+                pending.record_refusal(RefusalReason::NoMatcherAvailable);
+            }
             return sequencer.block_successors(account);
         };
         if lacks_attempts
@@ -203,40 +233,28 @@ impl<'a> Router<'a> {
         }
     }
 
-    /// A renewal must fail over before the previous schedule fires.
-    fn compute_schedule_timeout(
-        &self,
-        pending: &PendingRequest,
-        timeout: Duration,
-    ) -> Option<Duration> {
-        let trigger_at = pending.request.request.actions.iter().find_map(|action| match action {
-            Action::ScheduleCancelAll { trigger_at } => *trigger_at,
-            _ => None,
-        });
-        trigger_at.map(|trigger_at| {
-            let remaining_us = trigger_at.get_us_since(self.directory.log_clock.get_time());
-            let initial_timeout = Duration::from_micros(remaining_us) / ATTEMPTS_PER_TRIGGER;
-            compute_backoff(
-                initial_timeout.max(MIN_SCHEDULE_TIMEOUT),
-                pending.unanswered_count,
-                timeout,
-            )
-        })
-    }
-
     fn send_attempts(
         &mut self,
         first_index: usize,
         call_id: u64,
-        pending: &mut PendingRequest,
+        pending: &mut PendingRequest<D::Caller>,
         predecessor_ids: &[u64],
-        now: Instant,
+        now: MonotonicTime,
     ) {
         let mut missing_count = pending.count_missing_attempts(self.thresholds);
-        let timeout = self.directory.options.compute_attempt_timeout(pending.unanswered_count);
+        let timeout =
+            compute_attempt_timeout(self.options.attempt_timeout, pending.unanswered_count);
+        // A renewal must fail over before the previous schedule fires.
+        let schedule_timeout = pending.trigger_at.map(|trigger_at| {
+            let initial_timeout =
+                ((trigger_at - now) / ATTEMPTS_PER_TRIGGER).max(MIN_SCHEDULE_TIMEOUT);
+            compute_backoff(initial_timeout, pending.unanswered_count, timeout)
+        });
         // `timeout` suspends a link for every account, so a relayed request cannot shorten it.
-        let (timeout, account_timeout) = match self.compute_schedule_timeout(pending, timeout) {
-            Some(schedule_timeout) if pending.source_id.is_none() => (schedule_timeout, None),
+        let (timeout, account_timeout) = match schedule_timeout {
+            Some(schedule_timeout) if pending.submission.source_id.is_none() => {
+                (schedule_timeout, None)
+            }
             schedule_timeout => (timeout, schedule_timeout),
         };
         let link_count = self.links.len();
@@ -245,44 +263,49 @@ impl<'a> Router<'a> {
             if missing_count == 0 || !link.is_usable || pending.has_used_link(link_index) {
                 continue;
             }
-            if !link.has_capacity_for(&pending.request) {
+            if !link.has_capacity_for(&pending.submission.request) {
                 // Another link lacks the request's predecessors.
                 link.has_blocked_request = true;
                 return pending.wait_for_window();
             }
-            let signed = pending.request.clone();
+            let signed = pending.submission.request.clone();
             let query = match predecessor_ids {
                 [] => Query::SubmitRequest(signed),
                 _ => Query::SubmitRequestAfter { signed, predecessor_ids: predecessor_ids.into() },
             };
-            link.send_request(call_id, query, now);
+            self.driver.send_frame(link_index, ClientFrame { call_id, call: Call::Query(query) });
+            link.record_request(now);
             pending.record_attempt(link.tag, now + timeout, account_timeout.map(|it| now + it));
             missing_count -= 1;
             self.report_attempt(pending, link_index, AttemptKind::Sent);
         }
     }
 
-    /// Stops waiting for the attempts on unusable links.
-    pub fn abandon_attempts(&self, pending: &mut PendingRequest) {
-        self.abandon_attempts_on(pending, |link_index| !self.links[link_index].is_usable);
-    }
-
-    pub fn abandon_attempts_on(
-        &self,
-        pending: &mut PendingRequest,
-        is_link_selected: impl Fn(usize) -> bool,
+    /// Stops waiting for the attempts on unusable links, and on `slow_link_index`.
+    pub fn abandon_attempts(
+        &mut self,
+        pending: &mut PendingRequest<D::Caller>,
+        slow_link_index: Option<usize>,
     ) {
-        let is_lost = |attempt: &&Attempt| is_link_selected(attempt.link_index);
-        while let Some(&Attempt { link_index, .. }) = pending.attempts.iter().find(is_lost) {
+        while let Some(link_index) = (pending.attempts.iter().map(|attempt| attempt.link_index))
+            .find(|index| !self.links[*index].is_usable || Some(*index) == slow_link_index)
+        {
             pending.abandon_attempt(self.links[link_index].tag);
             self.report_attempt(pending, link_index, AttemptKind::Abandoned);
         }
     }
 
-    pub fn report_attempt(&self, pending: &PendingRequest, link_index: usize, kind: AttemptKind) {
-        if let Some(observer) = &self.directory.options.attempt_observer {
-            let matcher = &self.links[link_index].endpoint.node_key;
-            observer(AttemptEvent { request: &pending.request, matcher, kind });
-        }
+    pub fn report_attempt(
+        &mut self,
+        pending: &PendingRequest<D::Caller>,
+        link_index: usize,
+        kind: AttemptKind,
+    ) {
+        let matcher = &self.matchers.members[link_index].node_key;
+        self.driver.report_attempt(AttemptEvent {
+            request: &pending.submission.request,
+            matcher,
+            kind,
+        });
     }
 }

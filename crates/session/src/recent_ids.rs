@@ -2,9 +2,8 @@
 
 use std::time::Duration;
 
-use bexley_types::AccountId;
+use bexley_types::{AccountId, MonotonicTime};
 use foldhash::HashSet;
-use tokio::time::Instant;
 
 /// A matcher under load remembers an ID for at most this long.
 const GENERATION_DURATION: Duration = Duration::from_secs(4);
@@ -16,7 +15,7 @@ pub type RequestKey = (AccountId, u64);
 pub struct RecentIds {
     /// The current generation, and then the previous one.
     generations: [HashSet<RequestKey>; 2],
-    generation_ends_at: Option<Instant>,
+    generation_ends_at: Option<MonotonicTime>,
 }
 
 impl RecentIds {
@@ -25,7 +24,7 @@ impl RecentIds {
         &mut self,
         key: RequestKey,
         pending_keys: impl Iterator<Item = RequestKey>,
-        now: Instant,
+        now: MonotonicTime,
     ) -> bool {
         if self.generation_ends_at.is_none_or(|end| now >= end) {
             self.generation_ends_at = Some(now + GENERATION_DURATION);

@@ -11,18 +11,11 @@
 use std::time::Duration;
 
 use bexley_types::{
-    SignedRequest,
+    Member, MonotonicTime, SignedRequest,
     client_protocol::{Call, ClientFrame, Query},
 };
-use tokio::{sync::mpsc, time::Instant};
 
-use super::congestion::OVERLOAD_GAP;
-use crate::{
-    NodeEndpoint,
-    channel::{ChannelEvent, FrameChannel},
-    directory::Directory,
-    options::compute_backoff,
-};
+use crate::{Driver, LinkTag, compute_backoff, congestion::OVERLOAD_GAP};
 
 /// No request has this `call_id`.
 pub const PROBE_CALL_ID: u64 = 0;
@@ -32,6 +25,8 @@ const REDIAL_TIMEOUT: Duration = Duration::from_secs(5);
 /// here, because the matcher lets a cancel take the order that it names past the queue.
 const WINDOW_REQUEST_COUNT: usize = 12_288;
 const CANCEL_WINDOW_REQUEST_COUNT: usize = 16_384;
+/// The largest window and a probe.
+pub const MAX_QUEUED_FRAME_COUNT: usize = CANCEL_WINDOW_REQUEST_COUNT + 1;
 const MIN_WINDOW_REQUEST_COUNT: usize = 16;
 /// An overloaded matcher refuses about one request for this many acks.
 const ACKS_PER_WINDOW_INCREMENT: usize = 32;
@@ -44,20 +39,10 @@ const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(60);
 const MIN_PENALTY: Duration = Duration::from_millis(20);
 const MAX_PENALTY: Duration = Duration::from_secs(2);
 
-/// Identifies a connection, so that a replaced one's events are ignored.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub struct LinkTag {
-    pub link_index: usize,
-    pub opened_at: Instant,
-}
-
-pub type EventSender = mpsc::Sender<ChannelEvent<LinkTag>>;
-
 pub struct Link {
-    pub endpoint: NodeEndpoint,
     pub tag: LinkTag,
     pub is_usable: bool,
-    channel: Option<FrameChannel>,
+    is_connected: bool,
     /// On this connection, with abandoned attempts.
     unanswered_count: usize,
     /// While `has_blocked_request`, it does not fall, so that a new request cannot overtake that one.
@@ -65,27 +50,26 @@ pub struct Link {
     pub has_blocked_request: bool,
     /// The window for orders, times `ACKS_PER_WINDOW_INCREMENT`.
     scaled_window: usize,
-    window_doubles_at: Instant,
-    /// Set by each suspension, until the dispatcher has moved the link's backlog.
+    window_doubles_at: MonotonicTime,
+    /// Set by each suspension, until the session has moved the link's backlog.
     pub has_new_failure: bool,
     /// The later of the last frame and the first request since none was pending.
-    idle_since: Instant,
+    idle_since: MonotonicTime,
     /// Set until any frame arrives.
-    probed_at: Option<Instant>,
-    last_probe_at: Instant,
+    probed_at: Option<MonotonicTime>,
+    last_probe_at: MonotonicTime,
     /// Failures since the last ack.
     failure_count: u32,
-    penalty_ends_at: Instant,
+    penalty_ends_at: MonotonicTime,
 }
 
 impl Link {
     /// The first `poll` dials.
-    pub fn new(endpoint: NodeEndpoint, link_index: usize, now: Instant) -> Self {
+    pub fn new(link_index: usize, now: MonotonicTime) -> Self {
         Self {
-            endpoint,
             tag: LinkTag { link_index, opened_at: now },
             is_usable: true,
-            channel: None,
+            is_connected: false,
             unanswered_count: 0,
             used_window_count: 0,
             has_blocked_request: false,
@@ -97,14 +81,6 @@ impl Link {
             last_probe_at: now,
             failure_count: 0,
             penalty_ends_at: now,
-        }
-    }
-
-    /// Drops `query` if the connection is closed or its queue is full. The connection's error, or
-    /// a timeout, then suspends the link.
-    fn send_query(&self, call_id: u64, query: Query) {
-        if let Some(channel) = &self.channel {
-            channel.outgoing.try_send(ClientFrame { call_id, call: Call::Query(query) }).ok();
         }
     }
 
@@ -130,16 +106,15 @@ impl Link {
         self.unanswered_count
     }
 
-    pub fn send_request(&mut self, call_id: u64, query: Query, now: Instant) {
+    pub fn record_request(&mut self, now: MonotonicTime) {
         if self.unanswered_count == 0 {
             self.idle_since = now;
         }
-        self.send_query(call_id, query);
         self.unanswered_count += 1;
         self.used_window_count = self.used_window_count.max(self.unanswered_count);
     }
 
-    pub fn record_frame(&mut self, call_id: u64, now: Instant) {
+    pub fn record_frame(&mut self, call_id: u64, now: MonotonicTime) {
         self.unanswered_count =
             self.unanswered_count.saturating_sub((call_id != PROBE_CALL_ID).into());
         if !self.has_blocked_request {
@@ -158,28 +133,29 @@ impl Link {
         self.scaled_window = (self.scaled_window + scaled_count).min(max_window);
     }
 
-    pub fn record_overload(&mut self, now: Instant) {
+    pub fn record_overload(&mut self, now: MonotonicTime) {
         self.window_doubles_at = now + OVERLOAD_GAP;
         let window = self.unanswered_count.max(MIN_WINDOW_REQUEST_COUNT);
         self.scaled_window = self.scaled_window.min(window * ACKS_PER_WINDOW_INCREMENT);
     }
 
     /// A full window would make requests wait without an attempt that could time out.
-    pub fn try_restore(&mut self, now: Instant) {
-        self.is_usable |= self.channel.is_some()
+    pub fn try_restore(&mut self, now: MonotonicTime) {
+        self.is_usable |= self.is_connected
             && now >= self.penalty_ends_at
             && self.unanswered_count < self.scaled_window / ACKS_PER_WINDOW_INCREMENT;
     }
 
     /// Keeps the connection, on which a late ack may still arrive.
-    pub fn suspend(&mut self, now: Instant) {
+    pub fn suspend(&mut self, now: MonotonicTime) {
         (self.is_usable, self.has_new_failure) = (false, true);
         self.penalty_ends_at = now + compute_backoff(MIN_PENALTY, self.failure_count, MAX_PENALTY);
         self.failure_count = self.failure_count.saturating_add(1);
     }
 
-    pub fn close(&mut self, now: Instant) {
-        self.channel = None;
+    pub fn close(&mut self, driver: &mut impl Driver, now: MonotonicTime) {
+        driver.close_connection(self.tag.link_index);
+        self.is_connected = false;
         self.suspend(now);
     }
 
@@ -190,45 +166,38 @@ impl Link {
     /// Restores the window, dials, probes, and suspends the link if the matcher is silent.
     pub fn poll(
         &mut self,
-        directory: &Directory,
-        events: &EventSender,
+        driver: &mut impl Driver,
+        matcher: &Member,
+        silence_timeout: Duration,
         probe_interval: Duration,
-        now: Instant,
+        now: MonotonicTime,
     ) {
         if now >= self.window_doubles_at {
             self.window_doubles_at = now + WINDOW_DOUBLING_INTERVAL;
             self.grow_window(self.scaled_window);
         }
-        let silence_timeout = directory.options.silence_timeout;
-        if self.channel.is_none() {
+        if !self.is_connected {
             if now >= self.penalty_ends_at {
-                self.dial(directory, events, now);
+                (self.tag.opened_at, self.unanswered_count, self.is_connected) = (now, 0, true);
+                driver.open_connection(self.tag, matcher);
+                self.send_probe(driver, now);
             }
         } else if let Some(silence) = self.probed_at.map(|probed_at| now - probed_at) {
             if silence > silence_timeout + REDIAL_TIMEOUT {
-                self.close(now);
+                self.close(driver, now);
             } else if silence > silence_timeout && self.is_usable {
                 self.suspend(now);
             }
         } else if now - self.idle_since >= probe_interval
             || now - self.last_probe_at >= MAX_PROBE_INTERVAL
         {
-            self.send_probe(now);
+            self.send_probe(driver, now);
         }
     }
 
-    fn dial(&mut self, directory: &Directory, events: &EventSender, now: Instant) {
-        (self.tag.opened_at, self.unanswered_count) = (now, 0);
-        // Capacity for the largest window and a probe.
-        let capacity = CANCEL_WINDOW_REQUEST_COUNT + 1;
-        let (endpoint, events) = (directory.locate_node(self.endpoint.clone()), events.clone());
-        self.channel =
-            Some(FrameChannel::open(endpoint, directory.chain_id, capacity, self.tag, events));
-        self.send_probe(now);
-    }
-
-    fn send_probe(&mut self, now: Instant) {
-        self.send_query(PROBE_CALL_ID, Query::GetStatus);
+    fn send_probe(&mut self, driver: &mut impl Driver, now: MonotonicTime) {
+        let frame = ClientFrame { call_id: PROBE_CALL_ID, call: Call::Query(Query::GetStatus) };
+        driver.send_frame(self.tag.link_index, frame);
         (self.probed_at, self.last_probe_at) = (Some(now), now);
     }
 }

@@ -1,5 +1,8 @@
 //! Keeps each account's requests in order while many are in flight.
 //!
+//! The engine enforces the order of a session, so for its requests this only avoids `Superseded`.
+//! Requests without a session header have no other protection.
+//!
 //! Safety: each attempt names its predecessors, and a matcher puts it in a batch only after them.
 //! The requests form a chain, so every matcher's stream holds all earlier pending requests, and any
 //! interleaving of streams executes them in order. An account can therefore move to another matcher
@@ -19,8 +22,12 @@ use bexley_types::{
 };
 use foldhash::HashMap;
 
-use super::{conflicts::ConflictIndex, pending::PendingRequest, recent_ids::RecentIds};
-use crate::RefusalReason;
+use crate::{
+    RefusalReason,
+    conflicts::{ConflictIndex, Overtaking},
+    pending::{PendingRequest, Position},
+    recent_ids::RecentIds,
+};
 
 #[derive(Clone, Copy)]
 struct StartedRequest {
@@ -70,19 +77,23 @@ fn append_predecessors<'a>(
 }
 
 impl Sequencer {
-    /// Sets `pending.may_run_ahead`.
-    pub fn add_request(
+    /// Sets `pending.position`.
+    pub fn add_request<Caller>(
         &mut self,
         call_id: u64,
-        pending: &mut PendingRequest,
-        permits_overtaking: bool,
+        pending: &mut PendingRequest<Caller>,
+        overtaking: Overtaking,
     ) {
-        let request = &pending.request.request;
+        let request = pending.get_request();
         // A schedule replaces the previous one, so schedules keep their order.
-        let is_schedule = |action: &Action| matches!(action, Action::ScheduleCancelAll { .. });
-        let may_run_ahead = permits_overtaking
-            && self.ordered.permits_overtaking(request)
-            && !request.actions.iter().any(is_schedule);
+        let is_schedule = |action: &Action| {
+            matches!(
+                action,
+                Action::ScheduleCancelAll { .. } | Action::ScheduleSessionCancel { .. }
+            )
+        };
+        let may_run_ahead = self.ordered.permits_overtaking(request, overtaking)
+            && !request.get_actions().iter().any(is_schedule);
         if !may_run_ahead {
             self.ordered.add_request(request);
         }
@@ -90,23 +101,41 @@ impl Sequencer {
         let pending_keys = self.started.iter().map(|((account, _), it)| (*account, it.request_id));
         let key = (request.account, request.request_id);
         if self.recent_ids.insert_key(key, pending_keys, pending.started_at) {
-            self.originals.insert((request.account, pending.source_id, call_id), started);
+            self.originals
+                .insert((request.account, pending.submission.source_id, call_id), started);
         }
         self.started.insert((request.account, call_id), started);
-        pending.may_run_ahead = may_run_ahead;
+        pending.position = if may_run_ahead { Position::Ahead } else { Position::InOrder };
+    }
+
+    /// Lets a cancel that was in order drop its predecessors.
+    pub fn move_ahead<Caller>(&mut self, call_id: u64, pending: &mut PendingRequest<Caller>) {
+        let (account, source_id) = (pending.get_account(), pending.submission.source_id);
+        let original = self.originals.get_mut(&(account, source_id, call_id));
+        for request in self.started.get_mut(&(account, call_id)).into_iter().chain(original) {
+            request.may_run_ahead = true;
+        }
+        self.ordered.remove_request(pending.get_request());
+        pending.position = Position::Ahead;
     }
 
     /// A later copy of a request that `has_failed` counts as an original.
-    pub fn remove_request(&mut self, call_id: u64, pending: &PendingRequest, has_failed: bool) {
+    pub fn remove_request<Caller>(
+        &mut self,
+        call_id: u64,
+        pending: &PendingRequest<Caller>,
+        has_failed: bool,
+    ) {
         let account = pending.get_account();
         self.started.remove(&(account, call_id));
-        if let Some(original) = self.originals.remove(&(account, pending.source_id, call_id))
+        if let Some(original) =
+            self.originals.remove(&(account, pending.submission.source_id, call_id))
             && has_failed
         {
             self.recent_ids.remove_key((account, original.request_id));
         }
-        if !pending.may_run_ahead {
-            self.ordered.remove_request(&pending.request.request);
+        if !pending.is_ahead() {
+            self.ordered.remove_request(pending.get_request());
         }
     }
 
@@ -121,27 +150,31 @@ impl Sequencer {
 
     /// Returns the ID of each chain's previous request that may not run ahead, and those of the cancels
     /// after it. Returns `None` while they exceed `MAX_PREDECESSOR_COUNT`.
-    pub fn list_predecessor_ids(&self, call_id: u64, pending: &PendingRequest) -> Option<Vec<u64>> {
+    pub fn list_predecessor_ids<Caller>(
+        &self,
+        call_id: u64,
+        pending: &PendingRequest<Caller>,
+    ) -> Option<Vec<u64>> {
         let (account, mut request_ids) = (pending.get_account(), Vec::new());
-        if pending.may_run_ahead {
+        if pending.is_ahead() {
             return Some(request_ids);
         }
         let earlier = self.started.range((account, 0)..(account, call_id));
         let first_call_id =
             append_predecessors(&mut request_ids, earlier.map(|(key, it)| (key.1, it)))?;
-        let source_key = |call_id| (account, pending.source_id, call_id);
+        let source_key = |call_id| (account, pending.submission.source_id, call_id);
         // The second chain ends at the same request if that is one of its own.
         if !self.originals.contains_key(&source_key(first_call_id)) {
             let earlier = self.originals.range(source_key(0)..source_key(first_call_id));
             append_predecessors(&mut request_ids, earlier.map(|(key, it)| (key.2, it)))?;
         }
         // An older matcher answers the marker with `PredecessorMissing`, which clears it.
-        if pending.blocks_cancel
-            && pending.has_waivable_refusal
+        if pending.position == Position::BlockingCancel
+            && pending.has_waivable_refusal()
             && pending.may_have_executed()
             && request_ids.len() < MAX_PREDECESSOR_COUNT
         {
-            request_ids.push(compute_open_copy_marker(pending.request.request.request_id));
+            request_ids.push(compute_open_copy_marker(pending.get_request().request_id));
         }
         Some(request_ids)
     }
@@ -150,10 +183,10 @@ impl Sequencer {
     ///
     /// A rejected request may be in the log ahead of its successors, so it is not retried until
     /// their results are known. It then needs only further rejections, so nothing else blocks it.
-    pub fn permits_attempt(&self, pending: &PendingRequest) -> bool {
+    pub fn permits_attempt<Caller>(&self, pending: &PendingRequest<Caller>) -> bool {
         match self.holds.get(&pending.get_account()) {
-            Some((Hold::Draining { .. }, _)) => pending.may_run_ahead && !pending.has_rejection(),
-            Some((Hold::Blocked, _)) => pending.may_run_ahead || pending.has_rejection(),
+            Some((Hold::Draining { .. }, _)) => pending.is_ahead() && !pending.has_rejection(),
+            Some((Hold::Blocked, _)) => pending.is_ahead() || pending.has_rejection(),
             Some((Hold::Resuming, _)) | None => true,
         }
     }
@@ -192,12 +225,12 @@ impl Sequencer {
 
     /// Precedes a resend in order. `requests` are those of the accounts on hold. Returns the accounts
     /// that have finished draining.
-    pub fn start_resend<'a>(
+    pub fn start_resend<'a, Caller: 'a>(
         &mut self,
-        requests: impl Iterator<Item = &'a PendingRequest>,
+        requests: impl Iterator<Item = &'a PendingRequest<Caller>>,
     ) -> Vec<AccountId> {
         let mut drained_accounts = Vec::new();
-        for pending in requests.filter(|p| !p.may_run_ahead && !p.attempts.is_empty()) {
+        for pending in requests.filter(|p| !p.is_ahead() && !p.attempts.is_empty()) {
             if let Some((Hold::Draining { has_attempts }, _)) =
                 self.holds.get_mut(&pending.get_account())
             {

@@ -5,8 +5,7 @@
 
 use std::time::Duration;
 
-use bexley_types::compute_fault_limit;
-use tokio::time::Instant;
+use bexley_types::{MonotonicTime, compute_fault_limit};
 
 /// Each period's mean has half the weight in a link's estimate.
 const PERIOD: Duration = Duration::from_millis(250);
@@ -45,17 +44,17 @@ pub struct Steering {
     links: Vec<LinkLatency>,
     /// Empty, or more than f, so that Byzantine matchers cannot draw all moved accounts.
     fast_indexes: Vec<usize>,
-    period_ends_at: Instant,
+    period_ends_at: MonotonicTime,
     selection_count: u64,
 }
 
 impl Steering {
-    pub fn new(link_count: usize, now: Instant) -> Self {
+    pub fn new(link_count: usize, now: MonotonicTime) -> Self {
         let links = vec![LinkLatency::default(); link_count];
         Self { links, fast_indexes: Vec::new(), period_ends_at: now + PERIOD, selection_count: 0 }
     }
 
-    pub fn record_ack(&mut self, link_index: usize, latency: Duration, now: Instant) {
+    pub fn record_ack(&mut self, link_index: usize, latency: Duration, now: MonotonicTime) {
         let link = &mut self.links[link_index];
         link.last_latency = latency;
         (link.period_sum, link.period_count) = (link.period_sum + latency, link.period_count + 1);
@@ -110,11 +109,15 @@ mod tests {
 
     use super::*;
 
+    fn get_period_start(steering: &Steering) -> MonotonicTime {
+        MonotonicTime(steering.period_ends_at.0 - PERIOD.as_micros() as u64)
+    }
+
     /// Records one ack for each link with a latency in `latencies_ms`, and ends the period.
     fn run_period(steering: &mut Steering, latencies_ms: &[u64]) {
         let ends_at = steering.period_ends_at;
         for (index, latency_ms) in latencies_ms.iter().enumerate().rev() {
-            let now = if index == 0 { ends_at } else { ends_at - PERIOD };
+            let now = if index == 0 { ends_at } else { get_period_start(steering) };
             steering.record_ack(index, Duration::from_millis(*latency_ms), now);
         }
     }
@@ -125,7 +128,7 @@ mod tests {
 
     #[test]
     fn three_fast_matchers_do_not_draw_every_account() {
-        let mut steering = Steering::new(12, Instant::now());
+        let mut steering = Steering::new(12, MonotonicTime(0));
         run_period(&mut steering, &[1, 1, 1, 24, 26, 28, 28, 28, 28, 28, 28, 90]);
         assert_eq!(list_targets(&mut steering, 4), [None].into());
         let expected = [None, Some(0), Some(1), Some(2), Some(3), Some(4)].into();
@@ -137,7 +140,7 @@ mod tests {
     #[test]
     fn accounts_return_to_a_link_that_recovers_or_has_no_recent_ack() {
         for later_latencies_ms in [&[20; 12][..], &[20; 11]] {
-            let mut steering = Steering::new(12, Instant::now());
+            let mut steering = Steering::new(12, MonotonicTime(0));
             run_period(&mut steering, &[20, 20, 20, 20, 20, 20, 20, 20, 20, 20, 20, 90]);
             assert!(steering.find_faster_link(11).is_some());
             (0..=MAX_IDLE_PERIOD_COUNT).for_each(|_| run_period(&mut steering, later_latencies_ms));
@@ -147,9 +150,9 @@ mod tests {
 
     #[test]
     fn accounts_stay_home_from_the_first_slow_ack_of_a_fast_link() {
-        let mut steering = Steering::new(12, Instant::now());
+        let mut steering = Steering::new(12, MonotonicTime(0));
         run_period(&mut steering, &[20, 20, 20, 20, 30, 30, 30, 30, 30, 30, 30, 30]);
-        let within_period = steering.period_ends_at - PERIOD;
+        let within_period = get_period_start(&steering);
         for index in 0..3 {
             steering.record_ack(index, Duration::from_millis(31), within_period);
         }
@@ -158,7 +161,7 @@ mod tests {
 
     #[test]
     fn no_account_moves_without_estimates_of_more_than_f_links() {
-        let mut steering = Steering::new(12, Instant::now());
+        let mut steering = Steering::new(12, MonotonicTime(0));
         run_period(&mut steering, &[1, 1, 90]);
         assert_eq!(list_targets(&mut steering, 2), [None].into());
     }

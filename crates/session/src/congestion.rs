@@ -2,8 +2,7 @@
 
 use std::time::Duration;
 
-use bexley_types::compute_fault_limit;
-use tokio::time::Instant;
+use bexley_types::{MonotonicTime, compute_fault_limit};
 
 /// The weight of the past in the mean ack latency, in acks.
 const LATENCY_SAMPLE_COUNT: u32 = 64;
@@ -15,7 +14,7 @@ pub const OVERLOAD_GAP: Duration = Duration::from_secs(1);
 pub struct Congestion {
     ack_latency: Duration,
     /// By link index, the times of the first and the last refusal of its overload.
-    overloads: Vec<Option<(Instant, Instant)>>,
+    overloads: Vec<Option<(MonotonicTime, MonotonicTime)>>,
 }
 
 impl Congestion {
@@ -32,7 +31,7 @@ impl Congestion {
         self.ack_latency >= MIN_BUSY_LATENCY
     }
 
-    pub fn record_overload(&mut self, link_index: usize, now: Instant) {
+    pub fn record_overload(&mut self, link_index: usize, now: MonotonicTime) {
         let overload = &mut self.overloads[link_index];
         let current = overload.filter(|(_, last_at)| now - *last_at < OVERLOAD_GAP);
         *overload = Some((current.map_or(now, |(first_at, _)| first_at), now));
@@ -40,8 +39,8 @@ impl Congestion {
 
     /// Returns whether more than f matchers, and so an honest one, have been refusing for
     /// `min_duration`.
-    pub fn is_overloaded(&self, min_duration: Duration, now: Instant) -> bool {
-        let is_sustained = |(first_at, last_at): &&(Instant, Instant)| {
+    pub fn is_overloaded(&self, min_duration: Duration, now: MonotonicTime) -> bool {
+        let is_sustained = |(first_at, last_at): &&(MonotonicTime, MonotonicTime)| {
             *last_at - *first_at >= min_duration && now - *last_at < OVERLOAD_GAP
         };
         let sustained_count = self.overloads.iter().flatten().filter(is_sustained).count();
@@ -55,7 +54,7 @@ mod tests {
 
     #[test]
     fn an_overload_needs_more_than_f_matchers_that_keep_refusing() {
-        let (mut congestion, start) = (Congestion::new(4), Instant::now());
+        let (mut congestion, start) = (Congestion::new(4), MonotonicTime(0));
         let get_time = |milliseconds| start + Duration::from_millis(milliseconds);
         let mut refuse_at = |link_index, milliseconds| {
             congestion.record_overload(link_index, get_time(milliseconds));
