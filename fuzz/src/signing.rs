@@ -17,6 +17,7 @@ pub fn sign_transaction(genesis: &TestGenesis, transaction: Transaction) -> Tran
     match transaction {
         Transaction::Deposit { deposit, .. } => genesis.sign_deposit(deposit),
         Transaction::Issuer { command, .. } => genesis.sign_issuer_command(command),
+        Transaction::Keyed { command, .. } => genesis.sign_keyed_command(command),
         Transaction::Owner { command, .. } => genesis.sign_command(command),
         Transaction::Governance { proposal, .. } => genesis.sign_proposal(proposal),
         other => other,

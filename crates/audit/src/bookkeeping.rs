@@ -9,8 +9,8 @@ use std::collections::BTreeMap;
 use bexley_ledger::Ledger;
 use bexley_types::{
     AccountId, AssetId, ChainParameters, ExecutedTransaction, FeeRates, Fill, GovernanceOperation,
-    IssuerCommand, IssuerOperation, LedgerTime, Market, OwnerOperation, Receipt, ReceiptBody,
-    ReceiptOutcome, SettlementBlock, SettlementContent, Side, Transaction, TransactionEffect,
+    IssuerOperation, LedgerTime, Market, OwnerOperation, Receipt, ReceiptBody, ReceiptOutcome,
+    SettlementBlock, SettlementContent, Side, Transaction, TransactionEffect,
     client_protocol::{AccountSelector, AccountView},
 };
 
@@ -160,34 +160,32 @@ impl Bookkeeper {
     }
 
     fn apply_transaction(&mut self, executed: &ExecutedTransaction) -> Result<(), Violation> {
-        match (&executed.transaction, &executed.outcome) {
-            (Transaction::Deposit { .. } | Transaction::Issuer { .. }, Ok(effect)) => {
-                let command = executed.transaction.to_issuer_command();
-                self.apply_issuer_command(command.expect("an issuer signs it"), *effect)
-            }
-            (Transaction::Owner { command, .. }, Ok(_)) => {
-                self.apply_operation(command.account, &command.operation)
-            }
-            (Transaction::Governance { proposal, .. }, Ok(_)) => {
-                match proposal.operation {
-                    GovernanceOperation::ListMarket(market)
-                    | GovernanceOperation::ListMarketWithPrice { market, .. } => {
-                        self.markets.push(market)
-                    }
-                    GovernanceOperation::SetFeeAccount { account } => {
-                        self.parameters.fee_account = account
-                    }
-                    _ => {}
-                }
-                Ok(())
-            }
-            _ => Ok(()),
+        let Ok(effect) = executed.outcome else { return Ok(()) };
+        if let Some((account, operation)) = executed.transaction.get_owner_operation() {
+            return self.apply_operation(account, operation);
         }
+        if let Some((asset, operation, _)) = executed.transaction.get_issuer_operation() {
+            return self.apply_issuer_operation(asset, operation, effect);
+        }
+        if let Transaction::Governance { proposal, .. } = &executed.transaction {
+            match proposal.operation {
+                GovernanceOperation::ListMarket(market)
+                | GovernanceOperation::ListMarketWithPrice { market, .. } => {
+                    self.markets.push(market)
+                }
+                GovernanceOperation::SetFeeAccount { account } => {
+                    self.parameters.fee_account = account
+                }
+                _ => {}
+            }
+        }
+        Ok(())
     }
 
-    fn apply_issuer_command(
+    fn apply_issuer_operation(
         &mut self,
-        IssuerCommand { asset, operation, .. }: IssuerCommand,
+        asset: AssetId,
+        operation: IssuerOperation,
         effect: TransactionEffect,
     ) -> Result<(), Violation> {
         match (operation, effect) {
@@ -197,9 +195,11 @@ impl Bookkeeper {
                 }
                 self.change_supply(account, asset, amount.0.into())
             }
-            (IssuerOperation::Refund { account, amount, .. }, _) => {
-                self.change_supply(account, asset, amount.0.into())
-            }
+            (
+                IssuerOperation::Refund { account, amount, .. }
+                | IssuerOperation::DepositToAccount { account, amount },
+                _,
+            ) => self.change_supply(account, asset, amount.0.into()),
             _ => Ok(()),
         }
     }
@@ -211,7 +211,8 @@ impl Bookkeeper {
     ) -> Result<(), Violation> {
         let min_deadline = self.clock.add_us(self.parameters.receipt_ttl_us);
         match *operation {
-            OwnerOperation::Withdraw { asset, amount, .. } => {
+            OwnerOperation::Withdraw { asset, amount, .. }
+            | OwnerOperation::WithdrawEncrypted { asset, amount, .. } => {
                 self.change_supply(id, asset, -i128::from(amount.0))
             }
             OwnerOperation::Transfer { recipient, asset, amount } => {
@@ -233,7 +234,8 @@ impl Bookkeeper {
             }
             OwnerOperation::AddTradingKey(_)
             | OwnerOperation::RevokeTradingKey { .. }
-            | OwnerOperation::SetOwnerKey { .. } => Ok(()),
+            | OwnerOperation::SetOwnerKey { .. }
+            | OwnerOperation::SetCancelAfterClosure { .. } => Ok(()),
         }
     }
 

@@ -48,8 +48,12 @@ fn audit_range(start: LedgerState, blocks: &[Arc<SettlementBlock>]) -> RangeResu
 
 impl Fixture {
     fn new_empty() -> Self {
+        Self::with_rules(RulesVersion::NEWEST)
+    }
+
+    fn with_rules(rules_version: RulesVersion) -> Self {
         let parameters = ChainParameters { receipt_ttl_us: 2 * SECOND_US, ..Default::default() };
-        let config = TestConfig { parameters, ..TestConfig::default() };
+        let config = TestConfig { parameters, rules_version, ..TestConfig::default() };
         Self { chain: TestChain::new(NativeCrypto::new_shared(), config), blocks: Vec::new() }
     }
 
@@ -182,8 +186,9 @@ fn finds_a_missing_block_and_a_foreign_finality_certificate() {
 }
 
 #[test]
-fn counts_a_refund_that_differs_from_its_withdrawal() {
-    let (mut fixture, asset, amount) = (Fixture::new(), AssetId(0), Amount(5));
+fn counts_a_refund_that_differs_from_its_withdrawal_under_version_3() {
+    let (mut fixture, asset, amount) =
+        (Fixture::with_rules(RulesVersion::V3), AssetId(0), Amount(5));
     for (account, sequence) in [(1, 0), (2, 1)] {
         fixture
             .commit_command(1, OwnerOperation::Withdraw { asset, amount, destination: "x".into() });

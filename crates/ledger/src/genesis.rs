@@ -31,6 +31,7 @@ pub struct GenesisLedgerBuilder {
     account_chunks: Vec<Vec<u8>>,
     pending_records: Vec<AccountRecord>,
     extended: ExtendedState,
+    ledger_lease_us: Option<u64>,
 }
 
 impl GenesisLedgerBuilder {
@@ -45,6 +46,11 @@ impl GenesisLedgerBuilder {
     /// It needs rules version 2.
     pub fn set_allowances(&mut self, allowances: AllowanceMultipliers) {
         self.extended.allowances = Arc::new(allowances);
+    }
+
+    /// It needs rules version 4.
+    pub fn set_ledger_lease_us(&mut self, lease_us: u64) {
+        self.ledger_lease_us = Some(lease_us);
     }
 
     /// States the reference price of every market so far. It needs rules version 2.
@@ -131,7 +137,13 @@ impl GenesisLedgerBuilder {
             .collect();
         let listings = Listings { assets: Arc::new(assets), markets: Arc::new(self.markets) };
         let (account_count, extended) = (self.account_count, self.extended);
-        let globals = Globals { listings, account_count, extended, ..Globals::default() };
+        let mut globals = Globals { listings, account_count, extended, ..Globals::default() };
+        globals.ledger_lease_us = self.ledger_lease_us;
+        if globals.get_protocol_config().has_encryption_keys {
+            for (record, index) in globals.listings.assets.iter().zip(0..) {
+                globals.encryption_keys.set(AssetId(index), Some(record.asset.issuer_key));
+            }
+        }
         encode_chunks(None, globals, self.account_chunks.into_iter())
     }
 }

@@ -8,9 +8,14 @@ use std::{collections::VecDeque, sync::Arc};
 use bexley_crypto::SharedCrypto;
 use bexley_types::{
     AccountId, Amount, AssetId, BatchHeader, BlockHeight, BookGeneration, ChainId, ChainParameters,
-    Digest, Ed25519PublicKey, GenesisHeader, LedgerTime, Market, MarketId, MarketLimits,
-    MatcherSet, ProtocolConfig, RulesVersion, Tier, Timestamp, TradingKey,
-    client_protocol::{AccountSelector, AccountView, AssetView, EpochView, LedgerView},
+    DEFAULT_LEDGER_LEASE_US, Digest, Ed25519PublicKey, GenesisHeader, IdempotencyKey,
+    IdempotencyRecord, LedgerTime, Market, MarketId, MarketLimits, MatcherSet, ProtocolConfig,
+    RulesVersion, Sender, Tier, Timestamp, TradingKey,
+    client_protocol::{
+        AccountSelector, AccountSettingsView, AccountView, AssetView, EpochView,
+        LedgerSettingsView, LedgerView,
+    },
+    encode_value,
 };
 
 use crate::{
@@ -21,7 +26,10 @@ use crate::{
     epochs::EpochRegistry,
     execution::PreexecutedBatches,
     extended_state::ExtendedState,
+    idempotency::IdempotencyKeys,
     listings::Listings,
+    open_withdrawals::OpenWithdrawals,
+    tracked_map::TrackedMap,
     write_set::SpareBuffers,
 };
 
@@ -57,6 +65,16 @@ pub(crate) struct Globals {
     pub listings: Listings,
     pub epoch_registry: Arc<EpochRegistry>,
     pub extended: ExtendedState,
+    // The frozen formats lack the fields below, so only a rule of version 4 or later may set them.
+    /// `None` is the default lease.
+    pub ledger_lease_us: Option<u64>,
+    pub idempotency_keys: IdempotencyKeys,
+    pub open_withdrawals: OpenWithdrawals,
+    /// Each asset's last `payout_sequence` from before `open_withdrawals`.
+    pub last_unrecorded_payouts: TrackedMap<AssetId, u64>,
+    pub encryption_keys: TrackedMap<AssetId, Ed25519PublicKey>,
+    /// The `timeout_us` of each account's `SetCancelAfterClosure`.
+    pub closure_cancels: TrackedMap<AccountId, u64>,
 }
 
 impl Globals {
@@ -113,6 +131,45 @@ impl Globals {
         if config.expires_readiness_reports && !previous.expires_readiness_reports {
             self.extended.validators.discard_undated_reports();
         }
+        if config.records_open_withdrawals && !previous.records_open_withdrawals {
+            for (asset, sequence) in self.extended.payouts.iter_last_sequences() {
+                self.last_unrecorded_payouts.set(asset, Some(sequence));
+            }
+        }
+    }
+
+    /// Returns the factor of the account's limits on records.
+    pub fn get_multiplier(&self, account: AccountId) -> u64 {
+        self.extended.allowances.get_multiplier(account).into()
+    }
+
+    /// Moves the block's writes of the fields that the frozen formats lack to `bytes`. The pattern
+    /// is exhaustive, so a new field cannot be left out.
+    pub fn flush_writes(&mut self, bytes: &mut Vec<u8>) {
+        let Self {
+            height: _,
+            timestamp: _,
+            clock: _,
+            state_digest: _,
+            account_count: _,
+            next_governance_nonce: _,
+            replay_record: _,
+            listings: _,
+            epoch_registry: _,
+            extended: _,
+            ledger_lease_us,
+            idempotency_keys,
+            open_withdrawals,
+            last_unrecorded_payouts,
+            encryption_keys,
+            closure_cancels,
+        } = self;
+        bytes.extend(encode_value(ledger_lease_us));
+        idempotency_keys.flush_writes(bytes);
+        open_withdrawals.flush_writes(bytes);
+        last_unrecorded_payouts.flush_writes(bytes);
+        encryption_keys.flush_writes(bytes);
+        closure_cancels.flush_writes(bytes);
     }
 
     /// Returns the name of a field that is set although only a block may set it. In a genesis ledger,
@@ -129,8 +186,25 @@ impl Globals {
             listings,
             epoch_registry,
             extended,
+            ledger_lease_us: _,
+            idempotency_keys,
+            open_withdrawals,
+            last_unrecorded_payouts,
+            encryption_keys,
+            closure_cancels,
         } = self;
+        let is_foreign_key = |(asset, key): (&AssetId, &Ed25519PublicKey)| {
+            !listings.get_asset(*asset).is_ok_and(|listed| listed.asset.issuer_key == *key)
+        };
         [
+            ("idempotency_keys", idempotency_keys.get_count() != 0),
+            ("open_withdrawals", open_withdrawals.get_count() != 0),
+            ("last_unrecorded_payouts", !last_unrecorded_payouts.get_entries().is_empty()),
+            (
+                "encryption_keys other than the issuer keys",
+                encryption_keys.get_entries().iter().any(is_foreign_key),
+            ),
+            ("closure_cancels", !closure_cancels.get_entries().is_empty()),
             ("height", height.0 != 0),
             ("next_governance_nonce", *next_governance_nonce != 0),
             ("replay_record", *replay_record != ReplayRecord::default()),
@@ -184,6 +258,40 @@ impl Ledger {
 
     pub fn get_view(&self) -> LedgerView {
         self.get_finalized_globals().create_view(&self.chain.genesis)
+    }
+
+    pub fn get_settings_view(&self) -> LedgerSettingsView {
+        let globals = self.get_finalized_globals();
+        let lease_us = globals.ledger_lease_us.unwrap_or(DEFAULT_LEDGER_LEASE_US);
+        let assets = (0..globals.listings.assets.len() as u16).map(AssetId);
+        LedgerSettingsView {
+            height: globals.height,
+            ledger_lease_us: globals.get_protocol_config().hashes_global_writes.then_some(lease_us),
+            encryption_keys: assets.map(|id| globals.encryption_keys.get(&id).copied()).collect(),
+        }
+    }
+
+    /// Returns `None` if the account does not exist.
+    pub fn get_account_settings(&self, account: AccountId) -> Option<AccountSettingsView> {
+        let globals = self.get_finalized_globals();
+        let cancel_after_closure_us = globals.closure_cancels.get(&account).copied();
+        (account.0 < globals.account_count)
+            .then_some(AccountSettingsView { cancel_after_closure_us })
+    }
+
+    /// `None` shows that no command with the key and a `retain_until` of at least
+    /// `get_finalized_timestamp` has executed.
+    pub fn get_idempotency_record(
+        &self,
+        sender: Sender,
+        idempotency_key: IdempotencyKey,
+    ) -> Option<&IdempotencyRecord> {
+        let keys = &self.get_finalized_globals().idempotency_keys;
+        Some(&keys.get_record(&(sender, idempotency_key))?.record)
+    }
+
+    pub fn get_finalized_timestamp(&self) -> Timestamp {
+        self.get_finalized_globals().timestamp
     }
 
     /// Fails if this build lacks the rules of the next block, which it may be unable to decode.
@@ -259,6 +367,20 @@ impl Ledger {
     #[inline]
     pub fn get_protocol_config(&self) -> &'static ProtocolConfig {
         self.globals.get_protocol_config()
+    }
+
+    /// Returns how old the ledger on which an order executes may be, under rules that have a lease.
+    pub fn get_ledger_lease_us(&self) -> u64 {
+        self.globals.ledger_lease_us.unwrap_or(DEFAULT_LEDGER_LEASE_US)
+    }
+
+    /// Yields each account that has a `SetCancelAfterClosure`, ascending, with its `timeout_us`.
+    pub fn iter_closure_cancels(&self) -> impl Iterator<Item = (AccountId, u64)> {
+        self.globals.closure_cancels.get_entries().iter().map(|(account, us)| (*account, *us))
+    }
+
+    pub fn get_cancel_after_closure_us(&self, account: AccountId) -> Option<u64> {
+        self.globals.closure_cancels.get(&account).copied()
     }
 
     /// Returns `None` under rules version 1, which has no allowances.

@@ -18,16 +18,20 @@ mod fee_tiers;
 #[cfg(feature = "test-fixtures")]
 pub mod fixtures;
 mod genesis;
+mod idempotency;
 mod ledger;
 mod listings;
 mod lock_row;
+mod open_withdrawals;
 mod owner_index;
 mod payouts;
+mod quota;
 mod replay_record;
 mod rules;
 mod snapshot;
 #[cfg(test)]
 mod tests;
+mod tracked_map;
 mod validators;
 mod verifier;
 mod views;

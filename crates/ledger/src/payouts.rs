@@ -1,7 +1,5 @@
-//! Numbers each asset's withdrawals, and records which of them the issuer has paid or refunded.
-//!
-//! A withdrawal adds no entry, so traders cannot grow this state. An issuer that resolves
-//! withdrawals in about their order keeps it at a few runs.
+//! Numbers each asset's withdrawals, and records which of those from before rules version 4 the
+//! issuer has paid or refunded. An issuer that resolves them in about their order needs a few runs.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -21,6 +19,14 @@ struct AssetPayouts {
 impl Payouts {
     fn get_asset_mut(&mut self, asset: AssetId) -> &mut AssetPayouts {
         Arc::make_mut(Arc::make_mut(&mut self.0).entry(asset).or_default())
+    }
+
+    pub fn get_last_sequence(&self, asset: AssetId) -> u64 {
+        self.0.get(&asset).map_or(0, |payouts| payouts.last_sequence)
+    }
+
+    pub fn iter_last_sequences(&self) -> impl Iterator<Item = (AssetId, u64)> {
+        self.0.iter().map(|(asset, payouts)| (*asset, payouts.last_sequence))
     }
 
     /// Returns the new withdrawal's `payout_sequence`.

@@ -231,10 +231,9 @@ pub fn append_signature_checks(
         }
         Transaction::Owner { command, owner_key, signature } => {
             append_check(*owner_key, command.create_signing_message(chain_id), *signature);
-            if let OwnerOperation::SetOwnerKey { owner_key, signature } = command.operation {
-                let message = create_owner_key_message(chain_id, command.account, command.nonce);
-                append_check(owner_key, message, signature);
-            }
+        }
+        Transaction::Keyed { command, signer_key, signature } => {
+            append_check(*signer_key, command.create_signing_message(chain_id), *signature);
         }
         Transaction::Governance { proposal, approvals } => {
             let message = proposal.create_signing_message(chain_id);
@@ -247,5 +246,11 @@ pub fn append_signature_checks(
         }
         // A voter checks a handover's certificate with the committee that it already has.
         Transaction::Seal { .. } | Transaction::Handover(_) => {}
+    }
+    // A keyed command without a nonce cannot execute this operation.
+    if let (Some((account, &OwnerOperation::SetOwnerKey { owner_key, signature })), Some(nonce)) =
+        (transaction.get_owner_operation(), transaction.get_sender_sequence())
+    {
+        append_check(owner_key, create_owner_key_message(chain_id, account, nonce), signature);
     }
 }

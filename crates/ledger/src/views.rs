@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bexley_types::{
     AccountId, ArchiveNode, BatchHeader, Block, BlockHeight, Digest, Ed25519PublicKey, Epoch,
-    LedgerTime, MatcherSet, RulesVersion, Timestamp, Transaction,
+    LedgerTime, MatcherSet, RulesVersion, Timestamp,
     client_protocol::{EpochView, LedgerView},
     encode_value,
 };
@@ -157,11 +157,10 @@ impl Ledger {
     /// `block` is the newest block, before which the ledger had `parent_account_count` accounts.
     pub fn collect_key_changes(&self, block: &Block, parent_account_count: u32) -> KeyChanges {
         let opened = (parent_account_count..self.get_account_count()).map(AccountId);
-        let commanded =
-            block.get_transactions().iter().filter_map(|executed| match &executed.transaction {
-                Transaction::Owner { command, .. } => Some(command.account),
-                _ => None,
-            });
+        // Every change of an account's keys consumes its nonce.
+        let commanded = (block.get_transactions().iter().map(|executed| &executed.transaction))
+            .filter(|transaction| transaction.get_sender_sequence().is_some())
+            .filter_map(|transaction| Some(transaction.get_owner_operation()?.0));
         let find_entry = |account| Some((account, self.accounts.get_credentials(account)?.clone()));
         let entries = opened.chain(commanded).filter_map(find_entry).collect();
         KeyChanges { height: block.get_header().height, entries }

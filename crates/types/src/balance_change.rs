@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AccountId, Amount, AssetId, ExecutedTransaction, FeeRates, Fill, FillFees, FillId,
-    IssuerCommand, IssuerOperation, Market, OwnerOperation, Side, Transaction, TransactionEffect,
+    IssuerOperation, Market, OwnerOperation, Side, Transaction, TransactionEffect,
     client_protocol::AccountView,
 };
 
@@ -62,21 +62,24 @@ impl BalanceChange {
         })
     }
 
-    fn for_issuer_command(command: IssuerCommand, effect: TransactionEffect) -> Option<Self> {
-        let (account, kind, amount, payout_sequence) = match (command.operation, effect) {
-            (IssuerOperation::Deposit { amount, .. }, TransactionEffect::Deposited { account }) => {
-                (account, ChangeKind::Deposit, amount, None)
-            }
+    fn for_issuer(transaction: &Transaction, effect: TransactionEffect) -> Option<Self> {
+        let (asset, operation, reference) = transaction.get_issuer_operation()?;
+        let (account, kind, amount, payout_sequence) = match (operation, effect) {
+            (
+                IssuerOperation::Deposit { amount, .. }
+                | IssuerOperation::DepositToAccount { amount, .. },
+                TransactionEffect::Deposited { account },
+            ) => (account, ChangeKind::Deposit, amount, None),
             (IssuerOperation::Refund { payout_sequence, account, amount }, _) => {
                 (account, ChangeKind::Refund, amount, Some(payout_sequence))
             }
             _ => return None,
         };
         Some(Self {
-            deposit_sequence: Some(command.deposit_sequence),
+            deposit_sequence: transaction.get_sender_sequence(),
             payout_sequence,
-            reference: command.reference,
-            ..Self::new(account, kind, command.asset, amount.0.into())
+            reference: reference.to_owned(),
+            ..Self::new(account, kind, asset, amount.0.into())
         })
     }
 }
@@ -95,8 +98,8 @@ impl ExecutedTransaction {
     pub fn list_balance_changes(&self) -> Vec<BalanceChange> {
         let Ok(effect) = self.outcome else { return Vec::new() };
         let mut changes = Vec::new();
-        if let Some(command) = self.transaction.to_issuer_command() {
-            changes.extend(BalanceChange::for_issuer_command(command, effect));
+        if let Some(change) = BalanceChange::for_issuer(&self.transaction, effect) {
+            changes.push(change);
         } else if let Some(withdrawal) = self.to_withdrawal() {
             let (kind, atoms) = (ChangeKind::Withdrawal, -i128::from(withdrawal.amount.0));
             changes.push(BalanceChange {
@@ -104,10 +107,10 @@ impl ExecutedTransaction {
                 reference: withdrawal.destination,
                 ..BalanceChange::new(withdrawal.account, kind, withdrawal.asset, atoms)
             });
-        } else if let Transaction::Owner { command, .. } = &self.transaction
-            && let OwnerOperation::Transfer { recipient, asset, amount } = command.operation
+        } else if let Some((account, &OwnerOperation::Transfer { recipient, asset, amount })) =
+            self.transaction.get_owner_operation()
         {
-            let parties = (command.account, recipient);
+            let parties = (account, recipient);
             changes.extend(BalanceChange::for_payment(
                 ChangeKind::Transfer,
                 parties,

@@ -56,6 +56,12 @@ byte_arrays! {
     BlsSignature[48];
     /// An uncompressed BLS12-381 G1 point: one signature, or a partial sum of signatures.
     BlsShare[96];
+    /// Identifies one payment or other command of a sender.
+    IdempotencyKey[16];
+    /// See `KeyedCommand::compute_intent_digest`.
+    IntentDigest[16];
+    /// See `KeyedCommand::detail_digest`.
+    DetailDigest[16];
 }
 
 /// A node's transport identity.

@@ -49,6 +49,7 @@ pub enum HashDomain {
     StateDigest = 10,
     MerkleRoot = 11,
     MatcherSetList = 12,
+    Intent = 20,
 }
 
 pub fn hash_bytes(domain: HashDomain, bytes: &[u8]) -> Digest {

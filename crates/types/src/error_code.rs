@@ -1,16 +1,18 @@
 //! The reasons for which a transaction fails, as blocks record them from rules version 2 on.
 //!
-//! A block commits to the variant's index, which is one byte, and not to its text.
+//! A block commits to the variant's index, and not to its text.
 
 use crate::{
     MAX_ALLOWANCE_GRANT_COUNT, MAX_ALLOWANCE_MULTIPLIER, MAX_ARCHIVE_COUNT, MAX_ASSET_COUNT,
-    MAX_DECIMALS_WITHOUT_TERMS, MAX_LIMITS_PER_KEY, MAX_LOCK_DURATION_YEARS, MAX_MARKET_COUNT,
-    MAX_REFERENCE_BYTES, MAX_RESOLVED_RUN_COUNT, MAX_SYMBOL_BYTES, MAX_TIERED_ACCOUNT_COUNT,
-    MAX_TRADING_KEYS_PER_ACCOUNT, MAX_VALIDATOR_COUNT, MAX_WITHDRAWAL_DESTINATION_BYTES,
-    MIN_COMMITTEE_SIZE, wire_types,
+    MAX_CIPHERTEXT_BYTES, MAX_CLOSURE_CANCEL_COUNT, MAX_DECIMALS_WITHOUT_TERMS, MAX_LIMITS_PER_KEY,
+    MAX_LOCK_DURATION_YEARS, MAX_MARKET_COUNT, MAX_REFERENCE_BYTES, MAX_RESOLVED_RUN_COUNT,
+    MAX_SYMBOL_BYTES, MAX_TIERED_ACCOUNT_COUNT, MAX_TRADING_KEYS_PER_ACCOUNT, MAX_VALIDATOR_COUNT,
+    MAX_WITHDRAWAL_DESTINATION_BYTES, MIN_CIPHERTEXT_BYTES, MIN_COMMITTEE_SIZE,
+    framing::framed_enum,
 };
 
-wire_types! {
+framed_enum! {
+    first_framed = SequenceRequired;
     #[derive(Copy, thiserror::Error)]
     pub enum ErrorCode {
         #[error("a public key is not on the curve or has small order")]
@@ -132,5 +134,31 @@ wire_types! {
              separate runs; first resolve the withdrawals between two runs"
         )]
         ResolvedRunLimitReached,
+        #[error("the operation changes a setting, so its keyed command needs a sequence")]
+        SequenceRequired,
+        #[error(
+            "retain_until is before expires_at or over 25 hours ahead, or expires_at is over 2 hours \
+             ahead; check the client's clock"
+        )]
+        InvalidRetention,
+        #[error("the sender has its limit of retained idempotency keys; retry once one has expired")]
+        IdempotencyKeyLimitReached,
+        #[error("account or amount differs from that of the withdrawal")]
+        RefundMismatch,
+        #[error(
+            "the account has its limit of unresolved withdrawals of the asset; the issuer must first \
+             mark some paid, or refund them"
+        )]
+        OpenWithdrawalLimitReached,
+        #[error("encryption_key is not the asset's current encryption key")]
+        EncryptionKeyMismatch,
+        #[error("ciphertext is not {MIN_CIPHERTEXT_BYTES} to {MAX_CIPHERTEXT_BYTES} bytes")]
+        InvalidCiphertext,
+        #[error("lease_us is not from 2 seconds to 24 hours")]
+        InvalidLease,
+        #[error("timeout_us is 0")]
+        ZeroTimeout,
+        #[error("{MAX_CLOSURE_CANCEL_COUNT} accounts already have a cancel after a closure")]
+        ClosureCancelLimitReached,
     }
 }

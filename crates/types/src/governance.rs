@@ -9,11 +9,24 @@ use crate::{
     AccountId, ArchiveNode, Asset, AssetId, AssetTerms, ChainId, Ed25519PublicKey,
     Ed25519Signature, Epoch, EpochStatus, ErrorCode, FeeRates, FeeTier, GovernanceKeys,
     MAX_DECIMALS_WITHOUT_TERMS, Market, MarketId, MarketLimits, MarketStatus, MatcherSet,
-    RulesActivation, RulesVersion, SigningDomain, SigningMessage, Tier, Timestamp, ValidatorChange,
+    RulesActivation, RulesVersion, SECOND_US, SigningDomain, SigningMessage, Tier, Timestamp,
+    ValidatorChange,
     archives::check_archives,
     expiry::{deserialize_expiring, serialize_expiring},
+    framing::framed_enum,
     wire_types,
 };
+
+/// How old the ledger on which an order executes may be, unless governance sets another lease.
+pub const DEFAULT_LEDGER_LEASE_US: u64 = 10 * SECOND_US;
+/// Idle matchers renew the lease once a second, so a shorter one would stop their orders.
+pub const MIN_LEDGER_LEASE_US: u64 = 2 * SECOND_US;
+pub const MAX_LEDGER_LEASE_US: u64 = 86_400 * SECOND_US;
+
+pub fn check_ledger_lease(lease_us: u64) -> Result<(), ErrorCode> {
+    let is_valid = (MIN_LEDGER_LEASE_US..=MAX_LEDGER_LEASE_US).contains(&lease_us);
+    is_valid.then_some(()).ok_or(ErrorCode::InvalidLease)
+}
 
 /// Without `expires_at`, its encoding is that of rules version 1.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,7 +45,10 @@ wire_types! {
         pub public_key: Ed25519PublicKey,
         pub signature: Ed25519Signature,
     }
+}
 
+framed_enum! {
+    first_framed = SetLedgerLease;
     pub enum GovernanceOperation {
         /// Lists an asset whose maximum supply is 2^64 - 1 atoms.
         ListAsset(Asset),
@@ -54,7 +70,8 @@ wire_types! {
         ScheduleValidators(ValidatorChange),
         /// Replaces the governors and their threshold.
         SetGovernors(GovernanceKeys),
-        /// Replaces the key that signs the asset's deposits. `None` freezes deposits.
+        /// Replaces the key that signs the asset's deposits. `None` freezes deposits. A new key also
+        /// replaces the asset's encryption key, if it has one.
         SetIssuer { asset: AssetId, issuer_key: Option<Ed25519PublicKey> },
         /// Later fees go to `account`.
         SetFeeAccount { account: AccountId },
@@ -73,6 +90,8 @@ wire_types! {
         AssignFeeTier { tier: Option<u8>, accounts: Vec<AccountId> },
         /// Lists a market whose price bands apply from its first order.
         ListMarketWithPrice { market: Market, reference_price_ticks: u64 },
+        /// Sets how old the ledger on which an order executes may be.
+        SetLedgerLease { lease_us: u64 },
     }
 }
 
@@ -90,6 +109,7 @@ impl GovernanceProposal {
         use GovernanceOperation::*;
         match self.operation {
             ActivateRules(_) => RulesVersion::V1,
+            SetLedgerLease { .. } => RulesVersion::V4,
             ListAsset(_)
             | ListMarket(_)
             | SetFeeRates { .. }
@@ -148,6 +168,7 @@ impl GovernanceOperation {
             {
                 Err(ErrorCode::InvalidReferencePrice)
             }
+            Self::SetLedgerLease { lease_us } => check_ledger_lease(*lease_us),
             Self::SetArchives { archives, .. } => check_archives(archives),
             Self::SetLimits { max_open_orders_per_account: 0, .. }
             | Self::SetLimits { max_unresolved_receipts: 0, .. } => Err(ErrorCode::ZeroLimit),

@@ -1,13 +1,20 @@
-//! An issuer's commands under rules version 2, and the withdrawals that they resolve.
+//! An issuer's commands from rules version 2 on, and the withdrawals that they resolve.
 
 use crate::{
     AccountId, Amount, AssetId, ChainId, Deposit, Ed25519PublicKey, ErrorCode, ExecutedTransaction,
-    OwnerOperation, SigningDomain, SigningMessage, Transaction, TransactionEffect, wire_types,
+    KeyedCommand, KeyedOperation, OwnerOperation, RulesVersion, SigningDomain, SigningMessage,
+    Transaction, TransactionEffect, framing::framed_enum, wire_types,
 };
 
 pub const MAX_REFERENCE_BYTES: usize = 128;
-/// The limit, for each asset, on the runs of consecutive resolved withdrawals.
+/// The limit, for each asset, on the runs of consecutive resolved withdrawals from before rules version 4.
 pub const MAX_RESOLVED_RUN_COUNT: usize = 1_024;
+/// An account's limit on unresolved withdrawals of one asset, which its allowance multiplier scales.
+pub const MAX_OPEN_WITHDRAWAL_COUNT: u64 = 4_096;
+/// An ephemeral public key and an authentication tag.
+pub const MIN_CIPHERTEXT_BYTES: usize = 48;
+pub const MAX_CIPHERTEXT_BYTES: usize = 256;
+const ENCRYPTED_PREFIX: &str = "encrypted:";
 
 wire_types! {
     pub struct IssuerCommand {
@@ -18,15 +25,31 @@ wire_types! {
         /// The issuer's own ID of the payment. It may be empty.
         pub reference: String,
     }
+}
 
+framed_enum! {
+    first_framed = DepositToAccount;
     #[derive(Copy)]
     pub enum IssuerOperation {
         Deposit { owner_key: Ed25519PublicKey, amount: Amount },
         /// Resolves a withdrawal, and moves no funds.
         MarkPaid { payout_sequence: u64 },
-        /// Resolves a withdrawal, and credits `available`. The ledger does not store a withdrawal's
-        /// `account` and `amount`, so the issuer states them.
+        /// Resolves a withdrawal, and credits `available`. `account` and `amount` must be the
+        /// withdrawal's, which the ledger can check only for one since rules version 4.
         Refund { payout_sequence: u64, account: AccountId, amount: Amount },
+        /// Credits `available` of an existing account, whatever its owner key.
+        DepositToAccount { account: AccountId, amount: Amount },
+        /// Publishes the key to which clients encrypt destinations, in its X25519 form.
+        SetEncryptionKey { encryption_key: Option<Ed25519PublicKey> },
+    }
+}
+
+wire_types! {
+    /// The ledger does not read `ciphertext`.
+    pub struct EncryptedDestination {
+        pub encryption_key: Ed25519PublicKey,
+        #[serde(with = "hex")]
+        pub ciphertext: Vec<u8>,
     }
 
     /// A withdrawal that took effect.
@@ -34,6 +57,7 @@ wire_types! {
         pub account: AccountId,
         pub asset: AssetId,
         pub amount: Amount,
+        /// See `parse_encrypted_destination`.
         pub destination: String,
         /// Counts the asset's withdrawals from 1. It is `None` under rules version 1.
         pub payout_sequence: Option<u64>,
@@ -60,7 +84,30 @@ wire_types! {
     }
 }
 
+impl EncryptedDestination {
+    pub(crate) fn check_length(&self) -> Result<(), ErrorCode> {
+        let is_valid =
+            (MIN_CIPHERTEXT_BYTES..=MAX_CIPHERTEXT_BYTES).contains(&self.ciphertext.len());
+        is_valid.then_some(()).ok_or(ErrorCode::InvalidCiphertext)
+    }
+
+    /// The text is longer than any plain destination, which therefore cannot imitate it.
+    fn format_text(&self) -> String {
+        format!("{ENCRYPTED_PREFIX}{}{}", self.encryption_key, hex::encode(&self.ciphertext))
+    }
+}
+
 impl Withdrawal {
+    /// Returns `None` for a plain `destination`. An encrypted one is `encrypted:`, followed by the
+    /// encryption key and the ciphertext in hexadecimal.
+    pub fn parse_encrypted_destination(&self) -> Option<EncryptedDestination> {
+        let bytes = hex::decode(self.destination.strip_prefix(ENCRYPTED_PREFIX)?).ok()?;
+        let (key, ciphertext) = bytes.split_first_chunk()?;
+        let (encryption_key, ciphertext) = (Ed25519PublicKey(*key), ciphertext.to_vec());
+        Some(EncryptedDestination { encryption_key, ciphertext })
+            .filter(|it| it.check_length().is_ok())
+    }
+
     pub fn get_status(&self, resolution: Option<&Resolution>) -> WithdrawalStatus {
         match resolution.map(|resolution| resolution.refund) {
             None if self.payout_sequence.is_none() => WithdrawalStatus::Untracked,
@@ -88,15 +135,49 @@ impl IssuerCommand {
     }
 
     pub fn check_arguments(&self) -> Result<(), ErrorCode> {
-        if self.reference.len() > MAX_REFERENCE_BYTES || self.reference.contains(char::is_control) {
-            return Err(ErrorCode::InvalidReference);
+        check_reference(&self.reference)
+    }
+}
+
+pub fn check_reference(reference: &str) -> Result<(), ErrorCode> {
+    if reference.len() > MAX_REFERENCE_BYTES || reference.contains(char::is_control) {
+        return Err(ErrorCode::InvalidReference);
+    }
+    Ok(())
+}
+
+impl IssuerOperation {
+    pub(crate) fn get_required_rules_version(&self) -> RulesVersion {
+        match self {
+            Self::Deposit { .. } | Self::MarkPaid { .. } | Self::Refund { .. } => RulesVersion::V2,
+            Self::DepositToAccount { .. } | Self::SetEncryptionKey { .. } => RulesVersion::V4,
         }
-        Ok(())
     }
 }
 
 impl Transaction {
-    /// Returns `None` unless an issuer signs the transaction.
+    /// Returns the asset, the operation and the reference. It covers every form that an issuer signs.
+    pub fn get_issuer_operation(&self) -> Option<(AssetId, IssuerOperation, &str)> {
+        match self {
+            Self::Deposit { deposit: Deposit { asset, owner_key, amount, .. }, .. } => Some((
+                *asset,
+                IssuerOperation::Deposit { owner_key: *owner_key, amount: *amount },
+                "",
+            )),
+            Self::Issuer { command: IssuerCommand { asset, operation, reference, .. }, .. }
+            | Self::Keyed {
+                command:
+                    KeyedCommand {
+                        operation: KeyedOperation::Issuer { asset, operation, reference },
+                        ..
+                    },
+                ..
+            } => Some((*asset, *operation, reference)),
+            _ => None,
+        }
+    }
+
+    /// Returns `None` except for a `Deposit` or an `Issuer`.
     pub fn get_issuer_authorization(&self) -> Option<IssuerAuthorization> {
         match *self {
             Self::Deposit {
@@ -130,36 +211,36 @@ impl From<Deposit> for IssuerCommand {
 
 impl ExecutedTransaction {
     pub fn to_resolution(&self) -> Option<Resolution> {
-        let command = self.transaction.to_issuer_command().filter(|_| self.outcome.is_ok())?;
-        let (payout_sequence, refund) = match command.operation {
+        let (asset, operation, reference) =
+            self.transaction.get_issuer_operation().filter(|_| self.outcome.is_ok())?;
+        let (payout_sequence, refund) = match operation {
             IssuerOperation::MarkPaid { payout_sequence } => (payout_sequence, None),
             IssuerOperation::Refund { payout_sequence, account, amount } => {
                 (payout_sequence, Some((account, amount)))
             }
-            IssuerOperation::Deposit { .. } => return None,
+            IssuerOperation::Deposit { .. }
+            | IssuerOperation::DepositToAccount { .. }
+            | IssuerOperation::SetEncryptionKey { .. } => return None,
         };
-        Some(Resolution {
-            asset: command.asset,
-            payout_sequence,
-            refund,
-            reference: command.reference,
-        })
+        Some(Resolution { asset, payout_sequence, refund, reference: reference.to_owned() })
     }
 
     /// Returns `None` unless this is a withdrawal that took effect.
     pub fn to_withdrawal(&self) -> Option<Withdrawal> {
-        let (Transaction::Owner { command, .. }, Ok(effect)) = (&self.transaction, &self.outcome)
-        else {
-            return None;
-        };
-        let OwnerOperation::Withdraw { asset, amount, destination } = command.operation.clone()
-        else {
-            return None;
-        };
-        let payout_sequence = match *effect {
+        let (account, operation) = self.transaction.get_owner_operation()?;
+        let payout_sequence = match *self.outcome.as_ref().ok()? {
             TransactionEffect::Withdrawn { payout_sequence } => Some(payout_sequence),
             _ => None,
         };
-        Some(Withdrawal { account: command.account, asset, amount, destination, payout_sequence })
+        let (asset, amount, destination) = match operation {
+            OwnerOperation::Withdraw { asset, amount, destination } => {
+                (*asset, *amount, destination.clone())
+            }
+            OwnerOperation::WithdrawEncrypted { asset, amount, encrypted_destination } => {
+                (*asset, *amount, encrypted_destination.format_text())
+            }
+            _ => return None,
+        };
+        Some(Withdrawal { account, asset, amount, destination, payout_sequence })
     }
 }

@@ -47,6 +47,16 @@ define_protocol_config! {
     expires_readiness_reports: bool = false, 3 => true;
     /// The snapshots of the ledger and of the matching engine consist of tagged sections.
     has_snapshot_sections: bool = false, 4 => true;
+    /// An owner or issuer can sign an idempotency key, which the ledger executes once.
+    has_idempotency_keys: bool = false, 4 => true;
+    /// A deposit can name its account.
+    has_account_deposits: bool = false, 4 => true;
+    /// The ledger stores each unresolved withdrawal, and a refund must match it.
+    records_open_withdrawals: bool = false, 4 => true;
+    /// An asset can have a key for withdrawals' destinations, and a new asset has its issuer's.
+    has_encryption_keys: bool = false, 4 => true;
+    /// `state_digest` covers the writes of the globals that the frozen formats lack.
+    hashes_global_writes: bool = false, 4 => true;
 
     // Requests and orders
 

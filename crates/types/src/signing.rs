@@ -23,6 +23,7 @@ pub enum SigningDomain {
     IssuerCommand = 12,
     AddressRecord = 13,
     MemberRecord = 14,
+    KeyedCommand = 20,
 }
 
 /// `0x00 || "bexley" || version: u16 || domain: u8 || chain_id || borsh(payload)`.

@@ -1,4 +1,4 @@
-//! Ledger transactions. Each executes at most once, by a counter in the ledger.
+//! Ledger transactions. Each executes at most once, by a counter or an idempotency key in the ledger.
 
 use std::io;
 
@@ -6,11 +6,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, AggregateCertificate, Amount, Approval, AssetId, ChainId, Digest, Ed25519PublicKey,
-    Ed25519Signature, EpochSeal, ErrorCode, GovernanceProposal, HandoverProof, HashDomain,
-    IssuerCommand, LedgerTime, MarketId, ReadinessReport, RulesVersion, SECOND_US, SigningDomain,
+    AccountId, AggregateCertificate, Amount, Approval, AssetId, BlockHeight, ChainId, Digest,
+    Ed25519PublicKey, Ed25519Signature, EncryptedDestination, EpochSeal, ErrorCode,
+    GovernanceProposal, HandoverProof, HashDomain, IssuerCommand, KeyedCommand, KeyedOperation,
+    LedgerTime, MarketId, ReadinessReport, RulesVersion, SECOND_US, Sender, SigningDomain,
     SigningMessage, Timestamp, TradingKey,
     expiry::{deserialize_expiring, serialize_expiring},
+    framing::framed_enum,
     hash_value, wire_types,
 };
 
@@ -18,6 +20,9 @@ pub const MAX_WITHDRAWAL_DESTINATION_BYTES: usize = 128;
 /// Well below the 57 years that a Unix time means on the ledger clock.
 pub const MAX_LOCK_DURATION_YEARS: u64 = 20;
 pub const MAX_LOCK_DURATION_US: u64 = MAX_LOCK_DURATION_YEARS * 365 * 86_400 * SECOND_US;
+
+/// The limit on accounts that have a `SetCancelAfterClosure`.
+pub const MAX_CLOSURE_CANCEL_COUNT: usize = 65_536;
 
 pub type TransactionOutcome = Result<TransactionEffect, TransactionError>;
 
@@ -32,7 +37,8 @@ pub struct OwnerCommand {
     pub operation: OwnerOperation,
 }
 
-wire_types! {
+framed_enum! {
+    first_framed = Keyed;
     /// Each variant carries its signers' keys, so a signature check needs no account state.
     pub enum Transaction {
         Deposit { deposit: Deposit, issuer_key: Ed25519PublicKey, signature: Ed25519Signature },
@@ -43,8 +49,12 @@ wire_types! {
         /// Opens the first block of a validator epoch. Only that block's proposer creates it.
         Handover(Box<HandoverProof>),
         Issuer { command: IssuerCommand, issuer_key: Ed25519PublicKey, signature: Ed25519Signature },
+        /// `signer_key` is the sender's owner key or issuer key.
+        Keyed { command: KeyedCommand, signer_key: Ed25519PublicKey, signature: Ed25519Signature },
     }
+}
 
+wire_types! {
     /// Credits `available` of the account of `owner_key`, and opens it if there is none.
     #[derive(Copy)]
     pub struct Deposit {
@@ -54,7 +64,10 @@ wire_types! {
         pub owner_key: Ed25519PublicKey,
         pub amount: Amount,
     }
+}
 
+framed_enum! {
+    first_framed = WithdrawEncrypted;
     pub enum OwnerOperation {
         /// Burns available funds. The issuer pays `destination` outside the ledger.
         Withdraw { asset: AssetId, amount: Amount, destination: String },
@@ -69,8 +82,15 @@ wire_types! {
         /// Replaces the owner key, and revokes every trading key. `signature` is that of the new key,
         /// on `create_owner_key_message`, so nobody can claim the deposits for another's key.
         SetOwnerKey { owner_key: Ed25519PublicKey, signature: Ed25519Signature },
+        /// Like `Withdraw`. It fails unless the destination is encrypted to the asset's current key.
+        WithdrawEncrypted { asset: AssetId, amount: Amount, encrypted_destination: EncryptedDestination },
+        /// The books that start after a forced closure schedule a cancel of the account's orders,
+        /// `timeout_us` ahead. `None` removes the setting.
+        SetCancelAfterClosure { timeout_us: Option<u64> },
     }
+}
 
+wire_types! {
     #[derive(Copy)]
     pub enum TransactionEffect {
         Applied,
@@ -80,7 +100,10 @@ wire_types! {
         /// A withdrawal under rules version 1 has the effect `Applied`.
         Withdrawn { payout_sequence: u64 },
     }
+}
 
+framed_enum! {
+    first_framed = AlreadyExecuted;
     /// An authorized transaction with the expected sequence consumes it even if it fails.
     #[derive(thiserror::Error)]
     pub enum TransactionError {
@@ -112,8 +135,14 @@ wire_types! {
         /// A validator's refusal. It is never an outcome in a block.
         #[error("the account is above its allowance; retry in {retry_after_us} microseconds")]
         AllowanceExceeded { retry_after_us: u64 },
+        #[error("the idempotency key already executed this command; its outcome is in block {height}")]
+        AlreadyExecuted { height: BlockHeight },
+        #[error("the idempotency key already executed a different command, in block {height}")]
+        IdempotencyKeyConflict { height: BlockHeight },
     }
+}
 
+wire_types! {
     pub struct ExecutedTransaction {
         pub transaction: Transaction,
         pub outcome: TransactionOutcome,
@@ -123,6 +152,46 @@ wire_types! {
 impl Transaction {
     pub fn compute_digest(&self) -> Digest {
         hash_value(HashDomain::Transaction, self)
+    }
+
+    /// Returns the sender of an owner's or issuer's transaction, and the key that signed it.
+    pub fn get_signer(&self) -> Option<(Sender, &Ed25519PublicKey)> {
+        Some(match self {
+            Self::Owner { command, owner_key, .. } => (Sender::Account(command.account), owner_key),
+            Self::Deposit { deposit, issuer_key, .. } => {
+                (Sender::Issuer(deposit.asset), issuer_key)
+            }
+            Self::Issuer { command, issuer_key, .. } => (Sender::Issuer(command.asset), issuer_key),
+            Self::Keyed { command, signer_key, .. } => (command.get_sender(), signer_key),
+            Self::Governance { .. }
+            | Self::Seal { .. }
+            | Self::Readiness { .. }
+            | Self::Handover(_) => {
+                return None;
+            }
+        })
+    }
+
+    /// Returns the nonce or `deposit_sequence` of an owner's or issuer's transaction, if it has one.
+    pub fn get_sender_sequence(&self) -> Option<u64> {
+        match self {
+            Self::Owner { command, .. } => Some(command.nonce),
+            Self::Keyed { command, .. } => command.sequence,
+            _ => self.get_issuer_authorization().map(|it| it.deposit_sequence),
+        }
+    }
+
+    /// Covers every form that an owner signs.
+    pub fn get_owner_operation(&self) -> Option<(AccountId, &OwnerOperation)> {
+        match self {
+            Self::Owner { command: OwnerCommand { account, operation, .. }, .. }
+            | Self::Keyed {
+                command:
+                    KeyedCommand { operation: KeyedOperation::Owner { account, operation }, .. },
+                ..
+            } => Some((*account, operation)),
+            _ => None,
+        }
     }
 
     /// Identifies an owner's command whatever its `expires_at`.
@@ -179,13 +248,13 @@ impl Transaction {
             is_unprintable(character)
                 || matches!(u32::from(character), 0x13430..=0x1343f | 0x1bca0..=0x1bca3 | 0x1d173..=0x1d17a)
         };
-        match self {
-            Self::Owner {
-                command:
-                    OwnerCommand { operation: OwnerOperation::Withdraw { destination, .. }, .. },
-                ..
-            } if destination.contains(is_invisible) => Err(ErrorCode::UnprintableDestination),
-            Self::Issuer { command, .. } if command.reference.contains(is_invisible) => {
+        match (self.get_owner_operation(), self.get_issuer_operation()) {
+            (Some((_, OwnerOperation::Withdraw { destination, .. })), _)
+                if destination.contains(is_invisible) =>
+            {
+                Err(ErrorCode::UnprintableDestination)
+            }
+            (_, Some((.., reference))) if reference.contains(is_invisible) => {
                 Err(ErrorCode::InvalidReference)
             }
             _ => Ok(()),
@@ -196,19 +265,14 @@ impl Transaction {
     pub fn get_required_rules_version(&self) -> RulesVersion {
         match self {
             Self::Governance { proposal, .. } => proposal.get_required_rules_version(),
-            Self::Owner { command, .. } if command.expires_at.is_some() => RulesVersion::V2,
-            Self::Owner {
-                command: OwnerCommand { operation: OwnerOperation::SetOwnerKey { .. }, .. },
-                ..
+            Self::Owner { command, .. } => {
+                let version = command.operation.get_required_rules_version();
+                if command.expires_at.is_some() { version.max(RulesVersion::V2) } else { version }
             }
-            | Self::Readiness { .. }
-            | Self::Handover(_)
-            | Self::Issuer { .. } => RulesVersion::V2,
-            Self::Owner {
-                command: OwnerCommand { operation: OwnerOperation::AddTradingKey(key), .. },
-                ..
-            } if !key.limits.is_empty() => RulesVersion::V2,
-            Self::Deposit { .. } | Self::Owner { .. } | Self::Seal { .. } => RulesVersion::V1,
+            Self::Issuer { command, .. } => command.operation.get_required_rules_version(),
+            Self::Deposit { .. } | Self::Seal { .. } => RulesVersion::V1,
+            Self::Readiness { .. } | Self::Handover(_) => RulesVersion::V2,
+            Self::Keyed { .. } => RulesVersion::V4,
         }
     }
 }
@@ -261,6 +325,20 @@ pub fn create_owner_key_message(
 }
 
 impl OwnerOperation {
+    fn get_required_rules_version(&self) -> RulesVersion {
+        match self {
+            Self::WithdrawEncrypted { .. } | Self::SetCancelAfterClosure { .. } => RulesVersion::V4,
+            Self::SetOwnerKey { .. } => RulesVersion::V2,
+            Self::AddTradingKey(key) if !key.limits.is_empty() => RulesVersion::V2,
+            Self::Withdraw { .. }
+            | Self::Transfer { .. }
+            | Self::Lock { .. }
+            | Self::SetLockDeadline { .. }
+            | Self::AddTradingKey(_)
+            | Self::RevokeTradingKey { .. } => RulesVersion::V1,
+        }
+    }
+
     /// Applies the rules of version 2 that need no state but the ledger's `clock`.
     pub fn check_arguments(&self, clock: LedgerTime) -> Result<(), ErrorCode> {
         match self {
@@ -275,9 +353,13 @@ impl OwnerOperation {
             Self::Withdraw { destination, .. } if destination.contains(is_unprintable) => {
                 Err(ErrorCode::UnprintableDestination)
             }
-            Self::Withdraw { amount: Amount(0), .. } | Self::Transfer { amount: Amount(0), .. } => {
-                Err(ErrorCode::ZeroAmount)
+            Self::Withdraw { amount: Amount(0), .. }
+            | Self::WithdrawEncrypted { amount: Amount(0), .. }
+            | Self::Transfer { amount: Amount(0), .. } => Err(ErrorCode::ZeroAmount),
+            Self::WithdrawEncrypted { encrypted_destination, .. } => {
+                encrypted_destination.check_length()
             }
+            Self::SetCancelAfterClosure { timeout_us: Some(0) } => Err(ErrorCode::ZeroTimeout),
             Self::Lock { lock_deadline, .. } | Self::SetLockDeadline { lock_deadline }
                 if *lock_deadline > clock.add_us(MAX_LOCK_DURATION_US) =>
             {

@@ -201,6 +201,9 @@ impl Client {
             Transaction::Owner { command, owner_key, signature } => {
                 (command.create_signing_message(chain_id), vec![(*owner_key, *signature)])
             }
+            Transaction::Keyed { command, signer_key, signature } => {
+                (command.create_signing_message(chain_id), vec![(*signer_key, *signature)])
+            }
             Transaction::Governance { proposal, approvals } => {
                 let signatures = approvals.iter().map(|it| (it.public_key, it.signature));
                 (proposal.create_signing_message(chain_id), signatures.collect())

@@ -82,7 +82,13 @@ impl Executor<'_> {
             }
             GovernanceOperation::SetIssuer { asset, issuer_key: Some(issuer_key) } => {
                 self.check_public_key("issuer_key", &issuer_key)?;
-                self.globals.listings.get_asset_mut(asset)?.asset.issuer_key = issuer_key;
+                let listed = &mut self.globals.listings.get_asset_mut(asset)?.asset;
+                let is_new_key =
+                    std::mem::replace(&mut listed.issuer_key, issuer_key) != issuer_key;
+                // The previous issuer chose the encryption key, and may hold it.
+                if is_new_key && self.globals.encryption_keys.get(&asset).is_some() {
+                    self.globals.encryption_keys.set(asset, Some(issuer_key));
+                }
                 self.get_settings_mut().frozen_assets.remove(&asset);
             }
             GovernanceOperation::SetIssuer { asset, issuer_key: None } => {
@@ -126,6 +132,9 @@ impl Executor<'_> {
                 accounts.iter().try_for_each(|account| self.get_lock(*account).map(drop))?;
                 Arc::make_mut(&mut self.globals.extended.fee_tiers).assign_tier(tier, accounts)?;
             }
+            GovernanceOperation::SetLedgerLease { lease_us } => {
+                self.globals.ledger_lease_us = Some(lease_us);
+            }
             GovernanceOperation::ActivateRules(RulesActivation { version, height }) => {
                 let height = height.max(self.globals.height.next());
                 self.globals.extended.rules.schedule_rules(RulesActivation { version, height })?;
@@ -153,6 +162,10 @@ impl Executor<'_> {
 
     fn list_asset(&mut self, asset: &Asset) -> Result<AssetId, Failure> {
         self.check_public_key("issuer_key", &asset.issuer_key)?;
-        self.globals.listings.add_asset(asset.clone())
+        let id = self.globals.listings.add_asset(asset.clone())?;
+        if self.globals.get_protocol_config().has_encryption_keys {
+            self.globals.encryption_keys.set(id, Some(asset.issuer_key));
+        }
+        Ok(id)
     }
 }

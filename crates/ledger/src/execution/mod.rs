@@ -5,6 +5,8 @@
 
 mod batches;
 mod governance;
+mod issuers;
+mod keyed;
 mod preexecution;
 mod receipts;
 mod transactions;
@@ -157,6 +159,7 @@ impl Ledger {
         self.advance_clock(input.timestamp)?;
         self.globals.extended.activate_due_rules(self.globals.height, self.globals.clock)?;
         self.globals.initialize_new_rules(parent_globals.get_protocol_config());
+        self.globals.idempotency_keys.remove_expired_records(self.globals.clock);
         self.revert_stale_batches(&input, parent_globals);
         let outcomes = self.run_transactions(input.transactions, verifier.as_deref_mut(), log)?;
         self.admit_batches(input.batch_runs, input.batches, verifier)?;
@@ -168,7 +171,7 @@ impl Ledger {
             self.truncate_preexecuted_batches(0);
         }
         self.globals.state_digest =
-            compute_state_digest(&mut log.encoded_writes, parent_globals, &self.globals);
+            compute_state_digest(&mut log.encoded_writes, parent_globals, &mut self.globals);
         let registry = &self.globals.epoch_registry;
         let content = SettlementContent {
             batch_runs: input.batch_runs.to_vec(),
@@ -239,9 +242,12 @@ fn check_limits(input: &BlockInput<'_>) -> Result<(), BlockError> {
 }
 
 /// Hashes the account writes in `bytes`, and the changes of the globals.
-fn compute_state_digest(bytes: &mut Vec<u8>, parent: &Globals, globals: &Globals) -> Digest {
+fn compute_state_digest(bytes: &mut Vec<u8>, parent: &Globals, globals: &mut Globals) -> Digest {
     let write_byte_count = bytes.len() as u64;
     legacy::append_changes(globals, parent, bytes);
+    if globals.get_protocol_config().hashes_global_writes {
+        globals.flush_writes(bytes);
+    }
     // The trailing length separates the writes from what follows them.
     bytes.extend(write_byte_count.to_le_bytes());
     hash_bytes(HashDomain::StateDigest, bytes)

@@ -157,31 +157,29 @@ impl Ledger {
     ) -> Option<BTreeSet<AccountId>> {
         let mut accounts = BTreeSet::new();
         for transaction in transactions {
-            match transaction {
-                Transaction::Deposit { deposit, .. } => {
-                    accounts.extend(self.accounts.find_account(&deposit.owner_key));
-                }
-                Transaction::Issuer { command, .. } => accounts.extend(match command.operation {
-                    IssuerOperation::Deposit { owner_key, .. } => {
-                        self.accounts.find_account(&owner_key)
-                    }
-                    IssuerOperation::Refund { account, .. } => Some(account),
-                    IssuerOperation::MarkPaid { .. } => None,
-                }),
-                Transaction::Owner { command, .. } => {
-                    accounts.insert(command.account);
-                    accounts.extend(match command.operation {
-                        OwnerOperation::Transfer { recipient, .. } => Some(recipient),
-                        OwnerOperation::Withdraw { .. }
-                        | OwnerOperation::Lock { .. }
-                        | OwnerOperation::SetLockDeadline { .. }
-                        | OwnerOperation::AddTradingKey(_)
-                        | OwnerOperation::RevokeTradingKey { .. }
-                        | OwnerOperation::SetOwnerKey { .. } => None,
-                    });
-                }
-                _ => return None,
+            if let Some((account, operation)) = transaction.get_owner_operation() {
+                accounts.insert(account);
+                accounts.extend(match *operation {
+                    OwnerOperation::Transfer { recipient, .. } => Some(recipient),
+                    OwnerOperation::Withdraw { .. }
+                    | OwnerOperation::WithdrawEncrypted { .. }
+                    | OwnerOperation::Lock { .. }
+                    | OwnerOperation::SetLockDeadline { .. }
+                    | OwnerOperation::AddTradingKey(_)
+                    | OwnerOperation::RevokeTradingKey { .. }
+                    | OwnerOperation::SetOwnerKey { .. }
+                    | OwnerOperation::SetCancelAfterClosure { .. } => None,
+                });
+                continue;
             }
+            accounts.extend(match transaction.get_issuer_operation()?.1 {
+                IssuerOperation::Deposit { owner_key, .. } => {
+                    self.accounts.find_account(&owner_key)
+                }
+                IssuerOperation::Refund { account, .. }
+                | IssuerOperation::DepositToAccount { account, .. } => Some(account),
+                IssuerOperation::MarkPaid { .. } | IssuerOperation::SetEncryptionKey { .. } => None,
+            });
         }
         Some(accounts)
     }

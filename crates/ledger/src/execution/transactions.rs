@@ -1,6 +1,6 @@
 //! Ledger transactions.
 //!
-//! A transaction that fails `check_transaction` changes nothing. Any other consumes its sequence,
+//! A transaction that fails `check_transaction` changes nothing. Any other consumes its sequence and its idempotency key,
 //! and completes the refund of an expired sender, even if its operation then fails. Each
 //! operation makes its fallible checks before its first write.
 
@@ -8,9 +8,9 @@ use std::{cmp::Ordering, sync::Arc};
 
 use bexley_types::{
     AccountId, Amount, Approval, AssetId, Ed25519PublicKey, ErrorCode, GovernanceKeys,
-    GovernanceOperation, IssuerAuthorization, IssuerOperation, LedgerTime,
-    MAX_TRADING_KEYS_PER_ACCOUNT, MAX_WITHDRAWAL_DESTINATION_BYTES, OwnerOperation, Timestamp,
-    TradingKey, Transaction, TransactionEffect, TransactionError, TransactionOutcome,
+    GovernanceOperation, LedgerTime, MAX_CLOSURE_CANCEL_COUNT, MAX_TRADING_KEYS_PER_ACCOUNT,
+    MAX_WITHDRAWAL_DESTINATION_BYTES, OwnerOperation, Sender, Timestamp, TradingKey, Transaction,
+    TransactionEffect, TransactionError, TransactionOutcome, check_reference,
 };
 
 use crate::{
@@ -32,20 +32,15 @@ impl Ledger {
         self.check_required_rules(transaction)?;
         match transaction {
             Transaction::Deposit { .. } | Transaction::Issuer { .. } => {
-                let IssuerAuthorization { asset, deposit_sequence, issuer_key } =
-                    transaction.get_issuer_authorization().expect("an issuer signs it");
-                let listed = self.globals.listings.get_asset(asset)?;
-                let is_frozen = self.globals.extended.settings.frozen_assets.contains(&asset);
-                require_authorization(listed.asset.issuer_key == issuer_key && !is_frozen)?;
-                check_sequence(deposit_sequence, listed.next_deposit_sequence)
+                let sender = self.authorize_sender(transaction)?;
+                self.check_sender_sequence(sender, transaction.get_sender_sequence())
             }
-            Transaction::Owner { command, owner_key, .. } => {
-                let credentials = (self.accounts.get_credentials(command.account))
-                    .ok_or(TransactionError::UnknownAccount { account: command.account })?;
-                require_authorization(credentials.owner_key == *owner_key)?;
-                check_sequence(command.nonce, credentials.next_nonce)?;
+            Transaction::Owner { command, .. } => {
+                let sender = self.authorize_sender(transaction)?;
+                self.check_sender_sequence(sender, Some(command.nonce))?;
                 self.check_expiry(command.expires_at)
             }
+            Transaction::Keyed { command, .. } => self.check_keyed_command(transaction, command),
             Transaction::Governance { proposal, approvals } => {
                 self.check_approvals(approvals)?;
                 check_sequence(proposal.nonce, self.globals.next_governance_nonce)?;
@@ -66,10 +61,47 @@ impl Ledger {
         }
     }
 
+    /// Requires that the sender's current owner key or issuer key is the signer's, in the newest state.
+    pub fn authorize_sender(&self, transaction: &Transaction) -> Result<Sender, TransactionError> {
+        let (sender, signer_key) =
+            transaction.get_signer().ok_or(TransactionError::Unauthorized)?;
+        require_authorization(match sender {
+            Sender::Account(account) => {
+                let credentials = (self.accounts.get_credentials(account))
+                    .ok_or(TransactionError::UnknownAccount { account })?;
+                credentials.owner_key == *signer_key
+            }
+            Sender::Issuer(asset) => {
+                self.globals.listings.get_asset(asset)?.asset.issuer_key == *signer_key
+                    && !self.globals.extended.settings.frozen_assets.contains(&asset)
+            }
+        })?;
+        Ok(sender)
+    }
+
+    /// `sender` exists.
+    pub(super) fn check_sender_sequence(
+        &self,
+        sender: Sender,
+        sequence: Option<u64>,
+    ) -> Result<(), TransactionError> {
+        let Some(sequence) = sequence else { return Ok(()) };
+        let expected = match sender {
+            Sender::Account(account) => {
+                self.accounts.get_credentials(account).expect("it exists").next_nonce
+            }
+            Sender::Issuer(asset) => self.globals.listings.get_asset(asset)?.next_deposit_sequence,
+        };
+        check_sequence(sequence, expected)
+    }
+
     /// Applies the argument rules of the newest version, whichever is in force, and refuses to
     /// activate rules that this build lacks. A node calls it before it pools a transaction.
     pub fn check_admission(&self, transaction: &Transaction) -> Result<(), TransactionError> {
-        if let Err(TransactionError::SequenceUsed { .. }) = self.check_transaction(transaction) {
+        if self.check_transaction(transaction).is_err_and(|error| {
+            matches!(error, TransactionError::SequenceUsed { .. })
+                || error.get_first_height().is_some()
+        }) {
             // It may have executed, so its own effect must not be the reason for a refusal.
             return Ok(());
         }
@@ -123,7 +155,6 @@ impl Ledger {
         if let Some(verifier) = verifier.as_deref_mut() {
             verifier.verify_signatures(self, transactions).map_err(to_block_error)?;
         }
-        let version = self.get_rules_version();
         let mut outcomes = Vec::with_capacity(transactions.len());
         for (index, transaction) in transactions.iter().enumerate() {
             self.check_required_rules(transaction)
@@ -140,8 +171,11 @@ impl Ledger {
             }
             let writes = WriteSet::new(&mut self.accounts, log);
             let mut executor = Executor { chain: &self.chain, globals: &mut self.globals, writes };
-            outcomes.push(admission.and_then(|()| {
-                executor.run_transaction(transaction).map_err(|failure| failure.into_error(version))
+            outcomes.push(admission.and_then(|()| match transaction {
+                Transaction::Keyed { command, .. } => {
+                    executor.run_keyed_command(transaction, command)
+                }
+                _ => executor.compute_outcome(transaction),
             }));
         }
         Ok(outcomes)
@@ -150,13 +184,14 @@ impl Ledger {
 
 /// The argument rules that version 2 added.
 fn check_arguments(globals: &Globals, transaction: &Transaction) -> Result<(), ErrorCode> {
-    match transaction {
-        Transaction::Owner { command, .. } => command.operation.check_arguments(globals.clock),
-        Transaction::Issuer { command, .. } => command.check_arguments(),
-        Transaction::Governance { proposal, .. } => {
-            proposal.operation.check_arguments(&globals.listings.markets)
-        }
-        _ => Ok(()),
+    if let Some((_, operation)) = transaction.get_owner_operation() {
+        operation.check_arguments(globals.clock)
+    } else if let Some((.., reference)) = transaction.get_issuer_operation() {
+        check_reference(reference)
+    } else if let Transaction::Governance { proposal, .. } = transaction {
+        proposal.operation.check_arguments(&globals.listings.markets)
+    } else {
+        Ok(())
     }
 }
 
@@ -179,20 +214,17 @@ pub(super) struct Executor<'a> {
 }
 
 impl Executor<'_> {
+    pub(super) fn compute_outcome(&mut self, transaction: &Transaction) -> TransactionOutcome {
+        let version = self.globals.extended.rules.version;
+        self.run_transaction(transaction).map_err(|failure| failure.into_error(version))
+    }
+
     fn run_transaction(&mut self, transaction: &Transaction) -> Result<TransactionEffect, Failure> {
         match transaction {
-            Transaction::Deposit { .. } | Transaction::Issuer { .. } => {
-                let command = transaction.to_issuer_command().expect("an issuer signs it");
-                self.globals.listings.get_asset_mut(command.asset)?.next_deposit_sequence += 1;
-                self.check_arguments(transaction)?;
-                self.run_issuer_operation(command.asset, command.operation)
-            }
-            Transaction::Owner { command, .. } => {
-                self.update_credentials(command.account, |credentials| credentials.next_nonce += 1);
-                self.complete_refund(command.account)?;
-                self.check_arguments(transaction)?;
-                self.run_owner_operation(command.account, &command.operation)
-            }
+            Transaction::Deposit { .. }
+            | Transaction::Issuer { .. }
+            | Transaction::Owner { .. }
+            | Transaction::Keyed { .. } => self.run_sender_transaction(transaction),
             Transaction::Governance { proposal, .. } => {
                 self.globals.next_governance_nonce += 1;
                 self.check_arguments(transaction)?;
@@ -214,73 +246,32 @@ impl Executor<'_> {
         }
     }
 
+    fn run_sender_transaction(
+        &mut self,
+        transaction: &Transaction,
+    ) -> Result<TransactionEffect, Failure> {
+        let has_sequence = transaction.get_sender_sequence().is_some();
+        if let Some((account, operation)) = transaction.get_owner_operation() {
+            if has_sequence {
+                self.update_credentials(account, |credentials| credentials.next_nonce += 1);
+            }
+            self.complete_refund(account)?;
+            self.check_arguments(transaction)?;
+            return self.run_owner_operation(account, operation);
+        }
+        let (asset, operation, _) = transaction.get_issuer_operation().expect("an issuer signs it");
+        if has_sequence {
+            self.globals.listings.get_asset_mut(asset)?.next_deposit_sequence += 1;
+        }
+        self.check_arguments(transaction)?;
+        self.run_issuer_operation(asset, operation)
+    }
+
     fn check_arguments(&self, transaction: &Transaction) -> Result<(), ErrorCode> {
         if !self.globals.get_protocol_config().checks_transaction_arguments {
             return Ok(());
         }
         check_arguments(self.globals, transaction)
-    }
-
-    fn run_issuer_operation(
-        &mut self,
-        asset: AssetId,
-        operation: IssuerOperation,
-    ) -> Result<TransactionEffect, Failure> {
-        match operation {
-            IssuerOperation::Deposit { owner_key, amount } => {
-                self.check_supply(asset, amount)?;
-                let account = match self.writes.get_accounts().find_account(&owner_key) {
-                    Some(account) => account,
-                    None => self.open_account(&owner_key)?,
-                };
-                self.issue_funds(account, asset, amount)?;
-                return Ok(TransactionEffect::Deposited { account });
-            }
-            IssuerOperation::MarkPaid { payout_sequence } => {
-                self.globals.extended.payouts.resolve_withdrawal(asset, payout_sequence)?;
-            }
-            IssuerOperation::Refund { payout_sequence, account, amount } => {
-                self.check_supply(asset, amount)?;
-                self.get_lock(account)?;
-                self.globals.extended.payouts.resolve_withdrawal(asset, payout_sequence)?;
-                self.issue_funds(account, asset, amount)?;
-            }
-        }
-        Ok(TransactionEffect::Applied)
-    }
-
-    /// Checks that the supply of `asset` may grow by `amount`.
-    fn check_supply(&self, asset: AssetId, amount: Amount) -> Result<(), Failure> {
-        let supply = (self.globals.listings.get_asset(asset)?.supply.checked_add(amount))
-            .ok_or(TransactionError::SupplyOverflow)?;
-        let terms = self.globals.extended.asset_terms.get(&asset);
-        if terms.is_some_and(|terms| supply > terms.max_supply) {
-            return Err(ErrorCode::MaxSupplyExceeded.into());
-        }
-        Ok(())
-    }
-
-    /// It cannot fail if `account` exists and `check_supply` has passed.
-    fn issue_funds(
-        &mut self,
-        account: AccountId,
-        asset: AssetId,
-        amount: Amount,
-    ) -> Result<(), Failure> {
-        self.complete_refund(account)?;
-        self.globals.listings.get_asset_mut(asset)?.supply.0 += amount.0;
-        self.writes.credit_balance(Available, account, asset, amount);
-        Ok(())
-    }
-
-    fn open_account(&mut self, owner_key: &Ed25519PublicKey) -> Result<AccountId, Failure> {
-        self.check_public_key("owner_key", owner_key)?;
-        let account = AccountId(self.writes.get_accounts().get_count());
-        require_argument(account.0 < u32::MAX, ErrorCode::AccountLimitReached, || {
-            format!("{account} accounts are already open")
-        })?;
-        self.writes.apply_write(Write::OpenAccount { owner_key: Box::new(*owner_key) });
-        Ok(account)
     }
 
     /// Under ZIP-215, anyone can sign for a key of small order.
@@ -308,12 +299,24 @@ impl Executor<'_> {
                     ErrorCode::DestinationTooLong,
                     || format!("destination exceeds {MAX_WITHDRAWAL_DESTINATION_BYTES} bytes"),
                 )?;
-                self.debit_available(account, asset, amount)?;
-                self.globals.listings.get_asset_mut(asset)?.supply.0 -= amount.0;
-                if self.globals.get_protocol_config().has_issuer_commands {
-                    let payout_sequence = self.globals.extended.payouts.add_withdrawal(asset);
-                    return Ok(TransactionEffect::Withdrawn { payout_sequence });
+                return self.withdraw_funds(account, asset, amount);
+            }
+            OwnerOperation::WithdrawEncrypted { asset, amount, ref encrypted_destination } => {
+                self.globals.listings.get_asset(asset)?;
+                if self.globals.encryption_keys.get(&asset)
+                    != Some(&encrypted_destination.encryption_key)
+                {
+                    return Err(ErrorCode::EncryptionKeyMismatch.into());
                 }
+                return self.withdraw_funds(account, asset, amount);
+            }
+            OwnerOperation::SetCancelAfterClosure { timeout_us } => {
+                let cancels = &mut self.globals.closure_cancels;
+                let is_new = timeout_us.is_some() && cancels.get(&account).is_none();
+                if is_new && cancels.get_entries().len() >= MAX_CLOSURE_CANCEL_COUNT {
+                    return Err(ErrorCode::ClosureCancelLimitReached.into());
+                }
+                cancels.set(account, timeout_us);
             }
             OwnerOperation::Transfer { recipient, asset, amount } => {
                 self.get_lock(recipient)?;
@@ -374,7 +377,7 @@ impl Executor<'_> {
     }
 
     /// Moves an expired account's locked funds, in all assets, to `available`.
-    fn complete_refund(&mut self, account: AccountId) -> Result<(), Failure> {
+    pub(super) fn complete_refund(&mut self, account: AccountId) -> Result<(), Failure> {
         if self.get_lock(account)?.is_expired(self.globals.clock) {
             while let Some(&entry) = self.writes.get_accounts().get_locked_amounts(account).last() {
                 let (asset, amount) = (entry.asset, entry.amount);
@@ -401,7 +404,7 @@ impl Executor<'_> {
         Ok(())
     }
 
-    fn debit_available(
+    pub(super) fn debit_available(
         &mut self,
         account: AccountId,
         asset: AssetId,

@@ -14,7 +14,7 @@ mod sections;
 
 use bexley_types::{AccountId, ChainId};
 
-pub(crate) use self::accounts::encode_genesis_accounts;
+pub(crate) use self::{accounts::encode_genesis_accounts, sections::Section};
 pub use self::{
     accounts::{ACCOUNTS_PER_CHUNK, decode_account_from_chunk, get_account_chunk_index},
     restore::LedgerRestorer,
@@ -22,12 +22,18 @@ pub use self::{
 };
 use crate::{Ledger, account_store::AccountStore, ledger::Globals};
 
+/// That of a successful transfer.
+const IDEMPOTENCY_RECORD_BYTES: u64 = 56;
+const OPEN_WITHDRAWAL_BYTES: u64 = 22;
+
 impl Ledger {
-    /// Returns about the total length of `into_chunks`, without trading keys and globals.
+    /// Returns about the total length of `into_chunks`, without trading keys and small globals.
     pub fn estimate_snapshot_bytes(&self) -> u64 {
         let (record_count, amount_count) =
             (self.accounts.get_count().into(), self.accounts.get_amount_count());
         accounts::compute_record_bytes(record_count, amount_count)
+            + self.globals.idempotency_keys.get_count() as u64 * IDEMPOTENCY_RECORD_BYTES
+            + self.globals.open_withdrawals.get_count() as u64 * OPEN_WITHDRAWAL_BYTES
     }
 
     /// Encodes the finalized state, and releases the accounts as it goes. All the work, including

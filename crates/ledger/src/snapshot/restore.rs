@@ -3,7 +3,9 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use bexley_crypto::{SharedCrypto, has_small_order};
-use bexley_types::{AccountId, BlockHeight, ChainId, DecodeError, GenesisHeader, RulesVersion};
+use bexley_types::{
+    AccountId, BlockHeight, ChainId, DecodeError, GenesisHeader, RulesVersion, check_ledger_lease,
+};
 
 use super::{
     ACCOUNTS_PER_CHUNK, accounts, is_sectioned_snapshot, legacy::LegacyDecoder,
@@ -197,6 +199,8 @@ fn check_globals(globals: &Globals, genesis: &GenesisHeader) -> Result<(), Snaps
     require_state(globals.replay_record.get_market_count() == Some(market_count), || {
         format!("the replay record does not cover {market_count} markets")
     })?;
+    (globals.ledger_lease_us.map_or(Ok(()), check_ledger_lease))
+        .map_err(|code| create_error(code.to_string()))?;
     require_state(globals.epoch_registry.is_well_formed(), || {
         "the matcher epochs do not count from 0".to_owned()
     })

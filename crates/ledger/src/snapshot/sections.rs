@@ -1,6 +1,7 @@
 //! The state outside the accounts, as the sections of `bexley_types::sections`.
 //!
-//! To add state, add a field to `Globals` and a row to `list_sections`.
+//! To add state, add a field to `Globals` and a row to `list_sections`. The compiler then asks
+//! for it in the state digest and in the genesis check.
 
 use std::io;
 
@@ -83,6 +84,12 @@ fn list_sections(globals: &mut Globals) -> Vec<(SectionId, &mut dyn Section)> {
                 fee_tiers,
                 payouts,
             },
+        ledger_lease_us,
+        idempotency_keys,
+        open_withdrawals,
+        last_unrecorded_payouts,
+        encryption_keys,
+        closure_cancels,
     } = globals;
     vec![
         (SectionId::new(1, 1), assets),
@@ -98,6 +105,12 @@ fn list_sections(globals: &mut Globals) -> Vec<(SectionId, &mut dyn Section)> {
         (SectionId::new(11, 1), market_limits),
         (SectionId::new(12, 1), fee_tiers),
         (SectionId::new(13, 1), payouts),
+        (SectionId::new(14, 1), ledger_lease_us),
+        (SectionId::new(15, 1), idempotency_keys),
+        (SectionId::new(16, 1), open_withdrawals),
+        (SectionId::new(17, 1), last_unrecorded_payouts),
+        (SectionId::new(18, 1), encryption_keys),
+        (SectionId::new(19, 1), closure_cancels),
     ]
 }
 

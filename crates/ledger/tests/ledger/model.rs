@@ -5,8 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bexley_ledger::Ledger;
 use bexley_types::{
-    AccountId, AssetId, LedgerTime, Market, MarketId, OwnerOperation, Receipt, ReceiptBody,
-    ReceiptOutcome, SettlementBlock, Side, Transaction, TransactionEffect,
+    AccountId, Amount, AssetId, ExecutedTransaction, IdempotencyKey, IssuerOperation, LedgerTime,
+    Market, MarketId, OwnerOperation, Receipt, ReceiptBody, ReceiptOutcome, Sender,
+    SettlementBlock, Side, Timestamp, TransactionEffect, Withdrawal,
     client_protocol::{AccountSelector, AccountView},
 };
 
@@ -41,18 +42,20 @@ fn list_accounts(ledger: &Ledger) -> BTreeMap<AccountId, Account> {
     views.map(|view| (view.account, view.into())).collect()
 }
 
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct Model {
     accounts: BTreeMap<AccountId, Account>,
     markets: Vec<Market>,
     settled_ids: BTreeSet<(MarketId, u64)>,
     clock: LedgerTime,
+    retained_keys: BTreeMap<(Sender, IdempotencyKey), Timestamp>,
+    pub open_withdrawals: BTreeMap<(AssetId, u64), (AccountId, Amount)>,
 }
 
 impl Model {
     pub fn new(ledger: &Ledger) -> Self {
         let (accounts, markets) = (list_accounts(ledger), ledger.get_markets().to_vec());
-        Self { accounts, markets, settled_ids: BTreeSet::new(), clock: ledger.get_clock() }
+        Self { accounts, markets, clock: ledger.get_clock(), ..Self::default() }
     }
 
     pub fn apply_block(&mut self, block: &SettlementBlock) {
@@ -65,23 +68,54 @@ impl Model {
             }
         }
         for entry in block.block.get_transactions() {
-            match (&entry.transaction, &entry.outcome) {
-                (
-                    Transaction::Deposit { deposit, .. },
-                    Ok(TransactionEffect::Deposited { account }),
-                ) => {
-                    self.add_available(*account, deposit.asset, deposit.amount.0.into());
-                }
-                (Transaction::Owner { command, .. }, Ok(_)) => {
-                    self.apply_command(command.account, &command.operation)
-                }
-                _ => {}
-            }
+            self.apply_transaction(entry, block.block.get_header().timestamp);
         }
         for (batch, receipt, outcome) in block.iter_receipts() {
             if outcome == ReceiptOutcome::Settled {
                 self.apply_receipt(&receipt, batch.get_header().deadline);
             }
+        }
+    }
+
+    fn apply_transaction(&mut self, entry: &ExecutedTransaction, timestamp: Timestamp) {
+        if let Some(command) = entry.transaction.get_keyed_command() {
+            let id = (command.get_sender(), command.idempotency_key);
+            let is_retained = self.retained_keys.get(&id).is_some_and(|it| timestamp <= *it);
+            assert!(!(is_retained && entry.is_recorded()), "a key executed twice");
+            // A command that is reported as a repetition must never execute either.
+            let is_repetition =
+                entry.outcome.as_ref().is_err_and(|it| it.get_first_height().is_some());
+            if entry.is_recorded() || is_repetition {
+                let until = if is_repetition { command.expires_at } else { command.retain_until };
+                let retained_until = self.retained_keys.entry(id).or_default();
+                *retained_until = until.max(*retained_until);
+            }
+        }
+        let Ok(effect) = entry.outcome else { return };
+        if let Some((account, operation)) = entry.transaction.get_owner_operation() {
+            self.apply_command(account, operation);
+        }
+        if let Some(Withdrawal {
+            account, asset, amount, payout_sequence: Some(sequence), ..
+        }) = entry.to_withdrawal()
+        {
+            self.open_withdrawals.insert((asset, sequence), (account, amount));
+        }
+        let Some((asset, operation, _)) = entry.transaction.get_issuer_operation() else { return };
+        match (operation, effect) {
+            (IssuerOperation::Deposit { amount, .. }, TransactionEffect::Deposited { account })
+            | (IssuerOperation::DepositToAccount { account, amount }, _) => {
+                self.add_available(account, asset, amount.0.into());
+            }
+            (IssuerOperation::Refund { payout_sequence, .. }, _) => {
+                let (account, amount) =
+                    self.open_withdrawals.remove(&(asset, payout_sequence)).unwrap();
+                self.add_available(account, asset, amount.0.into());
+            }
+            (IssuerOperation::MarkPaid { payout_sequence }, _) => {
+                self.open_withdrawals.remove(&(asset, payout_sequence)).unwrap();
+            }
+            _ => {}
         }
     }
 
@@ -111,7 +145,8 @@ impl Model {
 
     fn apply_command(&mut self, account: AccountId, operation: &OwnerOperation) {
         match *operation {
-            OwnerOperation::Withdraw { asset, amount, .. } => {
+            OwnerOperation::Withdraw { asset, amount, .. }
+            | OwnerOperation::WithdrawEncrypted { asset, amount, .. } => {
                 self.add_available(account, asset, -i128::from(amount.0))
             }
             OwnerOperation::Transfer { recipient, asset, amount } => {
@@ -131,7 +166,8 @@ impl Model {
             }
             OwnerOperation::AddTradingKey(_)
             | OwnerOperation::RevokeTradingKey { .. }
-            | OwnerOperation::SetOwnerKey { .. } => {}
+            | OwnerOperation::SetOwnerKey { .. }
+            | OwnerOperation::SetCancelAfterClosure { .. } => {}
         }
     }
 

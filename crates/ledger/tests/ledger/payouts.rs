@@ -6,8 +6,9 @@ use bexley_ledger::{
 };
 use bexley_types::{
     AccountId, Amount, AssetId, Ed25519Signature, ErrorCode, GovernanceOperation, IssuerCommand,
-    IssuerOperation, IssuerOperation::MarkPaid, MAX_RESOLVED_RUN_COUNT, OwnerOperation,
-    RulesVersion, Transaction, TransactionEffect, TransactionError, TransactionOutcome,
+    IssuerOperation, IssuerOperation::MarkPaid, MAX_OPEN_WITHDRAWAL_COUNT, MAX_RESOLVED_RUN_COUNT,
+    OwnerOperation, RulesVersion, Transaction, TransactionEffect, TransactionError,
+    TransactionOutcome,
 };
 
 use crate::support::*;
@@ -22,8 +23,7 @@ fn run_operation(
     asset: AssetId,
     operation: IssuerOperation,
 ) -> TransactionOutcome {
-    let command = create_command(chain, asset, operation);
-    chain.commit_transaction(chain.genesis.sign_issuer_command(command))
+    chain.commit_transaction(create_issuer_command(chain, asset, operation))
 }
 
 fn create_refund(payout_sequence: u64, atoms: u64) -> IssuerOperation {
@@ -101,8 +101,59 @@ fn only_the_current_issuer_resolves_a_withdrawal() {
 }
 
 #[test]
-fn limits_the_runs_of_resolved_withdrawals() {
-    let (mut chain, run_count) = (create_chain(), MAX_RESOLVED_RUN_COUNT as u64);
+fn a_refund_must_match_its_withdrawal() {
+    let mut chain = create_chain();
+    withdraw_funds(&mut chain, BASE, 1);
+    chain.ledger = chain.genesis.restore_ledger(encode_state(&chain.ledger)).unwrap();
+    let to_another =
+        IssuerOperation::Refund { payout_sequence: 1, account: SELLER, amount: Amount(5) };
+    for refund in [create_refund(1, 4), create_refund(1, 6), to_another] {
+        assert_eq!(run_operation(&mut chain, BASE, refund), Err(ErrorCode::RefundMismatch.into()));
+    }
+    assert_eq!(run_operation(&mut chain, BASE, create_refund(1, 5)), APPLIED);
+    assert_eq!(get_atoms(&chain, BUYER, BASE), (FUNDS, FUNDS));
+}
+
+#[test]
+fn resolves_each_withdrawal_once_across_the_activation_of_version_4() {
+    let mut chain = create_chain_with_rules(RulesVersion::V3);
+    (1..=2).for_each(|sequence| withdraw_funds(&mut chain, BASE, sequence));
+    assert_eq!(run_operation(&mut chain, BASE, MarkPaid { payout_sequence: 1 }), APPLIED);
+    activate_rules(&mut chain, RulesVersion::V4);
+    withdraw_funds(&mut chain, BASE, 3);
+    chain.ledger = chain.genesis.restore_ledger(encode_state(&chain.ledger)).unwrap();
+    let outcome = run_operation(&mut chain, BASE, create_refund(3, 6));
+    assert_eq!(outcome, Err(ErrorCode::RefundMismatch.into()));
+    let errors = [1, 2, 3, 2, 3, 4]
+        .map(|sequence| run_operation(&mut chain, BASE, create_refund(sequence, 5)).err());
+    let (resolved, unknown) =
+        (Some(ErrorCode::WithdrawalResolved), Some(ErrorCode::UnknownWithdrawal));
+    assert_eq!(
+        errors,
+        [resolved, None, None, resolved, resolved, unknown].map(|it| it.map(Into::into))
+    );
+}
+
+#[test]
+fn limits_an_accounts_open_withdrawals_but_not_the_order_of_their_resolution() {
+    let (mut chain, count) = (create_chain(), MAX_OPEN_WITHDRAWAL_COUNT);
+    (1..=count).for_each(|sequence| withdraw_funds(&mut chain, BASE, sequence));
+    chain.ledger = chain.genesis.restore_ledger(encode_state(&chain.ledger)).unwrap();
+    let outcome = run_command(&mut chain, BUYER, create_withdrawal(BASE, 5));
+    assert_eq!(outcome, Err(ErrorCode::OpenWithdrawalLimitReached.into()));
+    assert_eq!(get_atoms(&chain, BUYER, BASE).0, FUNDS - 5 * count);
+    withdraw_funds(&mut chain, QUOTE, 1);
+    assert!(run_command(&mut chain, SELLER, create_withdrawal(BASE, 5)).is_ok());
+    for payout_sequence in (1..=count).step_by(2) {
+        assert_eq!(run_operation(&mut chain, BASE, MarkPaid { payout_sequence }), APPLIED);
+    }
+    withdraw_funds(&mut chain, BASE, count + 2);
+}
+
+#[test]
+fn version_3_limits_the_runs_of_resolved_withdrawals() {
+    let (mut chain, run_count) =
+        (create_chain_with_rules(RulesVersion::V3), MAX_RESOLVED_RUN_COUNT as u64);
     (1..=2 * run_count + 2).for_each(|sequence| withdraw_funds(&mut chain, BASE, sequence));
     let mut mark_paid =
         |payout_sequence| run_operation(&mut chain, BASE, MarkPaid { payout_sequence });

@@ -5,9 +5,9 @@ use bexley_ledger::{
     fixtures::{TestChain, TestConfig, assemble_batch, create_fill, create_unlock_receipt},
 };
 use bexley_types::{
-    AccountId, Amount, AssetId, BlockHeight, EpochStatus, GovernanceOperation, LedgerTime, Market,
-    MarketId, OwnerOperation, Receipt, ReceiptBatch, RulesActivation, RulesVersion,
-    SettlementBlock, Transaction, client_protocol::AccountSelector,
+    AccountId, Amount, AssetId, BlockHeight, EpochStatus, GovernanceOperation, IssuerOperation,
+    KeyedOperation, LedgerTime, Market, MarketId, OwnerOperation, Receipt, ReceiptBatch,
+    RulesActivation, RulesVersion, SettlementBlock, Transaction, client_protocol::AccountSelector,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -33,7 +33,7 @@ struct Differential {
 impl Differential {
     fn new(seed: u64) -> Self {
         let config = TestConfig {
-            rules_version: if seed.is_multiple_of(2) { RulesVersion::V1 } else { RulesVersion::V2 },
+            rules_version: RulesVersion(1 + (seed % 4) as u16),
             account_count: ACCOUNT_COUNT,
             locked: Amount(20_000),
             lock_deadline: LedgerTime(3 * TTL_US),
@@ -49,6 +49,10 @@ impl Differential {
             draining_count: 0,
             chain,
         }
+    }
+
+    fn get_final_version(&self) -> RulesVersion {
+        RulesVersion(self.chain.genesis.config.rules_version.0.next_multiple_of(2))
     }
 
     fn draw_account(&mut self) -> AccountId {
@@ -73,6 +77,7 @@ impl Differential {
         let (account, asset) = (self.draw_account(), AssetId(self.random.random_range(0..2)));
         let (amount, clock) = (Amount(5_000), self.chain.ledger.get_clock());
         let lock_deadline = clock.add_us(self.random.random_range(0..20 * TTL_US));
+        let has_keys = self.chain.ledger.get_protocol_config().has_idempotency_keys;
         let operation = match self.random.random_range(0..40) {
             0 => {
                 let market = self.chain.ledger.get_markets()[0];
@@ -83,13 +88,29 @@ impl Differential {
                 let account = AccountId(self.chain.ledger.get_account_count());
                 return self.chain.create_deposit(account, asset, amount);
             }
+            2..5 if has_keys => {
+                let operation = IssuerOperation::DepositToAccount { account, amount };
+                return self.sign_keyed(KeyedOperation::Issuer {
+                    asset,
+                    operation,
+                    reference: String::new(),
+                });
+            }
             2..8 => return self.chain.create_deposit(account, asset, amount),
             8..14 => OwnerOperation::Transfer { recipient: self.draw_account(), asset, amount },
             14..16 => create_withdrawal(asset, amount.0),
             16..20 => OwnerOperation::SetLockDeadline { lock_deadline: clock },
             _ => OwnerOperation::Lock { asset, amount, lock_deadline },
         };
+        if has_keys && self.random.random() {
+            return self.sign_keyed(KeyedOperation::Owner { account, operation });
+        }
         self.chain.create_command(account, operation)
+    }
+
+    fn sign_keyed(&mut self, operation: KeyedOperation) -> Transaction {
+        let command = self.chain.create_keyed_command(self.random.random(), operation);
+        self.chain.genesis.sign_keyed_command(command)
     }
 
     /// Some deadlines are beyond what a matcher would choose, so that a transaction can undercut them.
@@ -140,14 +161,14 @@ impl Differential {
         }
     }
 
-    /// Activates rules version 2 later, closes the active epoch, or starts the next one.
+    /// Activates the next even rules version later, closes the active epoch, or starts the next one.
     fn draw_governance(&mut self) -> Option<Transaction> {
         let (height, epochs) = (self.chain.ledger.get_height().0, self.chain.ledger.get_epochs());
         let drain_period_us = self.random.random_range(0..4) * STEP_US;
         match epochs.last().unwrap().status {
             _ if height == 0 => {
                 let activation =
-                    RulesActivation { version: RulesVersion::V2, height: BlockHeight(10) };
+                    RulesActivation { version: self.get_final_version(), height: BlockHeight(10) };
                 Some(self.chain.create_proposal(GovernanceOperation::ActivateRules(activation)))
             }
             EpochStatus::Active if self.random.random_ratio(1, 25) => {
@@ -224,7 +245,7 @@ fn preexecution_changes_no_result_view_or_snapshot() {
         println!("seed {seed}");
         let mut differential = Differential::new(seed);
         (0..80).for_each(|_| differential.check_block());
-        assert_eq!(differential.ledger.get_rules_version(), RulesVersion::V2);
+        assert_eq!(differential.ledger.get_rules_version(), differential.get_final_version());
         carried_count += differential.carried_count;
         draining_count += differential.draining_count;
     }

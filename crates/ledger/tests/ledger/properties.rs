@@ -8,8 +8,9 @@ use bexley_ledger::{
     fixtures::{TestChain, TestConfig, create_fill, create_fills_receipt, create_unlock_receipt},
 };
 use bexley_types::{
-    AccountId, Amount, AssetId, Ed25519PublicKey, EpochStatus, LedgerTime, MarketId,
-    OwnerOperation, Receipt, SettlementBlock, Side, TradingKey, Transaction,
+    AccountId, Amount, AssetId, Ed25519PublicKey, EpochStatus, IssuerOperation, KeyedCommand,
+    KeyedOperation, LedgerTime, MarketId, OwnerOperation, Receipt, SettlementBlock, Side,
+    TradingKey, Transaction,
     client_protocol::{AccountSelector, EpochStart},
 };
 use rand::{Rng, SeedableRng};
@@ -26,6 +27,7 @@ const MARKET_COUNT: u16 = 12;
 struct Generator {
     chain: TestChain,
     random: ChaCha8Rng,
+    keyed_commands: Vec<KeyedCommand>,
 }
 
 impl Generator {
@@ -41,6 +43,7 @@ impl Generator {
         Self {
             chain: TestChain::new(create_crypto(), config),
             random: ChaCha8Rng::seed_from_u64(seed),
+            keyed_commands: Vec::new(),
         }
     }
 
@@ -89,6 +92,48 @@ impl Generator {
             return self.chain.create_deposit(account, asset, amount);
         }
         self.chain.create_command(account, operation)
+    }
+
+    fn draw_issuer_operation(&mut self, model: &Model) -> KeyedOperation {
+        let (account, (asset, amount)) = (self.draw_account(), self.draw_funds());
+        let (asset, operation) =
+            match (model.open_withdrawals.first_key_value(), self.random.random_range(0..4)) {
+                (Some((&(asset, payout_sequence), _)), 0) => {
+                    (asset, IssuerOperation::MarkPaid { payout_sequence })
+                }
+                (Some((&(asset, payout_sequence), _)), 1) => {
+                    (asset, IssuerOperation::Refund { payout_sequence, account, amount })
+                }
+                (Some((&(asset, payout_sequence), &(account, amount))), 2) => {
+                    (asset, IssuerOperation::Refund { payout_sequence, account, amount })
+                }
+                _ => (asset, IssuerOperation::DepositToAccount { account, amount }),
+            };
+        KeyedOperation::Issuer { asset, operation, reference: String::new() }
+    }
+
+    /// Draws a new command, a recent one's bytes, or a recent one with new times. Keys collide, and
+    /// their retentions end within a few blocks.
+    fn draw_keyed_transaction(&mut self, model: &Model) -> Transaction {
+        let recent = self.keyed_commands.iter().nth_back(self.random.random_range(0..12)).cloned();
+        let mut command = match (recent, self.random.random_range(0..6)) {
+            (Some(command), 0) => return self.chain.genesis.sign_keyed_command(command),
+            (Some(command), 1) => command,
+            (_, kind) => {
+                let last_account = self.chain.ledger.get_account_count() - 1;
+                let account = AccountId(self.draw_account().0.min(last_account));
+                let operation = match kind {
+                    2 => self.draw_issuer_operation(model),
+                    _ => KeyedOperation::Owner { account, operation: self.draw_operation() },
+                };
+                self.chain.create_keyed_command(self.random.random_range(0..40), operation)
+            }
+        };
+        command.expires_at =
+            self.chain.header.timestamp.add_us(self.random.random_range(0..8 * STEP_US));
+        command.retain_until = command.expires_at.add_us(self.random.random_range(0..STEP_US));
+        self.keyed_commands.push(command.clone());
+        self.chain.genesis.sign_keyed_command(command)
     }
 
     fn draw_epoch_transaction(&mut self) -> Option<Transaction> {
@@ -163,9 +208,10 @@ impl Generator {
     }
 
     /// Proposes as a leader does: without the batches from the first that the ledger refuses.
-    fn commit_block(&mut self) -> SettlementBlock {
+    fn commit_block(&mut self, model: &Model) -> SettlementBlock {
         self.extend_batches();
         let mut transactions: Vec<_> = (0..6).map(|_| self.draw_account_transaction()).collect();
+        transactions.extend((0..3).map(|_| self.draw_keyed_transaction(model)));
         transactions.extend(self.draw_epoch_transaction());
         let unresolved = &self.chain.batches
             [self.chain.ledger.get_replay_position().next_batch_sequence as usize..];
@@ -237,7 +283,7 @@ fn check_history(seed: u64) -> BTreeSet<String> {
         Speculator { ledger: genesis.create_ledger(), verifier, pending: VecDeque::new() };
     let mut coverage = BTreeSet::new();
     for _ in 0..BLOCK_COUNT {
-        let block = generator.commit_block();
+        let block = generator.commit_block(&model);
         speculator.follow_block(&block, follower.clone(), &mut generator.random);
         follower = genesis.restore_ledger(follower.into_chunks()).unwrap();
         follower.apply_finalized_block(&block).unwrap();
@@ -247,6 +293,23 @@ fn check_history(seed: u64) -> BTreeSet<String> {
         );
         model.apply_block(&block);
         model.assert_matches(&follower);
+        for executed in block.block.get_transactions() {
+            let Some(command) = executed.transaction.get_keyed_command() else { continue };
+            let record =
+                follower.get_idempotency_record(command.get_sender(), command.idempotency_key);
+            let is_first = record.is_some_and(|it| {
+                (it.height, &it.outcome) == (follower.get_height(), &executed.outcome)
+            });
+            assert_eq!(executed.is_recorded(), is_first, "{executed:?}");
+            let outcome = format!("{:?}", executed.outcome);
+            let names = [
+                "AlreadyExecuted",
+                "IdempotencyKeyConflict",
+                "RefundMismatch",
+                "TransactionExpired",
+            ];
+            coverage.extend(names.into_iter().filter(|it| outcome.contains(it)).map(String::from));
+        }
         coverage.extend(list_outcomes(&block).iter().map(|outcome| format!("{outcome:?}")));
         coverage.extend(follower.get_epochs().iter().map(|view| format!("{:?}", view.status)));
     }
@@ -267,15 +330,19 @@ fn random_histories_keep_every_invariant() {
     }
     let expected = [
         "Active",
+        "AlreadyExecuted",
         "Closed",
         "Draining",
         "Expired",
+        "IdempotencyKeyConflict",
+        "RefundMismatch",
         "Rejected(InsufficientLockedFunds)",
         "Rejected(LockDeadlineTooNear)",
         "Rejected(UnexpectedSequence)",
         "Rejected(UnknownAccount)",
         "Sealed",
         "Settled",
+        "TransactionExpired",
     ];
     assert_eq!(Vec::from_iter(coverage), expected);
 }

@@ -7,10 +7,10 @@ use bexley_ledger::{
     fixtures::{TestChain, TestConfig, create_fill, create_fills_receipt},
 };
 use bexley_types::{
-    AccountId, Amount, AssetId, ChainParameters, Epoch, EpochStatus, FeeRates, Fill,
-    GovernanceOperation, LedgerTime, MarketId, OwnerOperation, Receipt, ReceiptBatch,
-    ReceiptOutcome, SettlementBlock, Transaction, TransactionEffect, TransactionError,
-    TransactionOutcome,
+    AccountId, Amount, AssetId, BlockHeight, ChainParameters, Epoch, EpochStatus, FeeRates, Fill,
+    GovernanceOperation, IssuerCommand, IssuerOperation, LedgerTime, MarketId, OwnerOperation,
+    Receipt, ReceiptBatch, ReceiptOutcome, RulesActivation, RulesVersion, SettlementBlock,
+    Transaction, TransactionEffect, TransactionError, TransactionOutcome,
 };
 
 pub const STEP_US: u64 = 10;
@@ -40,6 +40,32 @@ pub fn create_crypto() -> SharedCrypto {
 
 pub fn create_chain() -> TestChain {
     TestChain::new(create_crypto(), create_config())
+}
+
+pub fn create_chain_with_rules(rules_version: RulesVersion) -> TestChain {
+    TestChain::new(create_crypto(), TestConfig { rules_version, ..create_config() })
+}
+
+/// The next block executes under `version`.
+#[track_caller]
+pub fn activate_rules(chain: &mut TestChain, version: RulesVersion) {
+    let activation = RulesActivation { version, height: BlockHeight(0) };
+    assert_eq!(run_proposal(chain, GovernanceOperation::ActivateRules(activation)), APPLIED);
+}
+
+pub fn create_issuer_command(
+    chain: &TestChain,
+    asset: AssetId,
+    operation: IssuerOperation,
+) -> Transaction {
+    let deposit_sequence = chain.ledger.get_view().assets[asset.0 as usize].next_deposit_sequence;
+    let reference = String::new();
+    chain.genesis.sign_issuer_command(IssuerCommand {
+        asset,
+        deposit_sequence,
+        operation,
+        reference,
+    })
 }
 
 pub fn create_receipt(sequence: u64, fills: &[Fill]) -> Receipt {

@@ -79,13 +79,9 @@ impl MatchingEngine {
         let mut accounts: BTreeSet<_> = self.risk.timers.iter_locked_accounts(deadlines).collect();
         let mut markets = BTreeSet::new();
         for executed in settlement.block.get_transactions() {
-            match &executed.transaction {
-                Transaction::Owner { command, .. } => _ = accounts.insert(command.account),
-                Transaction::Governance { .. } => {
-                    markets
-                        .extend(self.halted_markets.iter().chain(self.risk.halt_closures.keys()));
-                }
-                _ => {}
+            accounts.extend(executed.transaction.get_owner_operation().map(|(account, _)| account));
+            if let Transaction::Governance { .. } = executed.transaction {
+                markets.extend(self.halted_markets.iter().chain(self.risk.halt_closures.keys()));
             }
         }
         accounts.retain(|account| self.risk.find_account_close_reason(*account).is_some());

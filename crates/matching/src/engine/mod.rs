@@ -27,7 +27,7 @@ mod timers;
 use bexley_ledger::{BlockError, Ledger};
 use bexley_types::{
     BatchHeader, Block, BlockHeader, BlockHeight, Digest, Epoch, LedgerTime, LogPayload, MarketId,
-    MarketStatus, ReceiptBatch, RequestResult, SettlementBlock, Timestamp, Transaction,
+    MarketStatus, ReceiptBatch, RequestResult, SettlementBlock, Timestamp,
 };
 use ledger_age::LedgerAge;
 pub use post_trade::PayloadUsage;
@@ -290,8 +290,8 @@ impl MatchingEngine {
         self.refresh_from_ledger();
         for executed in settlement.block.get_transactions() {
             self.risk.reference_prices.apply_transaction(executed);
-            if let Transaction::Owner { command, .. } = &executed.transaction {
-                self.refresh_lock(command.account, previous_receipt_deadline);
+            if let Some((account, _)) = executed.transaction.get_owner_operation() {
+                self.refresh_lock(account, previous_receipt_deadline);
             }
         }
         Ok(())

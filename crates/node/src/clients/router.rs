@@ -239,12 +239,15 @@ fn estimate_cost(query: &Query) -> usize {
         }
         Query::GetStatus | Query::GetOrder { .. } | Query::GetRequestStatus { .. } => 1,
         Query::GetRequestAck(request) => 1 + request.actions.len() / 16,
-        Query::GetFinalHeader { .. } => 2,
+        Query::GetFinalHeader { .. }
+        | Query::GetIdempotencyRecord { .. }
+        | Query::GetAccountSettings { .. } => 2,
         Query::SubmitTransaction(transaction) => 1 + count_kibibytes(transaction),
         Query::SubmitBatch(batch) => 16 + count_kibibytes(batch),
         // A validator scans the writes of its speculative blocks for `GetAccount`.
         Query::GetAccount { .. }
         | Query::GetLedger { .. }
+        | Query::GetLedgerSettings { .. }
         | Query::GetHandovers { .. }
         | Query::GetAddresses
         | Query::GetTradingAccount { .. }

@@ -5,6 +5,8 @@ mod batch_pool;
 mod batch_puller;
 mod epoch_end;
 mod forwarder;
+#[cfg(test)]
+mod keyed_tests;
 mod machine;
 mod preexecutor;
 mod queries;

@@ -44,6 +44,34 @@ pub(crate) fn answer_ledger_query(
             });
             Ok(None)
         }
+        Query::GetIdempotencyRecord { sender, idempotency_key, min_height } => {
+            chain.check_readable(ledger, min_height)?;
+            executor.submit_read(context, caller, move |machine| {
+                let ledger = machine.get_ledger();
+                Response::IdempotencyRecord {
+                    height: ledger.get_height(),
+                    timestamp: ledger.get_finalized_timestamp(),
+                    record: ledger.get_idempotency_record(sender, idempotency_key).cloned(),
+                }
+            });
+            Ok(None)
+        }
+        Query::GetLedgerSettings { min_height } => {
+            chain.check_readable(ledger, min_height)?;
+            executor.submit_read(context, caller, |machine| {
+                Response::LedgerSettings(Box::new(machine.get_ledger().get_settings_view()))
+            });
+            Ok(None)
+        }
+        Query::GetAccountSettings { account, min_height } => {
+            chain.check_readable(ledger, min_height)?;
+            executor.submit_read(context, caller, move |machine| {
+                let ledger = machine.get_ledger();
+                let settings = ledger.get_account_settings(account);
+                Response::AccountSettings { height: ledger.get_height(), settings }
+            });
+            Ok(None)
+        }
         Query::GetBalanceProof { account } => {
             chain.check_readable(ledger, BlockHeight(0))?;
             let tip = chain.get_tip().ok_or(CallError::Syncing)?.clone();

@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 
 use bexley_ledger::Ledger;
 use bexley_types::{
-    ALLOWED_TRANSACTIONS_PER_SECOND, AccountId, Block, SECOND_US, Timestamp, Transaction,
-    TransactionError,
+    ALLOWED_TRANSACTIONS_PER_SECOND, AccountId, Block, ExecutedTransaction, SECOND_US, Timestamp,
+    Transaction, TransactionError,
 };
 
 const CLEANUP_INTERVAL_US: u64 = 10 * SECOND_US;
@@ -28,6 +28,20 @@ fn compute_cost_us(ledger: &Ledger, account: AccountId) -> u64 {
     })
 }
 
+/// Any leader can include a copy of a transaction, so only one that uses its nonce or its
+/// idempotency key is charged.
+fn find_charged_account(executed: &ExecutedTransaction) -> Option<AccountId> {
+    use TransactionError::{SequenceAhead, SequenceUsed, Unauthorized};
+    let is_charged = match executed.transaction {
+        Transaction::Keyed { .. } => executed.is_recorded(),
+        _ => !matches!(
+            executed.outcome,
+            Err(SequenceAhead { .. } | SequenceUsed { .. } | Unauthorized)
+        ),
+    };
+    Some(executed.transaction.get_owner_operation().filter(|_| is_charged)?.0)
+}
+
 impl TransactionMeter {
     /// Returns the debt after `added_count` more transactions. A changed multiplier clears it.
     pub fn compute_debt_us(&self, ledger: &Ledger, account: AccountId, added_count: u64) -> u64 {
@@ -36,22 +50,13 @@ impl TransactionMeter {
         debt.map_or(0, |debt| debt.0.get_us_since(self.block_time)) + added_count * cost_us
     }
 
-    /// Any leader can include a copy of a transaction, so only one that uses its nonce is charged.
     pub fn record_block(&mut self, ledger: &Ledger, block: &Block) {
         let block_time = block.get_header().timestamp;
         self.block_time = block_time;
         for executed in block.get_transactions() {
-            use TransactionError::{SequenceAhead, SequenceUsed, Unauthorized};
-            if let Transaction::Owner { command, .. } = &executed.transaction
-                && !matches!(
-                    executed.outcome,
-                    Err(SequenceAhead { .. } | SequenceUsed { .. } | Unauthorized)
-                )
-            {
-                let drained_at =
-                    block_time.add_us(self.compute_debt_us(ledger, command.account, 1));
-                let cost_us = compute_cost_us(ledger, command.account);
-                self.debts.insert(command.account, (drained_at, cost_us));
+            if let Some(account) = find_charged_account(executed) {
+                let drained_at = block_time.add_us(self.compute_debt_us(ledger, account, 1));
+                self.debts.insert(account, (drained_at, compute_cost_us(ledger, account)));
             }
         }
         if block_time >= self.next_cleanup_at {

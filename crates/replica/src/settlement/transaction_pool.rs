@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bexley_ledger::{Ledger, SignatureVerifier};
 use bexley_types::{
     Block, Digest, MAX_ALLOWANCE_DEBT_US, MAX_BLOCK_TRANSACTION_BYTES, MAX_TRANSACTIONS_PER_BLOCK,
-    MonotonicTime, NodeKey, SECOND_US, Transaction, TransactionError,
+    MonotonicTime, NodeKey, SECOND_US, Sender, Transaction, TransactionError,
     client_protocol::{CallError, Response},
 };
 
@@ -17,6 +17,8 @@ const MAX_POOL_BYTES: usize = 16 << 20;
 const MAX_CALLERS_PER_ENTRY: usize = 16;
 /// Limits what one account or issuer can occupy with sequences that are ahead.
 const MAX_SEQUENCE_LEAD: u64 = 512;
+/// Limits what one sender can occupy with commands that have no sequence. It fills two blocks.
+const MAX_UNORDERED_COUNT: u64 = 2 * MAX_TRANSACTIONS_PER_BLOCK as u64;
 /// At most one of them can execute.
 const MAX_ENTRIES_PER_SEQUENCE: usize = 4;
 /// An account with more debt against its allowance gets only spare room in the pool and in a block,
@@ -51,9 +53,11 @@ enum Counter {
     Governance,
     Deposits(bexley_types::AssetId),
     Account(bexley_types::AccountId),
+    /// Keyed commands without a sequence. Their idempotency keys take its position in `EntryKey`.
+    Unordered(Sender),
 }
 
-type EntryKey = (Counter, u64, Digest);
+type EntryKey = (Counter, u128, Digest);
 
 fn create_key(transaction: &Transaction) -> EntryKey {
     let (counter, sequence) = match transaction {
@@ -70,28 +74,45 @@ fn create_key(transaction: &Transaction) -> EntryKey {
             (Counter::Deposits(command.asset), command.deposit_sequence)
         }
         Transaction::Owner { command, .. } => (Counter::Account(command.account), command.nonce),
+        Transaction::Keyed { command, .. } => match (command.get_sender(), command.sequence) {
+            (Sender::Issuer(asset), Some(sequence)) => (Counter::Deposits(asset), sequence),
+            (Sender::Account(account), Some(nonce)) => (Counter::Account(account), nonce),
+            (sender, None) => {
+                let key = u128::from_be_bytes(command.idempotency_key.0);
+                return (Counter::Unordered(sender), key, transaction.compute_digest());
+            }
+        },
     };
-    (counter, sequence, transaction.compute_digest())
+    (counter, sequence.into(), transaction.compute_digest())
 }
 
 /// Returns how many transactions must execute before `transaction`, whose counter value is
-/// `sequence`, or `None` if that value is used.
+/// `sequence`, or `None` if that value or its idempotency key is used.
 fn check_sequence(
     ledger: &Ledger,
     transaction: &Transaction,
-    sequence: u64,
-) -> Result<Option<u64>, TransactionError> {
+    sequence: u128,
+) -> Result<Option<u64>, Response> {
     match ledger.check_transaction(transaction) {
         Ok(()) => Ok(Some(0)),
         // A used sequence may be of a speculative block, so a commit decides.
         Err(TransactionError::SequenceUsed { .. }) => Ok(None),
         Err(TransactionError::SequenceAhead { expected })
-            if sequence - expected <= MAX_SEQUENCE_LEAD =>
+            if sequence - u128::from(expected) <= MAX_SEQUENCE_LEAD.into() =>
         {
-            Ok(Some(sequence - expected))
+            Ok(Some(sequence as u64 - expected))
         }
-        Err(error) => Err(error),
+        // So may a used key. Anyone can name it, but only the sender may occupy its counter.
+        Err(error) if error.get_first_height().is_some_and(|it| it > ledger.get_height()) => {
+            let authorization = ledger.authorize_sender(transaction);
+            authorization.map(|_| None).map_err(|_| Response::Error(CallError::Overloaded))
+        }
+        Err(error) => Err(refuse(error)),
     }
+}
+
+fn refuse(error: TransactionError) -> Response {
+    Response::Transaction { height: None, outcome: Err(error) }
 }
 
 /// Checks whether `transaction` can be next. A proposal was admitted before its predecessors executed.
@@ -116,8 +137,11 @@ struct Entry {
     invalidity: Option<TransactionError>,
 }
 
+#[derive(Default)]
 pub(crate) struct TransactionPool {
     entries: BTreeMap<EntryKey, Entry>,
+    /// The number of entries of each `Counter::Unordered`.
+    unordered_counts: BTreeMap<Sender, u64>,
     total_bytes: usize,
     meter: TransactionMeter,
     has_unforwarded_entry: bool,
@@ -125,8 +149,7 @@ pub(crate) struct TransactionPool {
 
 impl TransactionPool {
     pub fn new() -> Self {
-        let meter = TransactionMeter::default();
-        Self { entries: BTreeMap::new(), total_bytes: 0, meter, has_unforwarded_entry: false }
+        Self::default()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -144,7 +167,6 @@ impl TransactionPool {
         (ledger, verifier): (&Ledger, &mut SignatureVerifier),
         &Submission { ref transaction, caller, should_forward, .. }: &Submission,
     ) -> Result<(), Response> {
-        let refuse = |error| Response::Transaction { height: None, outcome: Err(error) };
         ledger.check_admission(transaction).map_err(refuse)?;
         let key = create_key(transaction);
         if let Some(entry) = self.entries.get_mut(&key) {
@@ -155,7 +177,10 @@ impl TransactionPool {
             entry.should_forward |= should_forward;
             return Ok(());
         }
-        let lead = check_sequence(ledger, transaction, key.1).map_err(refuse)?;
+        let lead = check_sequence(ledger, transaction, key.1)?.map(|lead| match key.0 {
+            Counter::Unordered(sender) => self.count_unordered(sender),
+            _ => lead,
+        });
         let debt_us = lead.map(|lead| self.compute_debt_us(ledger, key.0, lead));
         if let Some(retry_after_us @ 1..) =
             debt_us.map(|us| us.saturating_sub(MAX_ALLOWANCE_DEBT_US))
@@ -180,6 +205,9 @@ impl TransactionPool {
         }
         verifier.verify_transaction(ledger, transaction).map_err(refuse)?;
         self.total_bytes += byte_count;
+        if let Counter::Unordered(sender) = key.0 {
+            *self.unordered_counts.entry(sender).or_default() += 1;
+        }
         self.has_unforwarded_entry |= should_forward;
         let entry = Entry {
             transaction: transaction.clone(),
@@ -198,8 +226,14 @@ impl TransactionPool {
     /// Returns the debt of the counter's account after `lead` more transactions.
     fn compute_debt_us(&self, ledger: &Ledger, counter: Counter, lead: u64) -> u64 {
         match counter {
-            Counter::Account(account) => self.meter.compute_debt_us(ledger, account, lead),
-            Counter::Seal | Counter::Readiness(_) | Counter::Governance | Counter::Deposits(_) => 0,
+            Counter::Account(account) | Counter::Unordered(Sender::Account(account)) => {
+                self.meter.compute_debt_us(ledger, account, lead)
+            }
+            Counter::Seal
+            | Counter::Readiness(_)
+            | Counter::Governance
+            | Counter::Deposits(_)
+            | Counter::Unordered(Sender::Issuer(_)) => 0,
         }
     }
 
@@ -210,28 +244,48 @@ impl TransactionPool {
             entries.take_while(|(key, _)| (key.0, key.1) <= (counter, last_sequence)).count()
         };
         count_entries(sequence, sequence) >= MAX_ENTRIES_PER_SEQUENCE
-            || (!is_next && count_entries(0, u64::MAX) as u64 > MAX_SEQUENCE_LEAD)
+            || match counter {
+                Counter::Unordered(sender) => self.count_unordered(sender) >= MAX_UNORDERED_COUNT,
+                _ => !is_next && count_entries(0, u128::MAX) as u64 > MAX_SEQUENCE_LEAD,
+            }
     }
 
-    /// Selects each counter's consecutive transactions, from the ledger's next sequence. If they
-    /// exceed a block, every counter's first goes before any counter's second, oldest first. A block
-    /// takes one proposal, so that the next is checked against its result.
-    pub fn select_transactions(&self, ledger: &Ledger) -> Vec<Transaction> {
+    fn count_unordered(&self, sender: Sender) -> u64 {
+        self.unordered_counts.get(&sender).copied().unwrap_or(0)
+    }
+
+    /// Returns the entries that can execute now, each with the number of those of its counter that
+    /// go before it: each counter's consecutive sequences, and one entry for each idempotency key.
+    fn list_candidates(&self, ledger: &Ledger) -> Vec<(usize, &EntryKey, &Entry)> {
         let mut candidates = Vec::new();
-        let mut previous: Option<(Counter, u64, usize)> = None;
+        let mut previous: Option<(Counter, u128, usize)> = None;
         for (key @ &(counter, sequence, _), entry) in &self.entries {
+            let is_executable = || check_next(ledger, &entry.transaction).is_ok();
             let (is_next, depth) = match previous.filter(|previous| previous.0 == counter) {
-                Some((_, last, depth)) => {
-                    let is_single = matches!(counter, Counter::Seal | Counter::Governance);
-                    (!is_single && sequence == last + 1, depth + 1)
-                }
-                None => (check_next(ledger, &entry.transaction).is_ok(), 0),
+                Some((Counter::Seal | Counter::Governance, ..)) => (false, 0),
+                Some((Counter::Unordered(_), last, _)) => (sequence != last && is_executable(), 0),
+                Some((_, last, depth)) => (sequence == last + 1, depth + 1),
+                None => (is_executable(), 0),
             };
             if is_next && entry.invalidity.is_none() {
                 candidates.push((depth, key, entry));
                 previous = Some((counter, sequence, depth));
             }
         }
+        // Keys are random, so a sender's unordered commands go in the order of their arrival.
+        for group in candidates.chunk_by_mut(|left, right| left.1.0 == right.1.0) {
+            if let Counter::Unordered(_) = group[0].1.0 {
+                group.sort_by_key(|(.., entry)| entry.added_at);
+                group.iter_mut().enumerate().for_each(|(index, candidate)| candidate.0 = index);
+            }
+        }
+        candidates
+    }
+
+    /// If the candidates exceed a block, every counter's first goes before any counter's second,
+    /// oldest first. A block takes one proposal, so that the next is checked against its result.
+    pub fn select_transactions(&self, ledger: &Ledger) -> Vec<Transaction> {
+        let mut candidates = self.list_candidates(ledger);
         candidates.sort_by_key(|(depth, key, entry)| {
             (key.0 > Counter::Governance, *depth, entry.added_at)
         });
@@ -249,7 +303,7 @@ impl TransactionPool {
                 byte_count <= MAX_BLOCK_TRANSACTION_BYTES
             })
             .collect();
-        selected.sort_by_key(|(_, key, _)| *key);
+        selected.sort_by_key(|(depth, key, _)| (key.0, *depth));
         selected.into_iter().map(|(.., entry)| entry.transaction.clone()).collect()
     }
 
@@ -286,13 +340,15 @@ impl TransactionPool {
                 error.filter(|error| !matches!(error, TransactionError::SequenceAhead { .. }));
             entry.failed_check_count =
                 if error.is_some() { entry.failed_check_count + 1 } else { 0 };
-            let is_definite = is_state_final || entry.failed_check_count >= MAX_FAILED_CHECK_COUNT;
+            let is_definite = match error.as_ref().and_then(TransactionError::get_first_height) {
+                Some(first_height) => first_height <= ledger.get_height(),
+                None => is_state_final || entry.failed_check_count >= MAX_FAILED_CHECK_COUNT,
+            };
             let error = entry.invalidity.clone().or(error.filter(|_| is_definite));
             failures.extend(error.map(|error| (*key, error)));
         }
         for (key, error) in failures {
-            let response = Response::Transaction { height: None, outcome: Err(error) };
-            self.remove_entry(&mut responses, &key, &response);
+            self.remove_entry(&mut responses, &key, &refuse(error));
         }
         responses
     }
@@ -300,6 +356,12 @@ impl TransactionPool {
     fn remove_entry(&mut self, responses: &mut Responses, key: &EntryKey, response: &Response) {
         if let Some(entry) = self.entries.remove(key) {
             self.total_bytes -= entry.byte_count;
+            if let Counter::Unordered(sender) = key.0 {
+                match self.unordered_counts.get_mut(&sender).expect("the entry was counted") {
+                    1 => drop(self.unordered_counts.remove(&sender)),
+                    count => *count -= 1,
+                }
+            }
             assert_eq!(self.entries.is_empty(), self.total_bytes == 0, "total_bytes is wrong");
             for caller in entry.callers {
                 responses.push((caller, response.clone()));

@@ -1,6 +1,6 @@
 //! The transactions that await their check. Clients, and the accounts of each peer, take turns.
 
-use bexley_types::{AccountId, MAX_TRANSACTIONS_PER_BLOCK, Transaction};
+use bexley_types::{AccountId, MAX_TRANSACTIONS_PER_BLOCK};
 
 use crate::{
     round_robin::RoundRobinQueue,
@@ -44,11 +44,8 @@ impl SubmissionQueue {
 
 /// A peer forwards for many clients, and has checked the accounts. A client can name any account.
 fn get_source(submission: &Submission) -> Source {
-    let account = match &submission.transaction {
-        Transaction::Owner { command, .. } if is_from_peer(submission) => Some(command.account),
-        _ => None,
-    };
-    (submission.submitter, account)
+    let owner = submission.transaction.get_owner_operation().filter(|_| is_from_peer(submission));
+    (submission.submitter, owner.map(|(account, _)| account))
 }
 
 fn is_from_peer(submission: &Submission) -> bool {

@@ -201,7 +201,8 @@ impl BalanceModel {
             debit_balance(&mut funds.available[asset], atoms).then_some(asset)
         };
         Some(match command.operation {
-            OwnerOperation::Withdraw { asset, amount, .. } => {
+            OwnerOperation::Withdraw { asset, amount, .. }
+            | OwnerOperation::WithdrawEncrypted { asset, amount, .. } => {
                 self.supplies[debit_available(asset, amount.0)?] -= amount.0;
                 "ledger.withdrawal"
             }
@@ -224,6 +225,7 @@ impl BalanceModel {
             OwnerOperation::AddTradingKey(_) | OwnerOperation::RevokeTradingKey { .. } => {
                 "ledger.trading_key"
             }
+            OwnerOperation::SetCancelAfterClosure { .. } => "ledger.cancel_after_closure",
             OwnerOperation::SetOwnerKey { .. } => unreachable!("no client changes its owner key"),
         })
     }

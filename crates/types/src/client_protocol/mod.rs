@@ -9,10 +9,10 @@ pub use views::*;
 
 use crate::{
     AccountId, BalanceProof, BlockExtract, BlockHeight, CertifiedBatch, CertifiedExtract,
-    ClientOrderId, Ed25519PublicKey, Epoch, FinalHeader, MarketId, OrderLogBlock, Request,
-    RequestAck, RequestError, RequestIdentity, RequestResult, RequestStatus, SettlementBlock,
-    SignedAddressRecord, SignedRequest, Tier, Transaction, TransactionOutcome, ValidatorHandover,
-    wire_types,
+    ClientOrderId, Ed25519PublicKey, Epoch, FinalHeader, IdempotencyKey, IdempotencyRecord,
+    MarketId, OrderLogBlock, Request, RequestAck, RequestError, RequestIdentity, RequestResult,
+    RequestStatus, Sender, SettlementBlock, SignedAddressRecord, SignedRequest, Tier, Timestamp,
+    Transaction, TransactionOutcome, ValidatorHandover, wire_types,
 };
 
 /// The limit on `predecessor_ids` in `Query::SubmitRequestAfter`.
@@ -112,6 +112,19 @@ pub enum Query {
         account: AccountId,
         min_log_height: BlockHeight,
     },
+    /// Send this and the next two only under rules version 4 or later. Older nodes lack them.
+    GetIdempotencyRecord {
+        sender: Sender,
+        idempotency_key: IdempotencyKey,
+        min_height: BlockHeight,
+    },
+    GetLedgerSettings {
+        min_height: BlockHeight,
+    },
+    GetAccountSettings {
+        account: AccountId,
+        min_height: BlockHeight,
+    },
 }
 
 /// As the last of a request's `predecessor_ids`, this says that an earlier copy has no answer and
@@ -203,6 +216,19 @@ pub enum Response {
     Sessions {
         position: LogPosition,
         sessions: Option<Box<SessionsView>>,
+    },
+    /// `None` shows that no command with the key and a `retain_until` of at least `timestamp` has
+    /// executed up to `height`. It says nothing about any other.
+    IdempotencyRecord {
+        height: BlockHeight,
+        timestamp: Timestamp,
+        record: Option<IdempotencyRecord>,
+    },
+    LedgerSettings(Box<LedgerSettingsView>),
+    /// `None` if the account does not exist.
+    AccountSettings {
+        height: BlockHeight,
+        settings: Option<AccountSettingsView>,
     },
 }
 

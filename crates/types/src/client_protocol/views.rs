@@ -98,6 +98,21 @@ wire_types! {
         pub is_frozen: bool,
     }
 
+    /// The settings that rules version 4 added.
+    pub struct LedgerSettingsView {
+        pub height: BlockHeight,
+        /// `None` under older rules.
+        pub ledger_lease_us: Option<u64>,
+        /// Indexed by `AssetId`. Without one, a withdrawal's destination is public.
+        pub encryption_keys: Vec<Option<Ed25519PublicKey>>,
+    }
+
+    /// The settings of an account that rules version 4 added.
+    #[derive(Copy)]
+    pub struct AccountSettingsView {
+        pub cancel_after_closure_us: Option<u64>,
+    }
+
     /// An account as of a block. If `lock_deadline` has passed, it shows the refund.
     pub struct AccountView {
         pub account: AccountId,

@@ -1,0 +1,79 @@
+//! Keyed commands. The first that passes `check_keyed_command` records its outcome under its key.
+//!
+//! A later one with that key moves no funds. If it could still execute after the record's removal,
+//! it must not be reported as a repetition until a block has extended the record past its expiry.
+
+use bexley_types::{
+    CALLER_KEY_RETENTION_US, ISSUER_KEY_MULTIPLIER, IdempotencyRecord, KeyedCommand, Sender,
+    Transaction, TransactionError, TransactionOutcome,
+};
+
+use super::transactions::Executor;
+use crate::{Ledger, idempotency::RecordId};
+
+fn get_record_id(command: &KeyedCommand) -> RecordId {
+    (command.get_sender(), command.idempotency_key)
+}
+
+impl Ledger {
+    /// `command` is that of `transaction`.
+    pub(super) fn check_keyed_command(
+        &self,
+        transaction: &Transaction,
+        command: &KeyedCommand,
+    ) -> Result<(), TransactionError> {
+        let (globals, sender) = (&self.globals, command.get_sender());
+        let authorization = self.authorize_sender(transaction);
+        let retention_us = match globals.idempotency_keys.get_record(&get_record_id(command)) {
+            Some(retained) => {
+                let lifetime_us = command.expires_at.get_us_since(globals.timestamp);
+                let outlives_record = command.expires_at >= globals.timestamp
+                    && globals.clock.add_us(lifetime_us) > retained.deadline;
+                if !outlives_record || authorization.is_err() {
+                    return Err(retained.record.create_repetition_error(command));
+                }
+                command.check_validity(globals.timestamp)?;
+                CALLER_KEY_RETENTION_US
+            }
+            None => {
+                authorization?;
+                command.check_validity(globals.timestamp)?;
+                self.check_sender_sequence(sender, command.sequence)?;
+                command.retain_until.get_us_since(globals.timestamp)
+            }
+        };
+        let multiplier = match sender {
+            Sender::Account(account) => globals.get_multiplier(account),
+            Sender::Issuer(_) => ISSUER_KEY_MULTIPLIER,
+        };
+        Ok(globals.idempotency_keys.check_capacity(sender, multiplier, retention_us)?)
+    }
+}
+
+impl Executor<'_> {
+    /// `command` is that of `transaction`.
+    pub(super) fn run_keyed_command(
+        &mut self,
+        transaction: &Transaction,
+        command: &KeyedCommand,
+    ) -> TransactionOutcome {
+        let id = get_record_id(command);
+        let (record, retention_us, outcome) = match self.globals.idempotency_keys.get_record(&id) {
+            Some(retained) => {
+                let error = retained.record.create_repetition_error(command);
+                (retained.record.clone(), CALLER_KEY_RETENTION_US, Err(error))
+            }
+            None => {
+                let outcome = self.compute_outcome(transaction);
+                let record = IdempotencyRecord {
+                    intent_digest: command.compute_intent_digest(),
+                    height: self.globals.height,
+                    outcome: outcome.clone(),
+                };
+                (record, command.retain_until.get_us_since(self.globals.timestamp), outcome)
+            }
+        };
+        self.globals.idempotency_keys.retain_record(id, record, self.globals.clock, retention_us);
+        outcome
+    }
+}
