@@ -44,6 +44,9 @@ review showed that every forced rotation then lost the price, and that two accou
 keys from buying for 44 minutes. The ledger now stores the stated price, a listing can state one, and for a minute close quotes
 replace a price that nobody stated.
 
+I also wrote that the band cannot freeze, and told traders to cap market orders at its edge. With bids 20% down and no ask, a trial's 83 such sells filled nothing in 45 s:
+only a resting order pulled the price. [Rules version 4 counts them](price-band-gaps.md).
+
 ## Cost
 
 Instructions under callgrind, for 100,000 orders of owner keys in one market, of which most fill. The count includes building and

@@ -80,6 +80,10 @@ define_protocol_config! {
     isolates_closed_orders: bool = false, 3 => true;
     /// Every halt closes its market's orders, even one that ends in the same block.
     closes_orders_on_every_halt: bool = false, 3 => true;
+    /// Unfilled `ioc` orders move the reference price toward a best price that is outside the band.
+    follows_unfilled_orders: bool = false, 4 => true;
+    /// A cancel-only market accepts an amend that only lowers the quantity.
+    allows_cancel_only_reductions: bool = false, 4 => true;
     /// A request can have a session header, and the actions that need one, and can suspend a key.
     has_sessions: bool = false;
 

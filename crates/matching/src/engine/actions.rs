@@ -24,7 +24,7 @@ impl MatchingEngine {
             Action::Place(terms) => (self.place_order(account, key, terms))
                 .inspect_err(|error| self.record_rejection(account, action, *error)),
             Action::Amend { client_order_id, market, price_ticks, quantity_lots } => {
-                self.risk.check_terms(market, price_ticks, quantity_lots)?;
+                self.risk.check_amend_terms(market, price_ticks, quantity_lots)?;
                 let slot = self.find_slot_in_market((account, client_order_id), market)?;
                 self.amend_order(key, slot, price_ticks, quantity_lots)
             }
@@ -39,7 +39,7 @@ impl MatchingEngine {
                 let price_ticks = resolve_amended_price(order, price_ticks, total_quantity_lots)?;
                 if total_quantity_lots > filled_lots {
                     let remaining_lots = total_quantity_lots - filled_lots;
-                    self.risk.check_terms(market, price_ticks, remaining_lots)?;
+                    self.risk.check_amend_terms(market, price_ticks, remaining_lots)?;
                     return self.amend_order(key, slot, price_ticks, remaining_lots);
                 }
                 self.books.close_order(slot, CloseReason::UserCancel, &mut self.events);
@@ -126,6 +126,7 @@ impl MatchingEngine {
             price_ticks == current.terms.price_ticks && remaining_lots < current.remaining_lots;
         // A reduction is exempt, as a cancel is.
         if !is_reduction {
+            self.risk.check_market_open(amended.terms.market)?;
             self.risk.check_order_limits(key, &amended)?;
         }
         let (_, released_atoms) = self.risk.compute_reservation(current, current.remaining_lots);

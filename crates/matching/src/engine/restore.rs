@@ -7,7 +7,7 @@ use std::{io, sync::Arc};
 use bexley_crypto::SharedCrypto;
 use bexley_ledger::{LedgerRestorer, SnapshotError, is_sectioned_snapshot};
 use bexley_types::{
-    AccountId, GenesisHeader, Receipt, ReceiptBatch,
+    AccountId, GenesisHeader, MarketId, Receipt, ReceiptBatch, Side,
     sections::{SectionReader, decode_items},
 };
 use borsh::BorshDeserialize;
@@ -180,6 +180,11 @@ impl MatchingEngine {
                     self.risk.find_market(market).map_err(create_error)?;
                     self.risk.halt_closures.insert(market, closure);
                 }
+            }
+            Section::UnfilledSides => {
+                self.risk
+                    .unfilled_sides
+                    .extend(decode_items(body, <(MarketId, Side)>::deserialize)?);
             }
             Section::LedgerAge => self.ledger_age = Some(borsh::from_slice(body)?),
         }

@@ -34,6 +34,7 @@ pub enum Section {
     EarlierStatuses = 8,
     HaltClosures = 9,
     LedgerAge = 10,
+    UnfilledSides = 11,
 }
 
 impl Section {
@@ -118,6 +119,7 @@ impl MatchingEngine {
             (Section::EarlierStatuses, encode_items(self.books.earlier_statuses.clone())),
             (Section::HaltClosures, encode_items(risk.halt_closures.clone())),
             (Section::LedgerAge, encode_items(self.ledger_age)),
+            (Section::UnfilledSides, encode_items(risk.unfilled_sides.clone())),
         ]
     }
 }

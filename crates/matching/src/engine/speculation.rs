@@ -9,7 +9,10 @@ use super::{
     LogBlockResult, MatchingEngine,
     halts::HaltClosures,
     post_trade::{PostTrade, batcher::BatcherSavepoint},
-    risk::{PreTradeRisk, order_limits::ReferencePrices},
+    risk::{
+        PreTradeRisk,
+        order_limits::{ReferencePrices, UnfilledSides},
+    },
 };
 
 /// The state before the speculative block that no undo log covers.
@@ -19,6 +22,7 @@ pub(super) struct Savepoint {
     template: BatchHeader,
     batcher: BatcherSavepoint,
     reference_prices: ReferencePrices,
+    unfilled_sides: UnfilledSides,
     halt_closures: HaltClosures,
 }
 
@@ -51,6 +55,7 @@ impl MatchingEngine {
             funds,
             timers,
             reference_prices,
+            unfilled_sides,
             halt_closures,
             template,
             // Only settlement changes it.
@@ -74,6 +79,7 @@ impl MatchingEngine {
             template: *template,
             batcher: batcher.create_savepoint(),
             reference_prices: reference_prices.clone(),
+            unfilled_sides: unfilled_sides.clone(),
             halt_closures: halt_closures.clone(),
         };
         funds.start_speculation();
@@ -93,10 +99,17 @@ impl MatchingEngine {
 
     /// Restores the state before the speculative block.
     pub fn revert_speculation(&mut self) {
-        let Savepoint { log_height, template, batcher, reference_prices, halt_closures } =
-            self.finish_speculation(true);
+        let Savepoint {
+            log_height,
+            template,
+            batcher,
+            reference_prices,
+            unfilled_sides,
+            halt_closures,
+        } = self.finish_speculation(true);
         (self.log_height, self.risk.template) = (log_height, template);
         self.risk.reference_prices = reference_prices;
+        self.risk.unfilled_sides = unfilled_sides;
         self.risk.halt_closures = halt_closures;
         self.post_trade.batcher.restore_savepoint(batcher);
         self.set_event_recording(self.post_trade.feed.is_some());

@@ -3,7 +3,7 @@
 use bexley_matching::MatchingEngine;
 use bexley_types::{ActionError::*, client_protocol::AccountSelector, *};
 
-use crate::harness::*;
+use crate::{harness::*, speculation::assert_reverts_change_nothing};
 
 /// Any valid key that does not own `ALICE`.
 fn get_trading_key(exchange: &Exchange) -> Ed25519PublicKey {
@@ -298,4 +298,104 @@ fn cancelled_orders_do_not_move_the_reference_price() {
     exchange.execute_block(SECOND_US, Vec::new());
     assert_ne!(exchange.get_claims(ALICE, BASE).0, 0, "the orders await removal");
     assert_eq!(get_reference(exchange), Some(1_000));
+}
+
+fn create_order(side: Side, time_in_force: TimeInForce, id: u64, price_ticks: u64) -> NewOrder {
+    NewOrder { side, time_in_force, ..create_bid(id, price_ticks, 1) }
+}
+
+/// Sends a market order that is capped at the band's edge, and returns whether it filled.
+fn submit_at_edge(exchange: &mut Exchange, side: Side) -> bool {
+    let edge_ticks = compute_band_edge(get_reference(exchange).unwrap(), 100_000, side);
+    submit_with_key(exchange, create_order(side, TimeInForce::Ioc, 1, edge_ticks)).unwrap();
+    exchange.get_last_result().fill_count > 0
+}
+
+fn advance_to_next_second(exchange: &mut Exchange) {
+    exchange.advance_settlement(SECOND_US - exchange.get_log_time().0 % SECOND_US, &[], 9);
+}
+
+/// The reference price is 100,000, and the book has one order for each of `quotes`.
+fn create_quoted_market(version: RulesVersion, quotes: &[(Side, u64)]) -> Exchange {
+    let mut exchange = create_exchange(version, Vec::new());
+    let price_ticks = 100_000;
+    exchange
+        .commit_proposal(GovernanceOperation::SetReferencePrice { market: MARKET, price_ticks });
+    for (id, &(side, price_ticks)) in (0..).zip(quotes) {
+        exchange.enter_order(BOB, create_order(side, TimeInForce::Gtc, id, price_ticks));
+    }
+    exchange
+}
+
+#[test]
+fn market_orders_move_the_band_across_a_gap_at_the_drift_rate() {
+    for (version, expected_seconds) in [(RulesVersion::V3, None), (RulesVersion::V4, Some(26))] {
+        for (side, maker_ticks) in [(Side::Sell, 80_000), (Side::Buy, 125_000)] {
+            let exchange =
+                &mut create_quoted_market(version, &[(side.get_opposite(), maker_ticks)]);
+            let initial_engine = exchange.engine.clone();
+            exchange.history.clear();
+            let elapsed_seconds = (0..45).find(|_| {
+                let is_filled = (0..3).any(|_| submit_at_edge(exchange, side));
+                exchange.restart_engine();
+                advance_to_next_second(exchange);
+                is_filled
+            });
+            // 1.1 * 1.005^26 is 1.252.
+            assert_eq!(elapsed_seconds, expected_seconds, "{side:?}");
+            assert_reverts_change_nothing(initial_engine, exchange, 5);
+        }
+    }
+}
+
+#[test]
+fn unfilled_orders_move_the_band_only_toward_a_price_outside_it() {
+    use Side::*;
+    let (low_bid, high_ask) = ((Buy, 1), (Sell, 200_000));
+    for (quotes, orders, expected_ticks) in [
+        (&[low_bid][..], &[(Sell, 95_000)][..], 99_503),
+        (&[low_bid, high_ask], &[(Sell, 95_000)], 99_503),
+        (&[low_bid], &[], 100_000),
+        (&[], &[(Sell, 95_000)], 100_000),
+        (&[low_bid], &[(Sell, 100_000)], 100_000),
+        (&[low_bid], &[(Buy, 105_000)], 100_000),
+        (&[low_bid, (Buy, 90_910)], &[(Sell, 95_000)], 100_000),
+        (&[low_bid, high_ask], &[(Sell, 95_000), (Buy, 105_000)], 100_000),
+    ] {
+        let exchange = &mut create_quoted_market(RulesVersion::V4, quotes);
+        for &(side, price_ticks) in orders {
+            submit_with_key(exchange, create_order(side, TimeInForce::Ioc, 1, price_ticks))
+                .unwrap();
+        }
+        // An order counts in one second only.
+        (0..3).for_each(|_| advance_to_next_second(exchange));
+        assert_eq!(get_reference(exchange), Some(expected_ticks), "{quotes:?}, {orders:?}");
+    }
+}
+
+#[test]
+fn cancel_only_market_accepts_only_reductions() {
+    let not_open = Err(MarketNotOpen { market: MARKET });
+    for (version, expected, expected_lots) in
+        [(RulesVersion::V3, not_open, 10), (RulesVersion::V4, Ok(()), 4)]
+    {
+        let exchange = &mut create_exchange(version, Vec::new());
+        exchange.enter_order(ALICE, create_bid(1, 100, 10));
+        let status = MarketStatus::CancelOnly;
+        exchange.commit_proposal(GovernanceOperation::SetMarketStatus { market: MARKET, status });
+        for action in [create_amend(1, 100, 10), create_amend(1, 99, 5), create_total_amend(11)] {
+            assert_eq!(submit_with_key(exchange, action), not_open);
+        }
+        let reduce_total = Action::AmendTotal {
+            client_order_id: ClientOrderId(1),
+            market: MARKET,
+            price_ticks: Action::KEEP_PRICE_TICKS,
+            total_quantity_lots: 4,
+        };
+        for action in [create_amend(1, 100, 8), create_total_amend(6), reduce_total] {
+            assert_eq!(submit_with_key(exchange, action), expected);
+        }
+        assert_eq!(exchange.list_levels(Side::Buy), [(100, expected_lots)]);
+        assert_eq!(exchange.get_claims(ALICE, QUOTE), (100 * expected_lots, 0));
+    }
 }

@@ -97,7 +97,7 @@ impl Reference {
         match action {
             Action::Place(terms) => self.place_order(account, terms),
             Action::Amend { client_order_id, market, price_ticks, quantity_lots } => {
-                self.check_terms(market, price_ticks, quantity_lots)?;
+                self.check_terms(market, price_ticks, quantity_lots, true)?;
                 let index = self.find_order(account, client_order_id, market)?;
                 self.amend_order(index, price_ticks, quantity_lots)
             }
@@ -115,11 +115,11 @@ impl Reference {
                             let max_quantity_lots = filled_lots + terms.quantity_lots - 1;
                             return Err(ActionError::InvalidQuantity { max_quantity_lots });
                         }
-                        self.check_terms(market, terms.price_ticks, remaining_lots)?;
+                        self.check_terms(market, terms.price_ticks, remaining_lots, true)?;
                         self.amend_order(index, terms.price_ticks, remaining_lots)
                     }
                     remaining_lots => {
-                        self.check_terms(market, price_ticks, remaining_lots)?;
+                        self.check_terms(market, price_ticks, remaining_lots, true)?;
                         self.amend_order(index, price_ticks, remaining_lots)
                     }
                 }
@@ -159,7 +159,7 @@ impl Reference {
     }
 
     fn place_order(&mut self, account: AccountId, terms: NewOrder) -> ActionResult {
-        self.check_terms(terms.market, terms.price_ticks, terms.quantity_lots)?;
+        self.check_terms(terms.market, terms.price_ticks, terms.quantity_lots, false)?;
         if let TimeInForce::GoodTillTime { expires_at } = terms.time_in_force
             && expires_at <= self.log_time
         {
@@ -186,6 +186,7 @@ impl Reference {
                 || self.mutation == Some(Mutation::AmendKeepsPriority));
         order.terms = NewOrder { price_ticks, quantity_lots, ..order.terms };
         if !keeps_priority {
+            self.check_terms(order.terms.market, price_ticks, quantity_lots, false)?;
             return self.match_order(order);
         }
         self.check_funds(order.account, self.compute_payment(&order.terms))?;
@@ -294,9 +295,10 @@ impl Reference {
         market: MarketId,
         price_ticks: u64,
         lots: u64,
+        may_reduce: bool,
     ) -> Result<(), ActionError> {
         let Market { status, max_price_ticks, max_quantity_lots, .. } = self.find_market(market)?;
-        if status != MarketStatus::Open {
+        if status == MarketStatus::Halted || (status == MarketStatus::CancelOnly && !may_reduce) {
             Err(ActionError::MarketNotOpen { market })
         } else if price_ticks == 0 || price_ticks > max_price_ticks {
             Err(ActionError::InvalidPrice { max_price_ticks })

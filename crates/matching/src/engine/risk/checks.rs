@@ -11,15 +11,34 @@ impl PreTradeRisk {
         markets.get(usize::from(market.0)).ok_or(ActionError::UnknownMarket { market })
     }
 
+    pub fn check_market_open(&self, id: MarketId) -> Result<&Market, ActionError> {
+        let market = self.find_market(id)?;
+        (market.status == MarketStatus::Open)
+            .then_some(market)
+            .ok_or(ActionError::MarketNotOpen { market: id })
+    }
+
     pub fn check_terms(
         &self,
         id: MarketId,
         price_ticks: u64,
         lots: u64,
     ) -> Result<(), ActionError> {
+        check_market_limits(self.check_market_open(id)?, price_ticks, lots)
+    }
+
+    /// An amend that is no reduction must also pass `check_market_open`.
+    pub fn check_amend_terms(
+        &self,
+        id: MarketId,
+        price_ticks: u64,
+        lots: u64,
+    ) -> Result<(), ActionError> {
         let market = self.find_market(id)?;
-        if market.status != MarketStatus::Open {
-            return Err(ActionError::MarketNotOpen { market: id });
+        if market.status != MarketStatus::CancelOnly
+            || !self.ledger.get_protocol_config().allows_cancel_only_reductions
+        {
+            self.check_market_open(id)?;
         }
         check_market_limits(market, price_ticks, lots)
     }

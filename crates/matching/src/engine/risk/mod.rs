@@ -11,7 +11,7 @@ use bexley_ledger::Ledger;
 use bexley_types::{AccountId, BatchHeader, LedgerTime, Market, MarketId, Timestamp};
 pub use checks::check_market_limits;
 use funds::{BalanceKey, Funds, compute_payment, get_paid_asset};
-use order_limits::ReferencePrices;
+use order_limits::{ReferencePrices, UnfilledSides};
 use scan_budget::ScanBudget;
 
 use super::{halts::HaltClosures, removals::SweepBudget, timers::Timers};
@@ -28,6 +28,7 @@ pub struct PreTradeRisk {
     pub funds: Funds,
     pub timers: Timers,
     pub reference_prices: ReferencePrices,
+    pub unfilled_sides: UnfilledSides,
     pub halt_closures: HaltClosures,
     /// How many fills settlement has capacity for, at the start of the executing action. It is the
     /// only input that this stage takes from post-trade processing.
@@ -46,6 +47,7 @@ impl PreTradeRisk {
             funds: Funds::default(),
             timers: Timers::default(),
             reference_prices: ReferencePrices::default(),
+            unfilled_sides: UnfilledSides::new(),
             halt_closures: HaltClosures::default(),
             fill_capacity: 0,
             scan_budget: ScanBudget::default(),
@@ -115,6 +117,9 @@ impl PreTradeRisk {
                 self.seed_reference_price(order.terms.market, fill.price_ticks);
             }
             MatchEvent::Rested { order, .. } => self.reserve_funds(order),
+            MatchEvent::Finished { order, reason: CloseReason::IocRemainder, .. } => {
+                self.record_unfilled_order(&order.terms);
+            }
             MatchEvent::Reduced { order, released_lots, .. } => {
                 self.release_funds(order, *released_lots);
             }

@@ -2,9 +2,10 @@
 //!
 //! A band surrounds the market's reference price. No fill moves that price, so a trade between two
 //! accounts cannot. It follows the book by one limited step a second, and an order at the band's
-//! edge is enough to pull it, so a band delays a real price move but never stops it.
+//! edge is enough to pull it, so a band delays a real price move but never stops it. From rules
+//! version 4 that order may be an unfilled `ioc`, while the best opposite price is outside the band.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use bexley_ledger::KeyRole;
 use bexley_types::{
@@ -39,6 +40,10 @@ struct Reference {
 /// Indexed by `MarketId`. It is empty under rules version 1.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct ReferencePrices(Arc<Vec<Option<Reference>>>);
+
+/// The markets and sides of the current second's `ioc` orders that were priced past the reference
+/// price and left a remainder.
+pub type UnfilledSides = BTreeSet<(MarketId, Side)>;
 
 impl ReferencePrices {
     pub fn is_empty(&self) -> bool {
@@ -99,6 +104,17 @@ impl PreTradeRisk {
         }
     }
 
+    /// Follows an `ioc` order that dropped its remainder.
+    pub fn record_unfilled_order(&mut self, terms: &NewOrder) {
+        if self.ledger.get_protocol_config().follows_unfilled_orders
+            && (self.get_reference_price(terms.market)).is_some_and(|reference_ticks| {
+                is_past_price(terms.side, terms.price_ticks, reference_ticks)
+            })
+        {
+            self.unfilled_sides.insert((terms.market, terms.side));
+        }
+    }
+
     /// `order` is within its market's maximum price and quantity.
     #[inline(always)]
     pub fn check_order_limits(
@@ -142,11 +158,7 @@ impl PreTradeRisk {
             && let Some(reference_ticks) = self.get_reference_price(market)
         {
             let edge_ticks = compute_band_edge(reference_ticks, band_ppm, side);
-            let is_outside = match side {
-                Side::Buy => price_ticks > edge_ticks,
-                Side::Sell => price_ticks < edge_ticks,
-            };
-            if is_outside {
+            if is_past_price(side, price_ticks, edge_ticks) {
                 return Err(ActionError::OutsidePriceBand { edge_ticks });
             }
         }
@@ -169,6 +181,7 @@ impl PreTradeRisk {
         if previous_time.0 / SECOND_US == self.get_log_time().0 / SECOND_US {
             return;
         }
+        let unfilled_sides = std::mem::take(&mut self.unfilled_sides);
         for market in (0..self.ledger.get_markets().len() as u16).map(MarketId) {
             let Some(limits) = self.ledger.get_market_limits(market) else { return };
             let best_prices =
@@ -178,11 +191,23 @@ impl PreTradeRisk {
                 .map_or(log_time.add_us(PROVISIONAL_DURATION_US), |it| it.provisional_until);
             let next_ticks = find_quoted_price(best_prices, limits)
                 .filter(|_| log_time < provisional_until)
-                .or_else(|| find_next_price(reference?.price_ticks, best_prices, limits));
+                .or_else(|| find_next_price(reference?.price_ticks, best_prices, limits))
+                .or_else(|| {
+                    let is_unfilled = |side| unfilled_sides.contains(&(market, side));
+                    find_gap_price(reference?.price_ticks, best_prices, limits, is_unfilled)
+                });
             if let Some(next_ticks) = next_ticks {
                 self.reference_prices.set_price(market, next_ticks, provisional_until);
             }
         }
+    }
+}
+
+/// Returns whether `price_ticks` is more aggressive than `bound_ticks` for an order on `side`.
+fn is_past_price(side: Side, price_ticks: u64, bound_ticks: u64) -> bool {
+    match side {
+        Side::Buy => price_ticks > bound_ticks,
+        Side::Sell => price_ticks < bound_ticks,
     }
 }
 
@@ -203,6 +228,29 @@ fn find_next_price(
     match (bid, ask) {
         (Some(bid), _) if bid > reference_ticks => Some(bid.min(compute_step(Side::Buy))),
         (_, Some(ask)) if ask < reference_ticks => Some(ask.max(compute_step(Side::Sell))),
+        _ => None,
+    }
+}
+
+/// Returns one step toward a best price that the narrowest band kept unfilled orders from reaching.
+/// One opposite order inside the band therefore stops it, and so do such orders on both sides.
+fn find_gap_price(
+    reference_ticks: u64,
+    [bid, ask]: [Option<u64>; 2],
+    limits: &MarketLimits,
+    is_unfilled: impl Fn(Side) -> bool,
+) -> Option<u64> {
+    let band_ppm =
+        limits.trading_key_band_ppm.into_iter().chain(limits.owner_key_band_ppm).min()?;
+    let is_blocked = |side, maker_ticks: Option<u64>| {
+        let is_outside =
+            |ticks| is_past_price(side, ticks, compute_band_edge(reference_ticks, band_ppm, side));
+        is_unfilled(side) && maker_ticks.is_some_and(is_outside)
+    };
+    let compute_step = |side| compute_band_edge(reference_ticks, limits.drift_ppm_per_second, side);
+    match (is_blocked(Side::Buy, ask), is_blocked(Side::Sell, bid)) {
+        (true, false) => Some(compute_step(Side::Buy).min(ask?)),
+        (false, true) => Some(compute_step(Side::Sell).max(bid?)),
         _ => None,
     }
 }
