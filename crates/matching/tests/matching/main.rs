@@ -12,6 +12,7 @@ mod properties;
 mod protection;
 mod random_traffic;
 mod reference;
+mod reference_prices;
 mod removals;
 mod requests;
 mod snapshots;

@@ -86,6 +86,8 @@ impl Comparison {
         let mut expected_feed = BTreeMap::new();
         for market in (0..MARKET_COUNT).map(MarketId) {
             let book = exchange.engine.get_order_book(market, usize::MAX).unwrap();
+            let expected_ticks = self.reference.prices[usize::from(market.0)].price_ticks;
+            compare_values("reference price", book.reference_price_ticks, expected_ticks)?;
             for (side, levels) in [(Side::Buy, book.bids), (Side::Sell, book.asks)] {
                 compare_values("levels", &levels, &self.reference.list_levels(market, side))?;
                 for PriceLevelView { price_ticks, quantity_lots } in levels {
@@ -144,9 +146,14 @@ fn engine_equals_reference_matcher() {
 #[test]
 fn comparison_detects_each_mutation() {
     use Mutation::*;
-    for mutation in
-        [NewestFirst, AmendKeepsPriority, FillAtTakerPrice, PendingIsSpendable, LockNeverExpires]
-    {
+    for mutation in [
+        NewestFirst,
+        AmendKeepsPriority,
+        FillAtTakerPrice,
+        PendingIsSpendable,
+        LockNeverExpires,
+        RemainderIsIgnored,
+    ] {
         let is_detected =
             (0..SEED_COUNT).any(|seed| Comparison::run_seed(seed, Some(mutation)).is_err());
         assert!(is_detected, "{mutation:?} was not detected");

@@ -140,6 +140,16 @@ impl RandomTraffic {
             17 => chain.create_proposal(set_status(status)),
             18..26 => chain.create_proposal(set_status(MarketStatus::Open)),
             26 => chain.create_proposal(GovernanceOperation::SetFeeRates { market, fee_rates }),
+            27 => {
+                let price_ticks = self.rng.random_range(45..56);
+                chain
+                    .create_proposal(GovernanceOperation::SetReferencePrice { market, price_ticks })
+            }
+            28 => {
+                let trading_key_band_ppm = Some(self.rng.random_range(1..50_000));
+                let limits = MarketLimits { trading_key_band_ppm, ..MarketLimits::DEFAULT };
+                chain.create_proposal(GovernanceOperation::SetMarketLimits { market, limits })
+            }
             _ => return None,
         })
     }

@@ -6,6 +6,8 @@ use std::collections::BTreeMap;
 use bexley_ledger::Ledger;
 use bexley_types::{client_protocol::*, *};
 
+use crate::reference_prices::ReferencePrice;
+
 /// A deliberate deviation from the rules, which the comparison must detect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Mutation {
@@ -14,6 +16,7 @@ pub enum Mutation {
     FillAtTakerPrice,
     PendingIsSpendable,
     LockNeverExpires,
+    RemainderIsIgnored,
 }
 
 #[derive(Clone)]
@@ -43,6 +46,7 @@ pub struct Reference {
     pub orders: Vec<ReferenceOrder>,
     pub fills: BTreeMap<MarketId, Vec<Fill>>,
     pub triggers: BTreeMap<AccountId, Timestamp>,
+    pub prices: Vec<ReferencePrice>,
     debits: Vec<Debit>,
     unlock_count: u64,
 }
@@ -50,10 +54,12 @@ pub struct Reference {
 impl Reference {
     pub fn new(ledger: Ledger, mutation: Option<Mutation>) -> Self {
         let (log_time, orders, fills, triggers, debits, unlock_count) = Default::default();
-        Self { mutation, ledger, log_time, orders, fills, triggers, debits, unlock_count }
+        let prices = vec![ReferencePrice::default(); ledger.get_markets().len()];
+        Self { mutation, ledger, log_time, orders, fills, triggers, prices, debits, unlock_count }
     }
 
     pub fn advance_time(&mut self, log_time: Timestamp) {
+        let is_new_second = log_time.0 / SECOND_US != self.log_time.0 / SECOND_US;
         self.log_time = log_time;
         self.orders.retain(|order| match order.terms.time_in_force {
             TimeInForce::GoodTillTime { expires_at } => log_time <= expires_at,
@@ -62,10 +68,25 @@ impl Reference {
         self.orders
             .retain(|order| self.triggers.get(&order.account).is_none_or(|at| log_time <= *at));
         self.triggers.retain(|_, trigger_at| log_time <= *trigger_at);
+        for index in (0..self.prices.len()).filter(|_| is_new_second) {
+            let market = MarketId(index as u16);
+            let best_prices = [Side::Buy, Side::Sell]
+                .map(|side| Some(self.list_levels(market, side).first()?.price_ticks));
+            let limits = self.ledger.get_market_limits(market).unwrap();
+            self.prices[index].advance_second(best_prices, limits, log_time);
+        }
     }
 
     pub fn apply_settlement(&mut self, block: &SettlementBlock) {
         self.ledger.apply_finalized_block(block).unwrap();
+        for executed in block.block.get_transactions() {
+            if let Transaction::Governance { proposal, .. } = &executed.transaction
+                && let GovernanceOperation::SetReferencePrice { market, price_ticks } =
+                    proposal.operation
+            {
+                self.prices[usize::from(market.0)].set_stated_price(price_ticks);
+            }
+        }
         for (_, receipt, _) in block.iter_receipts() {
             let mut sequences: Vec<_> =
                 receipt.iter_fills().map(|(sequence, _)| sequence).collect();
@@ -219,6 +240,11 @@ impl Reference {
         if taker.terms.quantity_lots > 0 && !is_cancelled && !is_immediate(&taker.terms) {
             effect.resting_lots = taker.terms.quantity_lots;
             self.orders.push(taker);
+        } else if taker.terms.quantity_lots > 0
+            && !is_cancelled
+            && self.mutation != Some(Mutation::RemainderIsIgnored)
+        {
+            self.prices[usize::from(taker.terms.market.0)].record_remainder(&taker.terms);
         }
         Ok(ActionEffect::Order(effect))
     }
@@ -241,6 +267,7 @@ impl Reference {
         let is_mutated = self.mutation == Some(Mutation::FillAtTakerPrice);
         let price_ticks =
             if is_mutated { taker.terms.price_ticks } else { maker.terms.price_ticks };
+        self.prices[usize::from(taker.terms.market.0)].seed_price(price_ticks, self.log_time);
         let fills = self.fills.entry(taker.terms.market).or_default();
         fills.push(Fill {
             maker_account: maker.account,
