@@ -37,3 +37,9 @@ The state is a set of at most two entries a market, which each step empties. A `
 
 `cancel_only` refused an amend that only lowers the quantity, although that is a partial cancel, and a trader could not place the smaller order after a full one. Version 4 accepts
 it by the test that already exempts reductions from the bands. Such an amend keeps its queue position and never matches.
+
+## Checks
+
+On a cluster of 4 matchers and 4 validators, with one bid 20% down, a trading key's 46th market sell at the edge filled after 26 s. The reference matcher models the
+reference price, and the comparison detects a model that ignores remainders. The instruction counts of [the engine's stages](engine-stages.md#cost) went from 833.4 and 1,072.2
+million to 838.3 and 1,073.9. Other commits lie in between, so I did not isolate this rule.
