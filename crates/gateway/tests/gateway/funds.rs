@@ -49,7 +49,9 @@ fn list_withdrawals(gateway: &TestGateway, query: &str, field: &str) -> Vec<Stri
 
 #[test]
 fn numbers_the_withdrawals_that_took_effect_and_proves_each() {
-    let mut gateway = TestGateway::start();
+    // Later rules refuse a mismatched refund.
+    let mut gateway =
+        TestGateway::start_with(|config, _| config.rules_version = bexley_types::RulesVersion::V3);
     for (asset, atoms) in [(0, 1), (0, u64::MAX), (1, 2), (0, 3), (0, 4), (0, 5)] {
         withdraw_funds(&gateway, asset, atoms);
     }
