@@ -71,6 +71,7 @@ fn write_cluster(options: &InitOptions, layouts: &[NodeLayout]) -> Result<()> {
         chain_name: chain_name.clone(),
         parameters: select_parameters(options, &ledger, intervals),
         rules_version: options.parameters.get_rules_version(),
+        ledger_lease_us: options.parameters.get_ledger_lease_us(),
         governance,
         validators: list_members(NodeRole::Validator),
         matchers: list_members(NodeRole::Matcher),

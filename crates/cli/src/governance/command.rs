@@ -20,7 +20,10 @@ use clap::{Args, Subcommand, value_parser};
 use serde_json::json;
 use tokio::time::timeout;
 
-use super::{operation::OperationOptions, summary::summarize_proposal};
+use super::{
+    operation::{OMITTED_OPTIONS_HINT, OperationOptions},
+    summary::summarize_proposal,
+};
 use crate::{chain::ChainOptions, trader::format_transaction};
 
 const HOUR_US: u64 = 3_600 * SECOND_US;
@@ -62,7 +65,7 @@ enum GovernanceAction {
     Show {
         /// The proposal file
         proposal: PathBuf,
-        /// Read the assets from the ledger, to print their symbols and a market's decimal units
+        /// Read the ledger, to print symbols, a market's decimal units and what the proposal replaces
         #[arg(long)]
         online: bool,
     },
@@ -123,7 +126,7 @@ async fn describe_nonce_use(client: &Client, proposal: &GovernanceProposal) -> R
 impl GovernanceCommand {
     pub async fn run_command(self, output: Output) -> Result<()> {
         let genesis = self.chain.read_genesis()?;
-        let (mut assets, mut now) = (Vec::new(), get_wall_time());
+        let (mut known_ledger, mut now) = (None, get_wall_time());
         let file = match self.action {
             GovernanceAction::Propose {
                 operation,
@@ -133,8 +136,7 @@ impl GovernanceCommand {
                 no_expiry,
             } => {
                 let record_paths = operation.list_validator_records();
-                let (path, operation) =
-                    (path.context("set --output")?, operation.into_operation()?);
+                let path = path.context("set --output")?;
                 let check_records = |verifier: &Verifier| {
                     check_replacements(
                         &record_paths,
@@ -143,6 +145,17 @@ impl GovernanceCommand {
                     )
                 };
                 let (nonce, ledger) = match nonce {
+                    Some(nonce) if operation.needs_current_values() => {
+                        let client =
+                            self.chain.connect_client().await.context(OMITTED_OPTIONS_HINT)?;
+                        let ledger = read_ledger(&client).await.context(OMITTED_OPTIONS_HINT)?;
+                        let next_nonce = ledger.next_governance_nonce;
+                        ensure!(
+                            nonce == next_nonce,
+                            "--nonce {nonce} is not the next, {next_nonce}: {OMITTED_OPTIONS_HINT}"
+                        );
+                        (nonce, Some((ledger, client.get_verifier().get_validators())))
+                    }
                     Some(nonce) if record_paths.is_empty() => (nonce, None),
                     Some(nonce) => {
                         check_records(&self.chain.open_anchor()?.create_verifier()?)?;
@@ -159,6 +172,7 @@ impl GovernanceCommand {
                         )
                     }
                 };
+                let operation = operation.into_operation(ledger.as_ref().map(|(it, _)| it))?;
                 let mut proposal = GovernanceProposal::new(nonce, operation);
                 let hours = valid_hours.unwrap_or(DEFAULT_VALID_HOURS);
                 proposal.expires_at = Some(now.add_us(u64::from(hours) * HOUR_US));
@@ -172,14 +186,14 @@ impl GovernanceCommand {
                 if let Some((ledger, validators)) = ledger {
                     file.check_against_ledger(&ledger)?;
                     file.check_validator_change(&ledger, &validators)?;
-                    assets = ledger.assets.clone();
+                    known_ledger = Some(ledger);
                 }
                 create_versioned_file(&path, &file)?;
                 file
             }
             GovernanceAction::Show { proposal, online } => {
                 if online {
-                    assets = read_ledger(&self.chain.connect_client().await?).await?.assets;
+                    known_ledger = Some(read_ledger(&self.chain.connect_client().await?).await?);
                 }
                 ProposalFile::read(&proposal, &genesis)?
             }
@@ -221,7 +235,7 @@ impl GovernanceCommand {
                 return output.print_result(&result, format_transaction(&result));
             }
         };
-        let summary = summarize_proposal(&file.proposal, &assets, now);
+        let summary = summarize_proposal(&file.proposal, known_ledger.as_ref(), now);
         let report = json!({
             "chain_id": file.chain_id,
             "digest": file.compute_digest(),

@@ -3,12 +3,15 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use bexley_cluster::{keys::parse_public_key, operator::read_members};
+use bexley_cluster::{
+    keys::parse_public_key,
+    operator::{create_lease_parser, read_members},
+};
 use bexley_types::{
     AccountId, Amount, Asset, AssetId, AssetTerms, BlockHeight, Ed25519PublicKey, Epoch,
     EpochStatus, FeeRates, FeeTier, GovernanceKeys, GovernanceOperation, MAX_ALLOWANCE_MULTIPLIER,
     MAX_DECIMALS_WITHOUT_TERMS, MILLISECOND_US, Market, MarketId, MarketLimits, MarketStatus,
-    MatcherSet, RulesActivation, RulesVersion, Tier, ValidatorChange,
+    MatcherSet, RulesActivation, RulesVersion, Tier, ValidatorChange, client_protocol::LedgerView,
 };
 use clap::{Args, Subcommand, ValueEnum, value_parser};
 
@@ -26,7 +29,8 @@ pub enum OperationOptions {
         #[command(flatten)]
         fees: FeeOptions,
     },
-    /// Replace a market's minimum order value and price bands. An omitted option gets its default
+    /// Change a market's minimum order value or price bands. An omitted option keeps its value, so
+    /// working offline needs all four
     SetMarketLimits {
         /// The market's ID
         #[arg(long)]
@@ -130,7 +134,7 @@ pub enum OperationOptions {
         #[arg(long)]
         threshold: u16,
     },
-    /// Replace the key that signs an asset's deposits, and end any freeze
+    /// Replace the key that signs an asset's deposits, and any encryption key, and end any freeze
     SetIssuer {
         /// The asset's ID
         #[arg(long)]
@@ -159,6 +163,13 @@ pub enum OperationOptions {
         /// New orders are refused above this many receipts that await settlement
         #[arg(long)]
         max_unresolved_receipts: u64,
+    },
+    /// Set how old the ledger on which an order executes may be. It bounds how long a revoked key
+    /// can trade, and how long orders match without the validators
+    SetLedgerLease {
+        /// From 2000 to 86400000; a new chain has 10000
+        #[arg(long, value_parser = create_lease_parser())]
+        lease_ms: u64,
     },
     /// Replace the archives of one chain. Without --members, each node uses its configured ones
     SetArchives {
@@ -265,21 +276,46 @@ pub struct FeeOptions {
 #[derive(Args)]
 pub struct LimitOptions {
     /// The least value of an order, in atoms of the quote asset
-    #[arg(long, default_value_t = MarketLimits::DEFAULT.min_notional)]
-    min_notional: Amount,
+    #[arg(long)]
+    min_notional: Option<Amount>,
     /// How far past the reference price a trading key's order may be, in parts per million
-    #[arg(long, default_value_t = MarketLimits::DEFAULT_BAND_PPM)]
-    trading_key_band_ppm: u32,
+    #[arg(long)]
+    trading_key_band_ppm: Option<u32>,
     /// Let trading keys trade at any price. A stolen one can then give an account's funds away
     #[arg(long, conflicts_with = "trading_key_band_ppm")]
     no_trading_key_band: bool,
-    /// The band of an owner key [default: none]
+    /// The same band for an owner key
     #[arg(long)]
     owner_key_band_ppm: Option<u32>,
+    /// Let owner keys trade at any price
+    #[arg(long, conflicts_with = "owner_key_band_ppm")]
+    no_owner_key_band: bool,
     /// How far the reference price follows the book in a second
-    #[arg(long, default_value_t = MarketLimits::DEFAULT.drift_ppm_per_second)]
-    drift_ppm_per_second: u32,
+    #[arg(long)]
+    drift_ppm_per_second: Option<u32>,
 }
+
+impl LimitOptions {
+    /// Returns `None` if an option is omitted and `current` is `None`.
+    fn apply_to(&self, current: Option<&MarketLimits>) -> Option<MarketLimits> {
+        let select_band = |band_ppm: Option<u32>, is_removed: bool| {
+            (is_removed || band_ppm.is_some()).then_some(band_ppm)
+        };
+        Some(MarketLimits {
+            min_notional: self.min_notional.or(current.map(|it| it.min_notional))?,
+            trading_key_band_ppm: select_band(self.trading_key_band_ppm, self.no_trading_key_band)
+                .or(current.map(|it| it.trading_key_band_ppm))?,
+            owner_key_band_ppm: select_band(self.owner_key_band_ppm, self.no_owner_key_band)
+                .or(current.map(|it| it.owner_key_band_ppm))?,
+            drift_ppm_per_second: (self.drift_ppm_per_second)
+                .or(current.map(|it| it.drift_ppm_per_second))?,
+        })
+    }
+}
+
+/// The advice for a proposal whose omitted options cannot be read from the ledger.
+pub const OMITTED_OPTIONS_HINT: &str = "an omitted option keeps its value, which the ledger must show \
+    at the proposal's nonce; otherwise state the minimum notional, both bands and the drift";
 
 #[derive(Clone, Copy, ValueEnum)]
 pub enum StatusOption {
@@ -303,7 +339,13 @@ impl OperationOptions {
         }
     }
 
-    pub fn into_operation(self) -> Result<GovernanceOperation> {
+    /// Returns whether it omits a value that the operation replaces, and that must therefore be kept.
+    pub fn needs_current_values(&self) -> bool {
+        matches!(self, Self::SetMarketLimits { limits, .. } if limits.apply_to(None).is_none())
+    }
+
+    /// `ledger` is the state on which the proposal will execute, if that is known.
+    pub fn into_operation(self, ledger: Option<&LedgerView>) -> Result<GovernanceOperation> {
         Ok(match self {
             Self::ListAsset(options) => options.into_operation()?,
             Self::ActivateRules { rules_version, height } => {
@@ -322,7 +364,18 @@ impl OperationOptions {
                 GovernanceOperation::SetFeeRates { market, fee_rates: fees.into() }
             }
             Self::SetMarketLimits { market, limits } => {
-                GovernanceOperation::SetMarketLimits { market, limits: limits.into() }
+                let index = usize::from(market.0);
+                ensure!(
+                    ledger.is_none_or(|it| index < it.markets.len()),
+                    "market {market} is not listed"
+                );
+                let current =
+                    ledger.map(|it| it.market_limits.get(index).unwrap_or(&MarketLimits::DEFAULT));
+                let limits = limits.apply_to(current).context(OMITTED_OPTIONS_HINT)?;
+                GovernanceOperation::SetMarketLimits { market, limits }
+            }
+            Self::SetLedgerLease { lease_ms } => {
+                GovernanceOperation::SetLedgerLease { lease_us: lease_ms * MILLISECOND_US }
             }
             Self::SetReferencePrice { market, price_ticks } => {
                 GovernanceOperation::SetReferencePrice { market, price_ticks }
@@ -395,18 +448,6 @@ impl From<MarketOptions> for Market {
             max_quantity_lots: options.max_quantity_lots,
             fee_rates: options.fees.into(),
             status: MarketStatus::Open,
-        }
-    }
-}
-
-impl From<LimitOptions> for MarketLimits {
-    fn from(options: LimitOptions) -> Self {
-        Self {
-            min_notional: options.min_notional,
-            trading_key_band_ppm: (!options.no_trading_key_band)
-                .then_some(options.trading_key_band_ppm),
-            owner_key_band_ppm: options.owner_key_band_ppm,
-            drift_ppm_per_second: options.drift_ppm_per_second,
         }
     }
 }

@@ -2,16 +2,18 @@
 
 use bexley_api::UnitSize;
 use bexley_types::{
-    AssetId, FeeRates, GovernanceOperation, GovernanceProposal, Market, SECOND_US, Timestamp,
-    client_protocol::AssetView,
+    AssetId, FeeRates, GovernanceOperation, GovernanceProposal, Market, MarketLimits, SECOND_US,
+    Tier, Timestamp,
+    client_protocol::{AssetView, LedgerView},
 };
 
-/// `assets` is empty offline.
+/// `ledger` is `None` offline.
 pub fn summarize_proposal(
     proposal: &GovernanceProposal,
-    assets: &[AssetView],
+    ledger: Option<&LedgerView>,
     now: Timestamp,
 ) -> Vec<String> {
+    let assets = ledger.map_or(&[][..], |ledger| &ledger.assets);
     let mut lines = match &proposal.operation {
         GovernanceOperation::ListAsset(asset) => {
             vec![format!("Maximum supply: {} units", format_decimal(u64::MAX, asset.decimals))]
@@ -32,21 +34,17 @@ pub fn summarize_proposal(
         GovernanceOperation::SetFeeRates { fee_rates, .. } => vec![summarize_fees(*fee_rates)],
         GovernanceOperation::SetFeeTier(tier) => vec![summarize_fees(tier.fee_rates)],
         GovernanceOperation::SetMarketLimits { limits, .. } => {
-            let [trading, owner, drift] = [
-                limits.trading_key_band_ppm,
-                limits.owner_key_band_ppm,
-                Some(limits.drift_ppm_per_second),
-            ]
-            .map(|ppm| ppm.map_or("none".into(), |ppm| format_decimal(ppm.into(), 4) + "%"));
-            vec![format!(
-                "Price bands: trading keys {trading}, owner keys {owner}, drift {drift} a second"
-            )]
+            vec![format!("Price bands: {}", summarize_bands(limits))]
+        }
+        GovernanceOperation::SetLedgerLease { lease_us } => {
+            vec![format!("Ledger lease: {} s", format_decimal(*lease_us, 6))]
         }
         GovernanceOperation::SetIssuer { asset, .. } => {
             Vec::from_iter(find_symbol(assets, *asset).map(|symbol| format!("Asset: {symbol}")))
         }
         _ => Vec::new(),
     };
+    lines.extend(ledger.and_then(|ledger| describe_replaced_state(&proposal.operation, ledger)));
     lines.push(match proposal.expires_at {
         None => "Expires: never".into(),
         Some(time) if time < now => "Expires: already".into(),
@@ -55,6 +53,52 @@ pub fn summarize_proposal(
         }
     });
     lines
+}
+
+/// Names what `operation` discards although its own fields do not show that.
+fn describe_replaced_state(operation: &GovernanceOperation, ledger: &LedgerView) -> Option<String> {
+    use GovernanceOperation::*;
+    let count_removed =
+        |noun: &str, count: usize| (count > 0).then(|| format!("Removes {noun}: {count}"));
+    match operation {
+        SetMarketLimits { market, limits } => {
+            let old = summarize_bands(ledger.market_limits.get(usize::from(market.0))?);
+            (old != summarize_bands(limits)).then(|| format!("Replaces the bands: {old}"))
+        }
+        SetGovernors(new) => {
+            let removed = ledger.governance.keys.iter().filter(|key| !new.keys.contains(key));
+            count_removed("governors", removed.count())
+        }
+        SetArchives { tier, archives } => {
+            let old = match tier {
+                Tier::Settlement => &ledger.settlement_archives,
+                Tier::OrderLog => &ledger.order_log_archives,
+            };
+            let removed =
+                old.iter().filter(|old| archives.iter().all(|new| new.node_key != old.node_key));
+            count_removed("archives", removed.count())
+        }
+        SetIssuer { asset, issuer_key: Some(_) } => {
+            ledger.assets.get(usize::from(asset.0))?.is_frozen.then(|| "Ends the freeze".into())
+        }
+        ScheduleMatchers(_) => {
+            ledger.scheduled_set.as_ref().map(|_| "Replaces the scheduled matchers".into())
+        }
+        ScheduleValidators(_) => {
+            ledger.scheduled_validators.map(|_| "Replaces the scheduled validators".into())
+        }
+        ActivateRules(_) => ledger.scheduled_rules.map(|old| {
+            format!("Replaces the activation of version {} at height {}", old.version, old.height)
+        }),
+        _ => None,
+    }
+}
+
+fn summarize_bands(limits: &MarketLimits) -> String {
+    let [trading, owner, drift] =
+        [limits.trading_key_band_ppm, limits.owner_key_band_ppm, Some(limits.drift_ppm_per_second)]
+            .map(|ppm| ppm.map_or("none".into(), |ppm| format_decimal(ppm.into(), 4) + "%"));
+    format!("trading keys {trading}, owner keys {owner}, drift {drift} a second")
 }
 
 fn find_symbol(assets: &[AssetView], asset: AssetId) -> Option<String> {

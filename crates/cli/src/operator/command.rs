@@ -223,6 +223,7 @@ impl AssembleGenesis {
                 .parameters
                 .apply_to(ChainParameters { fee_account, ..Default::default() }),
             rules_version: self.parameters.get_rules_version(),
+            ledger_lease_us: self.parameters.get_ledger_lease_us(),
             governance: GovernanceKeys {
                 keys: self.governance_keys,
                 threshold: self.governance_threshold,
@@ -276,6 +277,7 @@ fn describe_genesis_ledger(ledger: &Ledger) -> serde_json::Value {
     let allowances = ledger.get_allowances();
     json!({
         "rules_version": view.rules_version,
+        "ledger_lease_us": ledger.get_settings_view().ledger_lease_us,
         "account_count": view.account_count,
         "fee_account": fee_account,
         "assets": view.assets,

@@ -139,6 +139,45 @@ fn executes_every_governance_operation() {
 }
 
 #[test]
+fn an_omitted_market_limit_keeps_its_value() {
+    let mut network = Network::create_records();
+    network.assemble_command += " --ledger-lease-ms 30000";
+    network.start_nodes();
+    let genesis = network.workspace.run_json("admin verify-genesis --directory .");
+    assert_eq!(genesis["ledger"]["ledger_lease_us"], 30_000_000);
+    let issuer_key = network.workspace.create_key("issuer.key");
+    let operations = [
+        &format!("list-asset --symbol USD --decimals 6 --issuer-key {issuer_key}"),
+        &format!("list-asset --symbol GOLD --decimals 3 --issuer-key {issuer_key}"),
+        "list-market --base-asset 1 --quote-asset 0 --base-atoms-per-lot 10 --quote-atoms-per-tick-lot 1 \
+         --max-price-ticks 1000 --max-quantity-lots 1000 --maker-ppm 1 --taker-ppm 2",
+        "set-ledger-lease --lease-ms 20000",
+        "set-market-limits --market 0 --owner-key-band-ppm 7 --no-trading-key-band --drift-ppm-per-second 9",
+        "set-market-limits --market 0 --min-notional 5",
+    ];
+    for (nonce, operation) in (0..).zip(operations) {
+        network.call(&network.sign_proposal(nonce, operation));
+    }
+    let mut expected = json!({
+        "min_notional": "5", "trading_key_band_ppm": null, "owner_key_band_ppm": 7, "drift_ppm_per_second": 9,
+    });
+    assert_eq!(network.call("ledger")["market_limits"][0], expected);
+
+    let propose = "governance propose set-market-limits --market 0 --no-owner-key-band";
+    let report = network.call(&format!("{propose} --output removal"));
+    expected["owner_key_band_ppm"] = Value::Null;
+    assert_eq!(report["proposal"]["operation"]["set_market_limits"]["limits"], expected);
+    assert!(report["summary"][1].as_str().unwrap().starts_with("Replaces the bands"), "{report}");
+    let queued = format!("{propose} --nonce 7 --output queued");
+    network
+        .workspace
+        .assert_failure(&format!("{queued} --genesis genesis.json"), "is not the next");
+    network.call(&format!(
+        "{queued} --min-notional 0 --trading-key-band-ppm 1 --drift-ppm-per-second 1"
+    ));
+}
+
+#[test]
 fn replaces_the_issuer_an_owner_the_fee_account_and_the_governors() {
     let mut network = Network::create_records();
     network.start_nodes();

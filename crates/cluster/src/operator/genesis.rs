@@ -25,6 +25,8 @@ pub struct GenesisDraft {
     pub chain_name: String,
     pub parameters: ChainParameters,
     pub rules_version: RulesVersion,
+    /// `None` is the default lease.
+    pub ledger_lease_us: Option<u64>,
     pub governance: GovernanceKeys,
     pub validators: Vec<Member>,
     pub matchers: Vec<Member>,
@@ -40,6 +42,13 @@ impl GenesisDraft {
             ensure!(!path.exists(), "{} exists", path.display());
         }
         self.ledger.set_rules_version(self.rules_version);
+        if let Some(lease_us) = self.ledger_lease_us {
+            ensure!(
+                self.rules_version.get_config().hashes_global_writes,
+                "a ledger lease needs rules version 4"
+            );
+            self.ledger.set_ledger_lease_us(lease_us);
+        }
         let chunks: Vec<_> = self.ledger.build().collect();
         let leaf_digests = chunks.par_iter().map(|chunk| hash_leaf(chunk)).collect();
         let header = Arc::new(GenesisHeader {

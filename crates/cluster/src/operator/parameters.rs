@@ -1,8 +1,11 @@
-//! The flags for `ChainParameters` and the first rules version.
+//! The flags for `ChainParameters`, the first rules version and the first ledger lease.
 
 use anyhow::{Result, ensure};
-use bexley_types::{ChainParameters, FEE_RATE_DENOMINATOR, MILLISECOND_US, RulesVersion};
-use clap::{Args, value_parser};
+use bexley_types::{
+    ChainParameters, FEE_RATE_DENOMINATOR, MAX_LEDGER_LEASE_US, MILLISECOND_US,
+    MIN_LEDGER_LEASE_US, RulesVersion,
+};
+use clap::{Args, builder::RangedU64ValueParser, value_parser};
 
 /// Keeps every conversion to microseconds, and every sum with a clock, far from overflow.
 const MAX_DURATION_MS: u64 = 365 * 86_400_000;
@@ -18,6 +21,9 @@ pub struct ParameterOptions {
     /// How long a certified receipt can settle, and the shortest lock [default: 600000]
     #[arg(long, value_parser = value_parser!(u64).range(1..=MAX_DURATION_MS))]
     pub receipt_ttl_ms: Option<u64>,
+    /// How old the ledger on which an order executes may be. It needs rules version 4 [default: 10000]
+    #[arg(long, value_parser = create_lease_parser())]
+    pub ledger_lease_ms: Option<u64>,
     /// The most that one block advances the ledger clock [default: 1000, or a tenth of the
     /// receipt TTL if that is less]
     #[arg(long, value_parser = value_parser!(u64).range(1..=MAX_DURATION_MS))]
@@ -45,7 +51,17 @@ pub struct ParameterOptions {
     pub checkpoint_delay_ms: Option<u64>,
 }
 
+/// Parses a ledger lease in milliseconds.
+pub fn create_lease_parser() -> RangedU64ValueParser {
+    value_parser!(u64)
+        .range(MIN_LEDGER_LEASE_US / MILLISECOND_US..=MAX_LEDGER_LEASE_US / MILLISECOND_US)
+}
+
 impl ParameterOptions {
+    pub fn get_ledger_lease_us(&self) -> Option<u64> {
+        self.ledger_lease_ms.map(|lease_ms| lease_ms * MILLISECOND_US)
+    }
+
     pub fn get_rules_version(&self) -> RulesVersion {
         self.rules_version.map_or(RulesVersion::NEWEST, RulesVersion)
     }
