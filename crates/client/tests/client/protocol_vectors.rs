@@ -102,6 +102,13 @@ fn describe_transaction(chain_id: &ChainId, transaction: &Transaction) -> Value 
             let message = command.create_signing_message(chain_id);
             vec![describe_signature(derive_test_seed(0, ACCOUNT), command, message)]
         }
+        Transaction::Keyed { command, .. } => {
+            let seed = match command.get_sender() {
+                Sender::Account(account) => derive_test_seed(0, account),
+                Sender::Issuer(_) => derive_fixture_seed("issuer", 0),
+            };
+            vec![describe_signature(seed, command, command.create_signing_message(chain_id))]
+        }
         Transaction::Governance { proposal, approvals } => (0..approvals.len() as u64)
             .map(|index| derive_fixture_seed("governor", index))
             .map(|seed| {
@@ -112,6 +119,52 @@ fn describe_transaction(chain_id: &ChainId, transaction: &Transaction) -> Value 
     };
     let digest = transaction.compute_digest();
     json!({ "transaction": describe_value(transaction), "digest": digest, "signatures": signatures })
+}
+
+/// A chain of rules version 4 executes each new operation, and then a repetition and a conflict.
+fn describe_keyed_commands() -> Value {
+    let config =
+        TestConfig { rules_version: RulesVersion::V4, account_count: 3, ..TestConfig::default() };
+    let mut chain = TestChain::new(NativeCrypto::new_shared(), config);
+    let (account, asset, amount) = (ACCOUNT, AssetId(0), Amount(5_000));
+    let encryption_key = chain.genesis.issuer.get_public_key();
+    let encrypted_destination = EncryptedDestination { encryption_key, ciphertext: vec![7; 48] };
+    let for_owner = |operation| KeyedOperation::Owner { account, operation };
+    let for_issuer =
+        |operation| KeyedOperation::Issuer { asset, operation, reference: "wire 1".into() };
+    let transfer = for_owner(OwnerOperation::Transfer { recipient: AccountId(2), asset, amount });
+    let lock = for_owner(OwnerOperation::Lock {
+        asset,
+        amount,
+        lock_deadline: LedgerTime(900 * SECOND_US),
+    });
+    let operations = [
+        (1, transfer.clone()),
+        (2, lock.clone()),
+        (3, for_owner(OwnerOperation::WithdrawEncrypted { asset, amount, encrypted_destination })),
+        (4, for_owner(OwnerOperation::SetCancelAfterClosure { timeout_us: Some(SECOND_US) })),
+        (1, for_issuer(IssuerOperation::DepositToAccount { account, amount })),
+        (2, for_issuer(IssuerOperation::SetEncryptionKey { encryption_key: Some(encryption_key) })),
+        (3, for_issuer(IssuerOperation::Refund { payout_sequence: 1, account, amount: Amount(1) })),
+        (1, transfer),
+        (1, lock),
+    ];
+    let commands = operations.map(|(key, operation)| {
+        let detail_digest = DetailDigest([key as u8; 16]);
+        let command = KeyedCommand { detail_digest, ..chain.create_keyed_command(key, operation) };
+        let transaction = chain.genesis.sign_keyed_command(command.clone());
+        let mut vector = describe_transaction(&chain.genesis.chain_id, &transaction);
+        vector["intent_digest"] = json!(command.compute_intent_digest());
+        vector["outcome"] = describe_value(&chain.commit_transaction(transaction));
+        vector
+    });
+    let lease =
+        chain.create_proposal(GovernanceOperation::SetLedgerLease { lease_us: 20 * SECOND_US });
+    json!({
+        "chain_id": chain.genesis.chain_id,
+        "commands": commands,
+        "lease_proposal": describe_transaction(&chain.genesis.chain_id, &lease),
+    })
 }
 
 fn describe_frames(request: SignedRequest) -> Value {
@@ -231,6 +284,7 @@ fn create_vectors() -> Value {
         "request": describe_signature(derive_test_seed(0, ACCOUNT), &signed.request, message),
         "session_request": describe_session_request(&chain_id, signed.request.clone()),
         "transactions": transactions.map(|entry| describe_transaction(&chain_id, &entry)),
+        "keyed_commands": describe_keyed_commands(),
         "frames": describe_frames(signed),
         "merkle_trees": ([0, 1, 5].map(describe_tree)),
         "settlement_block": encode_hex(&block),
