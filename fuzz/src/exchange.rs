@@ -55,6 +55,7 @@ pub fn list_transactions(genesis: &TestGenesis) -> Vec<Transaction> {
     use {GovernanceOperation::*, OwnerOperation::*};
     let (asset, amount, lock_deadline) = (AssetId(0), Amount(7), LedgerTime(0));
     let (public_key, market) = (genesis.create_owner(AccountId(8)).get_public_key(), MarketId(1));
+    let encrypted_destination = EncryptedDestination { encryption_key: genesis.issuer.get_public_key(), ciphertext: vec![1; 48] };
     let owner_operations = [
         Withdraw { asset, amount, destination: "bank".into() },
         Transfer { recipient: AccountId(2), asset, amount },
@@ -62,12 +63,15 @@ pub fn list_transactions(genesis: &TestGenesis) -> Vec<Transaction> {
         SetLockDeadline { lock_deadline: LedgerTime(900 * SECOND_US) },
         AddTradingKey(TradingKey::new(public_key, Some(Timestamp::MAX))),
         RevokeTradingKey { public_key: genesis.issuer.get_public_key() },
+        WithdrawEncrypted { asset, amount, encrypted_destination },
+        SetCancelAfterClosure { timeout_us: Some(SECOND_US) },
     ];
     let governance_operations = [
         ListAsset(Asset { symbol: "NEW".into(), decimals: 2, issuer_key: public_key }),
         ListMarket(Market { base_asset: AssetId(3), ..genesis.config.market }),
         SetFeeRates { market, fee_rates: FeeRates { maker_ppm: 1, taker_ppm: 2 } },
         SetMarketStatus { market, status: MarketStatus::Halted },
+        SetLedgerLease { lease_us: 20 * SECOND_US },
     ];
     let commands = owner_operations.into_iter().zip(0..).map(|(operation, nonce)| {
         genesis.sign_command(OwnerCommand::new(AccountId(1), nonce, operation))
@@ -75,7 +79,28 @@ pub fn list_transactions(genesis: &TestGenesis) -> Vec<Transaction> {
     let proposals = (governance_operations.into_iter().zip(0..))
         .map(|(operation, nonce)| genesis.sign_proposal(GovernanceProposal::new(nonce, operation)));
     let deposit = Deposit { asset, deposit_sequence: 0, owner_key: public_key, amount };
-    commands.chain(proposals).chain([genesis.sign_deposit(deposit)]).collect()
+    let account = AccountId(1);
+    let issuer_operations = [
+        IssuerOperation::DepositToAccount { account, amount },
+        IssuerOperation::Refund { payout_sequence: 1, account, amount },
+        IssuerOperation::MarkPaid { payout_sequence: 2 },
+    ];
+    let transfer = KeyedOperation::Owner { account, operation: Transfer { recipient: AccountId(2), asset, amount } };
+    let keyed_operations = (issuer_operations.into_iter())
+        .map(|operation| KeyedOperation::Issuer { asset, operation, reference: "r".into() })
+        .chain([transfer.clone(), transfer]);
+    let keyed_commands = keyed_operations.zip([0, 1, 2, 3, 3]).map(|(operation, key)| {
+        let expires_at = genesis.header.timestamp.add_us(SECOND_US);
+        genesis.sign_keyed_command(KeyedCommand {
+            idempotency_key: IdempotencyKey([key; 16]),
+            expires_at,
+            retain_until: expires_at,
+            sequence: None,
+            detail_digest: DetailDigest::ZERO,
+            operation,
+        })
+    });
+    commands.chain(proposals).chain([genesis.sign_deposit(deposit)]).chain(keyed_commands).collect()
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

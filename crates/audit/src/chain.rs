@@ -21,6 +21,7 @@ use super::{
     execution::ExecutionChecker,
     handovers::HandoverChecker,
     history::LedgerState,
+    idempotency::KeyChecker,
     refunds::RefundTracker,
     report::require,
     sequences::SequenceChecker,
@@ -107,6 +108,7 @@ pub struct ChainAuditor<'a> {
     links: Stage<LinkChecker<'a>>,
     epochs: Stage<EpochChecker>,
     sequences: Stage<SequenceChecker>,
+    keys: Stage<KeyChecker>,
     bookkeeper: Stage<Bookkeeper>,
     execution: Stage<ExecutionChecker>,
     refunds: RefundTracker,
@@ -132,6 +134,7 @@ impl<'a> ChainAuditor<'a> {
             links: Stage::new(links),
             epochs: Stage::new(EpochChecker::new(ledger)?),
             sequences: Stage::new(SequenceChecker::new(ledger)),
+            keys: Stage::new(KeyChecker::new(ledger)),
             bookkeeper: Stage::new(Bookkeeper::new(ledger)),
             refunds: RefundTracker::default(),
             start_root,
@@ -155,6 +158,7 @@ impl<'a> ChainAuditor<'a> {
             scope.spawn(|_| self.execution.check_blocks(blocks));
             scope.spawn(|_| self.bookkeeper.check_blocks(blocks));
             scope.spawn(|_| self.sequences.check_blocks(blocks));
+            scope.spawn(|_| self.keys.check_blocks(blocks));
             let violations: Vec<_> = (blocks.par_iter())
                 .map(|block| verify_finality(&self.validators.checker.history, block))
                 .chain(certificate_checks.par_iter().map(CertificateCheck::verify_certificate))
@@ -170,6 +174,7 @@ impl<'a> ChainAuditor<'a> {
             links,
             epochs,
             sequences,
+            keys,
             bookkeeper,
             execution,
             refunds,
@@ -192,6 +197,7 @@ impl<'a> ChainAuditor<'a> {
             links.violation,
             epochs.violation,
             sequences.violation,
+            keys.violation,
             bookkeeper.violation,
             execution.violation,
         ];

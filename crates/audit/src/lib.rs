@@ -16,6 +16,7 @@ mod execution;
 pub mod export;
 mod handovers;
 pub mod history;
+mod idempotency;
 mod ranges;
 mod refunds;
 mod rematch;

@@ -1,5 +1,5 @@
-//! Compares each refund with its withdrawal. The ledger cannot, and a difference is the issuer's
-//! fault, so it is counted and is no violation.
+//! Compares each refund with its withdrawal. The ledger cannot for a withdrawal from before rules
+//! version 4, and a difference is then the issuer's fault, so it is counted and is no violation.
 
 use std::collections::HashMap;
 

@@ -175,6 +175,50 @@ fn passes_a_chain_with_every_kind_of_event() {
 }
 
 #[test]
+fn accounts_for_keyed_commands_and_finds_a_key_that_executes_twice() {
+    let (mut fixture, asset, amount) = (Fixture::new(), AssetId(0), Amount(5));
+    let (account, encryption_key) = (AccountId(1), fixture.chain.genesis.issuer.get_public_key());
+    let encrypted_destination = EncryptedDestination { encryption_key, ciphertext: vec![1; 48] };
+    let owner_operations = [
+        OwnerOperation::Transfer { recipient: AccountId(2), asset, amount },
+        OwnerOperation::Lock { asset, amount, lock_deadline: LedgerTime(0) },
+        OwnerOperation::WithdrawEncrypted { asset, amount, encrypted_destination },
+    ];
+    let issuer_operations = [
+        IssuerOperation::DepositToAccount { account, amount },
+        IssuerOperation::Refund { payout_sequence: 1, account, amount },
+    ];
+    let operations = (owner_operations
+        .map(|operation| KeyedOperation::Owner { account, operation }))
+    .into_iter()
+    .chain(issuer_operations.map(|operation| KeyedOperation::Issuer {
+        asset,
+        operation,
+        reference: "r".into(),
+    }));
+    let commands = operations
+        .zip(0..)
+        .map(|(operation, key)| fixture.chain.create_keyed_command(key, operation));
+    let transactions: Vec<_> =
+        commands.map(|it| fixture.chain.genesis.sign_keyed_command(it)).collect();
+    fixture.commit_block(&transactions, &[]);
+    let repetitions = fixture.chain.commit_block(1, &transactions, &[]).unwrap();
+    fixture.blocks.push(Arc::new(repetitions));
+    let (report, _) = fixture.run_audit();
+    assert!(report.passed && report.mismatched_refund_count == 0, "{report}");
+
+    let executed = fixture.blocks.iter().flat_map(|block| block.block.get_transactions());
+    let changes = executed.flat_map(ExecutedTransaction::list_balance_changes);
+    let actual: Vec<_> =
+        changes.filter(|it| it.account == account).map(|it| (it.kind, it.atoms)).collect();
+    use ChangeKind::*;
+    assert_eq!(actual, [(Transfer, -5), (Withdrawal, -5), (Deposit, 5), (Refund, 5)]);
+
+    fixture.forge_block(&transactions[..1], &[], Vec::new());
+    fixture.assert_violation(Check::AtMostOnce, "executes twice");
+}
+
+#[test]
 fn finds_a_missing_block_and_a_foreign_finality_certificate() {
     let mut fixture = Fixture::new();
     fixture.advance_clock(2);

@@ -51,6 +51,10 @@ impl IdempotencyKeys {
         self.records.get(id)
     }
 
+    pub fn iter_deadlines(&self) -> impl Iterator<Item = (RecordId, LedgerTime)> {
+        self.deadlines.iter().map(|(deadline, id)| (*id, *deadline))
+    }
+
     pub fn get_count(&self) -> usize {
         self.records.get_entries().len()
     }

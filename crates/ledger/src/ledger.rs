@@ -290,6 +290,13 @@ impl Ledger {
         Some(&keys.get_record(&(sender, idempotency_key))?.record)
     }
 
+    /// Yields each retained key with the ledger time after which it may be removed.
+    pub fn iter_idempotency_deadlines(
+        &self,
+    ) -> impl Iterator<Item = ((Sender, IdempotencyKey), LedgerTime)> {
+        self.get_finalized_globals().idempotency_keys.iter_deadlines()
+    }
+
     pub fn get_finalized_timestamp(&self) -> Timestamp {
         self.get_finalized_globals().timestamp
     }

@@ -60,6 +60,15 @@ impl LedgerHead {
         self.globals.replay_record.get_position()
     }
 
+    pub fn get_idempotency_key_count(&self) -> usize {
+        self.globals.idempotency_keys.get_count()
+    }
+
+    /// Counts only those since rules version 4.
+    pub fn get_open_withdrawal_count(&self) -> usize {
+        self.globals.open_withdrawals.get_count()
+    }
+
     /// See [`Ledger::get_rules_version`].
     pub fn get_rules_version(&self) -> RulesVersion {
         self.globals.extended.rules.version

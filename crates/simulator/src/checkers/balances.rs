@@ -6,11 +6,12 @@ use std::collections::BTreeMap;
 use bexley_ledger::Ledger;
 use bexley_types::{
     AccountId, AssetId, BlockHeight, ChainParameters, Ed25519PublicKey, ExecutedTransaction,
-    FeeRates, Fill, Market, OwnerCommand, OwnerOperation, ReceiptBody, ReceiptOutcome,
-    SettlementBlock, Side, Timestamp, Transaction,
+    FeeRates, Fill, IssuerOperation, Market, OwnerOperation, ReceiptBody, ReceiptOutcome, Sender,
+    SettlementBlock, Side, Timestamp,
     client_protocol::{AccountSelector, AccountView},
 };
 
+use super::idempotency::{BlockTime, KeyModel};
 use crate::{
     Coverage,
     report::{CheckResult, create_violation, require},
@@ -42,6 +43,7 @@ pub(crate) struct BalanceModel {
     pub accounts: Vec<Funds>,
     pub next_deposit_sequences: [u64; ASSET_COUNT],
     pub clock_us: u64,
+    pub keys: KeyModel,
     timestamp: Timestamp,
     parameters: ChainParameters,
     owners: BTreeMap<Ed25519PublicKey, usize>,
@@ -70,6 +72,7 @@ impl BalanceModel {
         Self {
             next_deposit_sequences: [0; ASSET_COUNT],
             clock_us: 0,
+            keys: KeyModel::default(),
             timestamp: ledger.get_timestamp(),
             parameters: *ledger.get_parameters(),
             owners: list_accounts(ledger).map(|view| view.owner_key).zip(0..).collect(),
@@ -151,37 +154,37 @@ impl BalanceModel {
         ExecutedTransaction { transaction, outcome }: &ExecutedTransaction,
         coverage: &mut Coverage,
     ) -> CheckResult {
-        let (next_sequence, sequence) = match transaction {
-            Transaction::Deposit { deposit, .. } => (
-                &mut self.next_deposit_sequences[usize::from(deposit.asset.0)],
-                deposit.deposit_sequence,
-            ),
-            Transaction::Owner { command, .. } => {
-                (&mut self.accounts[command.account.0 as usize].next_nonce, command.nonce)
-            }
-            _ => return Ok(()),
-        };
-        if *next_sequence != sequence {
-            require!(
-                outcome.is_err(),
-                AtMostOnce,
-                "{transaction:?} executes at sequence {next_sequence}"
-            );
+        let Some((sender, _)) = transaction.get_signer() else { return Ok(()) };
+        let height = BlockHeight(self.history.len() as u64);
+        let now = BlockTime { height, timestamp: self.timestamp, clock_us: self.clock_us };
+        let keyed = transaction.get_keyed_command().map(|command| (command, outcome));
+        if let Some(keyed) = keyed
+            && self.keys.check_refusal(keyed, now, coverage)?
+        {
             return Ok(());
         }
-        *next_sequence += 1;
-        let path = match transaction {
-            Transaction::Deposit { deposit, .. } => {
-                let index = *self.owners.entry(deposit.owner_key).or_insert_with(|| {
-                    self.accounts.push(Funds::default());
-                    self.accounts.len() - 1
-                });
-                self.accounts[index].available[usize::from(deposit.asset.0)] += deposit.amount.0;
-                self.supplies[usize::from(deposit.asset.0)] += deposit.amount.0;
-                Some("ledger.deposit")
+        let next_sequence = match sender {
+            Sender::Issuer(asset) => &mut self.next_deposit_sequences[usize::from(asset.0)],
+            Sender::Account(account) => &mut self.accounts[account.0 as usize].next_nonce,
+        };
+        if let Some(sequence) = transaction.get_sender_sequence() {
+            if *next_sequence != sequence {
+                require!(
+                    outcome.is_err(),
+                    AtMostOnce,
+                    "{transaction:?} executes at sequence {next_sequence}"
+                );
+                return Ok(());
             }
-            Transaction::Owner { command, .. } => self.apply_command(command),
-            _ => None,
+            *next_sequence += 1;
+        }
+        if let Some(keyed) = keyed {
+            coverage.record_path("ledger.keyed_command");
+            self.keys.record_execution(keyed, now);
+        }
+        let path = match (transaction.get_owner_operation(), transaction.get_issuer_operation()) {
+            (Some((account, operation)), _) => self.apply_command(account, operation),
+            (_, issued) => issued.map(|(asset, operation, _)| self.apply_deposit(asset, operation)),
         };
         coverage.record_path(path.unwrap_or("ledger.insufficient_funds"));
         require!(
@@ -192,15 +195,37 @@ impl BalanceModel {
         Ok(())
     }
 
+    /// Returns the coverage path.
+    fn apply_deposit(&mut self, asset: AssetId, operation: IssuerOperation) -> &'static str {
+        let (index, amount) = match operation {
+            IssuerOperation::DepositToAccount { account, amount } => (account.0 as usize, amount),
+            IssuerOperation::Deposit { owner_key, amount } => {
+                let index = *self.owners.entry(owner_key).or_insert_with(|| {
+                    self.accounts.push(Funds::default());
+                    self.accounts.len() - 1
+                });
+                (index, amount)
+            }
+            _ => unreachable!("the issuer only deposits"),
+        };
+        self.accounts[index].available[usize::from(asset.0)] += amount.0;
+        self.supplies[usize::from(asset.0)] += amount.0;
+        "ledger.deposit"
+    }
+
     /// Returns the coverage path, or `None` if the funds are insufficient.
-    fn apply_command(&mut self, command: &OwnerCommand) -> Option<&'static str> {
+    fn apply_command(
+        &mut self,
+        account: AccountId,
+        operation: &OwnerOperation,
+    ) -> Option<&'static str> {
         let min_deadline_us = self.clock_us + self.parameters.receipt_ttl_us;
-        let funds = &mut self.accounts[command.account.0 as usize];
+        let funds = &mut self.accounts[account.0 as usize];
         let mut debit_available = |asset: AssetId, atoms| {
             let asset = usize::from(asset.0);
             debit_balance(&mut funds.available[asset], atoms).then_some(asset)
         };
-        Some(match command.operation {
+        Some(match *operation {
             OwnerOperation::Withdraw { asset, amount, .. }
             | OwnerOperation::WithdrawEncrypted { asset, amount, .. } => {
                 self.supplies[debit_available(asset, amount.0)?] -= amount.0;

@@ -84,7 +84,20 @@ impl Checkers {
                 true
             }
             (Query::SubmitTransaction(transaction), Response::Transaction { height, outcome }) => {
-                height.map_or(outcome.is_err(), |at| self.has_outcome(at, transaction, outcome))
+                match (height, outcome, transaction.get_keyed_command()) {
+                    (Some(height), ..) => self.has_outcome(*height, transaction, outcome),
+                    (None, Err(error), Some(command)) if error.get_first_height().is_some() => {
+                        self.balances.keys.is_repetition(command, error)
+                    }
+                    (None, ..) => outcome.is_err(),
+                }
+            }
+            (
+                Query::GetIdempotencyRecord { sender, idempotency_key, .. },
+                Response::IdempotencyRecord { height, timestamp, record },
+            ) => {
+                let (id, block) = ((*sender, *idempotency_key), (*height, *timestamp));
+                self.balances.keys.is_correct_record(id, block, record.as_ref())
             }
             (Query::SubmitBatch(_), Response::BatchAccepted) => true,
             (

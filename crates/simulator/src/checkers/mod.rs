@@ -7,6 +7,7 @@ mod balances;
 mod calls;
 mod chains;
 mod history;
+mod idempotency;
 mod log_claims;
 mod lost_logs;
 mod order_log;

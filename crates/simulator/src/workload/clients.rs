@@ -44,7 +44,10 @@ impl Simulation {
         self.events.schedule_after(delay_us, Event::RunClient);
         let query = match self.random.draw_index(100) {
             0..45 => Query::SubmitRequest(self.generate_request()),
-            45..65 => Query::SubmitTransaction(Box::new(self.generate_transaction())),
+            45..65 => {
+                let transaction = self.generate_transaction();
+                Query::SubmitTransaction(Box::new(self.draw_keyed_form(transaction)))
+            }
             65..85 => return self.retry_submission(),
             _ => {
                 let query = self.generate_read();
@@ -61,6 +64,7 @@ impl Simulation {
             let window = self.random.choose_item(&[RECENT_CALL_COUNT.min(count), count]);
             let query =
                 self.clients.submissions[count - 1 - self.random.draw_index(window)].clone();
+            let query = self.draw_retry(query);
             self.send_query(query);
         }
     }
@@ -135,7 +139,7 @@ impl Simulation {
         Ok(())
     }
 
-    fn draw_trader(&mut self) -> AccountId {
+    pub(super) fn draw_trader(&mut self) -> AccountId {
         let account_count = self.checkers.balances.accounts.len() as u64;
         AccountId(self.random.draw_integer(FIRST_TRADER_ACCOUNT.into()..account_count) as u32)
     }
