@@ -50,6 +50,8 @@ json_types! {
     pub struct Rules {
         /// From version 2 on, an owner's command can have an expiry.
         pub rules_version: u16,
+        /// The age of the ledger above which orders stop. Null before rules version 4.
+        pub ledger_lease_us: Option<Uint64>,
     }
 
     pub struct BlockSummary {
@@ -96,7 +98,7 @@ json_types! {
 
     pub struct Transaction {
         pub digest: String,
-        /// `deposit`, `owner`, `governance` or `seal`.
+        /// Such as `deposit`, `owner`, `issuer`, `keyed`, `governance` or `seal`.
         pub kind: String,
         /// Hexadecimal.
         pub borsh: String,

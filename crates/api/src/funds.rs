@@ -14,7 +14,7 @@ super::json_types! {
         pub account: u32,
         pub asset: u16,
         pub amount: Uint64,
-        /// The account owner's text.
+        /// The account owner's text, or `encrypted:` and hexadecimal digits that only the issuer can read.
         pub destination: String,
         /// Of the transaction.
         pub digest: String,

@@ -23,6 +23,8 @@ json_types! {
         /// One unit is `10^decimals` atoms.
         pub decimals: u8,
         pub issuer_key: String,
+        /// Withdrawal destinations are encrypted to it. Without one, they are public.
+        pub encryption_key: Option<String>,
         /// Atoms in all accounts: deposits less withdrawals.
         pub supply: Uint64,
         pub next_deposit_sequence: Uint64,
@@ -134,12 +136,17 @@ json_types! {
 }
 
 impl Asset {
-    pub fn new(asset: u16, view: &AssetView) -> Self {
+    pub fn new(
+        asset: u16,
+        view: &AssetView,
+        encryption_key: Option<types::Ed25519PublicKey>,
+    ) -> Self {
         Self {
             asset,
             symbol: view.asset.symbol.clone(),
             decimals: view.asset.decimals,
             issuer_key: view.asset.issuer_key.to_string(),
+            encryption_key: encryption_key.map(|key| key.to_string()),
             supply: Uint64(view.supply.0),
             next_deposit_sequence: Uint64(view.next_deposit_sequence),
         }

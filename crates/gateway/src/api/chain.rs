@@ -4,9 +4,7 @@ use axum::{
     Json,
     extract::{Path, Query, State},
 };
-use bexley_api::{
-    Block, BlockPage, Encoded, MatcherEpoch, Member, ReceiptId, Rules, Status, Uint64,
-};
+use bexley_api::{Block, BlockPage, Encoded, MatcherEpoch, Member, ReceiptId, Status, Uint64};
 use bexley_client::get_wall_time;
 use bexley_types::{BlockHeight, Epoch, GENESIS_FORMAT_VERSION};
 use serde::Deserialize;
@@ -54,13 +52,6 @@ pub async fn get_status(State(state): State<SharedState>) -> Json<Status> {
         match_to_final_p50_ms: p50_ms,
         match_to_final_p99_ms: p99_ms,
     })
-}
-
-/// The rules version in force
-#[utoipa::path(get, path = "/v1/rules", tag = "chain", responses((status = OK, body = Rules)))]
-pub async fn get_rules(State(state): State<SharedState>) -> JsonResult<Rules> {
-    state.check_ledger_current()?;
-    Ok(Json(Rules { rules_version: state.get_ledger().await?.rules_version.0 }))
 }
 
 /// The genesis header. Check its hash against a chain ID from a source that you trust

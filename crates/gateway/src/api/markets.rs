@@ -15,6 +15,7 @@ use utoipa::IntoParams;
 use super::{
     JsonResult,
     paging::{ListParameters, check_count},
+    settings::read_ledger_settings,
 };
 use crate::{index::Index, state::SharedState};
 
@@ -32,7 +33,10 @@ pub async fn list_assets(
     state.check_ledger_current()?;
     let ledger = state.get_ledger().await?;
     let assets = list.select_page((0..).zip(&ledger.assets))?;
-    Ok(Json(assets.map(|(asset, view)| Asset::new(asset, view)).collect()))
+    let keys = read_ledger_settings(&state, ledger.height).await?.encryption_keys;
+    Ok(Json(
+        assets.map(|(asset, view)| Asset::new(asset, view, keys[usize::from(asset)])).collect(),
+    ))
 }
 
 /// Every market with its units, limits and fees

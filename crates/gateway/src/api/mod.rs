@@ -9,9 +9,11 @@ mod headers;
 mod markets;
 mod members;
 mod paging;
+mod payments;
 mod receipts;
 mod rejections;
 mod relay;
+mod settings;
 mod statements;
 mod stream;
 mod transactions;
@@ -59,7 +61,7 @@ struct ApiDocument;
 fn create_api() -> OpenApiRouter<SharedState> {
     OpenApiRouter::with_openapi(ApiDocument::openapi())
         .routes(routes!(chain::get_status))
-        .routes(routes!(chain::get_rules))
+        .routes(routes!(settings::get_rules))
         .routes(routes!(chain::get_genesis))
         .routes(routes!(chain::list_validators))
         .routes(routes!(chain::list_validator_handovers))
@@ -89,6 +91,9 @@ fn create_api() -> OpenApiRouter<SharedState> {
         .routes(routes!(accounts::get_order))
         .routes(routes!(accounts::get_balance_proof))
         .routes(routes!(accounts::get_demo_key))
+        .routes(routes!(settings::get_account_settings))
+        .routes(routes!(payments::get_account_payment))
+        .routes(routes!(payments::get_issuer_payment))
         .routes(routes!(statements::get_statement))
         .routes(routes!(withdrawals::list_withdrawals))
         .routes(routes!(withdrawals::get_withdrawal))

@@ -9,8 +9,8 @@ use bexley_api::{
 };
 use bexley_client::{ClientError, FinalTransaction};
 use bexley_types::{
-    BlockHeight, Digest, SettlementBlock, Transaction, TransactionEffect, TransactionError,
-    TransactionOutcome,
+    BlockHeight, Digest, KeyedCommand, Sender, SettlementBlock, Transaction, TransactionEffect,
+    TransactionError, TransactionOutcome,
     client_protocol::{AccountSelector, Query, Response},
     encode_value,
 };
@@ -18,7 +18,7 @@ use std::{sync::Arc, time::Duration};
 
 use super::{JsonResult, guard::STORAGE_READ_WEIGHT, relay::SignedBytes};
 use crate::{
-    index::TransactionLocation,
+    index::{TransactionLocation, compute_payment_digest},
     listener::ClientConnection,
     state::{SharedState, describe_unindexed_transactions, query_follower},
 };
@@ -85,38 +85,60 @@ async fn find_permanent_error(
     state: &SharedState,
     transaction: &Transaction,
 ) -> ApiResult<Option<(BlockHeight, TransactionError)>> {
-    let (height, check) = match transaction {
-        Transaction::Owner { command, owner_key, .. } => {
-            let selector = AccountSelector::Id(command.account);
+    let (Some((sender, signer_key)), Some(sequence)) =
+        (transaction.get_signer(), transaction.get_sender_sequence())
+    else {
+        return Ok(None);
+    };
+    let (height, next_sequence) = match sender {
+        Sender::Account(account) => {
+            let selector = AccountSelector::Id(account);
             let query = Query::GetAccount { selector, min_height: BlockHeight(0) };
             let (height, account) = query_follower!(state, query, Response::Account { height, account } => (height, account));
             if (account.as_ref())
-                .is_some_and(|it| it.next_nonce == command.nonce && it.owner_key != *owner_key)
+                .is_some_and(|it| it.next_nonce == sequence && it.owner_key != *signer_key)
             {
                 return Ok(Some((height, TransactionError::Unauthorized)));
             }
-            (height, account.map(|it| (command.nonce, it.next_nonce)))
+            (height, account.map(|it| it.next_nonce))
         }
-        _ => {
-            let Some(signed) = transaction.get_issuer_authorization() else { return Ok(None) };
+        Sender::Issuer(asset) => {
             let ledger = state.get_ledger().await?;
-            let check = ledger
-                .assets
-                .get(usize::from(signed.asset.0))
-                .map(|view| (signed.deposit_sequence, view.next_deposit_sequence));
-            (ledger.height, check)
+            let view = ledger.assets.get(usize::from(asset.0));
+            (ledger.height, view.map(|view| view.next_deposit_sequence))
         }
     };
-    let used = check.filter(|(sequence, expected)| sequence < expected);
-    Ok(used.map(|(_, expected)| (height, TransactionError::SequenceUsed { expected })))
+    let used = next_sequence.filter(|expected| sequence < *expected);
+    Ok(used.map(|expected| (height, TransactionError::SequenceUsed { expected })))
 }
 
 /// Returns the outcome of `transaction` if the gateway's own verified blocks determine it.
 async fn find_known_outcome(state: &SharedState, transaction: &Transaction) -> Option<RelayResult> {
+    if let Some(command) = transaction.get_keyed_command() {
+        return find_keyed_outcome(state, transaction, command).await.ok()?;
+    }
     let (ledger_height, error) = find_permanent_error(state, transaction).await.ok()??;
     let is_indexed = state.index.get_staged_height() >= ledger_height;
     let failure = is_indexed.then_some(Err(ClientError::TransactionFailed { height: None, error }));
     find_indexed_outcome(state, transaction).await.ok()?.or(failure)
+}
+
+/// A client that gets a refusal signs the payment again. So if other bytes with the key have executed,
+/// perhaps beyond the ledger's retention, the answer is left to the SDK.
+async fn find_keyed_outcome(
+    state: &SharedState,
+    transaction: &Transaction,
+    command: &KeyedCommand,
+) -> ApiResult<Option<RelayResult>> {
+    let ledger = state.get_ledger().await?;
+    let expiry = (ledger.timestamp > command.expires_at)
+        .then(|| (ledger.height, bexley_types::ErrorCode::TransactionExpired.into()));
+    let failure = (find_permanent_error(state, transaction).await?.or(expiry))
+        .filter(|(height, _)| state.index.get_staged_height() >= *height);
+    if find_location(state, compute_payment_digest(command)).await?.is_some() {
+        return find_indexed_outcome(state, transaction).await;
+    }
+    Ok(failure.map(|(_, error)| Err(ClientError::TransactionFailed { height: None, error })))
 }
 
 async fn find_indexed_outcome(

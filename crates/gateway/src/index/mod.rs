@@ -49,7 +49,9 @@ pub use records::*;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 pub use statements::{BUSY_ENTRY_COUNT, Balances, StatementReader};
 use tokio::sync::watch;
-pub use transactions::{TransactionLocation, TransactionRecord, list_transactions};
+pub use transactions::{
+    TransactionLocation, TransactionRecord, compute_payment_digest, list_transactions,
+};
 
 const CACHE_BYTES: u64 = 256 << 20;
 const COMPACTION_THREAD_COUNT: usize = 2;

@@ -3,7 +3,10 @@
 use std::sync::atomic::Ordering::{Acquire, Release};
 
 use bexley_client::has_consumed_sequence;
-use bexley_types::{BlockHeader, BlockHeight, Digest, SettlementBlock, TransactionOutcome};
+use bexley_types::{
+    BlockHeader, BlockHeight, Digest, HashDomain, KeyedCommand, SettlementBlock, Transaction,
+    TransactionOutcome, hash_value,
+};
 use fjall::{Keyspace, OwnedWriteBatch};
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +36,7 @@ pub struct TransactionRecord {
     /// Absent for the blocks that 0.3.0 indexed. A miss moves no funds, so it causes no backfill.
     key_digest: Option<Digest>,
     issuer_digest: Option<Digest>,
+    payment_digest: Option<Digest>,
 }
 
 impl TransactionRecord {
@@ -43,17 +47,31 @@ impl TransactionRecord {
             self.lock_digest,
             self.key_digest,
             self.issuer_digest,
+            self.payment_digest,
         ]
         .into_iter()
         .flatten()
     }
 }
 
+/// Identifies the commands with the sender and the idempotency key of `command`.
+pub fn compute_payment_digest(command: &KeyedCommand) -> Digest {
+    /// No variant of `Transaction` has this index.
+    const PAYMENT_TAG: u8 = 0xfd;
+    hash_value(
+        HashDomain::Transaction,
+        &(PAYMENT_TAG, command.get_sender(), command.idempotency_key),
+    )
+}
+
 /// Omits the outcomes that say nothing about another copy of the same transaction.
 pub fn list_transactions(block: &SettlementBlock) -> Vec<TransactionRecord> {
     let BlockHeader { height, timestamp, .. } = *block.block.get_header();
     (block.block.get_transactions().iter().zip(0..))
-        .filter(|(executed, _)| has_consumed_sequence(executed))
+        .filter(|(executed, _)| match executed.transaction {
+            Transaction::Keyed { .. } => executed.is_recorded(),
+            _ => has_consumed_sequence(executed),
+        })
         .map(|(executed, index)| {
             let has_failed = executed.outcome.is_err();
             TransactionRecord {
@@ -65,6 +83,10 @@ pub fn list_transactions(block: &SettlementBlock) -> Vec<TransactionRecord> {
                 lock_digest: executed.transaction.compute_lock_digest(),
                 key_digest: executed.transaction.compute_key_digest(),
                 issuer_digest: executed.transaction.compute_issuer_digest(),
+                payment_digest: executed
+                    .transaction
+                    .get_keyed_command()
+                    .map(compute_payment_digest),
             }
         })
         .collect()

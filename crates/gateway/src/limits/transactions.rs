@@ -10,7 +10,7 @@ use std::{
 
 use bexley_api::{ApiError, ApiResult, ErrorCode};
 use bexley_types::{
-    AccountId, AssetId, BlockHeight, Transaction,
+    AccountId, AssetId, BlockHeight, Sender, Transaction,
     client_protocol::{AccountSelector, Query, Response},
 };
 use tokio::{
@@ -115,26 +115,28 @@ async fn find_next_signer(
     state: &GatewayState,
     transaction: &Transaction,
 ) -> ApiResult<Option<Signer>> {
-    Ok(match transaction {
-        Transaction::Owner { command, owner_key, .. } => {
-            let selector = AccountSelector::Id(command.account);
+    let is_next = |next| transaction.get_sender_sequence() == Some(next);
+    Ok(match (transaction, transaction.get_signer()) {
+        (_, Some((Sender::Account(account), owner_key))) => {
+            let selector = AccountSelector::Id(account);
             let query = Query::GetAccount { selector, min_height: BlockHeight(0) };
             query_follower!(state, query, Response::Account { account, .. } => account)
-                .filter(|it| (it.next_nonce, it.owner_key) == (command.nonce, *owner_key))
+                .filter(|it| is_next(it.next_nonce) && it.owner_key == *owner_key)
                 .map(|it| Signer::Owner(it.account))
         }
-        Transaction::Governance { proposal, approvals } => {
+        (_, Some((Sender::Issuer(asset), issuer_key))) => {
+            (state.get_ledger().await?.assets.get(usize::from(asset.0)))
+                .filter(|it| {
+                    is_next(it.next_deposit_sequence) && it.asset.issuer_key == *issuer_key
+                })
+                .map(|_| Signer::Issuer(asset))
+        }
+        (Transaction::Governance { proposal, approvals }, _) => {
             let ledger = state.get_ledger().await?;
             let is_next = proposal.nonce == ledger.next_governance_nonce
                 && approvals.iter().any(|it| ledger.governance.keys.contains(&it.public_key));
             is_next.then_some(Signer::Governance)
         }
-        _ => {
-            let Some(signed) = transaction.get_issuer_authorization() else { return Ok(None) };
-            let next = (signed.deposit_sequence, signed.issuer_key);
-            (state.get_ledger().await?.assets.get(usize::from(signed.asset.0)))
-                .filter(|it| (it.next_deposit_sequence, it.asset.issuer_key) == next)
-                .map(|_| Signer::Issuer(signed.asset))
-        }
+        _ => None,
     })
 }

@@ -209,6 +209,24 @@ impl ClusterState {
                 Response::Error(CallError::Behind { height: position.log_height })
             }
             Query::GetLedger { .. } => Response::Ledger(Box::new(self.chain.ledger.get_view())),
+            Query::GetLedgerSettings { .. } => {
+                Response::LedgerSettings(Box::new(self.chain.ledger.get_settings_view()))
+            }
+            Query::GetAccountSettings { account, .. } => Response::AccountSettings {
+                height: self.chain.header.height,
+                settings: self.chain.ledger.get_account_settings(account),
+            },
+            Query::GetIdempotencyRecord { sender, idempotency_key, .. } => {
+                Response::IdempotencyRecord {
+                    height: self.chain.header.height,
+                    timestamp: self.chain.header.timestamp,
+                    record: self
+                        .chain
+                        .ledger
+                        .get_idempotency_record(sender, idempotency_key)
+                        .cloned(),
+                }
+            }
             Query::GetAccount { selector, .. } => Response::Account {
                 height: self.chain.header.height,
                 account: self.chain.ledger.get_account_view(selector).map(Box::new),

@@ -10,6 +10,7 @@ mod harness;
 mod history;
 mod index;
 mod limits;
+mod payments;
 mod reposts;
 mod schema;
 mod submissions;
