@@ -3,7 +3,8 @@
 //! Every engine that executes a block reports the same events, whichever snapshot it started from.
 
 use bexley_types::{
-    AccountId, ActionError, BlockHeight, BookGeneration, Fill, FillId, MarketId, Side, Timestamp,
+    AccountId, ActionError, BlockHeight, BookGeneration, Fill, FillId, MarketId, OrderSession,
+    Side, Timestamp,
     client_protocol::{OrderStatus, OrderView},
 };
 
@@ -44,6 +45,8 @@ pub struct OrderEvent {
     pub account: AccountId,
     /// The state after the event.
     pub order: OrderView,
+    /// `None` if the request that placed the order had no session header.
+    pub session: Option<OrderSession>,
     pub log_time: Timestamp,
     pub kind: OrderEventKind,
     /// What this event filled.
@@ -71,9 +74,10 @@ pub enum OrderEventKind {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum CloseReason {
     Filled,
-    /// A `Cancel`, a `CancelAll`, or an `AmendTotal` that left no remainder.
+    /// A `Cancel`, a `CancelAll`, a `FenceAccount`, or an `AmendTotal` that left no remainder.
     UserCancel,
     SelfTrade,
+    /// The account's scheduled cancel, or the switch of the order's session.
     ScheduledCancel,
     /// Its `expires_at` passed.
     Expired,

@@ -85,7 +85,9 @@ define_protocol_config! {
     /// A cancel-only market accepts an amend that only lowers the quantity.
     allows_cancel_only_reductions: bool = false, 4 => true;
     /// A request can have a session header, and the actions that need one, and can suspend a key.
-    has_sessions: bool = false;
+    has_sessions: bool = false, 4 => true;
+    /// A result outlives `result_retention_us` by the longest lifetime of a copy that is signed within it.
+    retains_results_for_late_copies: bool = false, 4 => true;
 
     // Receipt batches
 

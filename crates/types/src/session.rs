@@ -24,7 +24,7 @@ wire_types! {
     }
 
     /// The session and the request that placed an order. An amend changes neither.
-    #[derive(Copy)]
+    #[derive(Copy, Default)]
     pub struct OrderSession {
         pub session_id: SessionId,
         pub sequence: u64,

@@ -61,7 +61,8 @@ pub enum MatchEvent {
         reason: CloseReason,
         level_lots: u128,
     },
-    /// A `fok` or `post_only` check visited `visit_count` levels and orders, and failed.
+    /// A `fok` or `post_only` check visited `visit_count` levels and orders, and failed. A late
+    /// cancel-all's search counts as one.
     ScanFailed {
         account: AccountId,
         visit_count: usize,

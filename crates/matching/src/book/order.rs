@@ -1,7 +1,7 @@
 //! An order's state, and the interface through which pre-trade risk limits matching.
 
 use bexley_types::{
-    AccountId, ClientOrderId, NewOrder, Side, TimeInForce, Timestamp,
+    AccountId, ClientOrderId, NewOrder, OrderSession, Side, TimeInForce, Timestamp,
     client_protocol::{OrderStatus, OrderView},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -18,6 +18,9 @@ pub struct Order {
     pub request_expires_at: Timestamp,
     /// Lower values match first.
     pub(crate) priority: u64,
+    /// Its `session_id` is 0 if no session placed the order. `SlotEntry` encodes it.
+    #[borsh(skip)]
+    pub(crate) session: OrderSession,
 }
 
 impl Order {
@@ -28,7 +31,13 @@ impl Order {
             remaining_lots: terms.quantity_lots,
             request_expires_at,
             priority: 0,
+            session: OrderSession::default(),
         }
+    }
+
+    #[inline]
+    pub fn get_session(&self) -> Option<OrderSession> {
+        Some(self.session).filter(|session| session.session_id.0 != 0)
     }
 
     /// Returns the order with a new price and a new remaining quantity.

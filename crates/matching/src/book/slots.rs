@@ -3,19 +3,54 @@
 //! Slot numbers and the list of vacant slots are replicated state. A snapshot can thus encode the
 //! slots in storage order, with no copy and no sort; the restorer sorts instead.
 
-use bexley_types::OverlayVector;
+use std::io;
+
+use bexley_types::{OrderSession, OverlayVector};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{NO_SLOT, Order, OrderSlot};
 
-/// The encoded length of a good-till-cancel order's entry, about.
-const RESTING_ENTRY_BYTES: u64 = 64;
+/// The encoded length of a good-till-cancel order's entry with a session, about.
+const RESTING_ENTRY_BYTES: u64 = 80;
 const VACANT_ENTRY_BYTES: u64 = 5;
 
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy)]
 pub enum SlotEntry {
     Vacant { next_vacant_slot: OrderSlot },
     Resting(Order),
+}
+
+/// A `SlotEntry` in a snapshot. An order without a session has the encoding of rules version 1.
+#[derive(BorshSerialize, BorshDeserialize)]
+enum StoredEntry {
+    Vacant(OrderSlot),
+    Resting(Order),
+    RestingInSession(Order, OrderSession),
+}
+
+impl BorshSerialize for SlotEntry {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let stored = match *self {
+            Self::Vacant { next_vacant_slot } => StoredEntry::Vacant(next_vacant_slot),
+            Self::Resting(order) => match order.get_session() {
+                Some(session) => StoredEntry::RestingInSession(order, session),
+                None => StoredEntry::Resting(order),
+            },
+        };
+        stored.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for SlotEntry {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        Ok(match StoredEntry::deserialize_reader(reader)? {
+            StoredEntry::Vacant(next_vacant_slot) => Self::Vacant { next_vacant_slot },
+            StoredEntry::Resting(order) => Self::Resting(order),
+            StoredEntry::RestingInSession(order, session) => {
+                Self::Resting(Order { session, ..order })
+            }
+        })
+    }
 }
 
 impl SlotEntry {

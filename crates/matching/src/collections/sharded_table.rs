@@ -99,6 +99,12 @@ impl<V: Copy + Default, const SHARD_COUNT: usize> ShardedTable<V, SHARD_COUNT> {
         shard.insert_slot(Slot { tag: hash.tag, value })
     }
 
+    /// The order differs between processes.
+    pub fn iter_values(&self) -> impl Iterator<Item = &V> {
+        let slots = self.shards.iter().flat_map(|shard| &shard.slots);
+        slots.filter(|slot| slot.tag != 0).map(|slot| &slot.value)
+    }
+
     pub fn remove_value(&mut self, hash: KeyHash, is_match: impl Fn(&V) -> bool) {
         let shard = &mut self.shards[hash.shard_index];
         if let Some(index) = shard.find_index(hash.tag, is_match) {

@@ -7,7 +7,11 @@ use bexley_types::{
     MarketId, NewOrder, OrderEffect,
 };
 
-use super::{MatchingEngine, risk::order_limits::RequestKey};
+use super::{
+    MatchingEngine,
+    risk::{PreTradeRisk, order_limits::RequestKey},
+    sessions::RequestSession,
+};
 use crate::{
     CloseReason,
     book::{MatchEvent, Order, OrderSlot},
@@ -57,14 +61,27 @@ impl MatchingEngine {
                 self.risk.timers.set_trigger(account, trigger_at);
                 Ok(ActionEffect::CancelScheduled)
             }
-            Action::Unlock { .. } if key.role != KeyRole::Owner => {
+            Action::Unlock { .. } | Action::SuspendKey { .. } if key.role != KeyRole::Owner => {
                 Err(ActionError::OwnerKeyRequired)
             }
             Action::Unlock { asset, amount } => self.issue_unlock(account, asset, amount),
-            Action::Session(_)
-            | Action::ScheduleSessionCancel { .. }
-            | Action::FenceAccount
-            | Action::SuspendKey { .. } => unreachable!("check_envelope refuses {action:?}"),
+            Action::SuspendKey { public_key, next_nonce } => {
+                let PreTradeRisk { ledger, sessions, template, .. } = &mut self.risk;
+                let key = (account, public_key);
+                sessions.suspensions.suspend_key(ledger, key, next_nonce, template.log_time)?;
+                Ok(ActionEffect::KeySuspended)
+            }
+            Action::ScheduleSessionCancel { trigger_at } => {
+                let session = self.request_session.ok_or(ActionError::SessionRequired)?;
+                self.risk.check_future_time(trigger_at)?;
+                self.risk.sessions.switches.schedule_switch(session.key, trigger_at)?;
+                Ok(ActionEffect::CancelScheduled)
+            }
+            Action::FenceAccount => {
+                self.request_session.ok_or(ActionError::SessionRequired)?;
+                self.cancel_all_orders(account, None)
+            }
+            Action::Session(_) => unreachable!("check_envelope refuses a header among the actions"),
         }
     }
 
@@ -75,9 +92,17 @@ impl MatchingEngine {
         error: ActionError,
     ) {
         if let Action::Place(terms) = action {
-            let order = Order::new(account, *terms, self.request_expires_at);
+            let order = self.create_order(account, *terms);
             let is_duplicate = self.books.find_slot(account, terms.client_order_id).is_some();
             self.events.push(MatchEvent::Rejected { order, error, is_duplicate });
+        }
+    }
+
+    fn create_order(&self, account: AccountId, terms: NewOrder) -> Order {
+        let session = self.request_session.map(RequestSession::to_order_session);
+        Order {
+            session: session.unwrap_or_default(),
+            ..Order::new(account, terms, self.request_expires_at)
         }
     }
 
@@ -89,7 +114,14 @@ impl MatchingEngine {
     ) -> ActionResult {
         let NewOrder { client_order_id, market, price_ticks, quantity_lots, .. } = terms;
         self.risk.check_terms(market, price_ticks, quantity_lots)?;
-        let order = Order::new(account, terms, self.request_expires_at);
+        let order = self.create_order(account, terms);
+        if let Some(session) = self.request_session
+            && session.header.requires_switch
+            && order.can_rest()
+            && !self.risk.sessions.switches.is_armed(session.key)
+        {
+            return Err(ActionError::SwitchNotArmed);
+        }
         self.risk.check_future_time(order.get_expiry())?;
         if self.find_live_slot((account, client_order_id)).is_some() {
             return Err(ActionError::DuplicateClientOrderId { client_order_id });
@@ -137,7 +169,8 @@ impl MatchingEngine {
 
     fn cancel_all_orders(&mut self, account: AccountId, market: Option<MarketId>) -> ActionResult {
         market.map(|market| self.risk.find_market(market)).transpose()?;
-        let count = self.close_all_orders((account, market), CloseReason::UserCancel);
+        let count = (self.cancel_older_orders((account, market)))
+            .unwrap_or_else(|| self.close_all_orders((account, market), CloseReason::UserCancel));
         Ok(ActionEffect::Cancelled { order_count: count as u32 })
     }
 
@@ -180,6 +213,7 @@ impl MatchingEngine {
     ) -> Result<OrderSlot, ActionError> {
         (self.find_live_slot(key))
             .filter(|slot| self.books.get_order(*slot).terms.market == market)
+            .filter(|slot| !self.is_newer_order(*slot))
             .ok_or(ActionError::OrderNotResting { client_order_id: key.1 })
     }
 

@@ -59,6 +59,8 @@ impl MatchingEngine {
     pub(super) fn report_elapsed_timers(&mut self, elapsed: Range<Timestamp>) {
         if self.post_trade.feed.is_some() && self.has_deferred_work() {
             let accounts = self.risk.timers.iter_triggered_accounts(elapsed.clone());
+            let accounts = accounts
+                .chain(self.risk.sessions.switches.iter_triggered_accounts(elapsed.clone()));
             let slots = accounts.flat_map(|account| self.books.iter_account_slots(account, None));
             let slots = slots.chain(self.books.iter_expiring_slots(elapsed));
             self.report_closed_orders(slots.collect());
@@ -98,7 +100,7 @@ impl MatchingEngine {
     }
 
     /// Skips the orders in `slots` that are open or already reported.
-    fn report_closed_orders(&mut self, slots: Vec<OrderSlot>) {
+    pub(super) fn report_closed_orders(&mut self, slots: Vec<OrderSlot>) {
         for slot in slots {
             if let Some(reason) = self.find_close_reason(self.books.get_order(slot)) {
                 self.events.push(self.books.create_deferral(slot, reason));

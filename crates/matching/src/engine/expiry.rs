@@ -1,12 +1,12 @@
 //! Removes orders that are due to close: by their own expiry, their account's lock or scheduled
-//! cancel, or a market halt.
+//! cancel, their session's switch, or a market halt.
 //!
 //! Removal is spread over blocks. A due order never matches in the meantime, because the books
 //! consult `find_close_reason` and a halted market admits no order.
 
 use bexley_types::{AccountId, LedgerTime, MarketId, Timestamp};
 
-use super::MatchingEngine;
+use super::{MatchingEngine, sessions::SessionKey};
 use crate::CloseReason;
 
 /// One to two milliseconds of work. It is a consensus rule: every node must use the same value.
@@ -17,6 +17,8 @@ enum DueWork {
     Order(crate::book::OrderSlot),
     Market(MarketId),
     HaltClosure(MarketId),
+    DueSwitch(SessionKey),
+    FiredSwitch(SessionKey),
 }
 
 impl MatchingEngine {
@@ -25,8 +27,10 @@ impl MatchingEngine {
     pub fn get_next_due_time(&self) -> Option<Timestamp> {
         let expiry = self.books.get_first_expiry().map(|(time, _)| time.add_us(1));
         let trigger = self.risk.timers.get_first_trigger().map(|(time, _)| time.add_us(1));
+        let switch =
+            self.risk.sessions.switches.get_first_trigger().map(|(time, _)| time.add_us(1));
         let backlog = self.has_deferred_work().then(|| self.risk.get_log_time());
-        [self.get_batch_close_time(), expiry, trigger, backlog].into_iter().flatten().min()
+        [self.get_batch_close_time(), expiry, trigger, switch, backlog].into_iter().flatten().min()
     }
 
     /// `false` implies that every resting order can match.
@@ -55,9 +59,12 @@ impl MatchingEngine {
         {
             return Some(DueWork::Account(account));
         }
+        let switches = &self.risk.sessions.switches;
         let has_order = |market: &MarketId| self.books.find_market_slot(*market).is_some();
         (self.halted_markets.iter().copied().find(has_order).map(DueWork::Market))
             .or_else(|| self.risk.halt_closures.keys().next().copied().map(DueWork::HaltClosure))
+            .or_else(|| switches.find_due_switch(log_time).map(DueWork::DueSwitch))
+            .or_else(|| switches.find_fired_switch().map(DueWork::FiredSwitch))
     }
 
     pub(super) fn close_due_orders(&mut self) {
@@ -72,6 +79,11 @@ impl MatchingEngine {
                     self.advance_halt_closure(market);
                     1
                 }
+                DueWork::DueSwitch(key) => {
+                    self.risk.sessions.fire_switch(key, self.risk.template.log_time);
+                    self.remove_session_orders(key, budget)
+                }
+                DueWork::FiredSwitch(key) => self.remove_session_orders(key, budget),
                 DueWork::Order(slot) => {
                     self.books.close_order(slot, CloseReason::Expired, &mut self.events);
                     1
@@ -95,6 +107,7 @@ impl MatchingEngine {
 
     /// Precedes the account's request, which could otherwise revive its due orders.
     pub(super) fn close_all_due_orders(&mut self, account: AccountId) {
+        self.risk.sessions.fire_due_switches(account, self.risk.template.log_time);
         if let Some(reason) = self.risk.find_account_close_reason(account) {
             self.close_all_orders((account, None), reason);
             self.clear_due_timers(account);

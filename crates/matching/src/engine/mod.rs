@@ -20,6 +20,8 @@ mod requests;
 mod restore;
 mod results;
 mod risk;
+mod session_orders;
+mod sessions;
 mod snapshot;
 mod speculation;
 mod timers;
@@ -37,6 +39,7 @@ pub use requests::AdmissionRule;
 pub use restore::{EngineRestorer, RestoreError};
 pub use results::PayloadResults;
 use risk::{PreTradeRisk, funds::list_receipt_debits};
+use sessions::RequestSession;
 use speculation::Savepoint;
 
 use crate::{
@@ -76,6 +79,8 @@ pub struct MatchingEngine {
     events: Vec<MatchEvent>,
     /// The `expires_at` of the executing request; 0 between requests.
     request_expires_at: Timestamp,
+    /// The session of the executing request; `None` between requests.
+    request_session: Option<RequestSession>,
     /// The retry record, by account and request ID.
     retained_results: RetentionLog,
     log_height: BlockHeight,
@@ -122,6 +127,7 @@ impl MatchingEngine {
             risk: PreTradeRisk::new(ledger, template),
             events: Vec::new(),
             request_expires_at: Timestamp(0),
+            request_session: None,
         };
         engine.refresh_from_ledger();
         engine
@@ -150,6 +156,7 @@ impl MatchingEngine {
         let final_time = self.risk.get_log_time();
         self.retained_results.free_expired_segments(final_time);
         self.post_trade.closed_orders.free_expired_segments(final_time);
+        self.risk.sessions.free_expired_state(final_time);
 
         let header = block.get_header();
         self.log_height = header.height;
@@ -288,6 +295,7 @@ impl MatchingEngine {
         let previous_receipt_deadline = risk.template.deadline;
         settlement.block.get_transactions().iter().for_each(|executed| self.record_halt(executed));
         self.refresh_from_ledger();
+        self.update_key_suspensions(settlement);
         for executed in settlement.block.get_transactions() {
             self.risk.reference_prices.apply_transaction(executed);
             if let Some((account, _)) = executed.transaction.get_owner_operation() {

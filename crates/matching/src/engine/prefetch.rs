@@ -49,7 +49,7 @@ impl MatchingEngine {
         let mut action_count = 0;
         let is_in_group = |request: &&&Request| {
             let previous_count = action_count;
-            action_count += request.actions.len().max(1);
+            action_count += request.get_actions().len().max(1);
             previous_count < GROUP_ACTION_COUNT
         };
         let (group, later) = requests.split_at(requests.iter().take_while(is_in_group).count());
@@ -64,6 +64,7 @@ impl MatchingEngine {
             prefetch_address(&request.public_key);
             prefetch_address(&request.account);
         }
+        group.iter().for_each(|request| self.risk.sessions.prefetch_request(request));
         self.classify_actions(group, prefetcher);
         self.prefetch_actions(prefetcher);
         group.len()

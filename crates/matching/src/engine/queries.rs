@@ -83,6 +83,7 @@ impl MatchingEngine {
             .map(|slot| self.create_order_view(slot))
             .is_some_and(|view| view.status == OrderStatus::Resting && view.order.market == market),
             Action::CancelAll { market } => self.books.count_open_orders(account, market) > 0,
+            Action::FenceAccount => self.books.count_open_orders(account, None) > 0,
             _ => false,
         }
     }

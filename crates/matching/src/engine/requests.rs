@@ -56,7 +56,8 @@ impl AdmissionRule {
         let now = now.max(self.log_time);
         request.book_generation == self.book_generation
             && request.get_required_rules_version() <= self.rules_version
-            && (1..=MAX_ACTIONS_PER_REQUEST).contains(&request.actions.len())
+            && (1..=MAX_ACTIONS_PER_REQUEST).contains(&request.get_actions().len())
+            && request.has_valid_session()
             && (self.log_time..=now.add_us(MAX_REQUEST_LIFETIME_US)).contains(&request.expires_at)
             && !is_expiry_undecided(request, self.log_time, now)
             && (Some(now) <= self.backlogged_after || request.is_cancel_only())
@@ -156,23 +157,27 @@ impl MatchingEngine {
         let log_height = self.log_height;
         self.close_all_due_orders(request.account);
         self.request_expires_at = request.expires_at;
+        let log_time = self.risk.get_log_time();
+        self.request_session = (request.get_session())
+            .map(|header| self.risk.sessions.start_request(request.account, *header, log_time));
         let key = RequestKey { role: key_role, public_key: &request.public_key };
         let execute_action = |action: &Action| {
             self.risk.fill_capacity =
                 self.post_trade.batcher.compute_fill_capacity(&self.risk.ledger);
-            let result = if (is_backlogged || self.risk.fill_capacity == 0) && !action.is_cancel() {
-                self.record_rejection(request.account, action, ActionError::SettlementBacklog);
-                Err(ActionError::SettlementBacklog)
-            } else {
-                self.execute_action(request.account, key, action)
+            let result = match self.admit_action(action, is_backlogged) {
+                Ok(()) => self.execute_action(request.account, key, action),
+                Err(error) => {
+                    self.record_rejection(request.account, action, error);
+                    Err(error)
+                }
             };
             self.process_events();
             result
         };
         let results =
-            payload_results.push_ack(log_height, request.actions.iter().map(execute_action));
+            payload_results.push_ack(log_height, request.get_actions().iter().map(execute_action));
         self.post_trade.usage.record_request(request, results);
-        self.request_expires_at = Timestamp(0);
+        (self.request_expires_at, self.request_session) = (Timestamp(0), None);
 
         // It has the encoding of a `RequestAck`.
         let ack = (log_height, results);
@@ -183,15 +188,35 @@ impl MatchingEngine {
         );
     }
 
+    /// `Superseded` comes first, because a client may repeat an action after `SettlementBacklog`.
+    fn admit_action(&mut self, action: &Action, is_backlogged: bool) -> Result<(), ActionError> {
+        if let Some(session) = &self.request_session {
+            self.risk.sessions.sequence_action(session, action, self.risk.template.log_time)?;
+        }
+        match (is_backlogged || self.risk.fill_capacity == 0) && !action.is_cancel() {
+            true => Err(ActionError::SettlementBacklog),
+            false => Ok(()),
+        }
+    }
+
     fn compute_retention_end(&self, request: &Request) -> Timestamp {
-        request.expires_at.add_us(self.risk.ledger.get_parameters().result_retention_us)
+        let ledger = &self.risk.ledger;
+        let end = request.expires_at.add_us(ledger.get_parameters().result_retention_us);
+        match ledger.get_protocol_config().retains_results_for_late_copies {
+            true => end.add_us(MAX_REQUEST_LIFETIME_US),
+            false => end,
+        }
     }
 
     fn admit_request(&self, request: &Request, now: Timestamp) -> Result<Admission, RequestError> {
         self.check_envelope(request)?;
         let (account, ledger) = (request.account, &self.risk.ledger);
         let log_time = self.risk.get_log_time();
-        let key_role = ledger.authorize_key(account, &request.public_key, log_time);
+        let key_role =
+            ledger.authorize_key(account, &request.public_key, log_time).filter(|role| {
+                *role == KeyRole::Owner
+                    || !self.risk.sessions.suspensions.is_suspended((account, request.public_key))
+            });
         let find_result = |time| -> Option<(KeyPrefix, RequestAck)> {
             self.retained_results.find_value((account, request.request_id), time)
         };
@@ -229,16 +254,16 @@ impl MatchingEngine {
     }
 
     fn check_envelope(&self, request: &Request) -> Result<(), RequestError> {
-        if !(1..=MAX_ACTIONS_PER_REQUEST).contains(&request.actions.len()) {
-            let action_count = u32::try_from(request.actions.len()).unwrap_or(u32::MAX);
+        if !(1..=MAX_ACTIONS_PER_REQUEST).contains(&request.get_actions().len()) {
+            let action_count = u32::try_from(request.get_actions().len()).unwrap_or(u32::MAX);
             return Err(RequestError::InvalidActionCount { action_count });
         }
         let required_version = request.get_required_rules_version();
-        if required_version > self.risk.ledger.get_rules_version()
-            || required_version == RulesVersion::V4
-                && !self.risk.ledger.get_protocol_config().has_sessions
-        {
+        if required_version > self.risk.ledger.get_rules_version() {
             return Err(RequestError::UnsupportedAction { required_version });
+        }
+        if !request.has_valid_session() {
+            return Err(RequestError::InvalidSession);
         }
         let book_generation = self.risk.template.book_generation;
         match request.book_generation.cmp(&book_generation) {

@@ -187,6 +187,32 @@ impl MatchingEngine {
                     .extend(decode_items(body, <(MarketId, Side)>::deserialize)?);
             }
             Section::LedgerAge => self.ledger_age = Some(borsh::from_slice(body)?),
+            Section::SessionMarks => (decode_items(body, BorshDeserialize::deserialize)?
+                .into_iter())
+            .for_each(|marks| self.risk.sessions.restore_marks(marks)),
+            Section::Tombstones => {
+                let records = decode_items(body, Record::decode)?;
+                self.risk.sessions.tombstones.records.restore_records(&records);
+            }
+            Section::SessionTriggers => {
+                for (key, trigger_at) in decode_items(body, BorshDeserialize::deserialize)? {
+                    self.risk.sessions.switches.set_trigger(key, Some(trigger_at));
+                }
+            }
+            Section::FiredSwitches => {
+                for (key, end_sequence) in decode_items(body, BorshDeserialize::deserialize)? {
+                    self.risk.sessions.switches.set_fired(key, Some(end_sequence));
+                }
+            }
+            Section::KeySuspensions => {
+                for (key, next_nonce) in decode_items(body, BorshDeserialize::deserialize)? {
+                    self.risk.sessions.suspensions.set_suspension(key, Some(next_nonce));
+                }
+            }
+            Section::KeyAdditions => {
+                let records = decode_items(body, Record::decode)?;
+                self.risk.sessions.suspensions.additions.restore_records(&records);
+            }
         }
         Ok(())
     }

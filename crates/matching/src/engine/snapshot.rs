@@ -12,7 +12,9 @@ use bexley_types::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{MatchingEngine, legacy_snapshot, post_trade::batcher::BatchCursor};
+use super::{
+    MatchingEngine, legacy_snapshot, post_trade::batcher::BatchCursor, sessions::Sessions,
+};
 use crate::book::SlotCursor;
 
 pub const MAGIC: Magic = *b"engine/2";
@@ -35,6 +37,12 @@ pub enum Section {
     HaltClosures = 9,
     LedgerAge = 10,
     UnfilledSides = 11,
+    SessionMarks = 12,
+    Tombstones = 13,
+    SessionTriggers = 14,
+    FiredSwitches = 15,
+    KeySuspensions = 16,
+    KeyAdditions = 17,
 }
 
 impl Section {
@@ -74,6 +82,7 @@ impl MatchingEngine {
     pub fn estimate_snapshot_bytes(&self) -> u64 {
         self.risk.ledger.estimate_snapshot_bytes()
             + self.books.slots.estimate_snapshot_bytes()
+            + self.risk.sessions.tombstones.records.estimate_snapshot_bytes()
             + self.retained_results.estimate_snapshot_bytes()
             + self.post_trade.closed_orders.estimate_snapshot_bytes()
     }
@@ -101,6 +110,7 @@ impl MatchingEngine {
             open_receipts: post_trade.batcher.open_receipts.iter().map(Receipt::encode).collect(),
         };
         let reference_prices = Some(risk.reference_prices.clone()).filter(|it| !it.is_empty());
+        let Sessions { marks, tombstones, switches, suspensions, .. } = &risk.sessions;
         vec![
             (Section::Summary, encode_items([summary])),
             (Section::ReferencePrices, encode_items(reference_prices)),
@@ -120,6 +130,12 @@ impl MatchingEngine {
             (Section::HaltClosures, encode_items(risk.halt_closures.clone())),
             (Section::LedgerAge, encode_items(self.ledger_age)),
             (Section::UnfilledSides, encode_items(risk.unfilled_sides.clone())),
+            (Section::SessionMarks, encode_items(marks.capture_marks(log_time))),
+            (Section::Tombstones, fill_bodies(tombstones.records.capture_records(log_time))),
+            (Section::SessionTriggers, encode_items(switches.capture_triggers())),
+            (Section::FiredSwitches, encode_items(switches.capture_fired())),
+            (Section::KeySuspensions, encode_items(suspensions.capture_suspensions())),
+            (Section::KeyAdditions, fill_bodies(suspensions.additions.capture_records(log_time))),
         ]
     }
 }

@@ -50,10 +50,12 @@ impl MatchingEngine {
             // These are empty between blocks.
             events: _,
             request_expires_at: _,
+            request_session: _,
         } = self;
         let PreTradeRisk {
             funds,
             timers,
+            sessions,
             reference_prices,
             unfilled_sides,
             halt_closures,
@@ -84,6 +86,7 @@ impl MatchingEngine {
         };
         funds.start_speculation();
         timers.start_speculation();
+        sessions.start_speculation();
         closed_orders.start_speculation();
         retained_results.start_speculation();
         books.start_speculation();
@@ -118,6 +121,7 @@ impl MatchingEngine {
     fn finish_speculation(&mut self, reverts: bool) -> Savepoint {
         self.risk.funds.finish_speculation(reverts);
         self.risk.timers.finish_speculation(reverts);
+        self.risk.sessions.finish_speculation(reverts);
         self.post_trade.closed_orders.finish_speculation(reverts);
         self.retained_results.finish_speculation(reverts);
         self.books.finish_speculation(reverts);

@@ -59,15 +59,15 @@ impl Comparison {
             };
             for (SignedRequest { request, .. }, result) in requests.iter().zip(results) {
                 // The reference has no backpressure; `requests.rs` tests it.
-                if result
-                    .as_ref()
-                    .is_ok_and(|ack| ack.results == [Err(ActionError::SettlementBacklog)])
-                {
-                    continue;
-                }
-                let expected = self.reference.execute_action(request.account, request.actions[0]);
-                let actual = result.clone().map(|ack| ack.results);
-                compare_values(&format!("{request:?}"), actual, Ok(vec![expected]))?;
+                let actual = match result.map(|ack| ack.results[0]) {
+                    Ok(Err(ActionError::Superseded { .. })) => {
+                        Ok(Err(ActionError::Superseded { floor: 0 }))
+                    }
+                    other => other,
+                };
+                let is_backlogged = actual == Ok(Err(ActionError::SettlementBacklog));
+                let expected = self.reference.execute_request(request, is_backlogged);
+                compare_values(&format!("{request:?}"), actual, Ok(expected))?;
                 let text = format!("{expected:?}");
                 self.observed_results.extend(text.split(['(', ' ', ')']).nth(1).map(str::to_owned));
             }
@@ -139,8 +139,8 @@ fn engine_equals_reference_matcher() {
     let results: BTreeSet<_> = (0..SEED_COUNT)
         .flat_map(|seed| Comparison::run_seed(seed, None).unwrap_or_else(|error| panic!("{error}")))
         .collect();
-    // All 4 effects, and all 15 errors except `OwnerKeyRequired` and `SettlementBacklog`.
-    assert_eq!(results.len(), 4 + 13, "{results:?}");
+    // 4 effects, and 17 errors. The others need trading keys, market limits or many sessions.
+    assert_eq!(results.len(), 4 + 17, "{results:?}");
 }
 
 #[test]
@@ -153,6 +153,9 @@ fn comparison_detects_each_mutation() {
         PendingIsSpendable,
         LockNeverExpires,
         RemainderIsIgnored,
+        NothingIsSuperseded,
+        LateCancelSparesNothing,
+        SwitchCancelsAll,
     ] {
         let is_detected =
             (0..SEED_COUNT).any(|seed| Comparison::run_seed(seed, Some(mutation)).is_err());

@@ -48,10 +48,23 @@ impl RandomTraffic {
         let requests = (0..self.rng.random_range(0..16)).map(|_| {
             let (account, action) = (self.choose_account(), self.create_action(log_time));
             let expires_at = log_time.add_us(self.rng.random_range(0..5) * SECOND_US);
-            Request { expires_at, ..self.exchange.create_request(account, vec![action]) }
+            let header = self.rng.random_bool(0.6).then(|| self.create_header(expires_at));
+            let actions = [action].into_iter().chain(header.map(Action::Session)).collect();
+            Request { expires_at, ..self.exchange.create_request(account, actions) }
         });
         payloads.push(create_payload(requests.collect()));
         self.exchange.execute_block(elapsed_us, payloads);
+    }
+
+    /// The sequences vary by more than a block's duration, so many requests are late.
+    fn create_header(&mut self, expires_at: Timestamp) -> SessionHeader {
+        let sequence = expires_at.0 - self.choose_value(&[0, 4, 4, 4, 5, 60]) * SECOND_US;
+        SessionHeader {
+            session_id: SessionId(self.rng.random_range(1..4)),
+            sequence,
+            floor: self.choose_value(&[0, 0, sequence - 3 * SECOND_US, sequence]),
+            requires_switch: self.rng.random_bool(0.1),
+        }
     }
 
     fn choose_value<T: Copy>(&mut self, values: &[T]) -> T {
@@ -82,7 +95,7 @@ impl RandomTraffic {
         let (price_ticks, quantity_lots) =
             (self.choose_integer(48..53), self.choose_integer(1..15));
         let time = log_time.add_us(self.rng.random_range(0..8) * SECOND_US);
-        match self.rng.random_range(0..100) {
+        match self.rng.random_range(0..104) {
             0..62 => {
                 use {SelfTradeMode::*, TimeInForce::*};
                 let good_till_time = GoodTillTime { expires_at: time };
@@ -112,6 +125,10 @@ impl RandomTraffic {
             86..95 => Action::Cancel { client_order_id, market },
             95 => Action::CancelAll { market: self.choose_value(&[None, Some(market)]) },
             96 => Action::ScheduleCancelAll { trigger_at: self.choose_value(&[None, Some(time)]) },
+            100 => Action::FenceAccount,
+            101.. => Action::ScheduleSessionCancel {
+                trigger_at: self.choose_value(&[None, Some(time), Some(time)]),
+            },
             _ => {
                 let asset = AssetId(self.rng.random_range(0..MARKET_COUNT + 2));
                 Action::Unlock { asset, amount: Amount(self.choose_integer(1..1_000)) }

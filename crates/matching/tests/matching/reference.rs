@@ -7,6 +7,7 @@ use bexley_ledger::Ledger;
 use bexley_types::{client_protocol::*, *};
 
 use crate::reference_prices::ReferencePrice;
+use crate::reference_sessions::ReferenceSessions;
 
 /// A deliberate deviation from the rules, which the comparison must detect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -17,6 +18,9 @@ pub enum Mutation {
     PendingIsSpendable,
     LockNeverExpires,
     RemainderIsIgnored,
+    NothingIsSuperseded,
+    LateCancelSparesNothing,
+    SwitchCancelsAll,
 }
 
 #[derive(Clone)]
@@ -26,6 +30,7 @@ pub struct ReferenceOrder {
     pub terms: NewOrder,
     filled_lots: u64,
     lock_generation: u32,
+    header: Option<SessionHeader>,
 }
 
 #[derive(Clone)]
@@ -49,13 +54,29 @@ pub struct Reference {
     pub prices: Vec<ReferencePrice>,
     debits: Vec<Debit>,
     unlock_count: u64,
+    sessions: ReferenceSessions,
+    /// That of the executing request.
+    header: Option<SessionHeader>,
 }
 
 impl Reference {
     pub fn new(ledger: Ledger, mutation: Option<Mutation>) -> Self {
         let (log_time, orders, fills, triggers, debits, unlock_count) = Default::default();
         let prices = vec![ReferencePrice::default(); ledger.get_markets().len()];
-        Self { mutation, ledger, log_time, orders, fills, triggers, prices, debits, unlock_count }
+        let (sessions, header) = Default::default();
+        Self {
+            mutation,
+            ledger,
+            log_time,
+            orders,
+            fills,
+            triggers,
+            prices,
+            debits,
+            unlock_count,
+            sessions,
+            header,
+        }
     }
 
     pub fn advance_time(&mut self, log_time: Timestamp) {
@@ -68,6 +89,13 @@ impl Reference {
         self.orders
             .retain(|order| self.triggers.get(&order.account).is_none_or(|at| log_time <= *at));
         self.triggers.retain(|_, trigger_at| log_time <= *trigger_at);
+        for (account, session_id) in self.sessions.fire_switches(log_time) {
+            self.orders.retain(|order| {
+                let is_own = order.header.is_some_and(|header| header.session_id == session_id);
+                order.account != account
+                    || !(is_own || self.mutation == Some(Mutation::SwitchCancelsAll))
+            });
+        }
         for index in (0..self.prices.len()).filter(|_| is_new_second) {
             let market = MarketId(index as u16);
             let best_prices = [Side::Buy, Side::Sell]
@@ -106,12 +134,32 @@ impl Reference {
         self.orders = orders;
     }
 
-    /// Works on a copy, so that an error changes nothing.
-    pub fn execute_action(&mut self, account: AccountId, action: Action) -> ActionResult {
+    /// Executes a request of one action. It works on a copy, so that an error changes no order.
+    /// `Superseded` has the `floor` 0.
+    pub fn execute_request(&mut self, request: &Request, is_backlogged: bool) -> ActionResult {
+        let (account, action) = (request.account, request.actions[0]);
+        self.header = request.get_session().copied();
+        if let Some(header) = self.header
+            && self.sessions.record_action(account, header, action, self.log_time)
+            && self.mutation != Some(Mutation::NothingIsSuperseded)
+        {
+            return Err(ActionError::Superseded { floor: 0 });
+        }
+        if is_backlogged {
+            return Err(ActionError::SettlementBacklog);
+        }
         let mut next = self.clone();
         let effect = next.apply_action(account, action)?;
         *self = next;
         Ok(effect)
+    }
+
+    /// Returns whether a later request of the executing request's session placed `order`.
+    fn is_newer(&self, order: &ReferenceOrder) -> bool {
+        self.mutation != Some(Mutation::LateCancelSparesNothing)
+            && self.header.zip(order.header).is_some_and(|(own, other)| {
+                own.session_id == other.session_id && own.sequence < other.sequence
+            })
     }
 
     fn apply_action(&mut self, account: AccountId, action: Action) -> ActionResult {
@@ -152,10 +200,28 @@ impl Reference {
             }
             Action::CancelAll { market } => {
                 self.find_market(market.unwrap_or_default())?;
-                let cancelled = self.orders.extract_if(.., |order| {
-                    order.account == account && market.is_none_or(|id| id == order.terms.market)
-                });
-                Ok(ActionEffect::Cancelled { order_count: cancelled.count() as u32 })
+                let is_cancelled = |order: &ReferenceOrder| {
+                    order.account == account
+                        && market.is_none_or(|id| id == order.terms.market)
+                        && !self.is_newer(order)
+                };
+                let (cancelled, kept): (Vec<_>, _) =
+                    self.orders.iter().cloned().partition(is_cancelled);
+                self.orders = kept;
+                Ok(ActionEffect::Cancelled { order_count: cancelled.len() as u32 })
+            }
+            Action::FenceAccount => {
+                self.header.ok_or(ActionError::SessionRequired)?;
+                self.apply_action(account, Action::CancelAll { market: None })
+            }
+            Action::ScheduleSessionCancel { trigger_at } => {
+                let key = (account, self.header.ok_or(ActionError::SessionRequired)?.session_id);
+                match trigger_at {
+                    Some(time) if time <= self.log_time => return Err(ActionError::TimeInPast),
+                    Some(time) => self.sessions.triggers.insert(key, time),
+                    None => self.sessions.triggers.remove(&key),
+                };
+                Ok(ActionEffect::CancelScheduled)
             }
             Action::ScheduleCancelAll { trigger_at } => {
                 match trigger_at {
@@ -175,12 +241,20 @@ impl Reference {
                 self.debits.push(Debit { source, account, asset, atoms: amount.0 });
                 Ok(ActionEffect::UnlockIssued { receipt_sequence })
             }
-            _ => unreachable!("no test sends {action:?}"),
+            Action::Session(_) | Action::SuspendKey { .. } => {
+                unreachable!("the random traffic has no {action:?}")
+            }
         }
     }
 
     fn place_order(&mut self, account: AccountId, terms: NewOrder) -> ActionResult {
         self.check_terms(terms.market, terms.price_ticks, terms.quantity_lots, false)?;
+        if let Some(SessionHeader { session_id, requires_switch: true, .. }) = self.header
+            && !is_immediate(&terms)
+            && !self.sessions.triggers.contains_key(&(account, session_id))
+        {
+            return Err(ActionError::SwitchNotArmed);
+        }
         if let TimeInForce::GoodTillTime { expires_at } = terms.time_in_force
             && expires_at <= self.log_time
         {
@@ -197,7 +271,13 @@ impl Reference {
             return Err(ActionError::TooManyOpenOrders { limit });
         }
         let lock_generation = self.check_lock(account)?;
-        self.match_order(ReferenceOrder { account, terms, filled_lots: 0, lock_generation })
+        self.match_order(ReferenceOrder {
+            account,
+            terms,
+            filled_lots: 0,
+            lock_generation,
+            header: self.header,
+        })
     }
 
     fn amend_order(&mut self, index: usize, price_ticks: u64, quantity_lots: u64) -> ActionResult {
@@ -305,6 +385,7 @@ impl Reference {
         let is_match = |order: &ReferenceOrder| {
             (order.account, order.terms.client_order_id, order.terms.market)
                 == (account, client_order_id, market)
+                && !self.is_newer(order)
         };
         self.orders
             .iter()

@@ -55,9 +55,12 @@ fn result_and_order_are_retained_until_expiry_plus_retention() {
         [Some(OrderStatus::Filled), None]
     );
 
-    let results = exchange.execute_block(1, vec![payload]).list_results();
-    assert_eq!(results[0][0], Err(RequestError::Expired { log_time: log_time.add_us(1) }));
+    exchange.execute_block(1, Vec::new());
     assert_eq!(exchange.get_order_status(BOB, 1), None);
+    let results = exchange.execute_block(MAX_REQUEST_LIFETIME_US - 1, vec![payload.clone()]);
+    assert!(results.list_results()[0][0].is_ok());
+    let results = exchange.execute_block(1, vec![payload]).list_results();
+    assert_eq!(results[0][0], Err(RequestError::Expired { log_time: exchange.get_log_time() }));
     assert_eq!(exchange.list_levels(Side::Sell), [(100, 19)]);
 }
 
@@ -81,9 +84,10 @@ fn retry_record_is_exact_across_segment_reuse() {
         rounds.push((requests.clone(), exchange.submit_requests(requests)));
         exchange.advance_settlement(SECOND_US, &[], 0);
     }
+    exchange.advance_settlement(MAX_REQUEST_LIFETIME_US, &[], 0);
     for (requests, first_results) in rounds {
         let log_time = exchange.get_log_time().add_us(BLOCK_INTERVAL_US);
-        let is_retained = log_time <= requests[0].expires_at;
+        let is_retained = log_time <= requests[0].expires_at.add_us(MAX_REQUEST_LIFETIME_US);
         let expected = if is_retained {
             first_results
         } else {
@@ -300,16 +304,21 @@ fn ingress_expires_a_request_only_by_log_time() {
 
 #[test]
 fn a_retry_with_a_later_expiry_never_executes() {
-    let mut exchange = Exchange::new();
-    let request = create_ioc_request(&mut exchange, 1);
-    let ack = exchange.submit_request(&request).unwrap();
-    let retry =
-        Request { expires_at: exchange.get_log_time().add_us(MAX_REQUEST_LIFETIME_US), ..request };
-    assert_eq!(exchange.engine.find_retained_ack(&retry), None);
-    assert_eq!(exchange.submit_request(&retry), Ok(ack.clone()));
-    exchange.execute_block(REQUEST_LIFETIME_US + RETENTION_US, Vec::new());
-    exchange.restart_engine();
-    assert_eq!(exchange.submit_request(&retry), Ok(ack));
+    for (rules_version, extra_us) in
+        [(RulesVersion::V3, 0), (RulesVersion::V4, MAX_REQUEST_LIFETIME_US)]
+    {
+        let mut exchange = Exchange::with_config(|config| config.rules_version = rules_version);
+        let request = create_ioc_request(&mut exchange, 1);
+        let ack = exchange.submit_request(&request).unwrap();
+        exchange.execute_block(extra_us, Vec::new());
+        let expires_at = exchange.get_log_time().add_us(MAX_REQUEST_LIFETIME_US);
+        let retry = Request { expires_at, ..request };
+        assert_eq!(exchange.engine.find_retained_ack(&retry), None);
+        assert_eq!(exchange.submit_request(&retry), Ok(ack.clone()));
+        exchange.execute_block(REQUEST_LIFETIME_US + RETENTION_US, Vec::new());
+        exchange.restart_engine();
+        assert_eq!(exchange.submit_request(&retry), Ok(ack));
+    }
 }
 
 #[test]

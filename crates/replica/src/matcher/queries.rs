@@ -54,6 +54,12 @@ pub(super) fn answer_matcher_query(
                 Response::RequestStatus { position: engine.get_position(), status }
             })
         }
+        Query::GetSessions { account, min_log_height } => {
+            read_engine(context, chains, caller, min_log_height, move |engine| {
+                let sessions = engine.get_sessions(account).map(Box::new);
+                Response::Sessions { position: engine.get_position(), sessions }
+            })
+        }
         Query::GetOrderBook { market, max_level_count, min_log_height } => {
             let level_count = max_level_count as usize;
             read_engine(context, chains, caller, min_log_height, move |engine| {

@@ -106,6 +106,7 @@ impl Feed {
             account: order.account,
             order: order
                 .to_view(close_reason.map_or(OrderStatus::Resting, CloseReason::get_status)),
+            session: order.get_session(),
             log_time: context.template.log_time,
             kind,
             filled_lots: fills.lots,

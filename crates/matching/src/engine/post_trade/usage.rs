@@ -27,7 +27,10 @@ impl PayloadUsage {
     pub(crate) fn new(requests: &[&Request]) -> Self {
         Self {
             charges: Vec::with_capacity(requests.len()),
-            unexecuted_action_count: requests.iter().map(|request| request.actions.len()).sum(),
+            unexecuted_action_count: requests
+                .iter()
+                .map(|request| request.get_actions().len())
+                .sum(),
             ..Self::default()
         }
     }
@@ -40,7 +43,7 @@ impl PayloadUsage {
         };
         let work = request.actions.iter().zip(results).map(compute_work).sum();
         self.charges.push((request.account, work));
-        self.unexecuted_action_count -= request.actions.len();
+        self.unexecuted_action_count -= request.get_actions().len();
     }
 
     pub(super) fn record_failed_scan(&mut self, account: AccountId, visit_count: usize) {

@@ -14,7 +14,7 @@ use funds::{BalanceKey, Funds, compute_payment, get_paid_asset};
 use order_limits::{ReferencePrices, UnfilledSides};
 use scan_budget::ScanBudget;
 
-use super::{halts::HaltClosures, removals::SweepBudget, timers::Timers};
+use super::{halts::HaltClosures, removals::SweepBudget, sessions::Sessions, timers::Timers};
 use crate::{
     CloseReason,
     book::{MatchEvent, MatchPolicy, Order, Sweep},
@@ -27,6 +27,7 @@ pub struct PreTradeRisk {
     pub template: BatchHeader,
     pub funds: Funds,
     pub timers: Timers,
+    pub sessions: Sessions,
     pub reference_prices: ReferencePrices,
     pub unfilled_sides: UnfilledSides,
     pub halt_closures: HaltClosures,
@@ -46,6 +47,7 @@ impl PreTradeRisk {
             template,
             funds: Funds::default(),
             timers: Timers::default(),
+            sessions: Sessions::default(),
             reference_prices: ReferencePrices::default(),
             unfilled_sides: UnfilledSides::new(),
             halt_closures: HaltClosures::default(),
@@ -147,7 +149,11 @@ impl MatchPolicy for PreTradeRisk {
         if order.get_expiry().is_some_and(|expires_at| expires_at < self.get_log_time()) {
             return Some(CloseReason::Expired);
         }
-        self.find_account_close_reason(order.account)
+        self.find_account_close_reason(order.account).or_else(|| {
+            let (switches, session) = (&self.sessions.switches, order.get_session()?);
+            (switches.has_closed_order(order.account, session, self.get_log_time()))
+                .then_some(CloseReason::ScheduledCancel)
+        })
     }
 
     fn get_scan_limit(&self, account: AccountId) -> usize {

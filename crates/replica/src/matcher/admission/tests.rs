@@ -3,8 +3,8 @@ use std::collections::BTreeMap;
 use bexley_ledger::fixtures::TestChain;
 use bexley_matching::MatchingEngine;
 use bexley_types::{
-    Action, BookGeneration, ClientOrderId, Ed25519Signature, GovernanceOperation, MarketId,
-    NewOrder, Request, SessionId, Side, TimeInForce,
+    Action, BookGeneration, ClientOrderId, Ed25519PublicKey, Ed25519Signature, GovernanceOperation,
+    MarketId, NewOrder, Request, SessionId, Side, TimeInForce,
 };
 
 use super::{
@@ -483,4 +483,34 @@ fn a_sessions_cancel_passes_the_queued_orders_that_it_covers() {
     ordered.predecessor_ids = vec![order];
     assert!(matcher.offer_request(ordered).is_none());
     assert_eq!(matcher.take_released_ids(), [order, matcher.last_call_id]);
+}
+
+#[test]
+fn an_account_without_allowance_can_supersede_an_unanswered_order_and_suspend_a_key() {
+    let mut matcher = TestMatcher::new();
+    matcher.record_usage(FLOODER, 100_000, 0);
+    let send_actions = |matcher: &mut TestMatcher, actions, floor_offset| {
+        let mut waiting = matcher.create_waiting(FLOODER, actions);
+        let (request, session_id) = (&mut waiting.signed.request, SessionId(1));
+        let (sequence, requires_switch) = (request.expires_at.0, false);
+        request.set_session(SessionHeader {
+            session_id,
+            sequence,
+            floor: sequence - floor_offset,
+            requires_switch,
+        });
+        assert!(matcher.offer_request(waiting).is_none());
+        matcher.take_refusals().pop().map(|(_, error)| error)
+    };
+    let paced = RequestError::AllowanceExceeded { retry_after_us: CLAIM_LIFETIME_US };
+    assert_eq!(send_actions(&mut matcher, vec![create_cancel(1)], 1), None);
+    assert_eq!(send_actions(&mut matcher, vec![create_cancel(2)], 1), Some(paced));
+    matcher.now = matcher.now.add_us(CLAIM_LIFETIME_US + 1);
+    assert!(
+        send_actions(&mut matcher, vec![create_cancel(2)], 0).is_some_and(|error| error != paced)
+    );
+    assert_eq!(send_actions(&mut matcher, vec![create_cancel(2)], 1), None);
+    let suspension = Action::SuspendKey { public_key: Ed25519PublicKey::ZERO, next_nonce: 0 };
+    assert_eq!(send_actions(&mut matcher, vec![suspension], 0), None);
+    assert_eq!(matcher.take_released_ids().len(), 3);
 }

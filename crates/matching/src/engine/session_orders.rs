@@ -1,0 +1,121 @@
+//! What sessions do to resting orders: a late cancel spares some, and a switch closes some.
+
+use bexley_types::{
+    AccountId, MarketId, OwnerOperation, SettlementBlock, Transaction,
+    client_protocol::{SessionOrderView, SessionSwitchView, SessionsView},
+};
+
+use super::{MatchingEngine, sessions::SessionKey};
+use crate::{
+    CloseReason,
+    book::{MatchEvent, MatchPolicy, OrderSlot, Sweep},
+};
+
+/// Visiting this many orders costs as much of a block's `expiry_budget` as removing one.
+const VISITS_PER_EXPIRY: usize = 16;
+
+impl MatchingEngine {
+    /// Returns whether a later request of the executing request's session placed the order.
+    pub(super) fn is_newer_order(&self, slot: OrderSlot) -> bool {
+        let order = self.books.get_order(slot);
+        self.request_session.is_some_and(|session| session.is_before(order.get_session()))
+    }
+
+    /// Executes a late cancel-all that must spare an order, and returns the count of cancelled orders.
+    /// After `None`, the caller cancels all: none is newer, or the block's budgets do not suffice.
+    pub(super) fn cancel_older_orders(
+        &mut self,
+        (account, market): (AccountId, Option<MarketId>),
+    ) -> Option<usize> {
+        self.request_session.filter(|session| session.is_late)?;
+        let rules_version = self.risk.ledger.get_rules_version();
+        let scan_limit = self.risk.scan_budget.get_scan_limit(rules_version, account);
+        let slots = self.books.iter_account_slots(account, market).take(scan_limit + 1);
+        let mut slots: Vec<_> = slots.collect();
+        let visit_count = slots.len();
+        self.events.push(MatchEvent::ScanFailed { account, visit_count });
+        slots.retain(|slot| !self.is_newer_order(*slot));
+        if visit_count > scan_limit
+            || slots.len() == visit_count
+            || slots.len() > self.risk.get_sweep_limit().removal_count
+        {
+            return None;
+        }
+        self.risk.record_sweep(Sweep { fill_count: 0, removal_count: slots.len() });
+        let mut cancelled_count = 0;
+        for slot in slots {
+            let due_reason = self.find_close_reason(self.books.get_order(slot));
+            cancelled_count += usize::from(due_reason.is_none());
+            let reason = due_reason.unwrap_or(CloseReason::UserCancel);
+            self.books.close_order(slot, reason, &mut self.events);
+        }
+        Some(cancelled_count)
+    }
+
+    /// Removes up to `budget` orders that the session's switch has closed, and returns the used
+    /// budget. The search visits each order of the account, so a block may exceed it by one search.
+    pub(super) fn remove_session_orders(&mut self, key: SessionKey, budget: usize) -> usize {
+        let ((account, session_id), log_time) = (key, self.risk.get_log_time());
+        let switches = &self.risk.sessions.switches;
+        let is_closed = |slot: &OrderSlot| {
+            self.books.get_order(*slot).get_session().is_some_and(|session| {
+                session.session_id == session_id
+                    && switches.has_closed_order(account, session, log_time)
+            })
+        };
+        let visit_count = self.books.count_account_orders(account) as usize;
+        let mut slots: Vec<_> =
+            self.books.iter_account_slots(account, None).filter(is_closed).collect();
+        let remaining_slots = slots.split_off(budget.min(slots.len()));
+        for slot in &slots {
+            let reason = self.find_close_reason(self.books.get_order(*slot));
+            self.books.close_order(*slot, reason.expect("the switch closed it"), &mut self.events);
+        }
+        if remaining_slots.is_empty() {
+            self.risk.sessions.switches.set_fired(key, None);
+        } else if self.post_trade.feed.is_some() {
+            self.report_closed_orders(remaining_slots);
+        }
+        budget.min(1 + slots.len() + visit_count / VISITS_PER_EXPIRY)
+    }
+
+    /// Ends the suspensions of the keys that `settlement` has added again or revoked.
+    pub(super) fn update_key_suspensions(&mut self, settlement: &SettlementBlock) {
+        let log_time = self.risk.get_log_time();
+        let (ledger, suspensions) = (&self.risk.ledger, &mut self.risk.sessions.suspensions);
+        if !ledger.get_protocol_config().has_sessions {
+            return;
+        }
+        for executed in settlement.block.get_transactions() {
+            let Transaction::Owner { command, .. } = &executed.transaction else { continue };
+            if let OwnerOperation::AddTradingKey(key) = &command.operation
+                && executed.outcome.is_ok()
+            {
+                let key = (command.account, key.public_key);
+                suspensions.record_addition(key, command.nonce, log_time);
+            }
+            suspensions.remove_revoked_keys(ledger, command.account);
+        }
+    }
+
+    /// Returns `None` if the account does not exist.
+    pub fn get_sessions(&self, account: AccountId) -> Option<SessionsView> {
+        let sessions = &self.risk.sessions;
+        let orders = (self.books.iter_account_slots(account, None))
+            .map(|slot| self.books.get_order(slot))
+            .filter(|order| self.find_close_reason(order).is_none())
+            .filter_map(|order| {
+                let client_order_id = order.terms.client_order_id;
+                Some(SessionOrderView { client_order_id, session: order.get_session()? })
+            });
+        let switches = (sessions.switches.iter_triggers_of(account))
+            .filter(|(_, trigger_at)| *trigger_at >= self.risk.get_log_time())
+            .map(|((_, session_id), trigger_at)| SessionSwitchView { session_id, trigger_at });
+        let suspended_keys = sessions.suspensions.iter_keys_of(account).map(|((_, key), _)| key);
+        (account.0 < self.risk.ledger.get_account_count()).then(|| SessionsView {
+            orders: orders.collect(),
+            switches: switches.collect(),
+            suspended_keys: suspended_keys.collect(),
+        })
+    }
+}

@@ -1,0 +1,229 @@
+//! The state that orders each client's requests. See `journal/signed-sessions.md`.
+//!
+//! A request executes only while `log_time <= expires_at <= sequence + 60 s`. So whatever a sequence
+//! supersedes has expired 60 s after it, and the state about that sequence lasts just as long.
+
+mod key_suspensions;
+mod marks;
+mod switches;
+mod tombstones;
+
+use std::collections::BTreeMap;
+
+use bexley_types::{
+    AccountId, Action, ActionError, MAX_REQUEST_LIFETIME_US, OrderSession, Request, SessionHeader,
+    SessionId, Timestamp,
+};
+
+use self::{
+    key_suspensions::KeySuspensions,
+    marks::{MarkTable, SessionMarks},
+    switches::Switches,
+    tombstones::{CancelTarget, Tombstones},
+};
+
+pub type SessionKey = (AccountId, SessionId);
+
+/// No request has this `session_id`. Its `floor` is the account's fence.
+const FENCE_ID: SessionId = SessionId(0);
+
+fn compute_retention_end(sequence: u64) -> Timestamp {
+    Timestamp(sequence).add_us(MAX_REQUEST_LIFETIME_US)
+}
+
+/// Inserts or removes the entry, and returns its previous value.
+fn replace_value<K: Ord, V>(map: &mut BTreeMap<K, V>, key: K, value: Option<V>) -> Option<V> {
+    match value {
+        Some(value) => map.insert(key, value),
+        None => map.remove(&key),
+    }
+}
+
+/// What the actions of one request need to know about its session.
+#[derive(Clone, Copy)]
+pub struct RequestSession {
+    pub key: SessionKey,
+    pub header: SessionHeader,
+    floor: u64,
+    /// Whether a request of the session with a higher sequence has executed.
+    pub is_late: bool,
+}
+
+impl RequestSession {
+    pub fn to_order_session(self) -> OrderSession {
+        OrderSession { session_id: self.header.session_id, sequence: self.header.sequence }
+    }
+
+    /// Returns whether a later request of this session placed the order.
+    pub fn is_before(&self, order: Option<OrderSession>) -> bool {
+        order.is_some_and(|order| {
+            order.session_id == self.header.session_id && order.sequence > self.header.sequence
+        })
+    }
+}
+
+#[derive(Clone, Default)]
+pub struct Sessions {
+    pub marks: MarkTable,
+    pub tombstones: Tombstones,
+    pub switches: Switches,
+    pub suspensions: KeySuspensions,
+    /// No account's fence is higher, so most orders need no lookup. It is not consensus state.
+    fence_bound: u64,
+}
+
+impl Sessions {
+    pub fn prefetch_request(&self, request: &Request) {
+        let Some(header) = request.get_session() else { return };
+        let key = (request.account, header.session_id);
+        self.marks.prefetch_marks(key);
+        for action in request.get_actions().iter().filter(|_| header.floor < header.sequence) {
+            if let Action::Cancel { client_order_id, market } = *action {
+                self.tombstones.prefetch_target(key, CancelTarget::Order(client_order_id, market));
+            }
+        }
+    }
+
+    /// Records the header of a request that is about to execute.
+    pub fn start_request(
+        &mut self,
+        account: AccountId,
+        header: SessionHeader,
+        log_time: Timestamp,
+    ) -> RequestSession {
+        let key = (account, header.session_id);
+        let marks = self.marks.update_marks(key, log_time, |marks| {
+            marks.floor = marks.floor.max(header.floor);
+            marks.max_sequence = marks.max_sequence.max(header.sequence);
+        });
+        let is_late = header.sequence < marks.max_sequence;
+        RequestSession { key, header, floor: marks.floor, is_late }
+    }
+
+    /// Precedes each action. It fails if a later request supersedes the action, and otherwise
+    /// records what the action supersedes, whether or not a cancel then finds an order.
+    pub fn sequence_action(
+        &mut self,
+        session: &RequestSession,
+        action: &Action,
+        log_time: Timestamp,
+    ) -> Result<(), ActionError> {
+        let RequestSession { key, header: SessionHeader { sequence, .. }, floor, .. } = *session;
+        let is_superseded = match *action {
+            Action::Place(_) | Action::Amend { .. } | Action::AmendTotal { .. } => {
+                sequence < floor || self.is_order_covered(session, action, log_time)
+            }
+            Action::Unlock { .. } => sequence < floor,
+            Action::Cancel { client_order_id, market } => {
+                self.add_tombstone(session, CancelTarget::Order(client_order_id, market), log_time);
+                false
+            }
+            Action::CancelAll { market } => {
+                self.add_tombstone(session, CancelTarget::Orders(market), log_time);
+                false
+            }
+            Action::FenceAccount => {
+                self.add_tombstone(session, CancelTarget::Orders(None), log_time);
+                // A fast clock must not stop the other sessions' future orders.
+                self.raise_fence(key.0, sequence.min(log_time.0), log_time);
+                false
+            }
+            Action::ScheduleCancelAll { trigger_at }
+            | Action::ScheduleSessionCancel { trigger_at } => {
+                let index = usize::from(matches!(action, Action::ScheduleSessionCancel { .. }));
+                // A schedule in the past fails, so it must not supersede an earlier one.
+                let is_valid = trigger_at.is_none_or(|time| time > log_time);
+                let marks = self.marks.update_marks(key, log_time, |marks| {
+                    let newest = &mut marks.schedule_sequences[index];
+                    *newest = (*newest).max(if is_valid { sequence } else { 0 });
+                });
+                sequence < marks.schedule_sequences[index]
+            }
+            Action::Session(_) | Action::SuspendKey { .. } => false,
+        };
+        if is_superseded { Err(ActionError::Superseded { floor }) } else { Ok(()) }
+    }
+
+    fn is_order_covered(
+        &self,
+        session: &RequestSession,
+        action: &Action,
+        log_time: Timestamp,
+    ) -> bool {
+        let (key, sequence) = (session.key, session.header.sequence);
+        let (id, market) = action.get_order_key().expect("the action places or amends an order");
+        let targets = [
+            CancelTarget::Order(id, market),
+            CancelTarget::Orders(Some(market)),
+            CancelTarget::Orders(None),
+        ];
+        let is_covering = |target| sequence < self.tombstones.get_sequence(key, target, log_time);
+        (session.is_late && targets.into_iter().any(is_covering))
+            || (sequence < self.fence_bound
+                && sequence < self.marks.get_marks((key.0, FENCE_ID), log_time).floor)
+    }
+
+    fn add_tombstone(&mut self, session: &RequestSession, target: CancelTarget, now: Timestamp) {
+        let (key, sequence) = (session.key, session.header.sequence);
+        if sequence > session.floor
+            && (!session.is_late || sequence > self.tombstones.get_sequence(key, target, now))
+        {
+            self.tombstones.set_sequence(key, target, sequence);
+        }
+    }
+
+    fn raise_fence(&mut self, account: AccountId, fence: u64, log_time: Timestamp) {
+        self.fence_bound = self.fence_bound.max(fence);
+        self.marks.update_marks((account, FENCE_ID), log_time, |marks| {
+            marks.floor = marks.floor.max(fence);
+            marks.max_sequence = marks.floor;
+        });
+    }
+
+    /// Closes the session's resting orders, and supersedes those that it signed before its newest request.
+    pub fn fire_switch(&mut self, key: SessionKey, log_time: Timestamp) {
+        // If the marks have expired, every resting order has a sequence that can no longer execute.
+        let min_sequence = log_time.0.saturating_sub(MAX_REQUEST_LIFETIME_US);
+        let marks = self.marks.update_marks(key, log_time, |marks| {
+            marks.floor = marks.max_sequence.saturating_add(1).max(min_sequence);
+        });
+        self.switches.fire_switch(key, marks.floor);
+    }
+
+    /// Precedes the account's request, which could otherwise revive the orders of a due switch.
+    pub fn fire_due_switches(&mut self, account: AccountId, log_time: Timestamp) {
+        while let Some(key) = self.switches.find_due_switch_of(account, log_time) {
+            self.fire_switch(key, log_time);
+        }
+    }
+
+    /// `final_time` is final, because no speculation restores what this frees.
+    pub fn free_expired_state(&mut self, final_time: Timestamp) {
+        self.marks.set_final_time(final_time);
+        self.tombstones.records.free_expired_segments(final_time);
+        self.suspensions.additions.free_expired_segments(final_time);
+    }
+
+    /// Adds an item of `MarkTable::capture_marks`.
+    pub fn restore_marks(&mut self, restored: SessionMarks) {
+        if restored.key.1 == FENCE_ID {
+            self.fence_bound = self.fence_bound.max(restored.floor);
+        }
+        self.marks.update_marks(restored.key, Timestamp(0), |marks| *marks = restored);
+    }
+
+    pub fn start_speculation(&mut self) {
+        let Self { marks, tombstones, switches, suspensions, fence_bound: _ } = self;
+        marks.start_speculation();
+        tombstones.records.start_speculation();
+        switches.start_speculation();
+        suspensions.start_speculation();
+    }
+
+    pub fn finish_speculation(&mut self, reverts: bool) {
+        self.marks.finish_speculation(reverts);
+        self.tombstones.records.finish_speculation(reverts);
+        self.switches.finish_speculation(reverts);
+        self.suspensions.finish_speculation(reverts);
+    }
+}
