@@ -65,7 +65,7 @@ pub struct ApiError {
     /// The fields of the error that `reason` names.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub details: BTreeMap<String, String>,
-    /// With the reason `allowance_exceeded` or `overloaded`, the time to wait before a retry.
+    /// With the reason `allowance_exceeded`, `overloaded` or `disk_space_low`, the time to wait before a retry.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub retry_after_ms: Option<u32>,
 }
@@ -110,9 +110,9 @@ impl ApiError {
             RefusalReason::QueueFull | RefusalReason::AccountQueueFull => {
                 Self::new(ErrorCode::RateLimited, reason)
             }
-            RefusalReason::Request(error @ RequestError::Overloaded) => {
-                Self::for_allowance(error, SECOND_US)
-            }
+            RefusalReason::Request(
+                error @ (RequestError::Overloaded | RequestError::DiskSpaceLow),
+            ) => Self::for_allowance(error, SECOND_US),
             RefusalReason::Request(error) => Self::with_reason(ErrorCode::Unavailable, error),
             _ => Self::new(ErrorCode::Unavailable, reason),
         }

@@ -158,7 +158,7 @@ framed_enum! {
         LedgerStale,
         #[error("expires_at may be more than 60 s after the next block's log time; retry")]
         ExpiryUndecided,
-        #[error("the matcher's disk space is low, so it accepts only cancels; retry on another matcher")]
+        #[error("disk space is low on the matcher or the validators, so only cancels are accepted; retry")]
         DiskSpaceLow,
     }
 }

@@ -156,13 +156,28 @@ def create_expiring_codec(body: str, marker_offset: int) -> Codec:
     )
 
 
+def create_framed_codec(body_codec: Codec) -> Codec:
+    frame_codec = create_bytes_codec(is_text=False)
+
+    def decode(data: bytes, offset: int) -> tuple[Any, int]:
+        body, end = frame_codec.decode(data, offset)
+        value, body_end = body_codec.decode(body, 0)
+        if body_end != len(body):
+            raise ValueError(f"a variant ends at offset {body_end} of its {len(body)} bytes")
+        return value, end
+
+    return Codec(lambda value: frame_codec.encode(body_codec.encode(value)), decode)
+
+
 def create_enum_codec(body: str) -> Codec:
     by_index: dict[int, tuple[str, Codec]] = {}
-    for index, name, inner, fields in re.findall(r"(\d+) (\w+)(?:\((.*?)\)| \{(.*?)\})?", body):
+    pattern = r"(\d+) (framed )?(\w+)(?:\((.*?)\)| \{(.*?)\})?"
+    for index, is_framed, name, inner, fields in re.findall(pattern, body):
         if inner or fields:
-            by_index[int(index)] = name, get_codec(inner) if inner else create_struct_codec(fields)
+            codec = get_codec(inner) if inner else create_struct_codec(fields)
         else:
-            by_index[int(index)] = name, Codec(lambda _: b"", lambda _, at: (None, at))
+            codec = Codec(lambda _: b"", lambda _, at: (None, at))
+        by_index[int(index)] = name, create_framed_codec(codec) if is_framed else codec
     by_name = {name: (bytes([index]), codec) for index, (name, codec) in by_index.items()}
 
     def encode(variant: Variant) -> bytes:

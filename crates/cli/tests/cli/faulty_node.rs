@@ -294,7 +294,7 @@ fn start_with_low_disk_space(roles: &[NodeRole]) -> TestCluster {
 #[test]
 fn cancels_with_low_disk_space_behind_an_order_that_a_paused_matcher_holds() {
     let test = start_with_low_disk_space(&[NodeRole::Matcher, NodeRole::Validator]);
-    check_cancel_behind_open_copy(&test, &[UNLOCK], |error| error == RequestError::Overloaded);
+    check_cancel_behind_open_copy(&test, &[UNLOCK], |error| error == RequestError::DiskSpaceLow);
 }
 
 #[test]
@@ -322,14 +322,14 @@ fn only_valid_requests_count_toward_the_limit_on_open_copies() {
                 }
             };
             let sign_unlocks = |action_count| trader.sign_actions(vec![UNLOCK; action_count]);
-            let overloaded = Some(RequestError::Overloaded);
-            // The limit itself also causes `Overloaded`, for a few seconds.
+            let disk_refusal = Some(RequestError::DiskSpaceLow);
+            // The limit itself also causes `DiskSpaceLow`, for a few seconds.
             let find_lasting_refusal = async |action_count, is_forged| loop {
-                while find_refusal(sign_unlocks(1), false).await != overloaded {}
+                while find_refusal(sign_unlocks(1), false).await != disk_refusal {}
                 let mut signed = sign_unlocks(action_count);
                 signed.request.request_id ^= u64::from(is_forged);
                 match find_refusal(signed, true).await {
-                    Some(RequestError::Overloaded) => {}
+                    Some(RequestError::DiskSpaceLow) => {}
                     refusal => break refusal,
                 }
             };
@@ -337,7 +337,7 @@ fn only_valid_requests_count_toward_the_limit_on_open_copies() {
             assert_eq!(find_lasting_refusal(16_000, true).await, Some(error));
             assert_eq!(find_lasting_refusal(256, true).await, Some(RequestError::InvalidSignature));
             assert_eq!(find_lasting_refusal(1, false).await, None);
-            while find_refusal(sign_unlocks(256), true).await != overloaded {}
+            while find_refusal(sign_unlocks(256), true).await != disk_refusal {}
             Ok(())
         };
         block_on(async { tokio::time::timeout(TIMEOUT, check_limit).await? }).unwrap();

@@ -6,7 +6,7 @@
 
 use bexley_types::{AccountId, LedgerTime, MarketId, Timestamp};
 
-use super::{MatchingEngine, sessions::SessionKey};
+use super::{MatchingEngine, risk::PreTradeRisk, sessions::SessionKey};
 use crate::CloseReason;
 
 /// One to two milliseconds of work. It is a consensus rule: every node must use the same value.
@@ -103,6 +103,15 @@ impl MatchingEngine {
             self.clear_due_timers(account);
         }
         count
+    }
+
+    /// Starts a generation. A forced closure has discarded the scheduled cancels, so each account
+    /// that has asked the ledger for one gets it again. The ledger bounds their number.
+    pub(super) fn schedule_closure_cancels(&mut self) {
+        let PreTradeRisk { ledger, timers, template, .. } = &mut self.risk;
+        for (account, timeout_us) in ledger.iter_closure_cancels() {
+            timers.set_trigger(account, Some(template.log_time.add_us(timeout_us)));
+        }
     }
 
     /// Precedes the account's request, which could otherwise revive its due orders.

@@ -159,6 +159,7 @@ impl MatchingEngine {
         self.risk.sessions.free_expired_state(final_time);
 
         let header = block.get_header();
+        let is_first_block = self.log_height == self.log_height.round_down_to_anchor();
         self.log_height = header.height;
         let template = &mut self.risk.template;
         template.epoch = header.epoch;
@@ -166,6 +167,9 @@ impl MatchingEngine {
         let log_time = header.timestamp.max(final_time);
         self.close_overdue_batch(log_time);
         self.risk.template.log_time = log_time;
+        if is_first_block {
+            self.schedule_closure_cancels();
+        }
         self.risk.advance_reference_prices(&self.books, final_time);
         if let Some(feed) = &mut self.post_trade.feed {
             feed.start_block(self.risk.template.book_generation, header.height);

@@ -86,9 +86,8 @@ impl MatchingEngine {
             Admission::New { is_backlogged: true, .. } if !has_cancel(request) => {
                 Err(RequestError::SettlementBacklog)
             }
-            // This is the only retryable error that does not slow a client's other accounts.
             Admission::New { .. } if is_expiry_undecided(request, log_time, now) => {
-                Err(RequestError::PredecessorMissing)
+                Err(RequestError::ExpiryUndecided)
             }
             _ => Ok(()),
         }

@@ -1,7 +1,7 @@
 //! What sessions do to resting orders: a late cancel spares some, and a switch closes some.
 
 use bexley_types::{
-    AccountId, MarketId, OwnerOperation, SettlementBlock, Transaction,
+    AccountId, MarketId, OwnerOperation, SettlementBlock,
     client_protocol::{SessionOrderView, SessionSwitchView, SessionsView},
 };
 
@@ -87,14 +87,15 @@ impl MatchingEngine {
             return;
         }
         for executed in settlement.block.get_transactions() {
-            let Transaction::Owner { command, .. } = &executed.transaction else { continue };
-            if let OwnerOperation::AddTradingKey(key) = &command.operation
+            let transaction = &executed.transaction;
+            let Some((account, operation)) = transaction.get_owner_operation() else { continue };
+            if let OwnerOperation::AddTradingKey(key) = operation
                 && executed.outcome.is_ok()
             {
-                let key = (command.account, key.public_key);
-                suspensions.record_addition(key, command.nonce, log_time);
+                let nonce = transaction.get_sender_sequence().expect("a key change has a nonce");
+                suspensions.record_addition((account, key.public_key), nonce, log_time);
             }
-            suspensions.remove_revoked_keys(ledger, command.account);
+            suspensions.remove_revoked_keys(ledger, account);
         }
     }
 

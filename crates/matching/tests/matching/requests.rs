@@ -284,7 +284,7 @@ fn ingress_defers_a_request_whose_expiry_the_next_block_could_find_too_far() {
         verdict
     };
     assert_eq!(check_admission(&exchange, 0), Err(RequestError::ExpiryTooFar { log_time }));
-    assert_eq!(check_admission(&exchange, 1), Err(RequestError::PredecessorMissing));
+    assert_eq!(check_admission(&exchange, 1), Err(RequestError::ExpiryUndecided));
     // After a long stall, an ordinary lifetime does not wait for the first block.
     assert_eq!(check_admission(&exchange, 51), Ok(()));
     exchange.execute_block(SECOND_US, Vec::new());

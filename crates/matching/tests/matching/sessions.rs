@@ -214,6 +214,29 @@ fn an_order_that_requires_a_switch_does_not_rest_after_a_forced_closure() {
 }
 
 #[test]
+fn the_ledger_restores_a_scheduled_cancel_after_a_forced_closure() {
+    let mut exchange = Exchange::new();
+    let timeout_us = Some(5 * SECOND_US);
+    exchange.commit_command(ALICE, OwnerOperation::SetCancelAfterClosure { timeout_us });
+    assert_eq!(exchange.engine.get_next_due_time(), None);
+    exchange.start_second_generation();
+    // The new matchers start late.
+    exchange.execute_block(20 * SECOND_US, Vec::new());
+    exchange.settle_batches(usize::MAX);
+    exchange.restart_engine();
+    [ALICE, BOB]
+        .into_iter()
+        .for_each(|account| _ = exchange.enter_order(account, create_bid(1, 1, 1)));
+    for (elapsed_us, expected) in
+        [(4 * SECOND_US, OrderStatus::Resting), (SECOND_US, OrderStatus::Cancelled)]
+    {
+        exchange.execute_block(elapsed_us, Vec::new());
+        let statuses = [ALICE, BOB].map(|account| exchange.get_order_status(account, 1).unwrap());
+        assert_eq!(statuses, [expected, OrderStatus::Resting]);
+    }
+}
+
+#[test]
 fn a_copy_that_is_signed_during_the_retention_never_executes() {
     for (rules_version, executes_twice) in [(RulesVersion::V3, true), (RulesVersion::V4, false)] {
         let mut exchange = Exchange::with_config(|config| config.rules_version = rules_version);
@@ -315,6 +338,24 @@ fn a_suspension_lasts_from_its_ack_until_the_key_is_added_again_or_revoked() {
     test.suspend_key(2).unwrap();
     assert!(!test.can_trade() && test.count_suspensions() == 0);
     assert_reverts_change_nothing(initial_engine, &test.exchange, 4);
+}
+
+#[test]
+fn a_keyed_transaction_also_ends_a_suspension() {
+    let mut test = KeyTest::new();
+    test.add_key();
+    let revocation = OwnerOperation::RevokeTradingKey { public_key: test.public_key };
+    for (nonce, operation) in [(1, test.create_addition()), (2, revocation)] {
+        test.suspend_key(nonce).unwrap();
+        assert_eq!(test.count_suspensions(), 1);
+        let chain = &test.exchange.chain;
+        let command =
+            chain.create_keyed_command(nonce, KeyedOperation::Owner { account: ALICE, operation });
+        let transaction =
+            chain.genesis.sign_keyed_command(KeyedCommand { sequence: Some(nonce), ..command });
+        test.exchange.commit_transaction(transaction).unwrap();
+        assert_eq!(test.count_suspensions(), 0);
+    }
 }
 
 #[test]

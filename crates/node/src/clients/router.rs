@@ -125,8 +125,12 @@ impl QueryRouter {
                 inputs.push((Input::from_call(caller, query), cost));
             } else {
                 context.metrics.queries_overloaded.inc();
-                let refusal =
-                    refuse_query(context, &query, RequestError::Overloaded, CallError::Overloaded);
+                let error = if lacks_disk_space {
+                    RequestError::DiskSpaceLow
+                } else {
+                    RequestError::Overloaded
+                };
+                let refusal = refuse_query(context, &query, error, CallError::Overloaded);
                 // An honest client's orders overflow too, and its cancels must not wait for that.
                 let wasted_cost = query.get_request().is_none().then_some(cost);
                 refusals.push((destination, refusal, wasted_cost));

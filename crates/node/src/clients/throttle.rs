@@ -210,7 +210,6 @@ pub(super) fn find_wasted_cost(
         Request(Err(RequestError::AllowanceExceeded { .. })) => true,
         Request(Err(error)) => !error.is_retryable(),
         Transaction { height: None, .. } => true,
-        // A request gets this error while the matcher's ledger is stale.
         Error(CallError::Overloaded) => !is_request,
         _ => false,
     };

@@ -216,6 +216,8 @@ async fn admits_only_cancels_while_disk_space_is_low() {
     let mut node = files.start().await;
     let mut client = node.connect().await;
     client.send_call(1, Call::Query(create_request(1, false))).await;
-    assert_eq!(client.receive_response(1).await, OVERLOADED);
+    let refusal = client.receive_response(1).await;
+    assert_eq!(refusal, Response::Request(Err(RequestError::DiskSpaceLow)));
+    assert_eq!(refusal.to_wire_version_2(), Some(OVERLOADED));
     admit_request(&mut node, &mut client, 2, true).await;
 }

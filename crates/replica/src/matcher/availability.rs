@@ -49,7 +49,7 @@ impl Availability {
         has_open_copy: bool,
     ) -> Result<(), RequestError> {
         let is_refused = self.has_disk_pressure(now) && !has_open_copy && !request.is_cancel_only();
-        self.refusal.or(is_refused.then_some(RequestError::Overloaded)).map_or(Ok(()), Err)
+        self.refusal.or(is_refused.then_some(RequestError::DiskSpaceLow)).map_or(Ok(()), Err)
     }
 
     pub fn add_disk_report(

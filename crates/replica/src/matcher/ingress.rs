@@ -4,7 +4,7 @@
 //! synced, and leaves in the same write. Those votes start the next proposal, so an earlier batch
 //! would be logged no sooner. See `journal/order-path-latency.md`.
 
-use std::{collections::VecDeque, fmt::Display, sync::Arc};
+use std::{collections::VecDeque, sync::Arc};
 
 use bexley_ledger::AllowanceMultipliers;
 use bexley_matching::{PayloadResults, PayloadUsage};
@@ -47,9 +47,6 @@ const MAX_BATCH_REQUEST_COUNT: usize = 256;
 const MAX_CHECK_COUNT: usize = 4;
 /// The longest wait for a vote to travel with, in block intervals.
 const MAX_BATCH_DELAY_INTERVALS: u64 = 6;
-/// A client retries after this error until the request expires. `RequestError::Overloaded` would make it
-/// shrink its window and drop the orders that have waited, although a stale ledger is no sign of load.
-pub(super) const STALE_LEDGER_REFUSAL: Response = Response::Error(CallError::Overloaded);
 
 struct PendingBatch {
     batch: RequestBatch,
@@ -87,12 +84,8 @@ pub(super) struct Ingress {
 }
 
 pub(super) fn refuse_request(context: &mut Context<'_>, caller: Caller, error: RequestError) {
-    send_refusal(context, caller, Response::Request(Err(error)));
-}
-
-pub(super) fn send_refusal(context: &mut Context<'_>, caller: Caller, refusal: Response) {
     context.increment_counter("requests_refused_total", 1);
-    context.send_response(caller, refusal);
+    context.send_response(caller, Response::Request(Err(error)));
 }
 
 impl Ingress {
@@ -293,7 +286,7 @@ impl Ingress {
         let is_limited =
             waiting.has_open_copy && self.open_copies.is_enabled(now) && !request.is_cancel_only();
         if is_limited && !self.open_copies.has_allowance(now, request.account) {
-            return Err(RequestError::Overloaded);
+            return Err(RequestError::DiskSpaceLow);
         }
         self.batched.add_request(now, request, &waiting.predecessor_ids)?;
         if is_limited {
@@ -433,34 +426,25 @@ impl Ingress {
     pub fn abandon_held_orders(&mut self, context: &mut Context<'_>) {
         let held = self.pending.iter().find(|pending| has_orders(&pending.batch));
         if held.is_some_and(|held| context.is_due(held.created_at.add_us(MAX_HOLD_US))) {
-            self.abandon_requests(context, STALE_LEDGER_REFUSAL, "the matchers' ledger is stale");
+            self.refuse_all(context, RequestError::LedgerStale);
         }
     }
 
-    pub fn refuse_all(&mut self, context: &mut Context<'_>, error: RequestError) {
-        self.abandon_requests(context, Response::Request(Err(error)), error);
-    }
-
     /// Answers every request that has no result yet. One that is in a batch may still execute, so it
-    /// gets `Unavailable` with `cause`, and not `refusal`.
-    fn abandon_requests(
-        &mut self,
-        context: &mut Context<'_>,
-        refusal: Response,
-        cause: impl Display,
-    ) {
+    /// gets `Unavailable` instead of `error`.
+    pub fn refuse_all(&mut self, context: &mut Context<'_>, error: RequestError) {
         self.send_answers(context);
         let deferred = self.deferred.take_requests();
         for waiting in self.admission.take_requests().chain(deferred).chain(self.arrivals.drain(..))
         {
-            send_refusal(context, waiting.caller, refusal.clone());
+            refuse_request(context, waiting.caller, error);
         }
         self.unsent_count = 0;
         // A later batch does not wait for these.
         self.batched = BatchedRequests::default();
         for pending in std::mem::take(&mut self.pending) {
             self.finish_work(context, pending.work);
-            let reason = format!("the request may still execute, but: {cause}");
+            let reason = format!("the request may still execute, but: {error}");
             let response = Response::Error(CallError::Unavailable { reason });
             for caller in pending.callers {
                 context.send_response(caller, response.clone());

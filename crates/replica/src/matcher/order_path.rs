@@ -7,12 +7,8 @@ use bexley_types::{
 };
 
 use super::{
-    Matcher,
-    application::OrderLogEvent,
-    certifier::CertificateFormed,
-    chains::Chains,
-    ingress::{STALE_LEDGER_REFUSAL, refuse_request, send_refusal},
-    request_pool::CheckState,
+    Matcher, application::OrderLogEvent, certifier::CertificateFormed, chains::Chains,
+    ingress::refuse_request, request_pool::CheckState,
 };
 use crate::{
     Caller, MatcherMessage, PeerMessage, chain::Application, context::Context, role::create_status,
@@ -39,7 +35,7 @@ impl Matcher {
         if let Err(error) = self.availability.check_request(now, &signed.request, has_open_copy) {
             refuse_request(context, caller, error);
         } else if self.availability.is_ledger_stale() && !signed.request.is_cancel_only() {
-            send_refusal(context, caller, STALE_LEDGER_REFUSAL);
+            refuse_request(context, caller, RequestError::LedgerStale);
         } else if let Err(error) = self.ingress.add_request(now, caller, signed, predecessor_ids) {
             refuse_request(context, caller, error);
         }

@@ -5,7 +5,7 @@ use bexley_types::{
     AccountId, Action, ActionError, Amount, AssetId, BlockHeight, ClientOrderId, Deposit, KeyLimit,
     LedgerTime, MarketId, NewOrder, OwnerCommand, OwnerOperation, Request, RequestError,
     SelfTradeMode, Side, SignedRequest, TimeInForce, TradingKey, Transaction,
-    client_protocol::{AccountSelector, CallError, Query, Response},
+    client_protocol::{AccountSelector, Query, Response},
 };
 
 use super::{FIRST_TRADER_ACCOUNT, probe::Probe};
@@ -130,7 +130,7 @@ impl Simulation {
             (Query::SubmitRequest(_), Response::Request(Err(RequestError::Overloaded))) => {
                 self.coverage.record_path("client.overload_refusal");
             }
-            (Query::SubmitRequest(_), Response::Error(CallError::Overloaded)) => {
+            (Query::SubmitRequest(_), Response::Request(Err(RequestError::LedgerStale))) => {
                 self.coverage.record_path("client.stale_ledger_refusal");
             }
             (_, Response::BalanceProof(_)) => self.coverage.record_path("client.balance_proof"),
