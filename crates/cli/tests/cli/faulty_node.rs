@@ -195,7 +195,20 @@ fn reads_old_fills_from_a_single_archive() {
 
 #[test]
 fn cancels_in_a_settlement_stall_behind_an_order_that_a_paused_matcher_holds() {
-    let test = TestCluster::start("--receipt-ttl-ms 5000");
+    check_cancel_in_settlement_stall(3, |error| error == ActionError::SettlementBacklog);
+}
+
+#[test]
+fn a_sessions_cancel_in_a_settlement_stall_ends_an_order_that_a_paused_matcher_holds() {
+    // Either request can reach the log first.
+    check_cancel_in_settlement_stall(4, |error| {
+        matches!(error, ActionError::Superseded { .. } | ActionError::SettlementBacklog)
+    });
+}
+
+fn check_cancel_in_settlement_stall(rules_version: u16, is_expected: fn(ActionError) -> bool) {
+    let test =
+        TestCluster::start(&format!("--receipt-ttl-ms 5000 --rules-version {rules_version}"));
     let account = AccountId(0);
     let seed = derive_test_seed(test.cluster.manifest.account_seed, account);
     for index in 0..4 {
@@ -222,7 +235,11 @@ fn cancels_in_a_settlement_stall_behind_an_order_that_a_paused_matcher_holds() {
         NodeProcess::find(&directory).unwrap().send_signal(Signal::STOP)?;
         let order = place_order(58);
         create_trader(30).cancel_all_orders(None).await?;
-        assert_eq!(order.await, Err(ActionError::SettlementBacklog.into()));
+        let outcome = order.await;
+        assert!(
+            matches!(outcome, Err(bexley_client::ClientError::Action(error)) if is_expected(error)),
+            "{outcome:?}"
+        );
         Ok(())
     };
     block_on(async { tokio::time::timeout(TIMEOUT, check_cancel).await? }).unwrap();

@@ -83,7 +83,11 @@ impl MatchingEngine {
     pub fn check_request(&self, request: &Request, now: Timestamp) -> Result<(), RequestError> {
         let log_time = self.risk.get_log_time();
         match self.admit_request(request, now.max(log_time))? {
-            Admission::New { is_backlogged: true, .. } if !has_cancel(request) => {
+            // Only the log can end a superseded request for a client that has an unanswered attempt.
+            Admission::New { is_backlogged: true, .. }
+                if !has_cancel(request)
+                    && !self.risk.sessions.is_request_superseded(request, log_time) =>
+            {
                 Err(RequestError::SettlementBacklog)
             }
             Admission::New { .. } if is_expiry_undecided(request, log_time, now) => {

@@ -88,6 +88,19 @@ fn a_cancel_supersedes_an_order_until_that_expires_and_is_then_forgotten() {
 }
 
 #[test]
+fn a_settlement_backlog_admits_an_order_once_it_is_superseded() {
+    let mut exchange = Exchange::new();
+    exchange.execute_block(RECEIPT_TTL_US, Vec::new());
+    let now = exchange.get_log_time();
+    let order =
+        exchange.sign_in_session(create_header(1, now.0), &[create_bid(1, 1, 1).to_action()]);
+    assert_eq!(exchange.engine.check_request(&order, now), Err(RequestError::SettlementBacklog));
+    exchange.submit_in_session(create_header(1, now.0 + 1), [CANCEL_ALL]);
+    assert_eq!(exchange.engine.check_request(&order, now), Ok(()));
+    assert_eq!(exchange.submit_request(&order).unwrap().results, [SUPERSEDED]);
+}
+
+#[test]
 fn many_unrelated_cancels_supersede_no_order() {
     let mut exchange = Exchange::new();
     let now = exchange.get_log_time().0;

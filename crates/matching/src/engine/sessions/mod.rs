@@ -110,10 +110,6 @@ impl Sessions {
     ) -> Result<(), ActionError> {
         let RequestSession { key, header: SessionHeader { sequence, .. }, floor, .. } = *session;
         let is_superseded = match *action {
-            Action::Place(_) | Action::Amend { .. } | Action::AmendTotal { .. } => {
-                sequence < floor || self.is_order_covered(session, action, log_time)
-            }
-            Action::Unlock { .. } => sequence < floor,
             Action::Cancel { client_order_id, market } => {
                 self.add_tombstone(session, CancelTarget::Order(client_order_id, market), log_time);
                 false
@@ -139,9 +135,39 @@ impl Sessions {
                 });
                 sequence < marks.schedule_sequences[index]
             }
-            Action::Session(_) | Action::SuspendKey { .. } => false,
+            _ => self.is_superseded(session, action, log_time),
         };
         if is_superseded { Err(ActionError::Superseded { floor }) } else { Ok(()) }
+    }
+
+    /// Returns whether the request holds only orders that are already superseded. It changes nothing.
+    pub fn is_request_superseded(&self, request: &Request, log_time: Timestamp) -> bool {
+        request.get_session().is_some_and(|&header| {
+            let key = (request.account, header.session_id);
+            let floor = self.marks.get_marks(key, log_time).floor;
+            let session = RequestSession { key, header, floor, is_late: true };
+            request
+                .get_actions()
+                .iter()
+                .all(|action| self.is_superseded(&session, action, log_time))
+        })
+    }
+
+    /// Returns `false` for a cancel or a schedule.
+    fn is_superseded(
+        &self,
+        session: &RequestSession,
+        action: &Action,
+        log_time: Timestamp,
+    ) -> bool {
+        let is_below_floor = session.header.sequence < session.floor;
+        match action {
+            Action::Place(_) | Action::Amend { .. } | Action::AmendTotal { .. } => {
+                is_below_floor || self.is_order_covered(session, action, log_time)
+            }
+            Action::Unlock { .. } => is_below_floor,
+            _ => false,
+        }
     }
 
     fn is_order_covered(
