@@ -10,3 +10,5 @@
   proposal that a joiner wrote. With `--nonce`, the check knows only the members of the anchor.
 - **Cost:** The proposer needs this release to read such a record.
 - **Test:** `a_record_replaces_a_validator_only_with_its_node_signature`.
+- **Rules version 4 adds no check.** To bind anybody, it would have to refuse the released `ScheduleValidators` for a replacement, and signed formats must keep
+  executing. An optional signed form would stop nobody. The threshold that could sign such a record can also remove the validator outright.

@@ -53,8 +53,8 @@ These are open. A fix is possible, none was built, and only the row that names o
 | Limit | What it would take |
 |---|---|
 | A stolen trading key can trade funds away within the price band. | A budget for each key, or an outside price. |
-| The ledger does not compare a refund with its withdrawal. | It would store every open withdrawal, without bound, or verify a proof in each refund. The issuer can mint anyway; the feed and the audit report a mismatch. |
-| An issuer's resolved withdrawals form at most 1,024 runs. | The same unbounded state. |
+| The ledger does not compare a refund with its withdrawal. | It would store every open withdrawal, without bound, or verify a proof in each refund. The issuer can mint anyway; the feed and the audit report a mismatch. [Fixed in rules version 4](open-withdrawals.md). |
+| An issuer's resolved withdrawals form at most 1,024 runs. | The same unbounded state. [Fixed in rules version 4](open-withdrawals.md). |
 | Mass cancels can use up a block's removals, and closed orders stay in the depth for some blocks. | Unbounded work in one block. |
 | A Byzantine matcher can reorder one account's requests. | Each request would sign its predecessor, which changes a signed format. |
 | Under rules version 1, equal concurrent payments of two clients [merge](equal-payments-merge-under-rules-1.md). | Randomized signatures, which the libraries in use lack. The released format has no other free field, and with equal bytes no client can know that it is the second. |

@@ -24,3 +24,5 @@ a deliberate second payment.
   verified blocks until its receipt appears, or until the ledger clock passes the last time at which it could settle.
 - Signatures are deterministic, so two deliberate identical payments that read one nonce are one transaction, and both
   commands would report success. The first command claims the digest; the other waits for it and signs again.
+
+Rules version 4 has the key in the ledger after all, [bounded by a signed retention](ledger-idempotency-keys.md).
