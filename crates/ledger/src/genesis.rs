@@ -144,7 +144,7 @@ impl GenesisLedgerBuilder {
                 globals.encryption_keys.set(AssetId(index), Some(record.asset.issuer_key));
             }
         }
-        encode_chunks(None, globals, self.account_chunks.into_iter())
+        encode_chunks(None, globals, Default::default(), self.account_chunks.into_iter())
     }
 }
 

@@ -1,6 +1,6 @@
 //! The ledger's state and its queries.
 //!
-//! `globals` and `accounts` hold the newest state. The finalized state is that state with every
+//! `globals`, `accounts` and `idempotency_keys` hold the newest state. The finalized state is that state with every
 //! undo frame applied, newest first. `accounts` also holds the writes of the pre-executed batches.
 
 use std::{collections::VecDeque, sync::Arc};
@@ -26,7 +26,7 @@ use crate::{
     epochs::EpochRegistry,
     execution::PreexecutedBatches,
     extended_state::ExtendedState,
-    idempotency::IdempotencyKeys,
+    idempotency::{IdempotencyKeys, KeyUndoLog},
     listings::Listings,
     open_withdrawals::OpenWithdrawals,
     tracked_map::TrackedMap,
@@ -39,6 +39,7 @@ pub struct Ledger {
     pub(crate) chain: Arc<ChainContext>,
     pub(crate) globals: Globals,
     pub(crate) accounts: AccountStore,
+    pub(crate) idempotency_keys: IdempotencyKeys,
     /// One per speculative block, oldest first.
     pub(crate) undo_frames: VecDeque<UndoFrame>,
     pub(crate) preexecuted: PreexecutedBatches,
@@ -52,7 +53,7 @@ pub(crate) struct ChainContext {
     pub crypto: SharedCrypto,
 }
 
-/// All state outside the accounts. Each block copies it; the large parts are shared.
+/// All state outside the accounts and the idempotency keys. Each block copies it; the large parts are shared.
 #[derive(Clone, Default)]
 pub(crate) struct Globals {
     pub height: BlockHeight,
@@ -68,7 +69,6 @@ pub(crate) struct Globals {
     // The frozen formats lack the fields below, so only a rule of version 4 or later may set them.
     /// `None` is the default lease.
     pub ledger_lease_us: Option<u64>,
-    pub idempotency_keys: IdempotencyKeys,
     pub open_withdrawals: OpenWithdrawals,
     /// Each asset's last `payout_sequence` from before `open_withdrawals`.
     pub last_unrecorded_payouts: TrackedMap<AssetId, u64>,
@@ -158,14 +158,12 @@ impl Globals {
             epoch_registry: _,
             extended: _,
             ledger_lease_us,
-            idempotency_keys,
             open_withdrawals,
             last_unrecorded_payouts,
             encryption_keys,
             closure_cancels,
         } = self;
         bytes.extend(encode_value(ledger_lease_us));
-        idempotency_keys.flush_writes(bytes);
         open_withdrawals.flush_writes(bytes);
         last_unrecorded_payouts.flush_writes(bytes);
         encryption_keys.flush_writes(bytes);
@@ -187,7 +185,6 @@ impl Globals {
             epoch_registry,
             extended,
             ledger_lease_us: _,
-            idempotency_keys,
             open_withdrawals,
             last_unrecorded_payouts,
             encryption_keys,
@@ -197,7 +194,6 @@ impl Globals {
             !listings.get_asset(*asset).is_ok_and(|listed| listed.asset.issuer_key == *key)
         };
         [
-            ("idempotency_keys", idempotency_keys.get_count() != 0),
             ("open_withdrawals", open_withdrawals.get_count() != 0),
             ("last_unrecorded_payouts", !last_unrecorded_payouts.get_entries().is_empty()),
             (
@@ -237,6 +233,7 @@ impl Globals {
 pub(crate) struct UndoFrame {
     pub parent_globals: Globals,
     pub undo_log: Vec<Write>,
+    pub key_undo_log: KeyUndoLog,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -285,16 +282,10 @@ impl Ledger {
         &self,
         sender: Sender,
         idempotency_key: IdempotencyKey,
-    ) -> Option<&IdempotencyRecord> {
-        let keys = &self.get_finalized_globals().idempotency_keys;
-        Some(&keys.get_record(&(sender, idempotency_key))?.record)
-    }
-
-    /// Yields each retained key with the ledger time after which it may be removed.
-    pub fn iter_idempotency_deadlines(
-        &self,
-    ) -> impl Iterator<Item = ((Sender, IdempotencyKey), LedgerTime)> {
-        self.get_finalized_globals().idempotency_keys.iter_deadlines()
+    ) -> Option<IdempotencyRecord> {
+        let (id, clock) = ((sender, idempotency_key), self.get_finalized_globals().clock);
+        let undo_logs = self.undo_frames.iter().map(|frame| &frame.key_undo_log);
+        Some(self.idempotency_keys.find_earlier_record(id, clock, undo_logs)?.to_record())
     }
 
     pub fn get_finalized_timestamp(&self) -> Timestamp {
@@ -384,6 +375,13 @@ impl Ledger {
     /// Yields each account that has a `SetCancelAfterClosure`, ascending, with its `timeout_us`.
     pub fn iter_closure_cancels(&self) -> impl Iterator<Item = (AccountId, u64)> {
         self.globals.closure_cancels.get_entries().iter().map(|(account, us)| (*account, *us))
+    }
+
+    /// Yields each stored key with the ledger time of its expiry. A key's last item is its current one.
+    pub fn iter_idempotency_deadlines(
+        &self,
+    ) -> impl Iterator<Item = ((Sender, IdempotencyKey), LedgerTime)> {
+        self.idempotency_keys.iter_deadlines()
     }
 
     pub fn get_cancel_after_closure_us(&self, account: AccountId) -> Option<u64> {

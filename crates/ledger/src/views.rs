@@ -23,6 +23,7 @@ const MAX_RECENT_CHANGE_COUNT: usize = 4_096;
 pub struct LedgerHead {
     chain: Arc<ChainContext>,
     globals: Globals,
+    idempotency_key_count: u64,
 }
 
 impl LedgerHead {
@@ -60,8 +61,9 @@ impl LedgerHead {
         self.globals.replay_record.get_position()
     }
 
-    pub fn get_idempotency_key_count(&self) -> usize {
-        self.globals.idempotency_keys.get_count()
+    /// It includes speculative blocks.
+    pub fn get_idempotency_key_count(&self) -> u64 {
+        self.idempotency_key_count
     }
 
     /// Counts only those since rules version 4.
@@ -148,11 +150,16 @@ impl KeyDirectory {
 impl Ledger {
     /// Returns the head after the newest block, which may be speculative.
     pub fn create_head(&self) -> LedgerHead {
-        LedgerHead { chain: self.chain.clone(), globals: self.globals.clone() }
+        self.create_head_with(&self.globals)
     }
 
     pub fn create_finalized_head(&self) -> LedgerHead {
-        LedgerHead { chain: self.chain.clone(), globals: self.get_finalized_globals().clone() }
+        self.create_head_with(self.get_finalized_globals())
+    }
+
+    fn create_head_with(&self, globals: &Globals) -> LedgerHead {
+        let idempotency_key_count = self.idempotency_keys.get_count();
+        LedgerHead { chain: self.chain.clone(), globals: globals.clone(), idempotency_key_count }
     }
 
     pub fn create_key_directory(&self) -> KeyDirectory {

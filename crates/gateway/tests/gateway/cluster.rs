@@ -220,11 +220,7 @@ impl ClusterState {
                 Response::IdempotencyRecord {
                     height: self.chain.header.height,
                     timestamp: self.chain.header.timestamp,
-                    record: self
-                        .chain
-                        .ledger
-                        .get_idempotency_record(sender, idempotency_key)
-                        .cloned(),
+                    record: self.chain.ledger.get_idempotency_record(sender, idempotency_key),
                 }
             }
             Query::GetAccount { selector, .. } => Response::Account {

@@ -24,29 +24,30 @@ impl Ledger {
     ) -> Result<(), TransactionError> {
         let (globals, sender) = (&self.globals, command.get_sender());
         let authorization = self.authorize_sender(transaction);
-        let retention_us = match globals.idempotency_keys.get_record(&get_record_id(command)) {
-            Some(retained) => {
-                let lifetime_us = command.expires_at.get_us_since(globals.timestamp);
-                let outlives_record = command.expires_at >= globals.timestamp
-                    && globals.clock.add_us(lifetime_us) > retained.deadline;
-                if !outlives_record || authorization.is_err() {
-                    return Err(retained.record.create_repetition_error(command));
+        let retention_us =
+            match self.idempotency_keys.find_record(get_record_id(command), globals.clock) {
+                Some(retained) => {
+                    let lifetime_us = command.expires_at.get_us_since(globals.timestamp);
+                    let outlives_record = command.expires_at >= globals.timestamp
+                        && globals.clock.add_us(lifetime_us) > retained.deadline;
+                    if !outlives_record || authorization.is_err() {
+                        return Err(retained.to_record().create_repetition_error(command));
+                    }
+                    command.check_validity(globals.timestamp)?;
+                    CALLER_KEY_RETENTION_US
                 }
-                command.check_validity(globals.timestamp)?;
-                CALLER_KEY_RETENTION_US
-            }
-            None => {
-                authorization?;
-                command.check_validity(globals.timestamp)?;
-                self.check_sender_sequence(sender, command.sequence)?;
-                command.retain_until.get_us_since(globals.timestamp)
-            }
-        };
+                None => {
+                    authorization?;
+                    command.check_validity(globals.timestamp)?;
+                    self.check_sender_sequence(sender, command.sequence)?;
+                    command.retain_until.get_us_since(globals.timestamp)
+                }
+            };
         let multiplier = match sender {
             Sender::Account(account) => globals.get_multiplier(account),
             Sender::Issuer(_) => ISSUER_KEY_MULTIPLIER,
         };
-        Ok(globals.idempotency_keys.check_capacity(sender, multiplier, retention_us)?)
+        Ok(self.idempotency_keys.check_capacity(sender, multiplier, retention_us)?)
     }
 }
 
@@ -58,22 +59,24 @@ impl Executor<'_> {
         command: &KeyedCommand,
     ) -> TransactionOutcome {
         let id = get_record_id(command);
-        let (record, retention_us, outcome) = match self.globals.idempotency_keys.get_record(&id) {
-            Some(retained) => {
-                let error = retained.record.create_repetition_error(command);
-                (retained.record.clone(), CALLER_KEY_RETENTION_US, Err(error))
-            }
-            None => {
-                let outcome = self.compute_outcome(transaction);
-                let record = IdempotencyRecord {
-                    intent_digest: command.compute_intent_digest(),
-                    height: self.globals.height,
-                    outcome: outcome.clone(),
-                };
-                (record, command.retain_until.get_us_since(self.globals.timestamp), outcome)
-            }
-        };
-        self.globals.idempotency_keys.retain_record(id, record, self.globals.clock, retention_us);
+        let (record, retention_us, outcome) =
+            match self.idempotency_keys.find_record(id, self.globals.clock) {
+                Some(retained) => {
+                    let record = retained.to_record();
+                    let error = record.create_repetition_error(command);
+                    (record, CALLER_KEY_RETENTION_US, Err(error))
+                }
+                None => {
+                    let outcome = self.compute_outcome(transaction);
+                    let record = IdempotencyRecord {
+                        intent_digest: command.compute_intent_digest(),
+                        height: self.globals.height,
+                        outcome: outcome.clone(),
+                    };
+                    (record, command.retain_until.get_us_since(self.globals.timestamp), outcome)
+                }
+            };
+        self.idempotency_keys.retain_record(id, record, self.globals.clock, retention_us);
         outcome
     }
 }

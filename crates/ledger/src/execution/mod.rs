@@ -70,6 +70,7 @@ impl Ledger {
         self.truncate_preexecuted_batches(0);
         let frame = self.undo_frames.pop_back().expect("there is a speculative block");
         self.globals = frame.parent_globals;
+        self.idempotency_keys.revert_block(frame.key_undo_log);
         for write in frame.undo_log.into_iter().rev() {
             self.accounts.apply_write(write);
         }
@@ -145,7 +146,12 @@ impl Ledger {
         let mut log = self.spare_buffers.take_log();
         let result = self.run_block(input, verifier, &parent_globals, &mut log);
         self.spare_buffers.recycle_encoded_writes(log.encoded_writes);
-        self.undo_frames.push_back(UndoFrame { parent_globals, undo_log: log.undo_log });
+        let key_undo_log = self.idempotency_keys.take_undo_log();
+        self.undo_frames.push_back(UndoFrame {
+            parent_globals,
+            undo_log: log.undo_log,
+            key_undo_log,
+        });
         result.inspect_err(|_| self.revert_block())
     }
 
@@ -159,7 +165,7 @@ impl Ledger {
         self.advance_clock(input.timestamp)?;
         self.globals.extended.activate_due_rules(self.globals.height, self.globals.clock)?;
         self.globals.initialize_new_rules(parent_globals.get_protocol_config());
-        self.globals.idempotency_keys.remove_expired_records(self.globals.clock);
+        self.idempotency_keys.remove_expired_records(self.globals.clock);
         self.revert_stale_batches(&input, parent_globals);
         let outcomes = self.run_transactions(input.transactions, verifier.as_deref_mut(), log)?;
         self.admit_batches(input.batch_runs, input.batches, verifier)?;
@@ -171,7 +177,7 @@ impl Ledger {
             self.truncate_preexecuted_batches(0);
         }
         self.globals.state_digest =
-            compute_state_digest(&mut log.encoded_writes, parent_globals, &mut self.globals);
+            self.compute_state_digest(&mut log.encoded_writes, parent_globals);
         let registry = &self.globals.epoch_registry;
         let content = SettlementContent {
             batch_runs: input.batch_runs.to_vec(),
@@ -184,6 +190,19 @@ impl Ledger {
             epoch_end: self.globals.extended.validators.get_end(),
         };
         Ok(BlockResult { content, outcomes, fill_count })
+    }
+
+    /// Hashes the account writes in `bytes`, and the block's other changes.
+    fn compute_state_digest(&mut self, bytes: &mut Vec<u8>, parent: &Globals) -> Digest {
+        let write_byte_count = bytes.len() as u64;
+        legacy::append_changes(&self.globals, parent, bytes);
+        if self.get_protocol_config().hashes_global_writes {
+            self.globals.flush_writes(bytes);
+            self.idempotency_keys.append_additions(bytes);
+        }
+        // The trailing length separates the writes from what follows them.
+        bytes.extend(write_byte_count.to_le_bytes());
+        hash_bytes(HashDomain::StateDigest, bytes)
     }
 
     fn advance_clock(&mut self, timestamp: Timestamp) -> Result<(), BlockError> {
@@ -239,16 +258,4 @@ fn check_limits(input: &BlockInput<'_>) -> Result<(), BlockError> {
         }
     }
     Ok(())
-}
-
-/// Hashes the account writes in `bytes`, and the changes of the globals.
-fn compute_state_digest(bytes: &mut Vec<u8>, parent: &Globals, globals: &mut Globals) -> Digest {
-    let write_byte_count = bytes.len() as u64;
-    legacy::append_changes(globals, parent, bytes);
-    if globals.get_protocol_config().hashes_global_writes {
-        globals.flush_writes(bytes);
-    }
-    // The trailing length separates the writes from what follows them.
-    bytes.extend(write_byte_count.to_le_bytes());
-    hash_bytes(HashDomain::StateDigest, bytes)
 }

@@ -21,6 +21,7 @@ use crate::{
         Write,
     },
     error::{Failure, require_argument},
+    idempotency::IdempotencyKeys,
     ledger::{ChainContext, Globals},
     write_set::{WriteLog, WriteSet},
 };
@@ -170,7 +171,12 @@ impl Ledger {
                     .map_err(|error| to_block_error((index, error)))?;
             }
             let writes = WriteSet::new(&mut self.accounts, log);
-            let mut executor = Executor { chain: &self.chain, globals: &mut self.globals, writes };
+            let mut executor = Executor {
+                chain: &self.chain,
+                globals: &mut self.globals,
+                idempotency_keys: &mut self.idempotency_keys,
+                writes,
+            };
             outcomes.push(admission.and_then(|()| match transaction {
                 Transaction::Keyed { command, .. } => {
                     executor.run_keyed_command(transaction, command)
@@ -210,6 +216,7 @@ fn check_sequence(actual: u64, expected: u64) -> Result<(), TransactionError> {
 pub(super) struct Executor<'a> {
     pub chain: &'a ChainContext,
     pub globals: &'a mut Globals,
+    pub idempotency_keys: &'a mut IdempotencyKeys,
     pub writes: WriteSet<'a>,
 }
 

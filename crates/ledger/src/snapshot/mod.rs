@@ -20,7 +20,7 @@ pub use self::{
     restore::LedgerRestorer,
     sections::is_sectioned_snapshot,
 };
-use crate::{Ledger, account_store::AccountStore, ledger::Globals};
+use crate::{Ledger, account_store::AccountStore, idempotency::IdempotencyKeys, ledger::Globals};
 
 /// That of a successful transfer.
 const IDEMPOTENCY_RECORD_BYTES: u64 = 56;
@@ -32,7 +32,7 @@ impl Ledger {
         let (record_count, amount_count) =
             (self.accounts.get_count().into(), self.accounts.get_amount_count());
         accounts::compute_record_bytes(record_count, amount_count)
-            + self.globals.idempotency_keys.get_count() as u64 * IDEMPOTENCY_RECORD_BYTES
+            + self.idempotency_keys.get_count() * IDEMPOTENCY_RECORD_BYTES
             + self.globals.open_withdrawals.get_count() as u64 * OPEN_WITHDRAWAL_BYTES
     }
 
@@ -42,7 +42,12 @@ impl Ledger {
         let create_chunks = move || {
             self.revert_speculative_blocks();
             let account_chunks = accounts::encode_all(self.accounts);
-            encode_chunks(Some(self.chain.chain_id), self.globals, account_chunks)
+            encode_chunks(
+                Some(self.chain.chain_id),
+                self.globals,
+                self.idempotency_keys,
+                account_chunks,
+            )
         };
         std::iter::once_with(create_chunks).flatten()
     }
@@ -65,11 +70,12 @@ impl Ledger {
 pub(crate) fn encode_chunks(
     chain_id: Option<ChainId>,
     globals: Globals,
+    idempotency_keys: IdempotencyKeys,
     account_chunks: impl Iterator<Item = Vec<u8>> + Send,
 ) -> impl Iterator<Item = Vec<u8>> + Send {
     let mut chunks: Box<dyn Iterator<Item = Vec<u8>> + Send> =
         if globals.get_protocol_config().has_snapshot_sections {
-            Box::new(sections::encode_globals(chain_id, globals))
+            Box::new(sections::encode_globals(chain_id, globals, idempotency_keys))
         } else {
             Box::new(legacy::encode_globals(chain_id, &globals).into_iter())
         };

@@ -16,6 +16,7 @@ use crate::{
     account_record::AccountRecord,
     account_store::AccountStore,
     epochs::EpochRegistry,
+    idempotency::IdempotencyKeys,
     ledger::{ChainContext, Globals},
     listings::AssetRecord,
 };
@@ -40,6 +41,7 @@ pub struct LedgerRestorer {
     /// `None` before the first chunk.
     state: Option<(Decoder, Opening)>,
     accounts: AccountStore,
+    idempotency_keys: IdempotencyKeys,
     chunk_count: u32,
 }
 
@@ -62,7 +64,13 @@ impl LedgerRestorer {
     pub fn new(genesis: Arc<GenesisHeader>, crypto: SharedCrypto) -> Self {
         let chain =
             Arc::new(ChainContext { chain_id: genesis.compute_chain_id(), genesis, crypto });
-        Self { chain, state: None, accounts: AccountStore::new(), chunk_count: 0 }
+        Self {
+            chain,
+            state: None,
+            accounts: AccountStore::new(),
+            idempotency_keys: Default::default(),
+            chunk_count: 0,
+        }
     }
 
     /// Returns whether every chunk of the ledger has been added.
@@ -92,7 +100,9 @@ impl LedgerRestorer {
             (None, Some((decoder, Opening { globals, .. }))) if missing_count == 0 => match decoder
             {
                 Decoder::Sections(decoder) => {
-                    decoder.add_chunk(chunk, globals).map_err(DecodeError::new::<Globals>)?;
+                    decoder
+                        .add_chunk(chunk, globals, &mut self.idempotency_keys)
+                        .map_err(DecodeError::new::<Globals>)?;
                 }
                 Decoder::Legacy(decoder) => decoder.add_chunk((index, chunk), globals)?,
             },
@@ -130,6 +140,9 @@ impl LedgerRestorer {
             format!("asset_count {asset_count} differs from the number of listed assets")
         })?;
         if chain_id.is_none() {
+            require_state(self.idempotency_keys.get_count() == 0, || {
+                "a genesis ledger must not set idempotency_keys".to_owned()
+            })?;
             complete_genesis(&mut globals, &self.chain.genesis)?;
         }
         check_globals(&globals, &self.chain.genesis)?;
@@ -145,6 +158,7 @@ impl LedgerRestorer {
             chain: self.chain,
             globals,
             accounts: self.accounts,
+            idempotency_keys: self.idempotency_keys,
             undo_frames: VecDeque::new(),
             preexecuted: Default::default(),
             spare_buffers: Default::default(),

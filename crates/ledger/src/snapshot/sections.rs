@@ -15,8 +15,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::restore::{Opening, check_version};
 use crate::{
-    SnapshotError, extended_state::ExtendedState, ledger::Globals, listings::Listings,
-    rules::RulesSchedule,
+    SnapshotError, extended_state::ExtendedState, idempotency::IdempotencyKeys, ledger::Globals,
+    listings::Listings, rules::RulesSchedule,
 };
 
 const MAGIC: Magic = *b"ledger/2";
@@ -62,7 +62,10 @@ impl<T: Default + PartialEq + BorshSerialize + BorshDeserialize> Section for T {
 }
 
 /// The patterns are exhaustive, so a new field cannot be left out.
-fn list_sections(globals: &mut Globals) -> Vec<(SectionId, &mut dyn Section)> {
+fn list_sections<'a>(
+    globals: &'a mut Globals,
+    idempotency_keys: &'a mut IdempotencyKeys,
+) -> Vec<(SectionId, &'a mut dyn Section)> {
     let Globals {
         height: _,
         timestamp: _,
@@ -85,7 +88,6 @@ fn list_sections(globals: &mut Globals) -> Vec<(SectionId, &mut dyn Section)> {
                 payouts,
             },
         ledger_lease_us,
-        idempotency_keys,
         open_withdrawals,
         last_unrecorded_payouts,
         encryption_keys,
@@ -123,6 +125,7 @@ pub fn is_sectioned_snapshot(first_chunk: &[u8]) -> bool {
 pub(super) fn encode_globals(
     chain_id: Option<ChainId>,
     mut globals: Globals,
+    mut idempotency_keys: IdempotencyKeys,
 ) -> impl Iterator<Item = Vec<u8>> + Send {
     let Globals { height, timestamp, clock, state_digest, account_count, .. } = globals;
     let head = Head {
@@ -132,7 +135,9 @@ pub(super) fn encode_globals(
         asset_count: globals.listings.assets.len() as u32,
         position: chain_id.map(|chain_id| Position { chain_id, timestamp, clock, state_digest }),
     };
-    let sections = list_sections(&mut globals).into_iter().map(|(id, it)| (id, it.encode_bodies()));
+    let sections = list_sections(&mut globals, &mut idempotency_keys)
+        .into_iter()
+        .map(|(id, it)| (id, it.encode_bodies()));
     encode_sections(MAGIC, std::iter::once((HEAD, encode_items([head]))).chain(sections).collect())
 }
 
@@ -171,12 +176,18 @@ impl SectionDecoder {
         self.reader.is_complete()
     }
 
-    pub fn add_chunk(&mut self, chunk: &[u8], globals: &mut Globals) -> io::Result<()> {
+    pub fn add_chunk(
+        &mut self,
+        chunk: &[u8],
+        globals: &mut Globals,
+        idempotency_keys: &mut IdempotencyKeys,
+    ) -> io::Result<()> {
         let next = self.reader.read_chunk(chunk)?;
         let has_ended = |(id, _): &mut (SectionId, _)| next.is_none_or(|next| next.0 != *id);
         if let Some((id, bodies)) = self.pending.take_if(has_ended) {
-            let (_, section) = (list_sections(globals).into_iter().find(|it| it.0 == id))
-                .ok_or_else(|| id.create_unknown_error())?;
+            let (_, section) =
+                (list_sections(globals, idempotency_keys).into_iter().find(|it| it.0 == id))
+                    .ok_or_else(|| id.create_unknown_error())?;
             section.restore_bodies(&bodies)?;
         }
         if let Some((id, body)) = next {

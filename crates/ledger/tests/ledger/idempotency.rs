@@ -39,7 +39,7 @@ fn get_spent_atoms(chain: &TestChain) -> u64 {
 }
 
 fn find_record(chain: &TestChain, command: &KeyedCommand) -> Option<IdempotencyRecord> {
-    chain.ledger.get_idempotency_record(command.get_sender(), command.idempotency_key).cloned()
+    chain.ledger.get_idempotency_record(command.get_sender(), command.idempotency_key)
 }
 
 fn restore_ledger(chain: &mut TestChain) {
@@ -266,13 +266,9 @@ fn a_full_account_is_refused_and_loses_no_key() {
     assert_eq!(run_proposal(&mut raised, allowance), APPLIED);
     assert_eq!(run_long_lived(&mut raised, 10_000), APPLIED);
 
-    chain.advance_clock(10 * MINUTE_US + 1);
-    let is_retained = |key: &u64| {
-        let key = IdempotencyKey(u128::from(*key).to_be_bytes());
-        chain.ledger.get_idempotency_record(SENDER, key).is_some()
-    };
-    let retained_count = (0..MAX_LONG_LIVED_KEY_COUNT).filter(is_retained).count();
-    assert_eq!(retained_count, 2_048, "one block removes a bounded number");
+    chain.advance_clock(10 * MINUTE_US + SECOND_US);
+    let stored_count = chain.ledger.iter_idempotency_deadlines().count();
+    assert_eq!(stored_count, 2_048, "one block removes a bounded number");
     assert_eq!(run_long_lived(&mut chain, 10_000), APPLIED);
 }
 

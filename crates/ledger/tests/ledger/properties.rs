@@ -261,6 +261,15 @@ impl Speculator {
                 finalized.get_account_view(selector)
             );
         }
+        let keyed = self.pending.iter().flat_map(|(block, _)| block.block.get_transactions());
+        let ids = (keyed.filter_map(|executed| executed.transaction.get_keyed_command()))
+            .map(|command| (command.get_sender(), command.idempotency_key));
+        for (sender, key) in ids.chain(finalized.iter_idempotency_deadlines().map(|(id, _)| id)) {
+            assert_eq!(
+                self.ledger.get_idempotency_record(sender, key),
+                finalized.get_idempotency_record(sender, key)
+            );
+        }
         let first_index = random.random_range(0..=self.pending.len());
         let reverted: Vec<_> =
             self.pending.range(first_index..).map(|(block, _)| block.clone()).collect();
@@ -298,7 +307,7 @@ fn check_history(seed: u64) -> BTreeSet<String> {
             let record =
                 follower.get_idempotency_record(command.get_sender(), command.idempotency_key);
             let is_first = record.is_some_and(|it| {
-                (it.height, &it.outcome) == (follower.get_height(), &executed.outcome)
+                it.height == follower.get_height() && it.outcome == executed.outcome
             });
             assert_eq!(executed.is_recorded(), is_first, "{executed:?}");
             let outcome = format!("{:?}", executed.outcome);

@@ -296,7 +296,7 @@ impl SettlementApplication {
         context.increment_counter("pairing_checks_total", effects.pairing_count);
         context.increment_counter("fills_applied_total", effects.fill_count);
         let head = &self.executor.get_view().finalized;
-        context.set_gauge("idempotency_keys", head.get_idempotency_key_count() as u64);
+        context.set_gauge("idempotency_keys", head.get_idempotency_key_count());
         context.set_gauge("open_withdrawals", head.get_open_withdrawal_count() as u64);
         for range in header.as_settlement().iter().flat_map(|content| &content.receipt_failures) {
             let name = match range.outcome {

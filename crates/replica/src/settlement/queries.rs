@@ -51,7 +51,7 @@ pub(crate) fn answer_ledger_query(
                 Response::IdempotencyRecord {
                     height: ledger.get_height(),
                     timestamp: ledger.get_finalized_timestamp(),
-                    record: ledger.get_idempotency_record(sender, idempotency_key).cloned(),
+                    record: ledger.get_idempotency_record(sender, idempotency_key),
                 }
             });
             Ok(None)
