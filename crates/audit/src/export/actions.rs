@@ -11,8 +11,9 @@ use bexley_cluster::Cluster;
 use bexley_ledger::Ledger;
 use bexley_matching::MatchingEngine;
 use bexley_types::{
-    AccountId, Action, ActionEffect, ActionError, ActionResult, BlockHeight, ClientOrderId,
-    LogPayload, MarketId, NewOrder, RequestResult, SelfTradeMode, TimeInForce,
+    AccountId, Action, ActionEffect, ActionError, ActionResult, BlockHeight, BookGeneration,
+    ClientOrderId, LogPayload, MarketId, NewOrder, Request, RequestResult, SelfTradeMode,
+    SessionId, TimeInForce,
 };
 use bexley_workload::trace::{TraceRow, TraceWriter};
 
@@ -27,6 +28,31 @@ use crate::{
 };
 
 type OrderPrices = HashMap<(AccountId, ClientOrderId), u64>;
+
+/// Finds the requests that executed after a later one of their session, and so spared its orders.
+#[derive(Default)]
+pub struct LateRequests {
+    max_sequences: HashMap<(BookGeneration, AccountId, SessionId), u64>,
+    /// A trace cannot express which orders these spared.
+    pub cancel_all_count: u64,
+}
+
+impl LateRequests {
+    /// Returns whether `request` is late.
+    fn record_request(&mut self, request: &Request) -> bool {
+        let Some(header) = request.get_session() else { return false };
+        let key = (request.book_generation, request.account, header.session_id);
+        let max_sequence = self.max_sequences.entry(key).or_default();
+        *max_sequence = header.sequence.max(*max_sequence);
+        let is_late = header.sequence < *max_sequence;
+        let is_cancel_all =
+            |action: &&Action| matches!(action, Action::CancelAll { .. } | Action::FenceAccount);
+        if is_late {
+            self.cancel_all_count += request.actions.iter().filter(is_cancel_all).count() as u64;
+        }
+        is_late
+    }
+}
 
 /// Also returns the count of batches up to the block `counted_height`.
 fn summarize_settlement(
@@ -66,6 +92,7 @@ pub fn export_actions(cluster: &Cluster, path: &Path) -> Result<u64> {
     let blocks = ChainReader::open_whole(&archives, "Exporting actions");
     let mut writer = TraceWriter::create(path)?;
     let (mut first_timestamp, mut time_us, mut inexact_count) = (None, 0, 0u64);
+    let mut late_requests = LateRequests::default();
     for block in blocks {
         let block = block?;
         let header = block.block.get_header();
@@ -82,9 +109,13 @@ pub fn export_actions(cluster: &Cluster, path: &Path) -> Result<u64> {
         }
         let results = result.list_results();
         let market_count = replay.get_engine().get_ledger().get_markets().len() as u16;
-        for (account, action) in
-            list_executed_actions(header.height, &block.payloads, &results, prices)
-        {
+        for (account, action) in list_executed_actions(
+            header.height,
+            &block.payloads,
+            &results,
+            prices,
+            &mut late_requests,
+        ) {
             let origin = *first_timestamp.get_or_insert(header.timestamp);
             time_us = header.timestamp.get_us_since(origin).max(time_us);
             let (trace_actions, is_exact) = convert_action(action, market_count);
@@ -97,10 +128,12 @@ pub fn export_actions(cluster: &Cluster, path: &Path) -> Result<u64> {
     if let Some((generation, sequence)) = expected_batches.next() {
         bail!("no archive has the actions behind batch {sequence} of book generation {generation}");
     }
+    inexact_count += late_requests.cancel_all_count;
     if inexact_count > 0 {
         eprintln!(
-            "warning: {inexact_count} actions have an expiry, a self-trade mode or a scheduled \
-             cancel, which a trace cannot express; replaying it may give other fills"
+            "warning: {inexact_count} actions have an expiry, a self-trade mode, a scheduled \
+             cancel or a late cancel-all, which a trace cannot express; replaying it may give other \
+             fills"
         );
     }
     writer.finish()
@@ -132,6 +165,7 @@ pub fn list_executed_actions(
     payloads: &[LogPayload],
     results: &[Vec<RequestResult>],
     mut prices: OrderPrices,
+    late_requests: &mut LateRequests,
 ) -> Vec<(AccountId, Action)> {
     let (mut actions, mut request_keys) = (Vec::new(), HashSet::new());
     for (payload, results) in payloads.iter().zip(results) {
@@ -142,8 +176,13 @@ pub fn list_executed_actions(
                 && ack.log_height == height
                 && request_keys.insert((request.account, request.request_id))
             {
+                // A late cancel or amend may have spared a newer order with its ID.
+                let is_late = late_requests.record_request(request);
                 let pairs = request.actions.iter().zip(&ack.results);
-                let reached = pairs.filter(|(_, result)| has_reached_book(result));
+                let reached = pairs.filter(|(_, result)| match result {
+                    Err(ActionError::OrderNotResting { .. }) if is_late => false,
+                    _ => has_reached_book(result),
+                });
                 actions.extend(reached.map(|(action, result)| {
                     let action = resolve_total_quantity(*action, result);
                     (request.account, resolve_price(&mut prices, request.account, action, result))

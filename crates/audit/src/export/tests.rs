@@ -4,7 +4,7 @@ use bexley_crypto::NativeCrypto;
 use bexley_ledger::fixtures::{TestChain, TestConfig, order_log::create_request};
 use bexley_types::*;
 
-use super::actions::{convert_action, list_executed_actions};
+use super::actions::{LateRequests, convert_action, list_executed_actions};
 use crate::history::VerifiedChain;
 
 fn create_cancel(id: u64) -> Action {
@@ -36,6 +36,7 @@ fn lists_each_action_that_reached_a_book_once() {
         &[LogPayload::Requests(batch)],
         &[results],
         [].into(),
+        &mut LateRequests::default(),
     );
     assert_eq!(actions, [1, 3].map(|id| (AccountId(1), create_cancel(id))));
 }
@@ -55,6 +56,7 @@ fn lists_a_total_amend_by_its_effect_on_the_remaining_quantity() {
             &[LogPayload::Requests(batch)],
             &[results],
             [].into(),
+            &mut LateRequests::default(),
         );
         assert_eq!(actions, [(AccountId(1), expected)]);
     }
@@ -85,7 +87,13 @@ fn lists_a_total_amend_without_a_price_at_the_last_price_of_its_order() {
     let payloads = [LogPayload::Requests(RequestBatch::new(0, requests.collect()))];
     let results = [steps.map(|(_, result, _)| create_ack(5, result)).into()];
     let prices = [((account, client_order_id), 100)].into();
-    let actions = list_executed_actions(BlockHeight(5), &payloads, &results, prices);
+    let actions = list_executed_actions(
+        BlockHeight(5),
+        &payloads,
+        &results,
+        prices,
+        &mut LateRequests::default(),
+    );
     assert_eq!(actions, steps.map(|(.., expected)| (account, expected)));
 }
 
@@ -155,4 +163,38 @@ fn verified_chain_refuses_what_the_anchors_retired_validators_sign() {
         let error = read_blocks(blocks, &anchor).unwrap_err();
         assert!(error.to_string().contains(expected), "{error}");
     }
+}
+
+#[test]
+fn omits_what_a_session_superseded_or_spared() {
+    let missing = Err(ActionError::OrderNotResting { client_order_id: ClientOrderId(1) });
+    let cancel_all = Action::CancelAll { market: None };
+    let steps = [
+        (4, create_cancel(1), missing),
+        (3, create_cancel(1), missing),
+        (
+            2,
+            Action::ScheduleCancelAll { trigger_at: None },
+            Err(ActionError::Superseded { floor: 0 }),
+        ),
+        (1, cancel_all, Ok(ActionEffect::Cancelled { order_count: 0 })),
+    ];
+    let requests = steps.map(|(sequence, action, _)| {
+        let (mut signed, session_id) =
+            (create_request(AccountId(1), sequence, action), SessionId(1));
+        signed.request.set_session(SessionHeader {
+            session_id,
+            sequence,
+            floor: 0,
+            requires_switch: false,
+        });
+        signed
+    });
+    let payloads = [LogPayload::Requests(RequestBatch::new(0, requests.into()))];
+    let results = [steps.map(|(.., result)| create_ack(5, result)).into()];
+    let mut late_requests = LateRequests::default();
+    let actions =
+        list_executed_actions(BlockHeight(5), &payloads, &results, [].into(), &mut late_requests);
+    assert_eq!(actions, [create_cancel(1), cancel_all].map(|action| (AccountId(1), action)));
+    assert_eq!(late_requests.cancel_all_count, 1);
 }
