@@ -39,14 +39,23 @@ pub fn create_order_request(index: u64, now: Timestamp) -> Request {
         Action::ScheduleCancelAll { trigger_at: Some(expires_at) },
         Action::Cancel { client_order_id, market },
         Action::CancelAll { market: Some(MarketId(1)) },
+        Action::ScheduleSessionCancel { trigger_at: Some(expires_at) },
+        Action::SuspendKey { public_key: Ed25519PublicKey([1; 32]), next_nonce: index },
+        Action::FenceAccount,
     ];
+    // The sequences alternate, so that some requests are late.
+    let (session_id, sequence) = (SessionId(1), now.0 + index % 2);
+    let header =
+        SessionHeader { session_id, sequence, floor: now.0, requires_switch: index % 7 == 6 };
+    let mut actions = vec![Action::Place(order), other_actions[index as usize % 8]];
+    actions.extend((!index.is_multiple_of(4)).then_some(Action::Session(header)));
     Request {
         book_generation: BookGeneration(0),
         account: AccountId(index as u32 % 3),
         public_key: Ed25519PublicKey::ZERO,
         request_id: index,
         expires_at,
-        actions: vec![Action::Place(order), other_actions[index as usize % 5]],
+        actions,
     }
 }
 
@@ -55,7 +64,10 @@ pub fn list_transactions(genesis: &TestGenesis) -> Vec<Transaction> {
     use {GovernanceOperation::*, OwnerOperation::*};
     let (asset, amount, lock_deadline) = (AssetId(0), Amount(7), LedgerTime(0));
     let (public_key, market) = (genesis.create_owner(AccountId(8)).get_public_key(), MarketId(1));
-    let encrypted_destination = EncryptedDestination { encryption_key: genesis.issuer.get_public_key(), ciphertext: vec![1; 48] };
+    let encrypted_destination = EncryptedDestination {
+        encryption_key: genesis.issuer.get_public_key(),
+        ciphertext: vec![1; 48],
+    };
     let owner_operations = [
         Withdraw { asset, amount, destination: "bank".into() },
         Transfer { recipient: AccountId(2), asset, amount },
@@ -85,7 +97,10 @@ pub fn list_transactions(genesis: &TestGenesis) -> Vec<Transaction> {
         IssuerOperation::Refund { payout_sequence: 1, account, amount },
         IssuerOperation::MarkPaid { payout_sequence: 2 },
     ];
-    let transfer = KeyedOperation::Owner { account, operation: Transfer { recipient: AccountId(2), asset, amount } };
+    let transfer = KeyedOperation::Owner {
+        account,
+        operation: Transfer { recipient: AccountId(2), asset, amount },
+    };
     let keyed_operations = (issuer_operations.into_iter())
         .map(|operation| KeyedOperation::Issuer { asset, operation, reference: "r".into() })
         .chain([transfer.clone(), transfer]);
@@ -192,6 +207,7 @@ pub fn restore_engine(
 pub fn check_engine(genesis: &TestGenesis, engine: &MatchingEngine) {
     for index in 0..3 {
         engine.get_trading_account(AccountId(index));
+        engine.get_sessions(AccountId(index));
         engine.get_order_book(MarketId(index as u16), 10);
         (0..16).for_each(|id| _ = engine.get_order(AccountId(index), ClientOrderId(id)));
     }
