@@ -64,6 +64,11 @@ fn forced_rotation_passes() {
 }
 
 #[test]
+fn reordered_requests_passes() {
+    assert_scenario_passes("reordered-requests");
+}
+
+#[test]
 fn bad_receipts_passes() {
     assert_scenario_passes("bad-receipts");
 }

@@ -29,6 +29,8 @@ pub enum FaultCommand {
     Rewrite(RewritePlan),
     /// Sends the batch to these matchers as the node's own, without admitting its requests.
     SendRequests(RequestBatch, Vec<NodeKey>),
+    /// Makes a matcher withhold, reorder and duplicate requests until it restarts.
+    ReorderRequests,
 }
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]

@@ -6,6 +6,7 @@ pub mod control;
 mod crash;
 mod deliveries;
 mod forger;
+mod reorderer;
 mod rewriter;
 
 use std::{fs, path::PathBuf};
@@ -18,18 +19,25 @@ use bexley_replica::{
 };
 use bexley_types::{MonotonicTime, client_protocol::NodeStatus, decode_value, encode_value};
 
-use self::{control::FaultCommand, deliveries::DeliveryFilter, rewriter::Rewriter};
-pub use self::{crash::HandoverStep, rewriter::FILLS_PER_ADDED_RECEIPT};
+use self::{
+    control::FaultCommand, deliveries::DeliveryFilter, reorderer::Reorderer, rewriter::Rewriter,
+};
+pub use self::{
+    crash::HandoverStep, reorderer::MAX_COPY_DELAY_US, rewriter::FILLS_PER_ADDED_RECEIPT,
+};
 use crate::forgery::SetKeys;
 
 /// In the node's directory.
 const HOLD_FILE: &str = "hold-from";
+/// If it exists there, the node starts as after `FaultCommand::ReorderRequests`.
+const REORDER_FILE: &str = "reorder-requests";
 
 struct FaultyReplica {
     replica: Box<dyn Replica>,
     node_directory: PathBuf,
     is_matcher: bool,
     deliveries: DeliveryFilter,
+    reorderer: Option<Reorderer>,
     crash_step: Option<HandoverStep>,
     /// Set at the step. The crash follows one poll later, so that the step's frames leave.
     should_crash: bool,
@@ -53,6 +61,7 @@ pub fn run_node(command: NodeCommand) -> Result<()> {
         create_replica(setup, now, outputs).map(|replica| -> Box<dyn Replica> {
             Box::new(FaultyReplica {
                 replica,
+                reorderer: node_directory.join(REORDER_FILE).exists().then(Reorderer::default),
                 node_directory,
                 is_matcher,
                 deliveries,
@@ -84,6 +93,7 @@ impl FaultyReplica {
                 let frame = encode_value(&PeerMessage::Matcher(message)).into();
                 outputs.push(Output::SendFrame { recipients, frame });
             }
+            FaultCommand::ReorderRequests => _ = self.reorderer.get_or_insert_default(),
             FaultCommand::CrashAfter(step) => self.crash_step = Some(step),
             FaultCommand::Forge(plan) => {
                 (self.deliveries.forger.plan, self.deliveries.forger.counts) =
@@ -96,6 +106,12 @@ impl FaultyReplica {
             }
         }
         Ok(())
+    }
+
+    fn pass_input(&mut self, now: Now, input: Input, outputs: &mut Vec<Output>) {
+        self.run_filtered(now, outputs, |replica, outputs| {
+            replica.handle_input(now, input, outputs)
+        });
     }
 
     fn run_filtered(
@@ -132,20 +148,34 @@ impl Replica for FaultyReplica {
             };
             return outputs.push(output);
         }
-        self.run_filtered(now, outputs, |replica, outputs| {
-            replica.handle_input(now, input, outputs)
-        });
+        match (input, &mut self.reorderer) {
+            (Input::RequestReceived { caller, signed, .. }, Some(reorderer)) => {
+                reorderer.hold_request(now.monotonic, (caller, signed), outputs);
+            }
+            (input, _) => self.pass_input(now, input, outputs),
+        }
     }
 
     fn poll(&mut self, now: Now, outputs: &mut Vec<Output>) {
         if self.should_crash {
             crash::kill_own_process();
         }
+        while let Some(input) =
+            self.reorderer.as_mut().and_then(|it| it.take_due_request(now.monotonic))
+        {
+            self.pass_input(now, input, outputs);
+        }
         self.run_filtered(now, outputs, |replica, outputs| replica.poll(now, outputs));
     }
 
     fn get_deadline(&self) -> MonotonicTime {
-        if self.should_crash { MonotonicTime(0) } else { self.replica.get_deadline() }
+        let release_at =
+            self.reorderer.as_ref().map_or(MonotonicTime::MAX, Reorderer::get_deadline);
+        if self.should_crash {
+            MonotonicTime(0)
+        } else {
+            self.replica.get_deadline().min(release_at)
+        }
     }
 
     fn get_status(&self) -> NodeStatus {

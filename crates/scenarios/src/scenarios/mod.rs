@@ -5,6 +5,7 @@ mod flood;
 mod forced_rotation;
 mod governance;
 mod refund;
+mod reordered_requests;
 mod replay;
 mod restart;
 mod rotation;
@@ -30,6 +31,7 @@ enum Scenario {
     Replay,
     Refund,
     Flood,
+    ReorderedRequests,
     RotateValidators,
     Upgrade,
     RestartNetwork,
@@ -104,6 +106,7 @@ async fn run_checks(arguments: RunArguments) -> Result<()> {
         Scenario::RotateValidators => governance::check_validator_rotation(harness).await?,
         Scenario::Upgrade => governance::check_upgrade(harness).await?,
         Scenario::RestartNetwork => restart::run_checks(harness).await?,
+        Scenario::ReorderedRequests => reordered_requests::run_checks(harness, size).await?,
         Scenario::Replay => replay::run_checks(harness).await?,
         Scenario::Refund => refund::run_checks(harness, size).await?,
         Scenario::Flood => {
@@ -143,7 +146,7 @@ async fn start_harness(arguments: RunArguments) -> Result<Harness> {
             Scenario::Rotation | Scenario::ForcedRotation => {
                 options.standby_matchers = options.matchers
             }
-            Scenario::BadReceipts | Scenario::RestartNetwork => {}
+            Scenario::BadReceipts | Scenario::RestartNetwork | Scenario::ReorderedRequests => {}
             Scenario::RotateValidators => {
                 options.standby_validators = (options.validators * 3).div_ceil(10)
             }
