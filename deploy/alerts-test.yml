@@ -14,6 +14,11 @@ tests:
       - { series: 'bexley_ignored_clock_step_seconds', values: 0x120 }
       - { series: 'bexley_disk_available_bytes', values: 90000000000x120 }
       - { series: 'bexley_unresolved_receipts', values: 3000x120 }
+      - { series: 'bexley_ledger_lease_remaining_seconds{instance="current"}', values: 9x120 }
+      - { series: 'bexley_ledger_lease_remaining_seconds{instance="lagging"}', values: 0x120 }
+      - { series: 'bexley_rules_version', values: 4x120 }
+      - { series: 'bexley_newest_rules_version{instance="old"}', values: 4x120 }
+      - { series: 'bexley_newest_rules_version{instance="upgraded"}', values: 5x120 }
       - { series: 'up{job="bexley"}', values: 1x120 }
       - { series: 'bexley_ready', values: 1x120 }
       - { series: 'bexley_apply_lag_seconds_bucket{le="0.5"}', values: 0+100x120 }
@@ -47,6 +52,9 @@ tests:
       - { series: 'bexley_ignored_clock_step_seconds', values: 0x110 3600x10 }
       - { series: 'bexley_disk_available_bytes', values: 90000000000-100000000x120 }
       - { series: 'bexley_unresolved_receipts', values: 600000x120 }
+      - { series: 'bexley_ledger_lease_remaining_seconds', values: 9x100 0x20 }
+      - { series: 'bexley_rules_version', values: 3x120 }
+      - { series: 'bexley_newest_rules_version', values: 4x120 }
       - { series: 'up{job="bexley"}', values: 0x120 }
       - { series: 'bexley_ready', values: 0x120 }
       - { series: 'bexley_apply_lag_seconds_bucket{le="0.5"}', values: 0+90x120 }
@@ -67,4 +75,4 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 20m
-        exp_samples: [{ value: 21 }]
+        exp_samples: [{ value: 23 }]

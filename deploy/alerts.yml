@@ -19,6 +19,15 @@ groups:
           summary: "No node has finalized an order log block for 30 s"
           description: "Trading has stopped. Restore matchers, or close the epoch by force."
 
+      # A node that lags also reports 0, so only the greatest value counts.
+      - alert: BexleyLedgerLeaseExpired
+        expr: max(bexley_ledger_lease_remaining_seconds) == 0
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: "The ledger lease has expired, so the matchers take only cancels"
+          description: "No recent batch has come back in a settlement block. Check both committees' quorums, the links between them, and settlement latency."
+
       - alert: BexleyReceiptRejected
         expr: max(increase(bexley_receipts_rejected_total[5m])) > 0
         labels: { severity: critical }
@@ -69,6 +78,14 @@ groups:
         annotations:
           summary: "Over 500,000 receipts are unresolved"
           description: "New orders are refused at max_unresolved_receipts. Check settlement latency."
+
+      - alert: BexleyOldRules
+        expr: max(bexley_rules_version) < min(bexley_newest_rules_version)
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "The network runs rules version {{ $value }}, although every monitored node has newer rules"
+          description: "It keeps the bugs that the newer rules fix. Upgrade the client libraries, and pass activate-rules."
 
       - alert: BexleyNodeDown
         expr: up{job="bexley"} == 0

@@ -2,7 +2,7 @@
 
 use bexley_crypto::Committee;
 use bexley_types::{
-    MonotonicTime, NodeKey, SECOND_US, SignedRequest,
+    MonotonicTime, NodeKey, RulesVersion, SECOND_US, SignedRequest,
     client_protocol::{CallError, MAX_PREDECESSOR_COUNT, NodeStatus, Query, Response},
 };
 
@@ -250,6 +250,8 @@ impl Replica for RoleReplica {
             self.addresses.reappend_records(context);
             context.outputs.push(Output::CompactVoteLog { record_count });
             context.set_gauge("pruning_blocked", self.role.is_pruning_blocked().into());
+            context.set_gauge("rules_version", rules_version.0.into());
+            context.set_gauge("newest_rules_version", RulesVersion::NEWEST.0.into());
         }
     }
 

@@ -44,6 +44,12 @@ fn rotation_passes() {
 }
 
 #[test]
+fn rotation_with_the_default_lease_reports_its_pause() {
+    let stdout = assert_success(&["run", "rotation", "--default-lease"]);
+    assert!(stdout.contains("the longest pause between fills was"), "{stdout}");
+}
+
+#[test]
 fn rotate_validators_passes() {
     assert_scenario_passes("rotate-validators");
 }

@@ -32,6 +32,8 @@ pub enum Promise {
     History,
     /// No final timestamp is further ahead of every honest clock than the tolerance.
     Timestamps,
+    /// No order executes on a ledger that is older than its lease.
+    Freshness,
     Liveness,
     /// No replica panics, stops, logs an error or polls in a busy loop.
     NoInternalError,

@@ -98,8 +98,14 @@ pub fn run_simulation(options: &Options) -> Report {
 
 impl Simulation {
     pub fn new(options: &Options) -> Self {
+        Self::with_scenario(options, |_| {})
+    }
+
+    /// `configure` changes the seed's scenario before the genesis is created.
+    pub fn with_scenario(options: &Options, configure: impl FnOnce(&mut Scenario)) -> Self {
         let mut random = Random::new(options.seed);
-        let scenario = Scenario::generate(options, &mut random);
+        let mut scenario = Scenario::generate(options, &mut random);
+        configure(&mut scenario);
         let genesis = TestGenesis::new(FakeCrypto::new_shared(), scenario.create_genesis_config());
         Self {
             verbosity: options.verbose,

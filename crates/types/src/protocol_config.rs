@@ -98,7 +98,10 @@ define_protocol_config! {
     /// Backpressure also bounds the bytes of unresolved receipts.
     bounds_unresolved_bytes: bool = false, 3 => true;
     /// Backpressure estimates the ledger's age while either chain's time is ahead.
-    tracks_ledger_age: bool = false, 3 => true;
+    tracks_ledger_age: bool = false, 3 => true, 4 => false;
+    /// An order executes only within the ledger lease of the last settled batch's log time, and an idle
+    /// log closes empty batches to renew it.
+    has_ledger_lease: bool = false, 4 => true;
     /// A batch that a stall kept open closes with the time of its fills.
     closes_overdue_batch: bool = false, 3 => true;
     /// The first batch after a forced closure closes at once, even if it is empty.

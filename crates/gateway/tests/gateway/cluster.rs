@@ -66,6 +66,8 @@ impl MockCluster {
     pub fn new(mut config: TestConfig) -> Self {
         config.timestamp = Timestamp(get_wall_time().0 - 60 * SECOND_US);
         config.parameters.max_clock_step_us = u64::MAX;
+        // Tests skip minutes without a round trip through settlement.
+        config.ledger_lease_us = Some(config.parameters.receipt_ttl_us / 2);
         let chain = TestChain::new(FakeCrypto::new_shared(), config);
         let (engine, log_header) = create_engine(&chain);
         Self(Mutex::new(ClusterState {
@@ -148,6 +150,8 @@ impl ClusterState {
         self.chain.batches.clear();
         (self.engine, self.log_header) = create_engine(&self.chain);
         self.commit_block(SECOND_US, &[]);
+        // The generation's first batch starts its ledger lease.
+        self.commit_block(0, &[]);
     }
 
     pub fn publish_block(

@@ -99,7 +99,7 @@ fn a_candle_whose_interval_has_ended_is_returned_only_once_it_cannot_change() {
 #[test]
 fn the_current_candle_is_returned_as_open() {
     let gateway = TestGateway::start();
-    gateway.settle_fills_after(3_600 * SECOND_US);
+    gateway.skip_time(3_600 * SECOND_US);
     let end_time_us = get_wall_time().0 + 2 * 3_600 * SECOND_US;
     gateway.make_trades(1);
     gateway.settle_fills();
@@ -110,7 +110,7 @@ fn the_current_candle_is_returned_as_open() {
 #[test]
 fn candles_are_listed_while_the_chain_is_ahead_of_the_gateways_clock() {
     let gateway = TestGateway::start();
-    gateway.settle_fills_after(3_600 * SECOND_US);
+    gateway.skip_time(3_600 * SECOND_US);
     let start_time_us = gateway.cluster.lock().chain.header.timestamp.0 - SECOND_US;
     gateway.make_trades(1);
     gateway.settle_fills();

@@ -192,6 +192,12 @@ impl TestGateway {
         self.settle_fills_after(0);
     }
 
+    /// Commits a block `elapsed_us` later, and another one that renews the ledger lease.
+    pub fn skip_time(&self, elapsed_us: u64) {
+        self.settle_fills_after(elapsed_us);
+        self.settle_fills();
+    }
+
     pub fn settle_fills_after(&self, elapsed_us: u64) {
         let height = self.cluster.lock().commit_block(elapsed_us, &[]).get_header().height;
         wait_until("the block is indexed", || {

@@ -149,7 +149,7 @@ fn a_pruned_fill_is_an_error_and_start_is_the_oldest_retained_fill() {
     let gateway = TestGateway::start_with(|_, settings| settings.fill_retention_hours = 1);
     gateway.make_trades(2);
     gateway.settle_fills();
-    gateway.settle_fills_after(2 * 3_600 * SECOND_US);
+    gateway.skip_time(2 * 3_600 * SECOND_US);
     gateway.make_trades(1);
     gateway.settle_fills();
     for path in ["/v1/fills/0-0-2", "/v1/accounts/1/fills?after=0-0-1"] {

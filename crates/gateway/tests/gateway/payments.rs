@@ -86,7 +86,7 @@ fn a_dead_keyed_command_is_refused_only_if_its_key_never_executed() {
 #[test]
 fn reports_the_lease_the_encryption_keys_and_the_closure_setting() {
     let gateway = TestGateway::start();
-    assert_eq!(gateway.get_json("/v1/rules")["ledger_lease_us"], "10000000");
+    assert_eq!(gateway.get_json("/v1/rules")["ledger_lease_us"], "300000000");
     let asset = &gateway.get_json("/v1/assets")[0];
     assert_eq!(asset["encryption_key"], asset["issuer_key"]);
     let operation = OwnerOperation::SetCancelAfterClosure { timeout_us: Some(30 * SECOND_US) };

@@ -1,4 +1,4 @@
-//! From rules version 3, estimates how old the embedded ledger is, although either chain's time may
+//! Under rules version 3, estimates how old the embedded ledger is, although either chain's time may
 //! be ahead after a clock error.
 //!
 //! A chain that is ahead runs at half speed. So the estimate follows the steps of settlement time,

@@ -11,6 +11,7 @@ mod deferred_closes;
 mod expiry;
 mod halts;
 mod ledger_age;
+mod ledger_lease;
 mod legacy_snapshot;
 mod post_trade;
 mod prefetch;
@@ -29,9 +30,10 @@ mod timers;
 use bexley_ledger::{BlockError, Ledger};
 use bexley_types::{
     BatchHeader, Block, BlockHeader, BlockHeight, Digest, Epoch, LedgerTime, LogPayload, MarketId,
-    MarketStatus, ReceiptBatch, RequestResult, SettlementBlock, Timestamp,
+    MarketStatus, Payload, ReceiptBatch, RequestResult, SettlementBlock, Timestamp,
 };
 use ledger_age::LedgerAge;
+use ledger_lease::LedgerLease;
 pub use post_trade::PayloadUsage;
 use post_trade::{EventContext, Feed, PostTrade};
 use prefetch::Prefetcher;
@@ -86,8 +88,10 @@ pub struct MatchingEngine {
     log_height: BlockHeight,
     /// The markets whose books are empty or being emptied.
     halted_markets: Vec<MarketId>,
-    /// `None` until the log holds a settlement block of rules version 3.
+    /// Present only under rules version 3, once the log holds a settlement block of those rules.
     ledger_age: Option<LedgerAge>,
+    /// `None` under the rules before version 4.
+    ledger_lease: Option<LedgerLease>,
     /// How many more orders the current block may expire.
     expiry_budget: usize,
     /// Present while the last block is speculative.
@@ -99,7 +103,8 @@ impl MatchingEngine {
     /// chain and the receipt sequences continue from `ledger`.
     pub fn new(mut ledger: Ledger, anchor: &BlockHeader) -> Self {
         ledger.unshare_locks();
-        Self::create_empty(ledger, anchor.height, anchor.timestamp)
+        let ledger_lease = LedgerLease::for_book_start(&ledger);
+        Self { ledger_lease, ..Self::create_empty(ledger, anchor.height, anchor.timestamp) }
     }
 
     fn create_empty(ledger: Ledger, log_height: BlockHeight, log_time: Timestamp) -> Self {
@@ -121,6 +126,7 @@ impl MatchingEngine {
             log_height,
             halted_markets: Vec::new(),
             ledger_age: None,
+            ledger_lease: None,
             expiry_budget: 0,
             savepoint: None,
             post_trade: PostTrade::new(&ledger),
@@ -246,8 +252,11 @@ impl MatchingEngine {
     ) -> LogBlockResult {
         let log_time = self.risk.get_log_time();
         let is_close_due = self.get_batch_close_time().is_some_and(|time| time <= log_time);
+        let is_renewal_due = self.get_renewal_time().is_some_and(|time| time <= log_time);
         let Self { risk, post_trade, .. } = self;
-        if closes_batch || is_close_due {
+        if is_renewal_due {
+            post_trade.batcher.issue_batch(&risk.template);
+        } else if closes_batch || is_close_due {
             post_trade.batcher.close_batch(&risk.template);
         }
         post_trade.batcher.close_first_batch((&risk.template, risk.ledger.get_rules_version()));
@@ -289,10 +298,21 @@ impl MatchingEngine {
                 risk.ledger.get_parameters().receipt_ttl_us,
             );
         }
+        if risk.ledger.get_protocol_config().has_ledger_lease && self.ledger_lease.is_none() {
+            let age = self.ledger_age.take();
+            self.ledger_lease = Some(LedgerLease::for_activation(&risk.ledger, age, log_time));
+        }
 
         // Whatever a receipt's outcome, `locked` now reflects it.
-        let next_sequence = risk.ledger.get_finalized_replay_position().next_batch_sequence;
-        while let Some(batch) = post_trade.batcher.pop_resolved_batch(next_sequence) {
+        let position = risk.ledger.get_finalized_replay_position();
+        while let Some(batch) = post_trade.batcher.pop_resolved_batch(position.next_batch_sequence)
+        {
+            // After a forced closure, the ledger's batches of these sequences are another log's.
+            if let Some(lease) = &mut self.ledger_lease
+                && batch.get_digest() == position.last_header_digest
+            {
+                lease.renew(batch.get_header().log_time);
+            }
             let debits = list_receipt_debits(risk.ledger.get_markets(), batch.get_body().iter());
             risk.funds.release_pending(&debits.expect("the engine's own batch is valid"));
         }

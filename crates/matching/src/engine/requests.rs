@@ -292,7 +292,7 @@ impl MatchingEngine {
                 batch.get_header().deadline.get_us_since(ledger.get_clock()) <= half_ttl_us
             });
         let current_at = self.ledger_age.map_or(ledger.get_timestamp(), |age| age.current_at);
-        (!is_backlogged).then(|| current_at.add_us(half_ttl_us))
+        (!is_backlogged).then(|| self.get_lease_end().unwrap_or(current_at.add_us(half_ttl_us)))
     }
 
     fn has_settlement_capacity(&self) -> bool {

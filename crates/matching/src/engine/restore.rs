@@ -213,6 +213,7 @@ impl MatchingEngine {
                 let records = decode_items(body, Record::decode)?;
                 self.risk.sessions.suspensions.additions.restore_records(&records);
             }
+            Section::LedgerLease => self.ledger_lease = Some(borsh::from_slice(body)?),
         }
         Ok(())
     }

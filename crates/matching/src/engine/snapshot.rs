@@ -43,6 +43,7 @@ pub enum Section {
     FiredSwitches = 15,
     KeySuspensions = 16,
     KeyAdditions = 17,
+    LedgerLease = 18,
 }
 
 impl Section {
@@ -136,6 +137,7 @@ impl MatchingEngine {
             (Section::FiredSwitches, encode_items(switches.capture_fired())),
             (Section::KeySuspensions, encode_items(suspensions.capture_suspensions())),
             (Section::KeyAdditions, fill_bodies(suspensions.additions.capture_records(log_time))),
+            (Section::LedgerLease, encode_items(self.ledger_lease)),
         ]
     }
 }

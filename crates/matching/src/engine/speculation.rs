@@ -44,6 +44,7 @@ impl MatchingEngine {
             // Only settlement changes these.
             halted_markets: _,
             ledger_age: _,
+            ledger_lease: _,
             // Each block resets these.
             expiry_budget: _,
             savepoint: _,

@@ -6,9 +6,17 @@ use crate::harness::*;
 
 const HOUR_US: u64 = 3_600 * SECOND_US;
 
-fn is_backlogged(exchange: &mut Exchange) -> bool {
+pub fn is_backlogged(exchange: &mut Exchange) -> bool {
     let order = set_time_in_force(TimeInForce::Ioc, create_bid(1, 1, 1));
     exchange.submit_action(BOB, order) == Err(ActionError::SettlementBacklog)
+}
+
+/// Rules version 3 estimates the ledger's age from the settlement blocks' timestamps.
+fn create_exchange_without_lease(max_clock_step_us: u64) -> Exchange {
+    Exchange::with_config(|config| {
+        config.rules_version = RulesVersion::V3;
+        config.parameters.max_clock_step_us = max_clock_step_us;
+    })
 }
 
 #[test]
@@ -29,26 +37,9 @@ fn sweeps_issue_no_more_than_the_blocks_of_half_a_ttl_hold() {
     assert!(exchange.enter_order(BOB, sweep).fill_count > 1_000);
 }
 
-/// A known issue: see `journal/empty-first-batch-delays-orders.md`.
-#[test]
-#[should_panic(expected = "no fill is unsettled")]
-fn the_empty_first_batch_of_a_late_set_causes_no_backlog() {
-    let exchange = &mut Exchange::with_config(|config| {
-        config.parameters.max_clock_step_us = RECEIPT_TTL_US / 2;
-    });
-    exchange.start_second_generation();
-    let block = exchange.commit_settlement(RECEIPT_TTL_US / 2, &[], 0);
-    exchange.execute_block(RECEIPT_TTL_US / 2, vec![LogPayload::Settlement(block)]);
-    let was_backlogged = is_backlogged(exchange);
-    assert_eq!(exchange.settle_batches(1), []);
-    assert!(!is_backlogged(exchange));
-    assert!(!was_backlogged, "no fill is unsettled");
-}
-
 #[test]
 fn an_old_ledger_stops_orders_although_its_time_is_ahead() {
-    let exchange =
-        &mut Exchange::with_config(|config| config.parameters.max_clock_step_us = SECOND_US);
+    let exchange = &mut create_exchange_without_lease(SECOND_US);
     let block = exchange.commit_settlement(HOUR_US, &[], 0);
     exchange.execute_block(0, vec![LogPayload::Settlement(block)]);
     // A chain that is ahead runs at half speed.
@@ -67,7 +58,7 @@ fn an_old_ledger_stops_orders_although_its_time_is_ahead() {
 #[test]
 fn a_ledger_that_lags_steadily_or_in_bursts_stops_orders() {
     for (step_us, elapsed_us) in [(SECOND_US / 2, 7 * SECOND_US), (SECOND_US, SECOND_US)] {
-        let exchange = &mut Exchange::new();
+        let exchange = &mut create_exchange_without_lease(u64::MAX);
         let block = exchange.commit_settlement(0, &[], 0);
         exchange.execute_block(0, vec![LogPayload::Settlement(block)]);
         exchange.execute_block(RECEIPT_TTL_US, Vec::new());
@@ -81,7 +72,7 @@ fn a_ledger_that_lags_steadily_or_in_bursts_stops_orders() {
 
 #[test]
 fn trading_resumes_while_log_time_is_ahead() {
-    let exchange = &mut Exchange::new();
+    let exchange = &mut create_exchange_without_lease(u64::MAX);
     exchange.execute_block(HOUR_US, Vec::new());
     assert!(is_backlogged(exchange));
     for _ in 0..21 {

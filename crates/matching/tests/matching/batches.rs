@@ -92,6 +92,7 @@ fn new_engine_continues_the_ledger_sequences() {
     exchange.commit_transaction(schedule).unwrap();
     exchange.header.epoch = Epoch(1);
     exchange.engine = MatchingEngine::new(exchange.chain.ledger.clone(), &exchange.header);
+    exchange.renew_lease();
     assert_eq!(
         exchange.submit_action(ALICE, unlock),
         Ok(ActionEffect::UnlockIssued { receipt_sequence: 1 })

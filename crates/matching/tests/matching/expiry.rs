@@ -117,6 +117,7 @@ fn lock_renewal_does_not_revive_due_orders() {
             &[exchange.chain.create_command(ALICE, lock)],
             0,
         );
+        exchange.settle_batches(1);
         assert_eq!(exchange.get_order_status(ALICE, 0), Some(OrderStatus::Expired));
         assert_eq!(exchange.enter_order(BOB, create_bid(1, 200, 2)).fill_count, 0);
         assert_eq!(exchange.enter_order(ALICE, create_ask(0, 200, 1)).fill_count, 1);

@@ -136,6 +136,7 @@ fn expired_receipt_releases_both_sides_once() {
     exchange.enter_order(BOB, create_bid(1, 1_000, 1));
     exchange.advance_settlement(RECEIPT_TTL_US + 1, &[], 0);
     assert_eq!(exchange.settle_batches(1), [ReceiptOutcome::Expired]);
+    exchange.renew_lease();
     assert_eq!(
         exchange.submit_action(ALICE, create_ask(2, 1, 2)),
         create_shortfall(BASE, 2_000, 1_000)

@@ -38,6 +38,7 @@ impl Exchange {
         let mut config = TestConfig::default();
         config.parameters.receipt_ttl_us = RECEIPT_TTL_US;
         config.parameters.max_clock_step_us = u64::MAX;
+        config.ledger_lease_us = Some(RECEIPT_TTL_US / 2);
         configure(&mut config);
         let chain = TestChain::new(FakeCrypto::new_shared(), config);
         let header = BlockHeader::create_order_log_anchor(&chain.header, Epoch(0));
@@ -140,6 +141,13 @@ impl Exchange {
     pub fn settle_batches(&mut self, max_batch_count: usize) -> Vec<ReceiptOutcome> {
         let block = self.advance_settlement(0, &[], max_batch_count);
         block.iter_receipts().map(|(_, _, outcome)| outcome).collect()
+    }
+
+    /// Settles every batch, among them an empty one that renews the ledger lease.
+    pub fn renew_lease(&mut self) {
+        self.settle_batches(usize::MAX);
+        self.execute_block(SECOND_US, Vec::new());
+        self.settle_batches(usize::MAX);
     }
 
     pub fn commit_transaction(&mut self, transaction: Transaction) -> TransactionOutcome {

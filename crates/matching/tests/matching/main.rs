@@ -6,6 +6,7 @@ mod expiry;
 mod funds;
 mod golden;
 mod harness;
+mod lease;
 mod order_events;
 mod orders;
 mod properties;

@@ -171,7 +171,8 @@ fn every_receipt_settles_or_expires() {
         let mut traffic = RandomTraffic::new(seed);
         (0..BLOCK_COUNT).for_each(|_| traffic.execute_block());
         let exchange = &mut traffic.exchange;
-        (0..2).for_each(|_| _ = exchange.settle_batches(usize::MAX));
+        // The open batch, and then a renewal of the lease, can close meanwhile.
+        (0..3).for_each(|_| _ = exchange.settle_batches(usize::MAX));
         assert_eq!(exchange.engine.get_unresolved_receipt_count(), 0, "seed {seed}");
         assert_eq!(
             exchange.engine.get_batch_position(),

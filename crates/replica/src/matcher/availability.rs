@@ -19,6 +19,8 @@ pub(super) struct Availability {
     disk_pressure: DiskPressure,
     /// No block takes orders then, and a batch with one would delay the cancels behind it.
     is_ledger_stale: bool,
+    /// The last value of the gauge `ledger_lease_remaining_seconds`.
+    lease_remaining_s: Option<u64>,
 }
 
 impl Availability {
@@ -27,6 +29,7 @@ impl Availability {
             refusal: Some(RequestError::Syncing),
             disk_pressure: DiskPressure::default(),
             is_ledger_stale: false,
+            lease_remaining_s: None,
         }
     }
 
@@ -70,7 +73,19 @@ impl Availability {
     ) -> Option<RequestError> {
         self.is_ledger_stale = chains.books.is_engine_ledger_stale(context);
         self.refusal = self.find_refusal(context, chains, membership);
+        self.report_lease(context, chains);
         self.refusal
+    }
+
+    fn report_lease(&mut self, context: &mut Context<'_>, chains: &Chains) {
+        let view = chains.books.get_view();
+        let Some(lease_end) = view.lease_end else { return };
+        let remaining_us = (lease_end.add_us(chains.order_log.get_clock_lead_us()))
+            .get_us_since(context.wall_time.max(view.position.log_time));
+        let remaining_s = remaining_us.div_ceil(SECOND_US);
+        if self.lease_remaining_s.replace(remaining_s) != Some(remaining_s) {
+            context.set_gauge("ledger_lease_remaining_seconds", remaining_s);
+        }
     }
 
     /// Returns why this node cannot take requests now.

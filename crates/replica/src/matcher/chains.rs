@@ -93,8 +93,17 @@ impl Chains {
     pub fn update_ledger_freshness(&mut self, context: &Context<'_>) {
         let Self { settlement, ledger, order_log, books, stall_recovery } = self;
         let executed = ledger.get_view().finalized_block.get_header();
-        let freshness = stall_recovery
-            .poll(context, settlement, executed, order_log.get_committed_at())
+        // A log that is ahead of the clocks does not show how long a stall has lasted.
+        let max_log_time = context.wall_time.add_us(context.environment.config.clock_tolerance_us);
+        let view = books.get_view();
+        let has_lease = view.lease_end.is_some() && view.position.log_time <= max_log_time;
+        let estimate = match has_lease {
+            true => None,
+            false => {
+                stall_recovery.poll(context, settlement, executed, order_log.get_committed_at())
+            }
+        };
+        let freshness = estimate
             .unwrap_or_else(|| LedgerFreshness::from_known_blocks(context, settlement, executed));
         books.set_ledger_freshness(freshness);
     }

@@ -72,6 +72,8 @@ pub(crate) struct EngineView {
     pub account_count: u32,
     pub allowances: Option<Arc<AllowanceMultipliers>>,
     pub next_due_time: Option<Timestamp>,
+    /// See `MatchingEngine::get_lease_end`.
+    pub lease_end: Option<Timestamp>,
     /// Present after a block that ends its epoch.
     pub epoch_end: Option<EpochEnd>,
 }
@@ -94,7 +96,12 @@ impl EngineView {
             admission_rule: engine.get_admission_rule(),
             account_count: engine.get_ledger().get_account_count(),
             allowances: engine.get_ledger().get_allowances().cloned(),
-            next_due_time: engine.get_next_due_time(),
+            next_due_time: engine
+                .get_next_due_time()
+                .into_iter()
+                .chain(engine.get_renewal_time())
+                .min(),
+            lease_end: engine.get_lease_end(),
             epoch_end: header.ends_epoch().then(|| EpochEnd {
                 position: engine.get_batch_position(),
                 unresolved_digests: unresolved_digests.collect(),

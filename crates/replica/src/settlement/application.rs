@@ -6,14 +6,15 @@ use std::{collections::VecDeque, sync::Arc};
 use bexley_crypto::{Committee, SharedCrypto, ValidatorHistory};
 use bexley_ledger::{BlockError, KeyDirectory, Ledger, LedgerRestorer, SignatureVerifier};
 use bexley_types::{
-    ArchiveNode, Block, BlockHeader, BookGeneration, Digest, Epoch, EpochStart, GenesisHeader,
-    MAX_BLOCK_BATCH_BYTES, MatcherSet, NodeKey, Payload, ReceiptBatch, ReceiptOutcome,
-    SettlementBlock, Tier, client_protocol::EpochView,
+    ArchiveNode, Block, BlockHeader, BlockHeight, BookGeneration, Digest, Epoch, EpochStart,
+    EpochStatus, GenesisHeader, MAX_BLOCK_BATCH_BYTES, MatcherSet, NodeKey, Payload, ReceiptBatch,
+    ReceiptOutcome, SettlementBlock, Tier, client_protocol::EpochView,
 };
 
 use super::{
     ValidatorTracker,
     batch_pool::BatchPool,
+    embedding_progress::EmbeddingProgress,
     epoch_end,
     forwarder::Forwarder,
     machine::{
@@ -79,6 +80,7 @@ pub(crate) struct SettlementApplication {
     build: Option<(BuildKey, BuildState)>,
     forwarder: Forwarder,
     preexecutor: Preexecutor,
+    embedding: EmbeddingProgress,
 }
 
 /// A replay can commit more blocks than this; the matcher fetches the dropped ones if it needs them.
@@ -126,6 +128,7 @@ impl SettlementApplication {
             build: None,
             forwarder: Forwarder::default(),
             preexecutor: Preexecutor::new(),
+            embedding: EmbeddingProgress::default(),
         };
         application.apply_outcome(context, installed);
         Ok(application)
@@ -192,6 +195,15 @@ impl SettlementApplication {
     /// Returns the newest epoch that has been active.
     pub fn get_last_epoch(&self) -> &EpochView {
         self.get_epochs().last().expect("epoch 0 starts at genesis")
+    }
+
+    /// Returns a height from which an active order log may still need every block. Without a lease,
+    /// an idle log gives no evidence of its progress.
+    pub fn find_unembedded_height(&self) -> Option<BlockHeight> {
+        let rules_version = self.get_view().finalized.get_rules_version();
+        let is_active = self.get_last_epoch().status == EpochStatus::Active;
+        (is_active && rules_version.get_config().has_ledger_lease)
+            .then(|| self.embedding.embedded_height.next())
     }
 
     /// Returns the scheduled set and the sets of the last few epochs, whose members may still
@@ -518,6 +530,8 @@ impl Application for SettlementApplication {
         }
         self.report_final_block(finalized.clone());
         self.tracker.record_commit(finalized);
+        self.embedding
+            .record_block(finalized, context.environment.genesis.parameters.receipt_ttl_us);
         vec![Command::Run(LedgerCommand::Finalize(finalized.clone(), source))]
     }
 

@@ -3,6 +3,7 @@
 mod application;
 mod batch_pool;
 mod batch_puller;
+mod embedding_progress;
 mod epoch_end;
 mod forwarder;
 #[cfg(test)]

@@ -8,7 +8,8 @@ mod submissions;
 use std::collections::{BTreeMap, BTreeSet};
 
 use bexley_types::{
-    CertifiedBatch, Epoch, EpochStatus, NodeKey, ReceiptBatch, SignedRequest, Tier, Transaction,
+    CertifiedBatch, Epoch, EpochStatus, MonotonicTime, NodeKey, ReceiptBatch, SECOND_US,
+    SignedRequest, Tier, Transaction,
     client_protocol::{CallError, NodeStatus, Query, Response},
 };
 
@@ -35,6 +36,8 @@ use crate::{
 
 /// Five times the fills of 240,000 actions/s.
 const RELAYED_BYTES_PER_SECOND: u64 = 32 << 20;
+/// A report of low disk space counts for longer than a round of pruning.
+const LOW_DISK_SPACE_DURATION_US: u64 = 10 * SECOND_US;
 
 pub(crate) struct Validator {
     chain: SettlementChain,
@@ -54,6 +57,8 @@ pub(crate) struct Validator {
     submission_job_count: usize,
     unchecked_transactions: SubmissionQueue,
     is_checking_transactions: bool,
+    /// Until then, the node keeps no block for the order log's sake.
+    low_disk_space_until: MonotonicTime,
 }
 
 impl Validator {
@@ -84,6 +89,7 @@ impl Validator {
             submission_job_count: 0,
             unchecked_transactions: SubmissionQueue::default(),
             is_checking_transactions: false,
+            low_disk_space_until: MonotonicTime(0),
         };
         validator.refresh_order_log_archives(context);
         validator.handle_ledger_events(context);
@@ -257,6 +263,7 @@ impl RoleLogic for Validator {
     }
 
     fn handle_low_disk_space(&mut self, context: &mut Context<'_>) {
+        self.low_disk_space_until = context.now.add_us(LOW_DISK_SPACE_DURATION_US);
         let matchers = self.current_matchers.iter().copied();
         context.send_message(matchers, &PeerMessage::Matcher(crate::MatcherMessage::DiskSpaceLow));
     }
@@ -331,6 +338,9 @@ impl RoleLogic for Validator {
         let priority =
             if self.chain.is_leader() { JobPriority::Leading } else { JobPriority::Execution };
         self.ledger.get_executor_mut().set_priority(priority);
+        let has_disk_space = context.now >= self.low_disk_space_until;
+        self.chain
+            .set_retained_height(self.ledger.find_unembedded_height().filter(|_| has_disk_space));
         self.chain.poll(context, &mut self.ledger);
         self.handle_ledger_events(context);
         self.membership.vote_log_proof.poll(context, &self.ledger);

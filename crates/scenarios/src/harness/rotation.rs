@@ -6,7 +6,7 @@ use bexley_cluster::{
     operator::{create_matcher_set, execute_governance, wait_for_epoch},
 };
 use bexley_node::NodeRole;
-use bexley_types::{GovernanceOperation, MatcherSet};
+use bexley_types::{GovernanceOperation, MAX_LEDGER_LEASE_US, MatcherSet};
 
 use super::{Harness, WAIT_TIMEOUT};
 
@@ -24,6 +24,15 @@ impl Harness {
 
     pub async fn execute_governance(&self, operation: GovernanceOperation) -> Result<()> {
         execute_governance(self.get_cluster(), self.get_client(), operation).await.map(drop)
+    }
+
+    /// Lets orders execute while batches are held back, for up to half of `receipt_ttl_us`.
+    pub async fn raise_ledger_lease(&self) -> Result<()> {
+        if self.get_client().get_ledger().await?.rules_version.get_config().has_ledger_lease {
+            let operation = GovernanceOperation::SetLedgerLease { lease_us: MAX_LEDGER_LEASE_US };
+            self.execute_governance(operation).await?;
+        }
+        Ok(())
     }
 
     pub async fn schedule_set(&self, nodes: &[&NodeEntry]) -> Result<MatcherSet> {

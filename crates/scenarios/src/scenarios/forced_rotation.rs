@@ -25,6 +25,7 @@ pub async fn run_checks(harness: &Harness) -> Result<()> {
     let next_fill = FillId { book_generation: BookGeneration(0), market, fill_sequence: 1 };
     let mut fills = client.stream_fills(FillCursor { next_fill, height_hint: None });
 
+    harness.raise_ledger_lease().await?;
     harness.hold_batches().await?;
     let drained_id = harness.create_probe_fill().await?;
     check_next_event(harness, &mut fills, drained_id, FillStatus::Certified).await?;

@@ -65,6 +65,9 @@ pub struct RunArguments {
     /// The size of the temporary cluster's matcher set [default: by size]
     #[arg(long, conflicts_with = "directory", value_parser = value_parser!(u16).range(4..=12))]
     matchers: Option<u16>,
+    /// In `rotation`, keep the default ledger lease, rotate once, and report the pause
+    #[arg(long)]
+    default_lease: bool,
     /// In `bad-receipts`, forge only 1% of the deliveries: no matcher or client floods
     #[arg(long)]
     no_floods: bool,
@@ -95,12 +98,12 @@ pub async fn run_scenario(arguments: RunArguments) -> Result<()> {
 }
 
 async fn run_checks(arguments: RunArguments) -> Result<()> {
-    let RunArguments { name, size, no_floods, pin_nodes, .. } = arguments;
+    let RunArguments { name, size, default_lease, no_floods, pin_nodes, .. } = arguments;
     let floods = arguments.floods.clone();
     let flood_cores = (name == Scenario::Flood).then(flood::reserve_flood_cores).transpose()?;
     let harness = &start_harness(arguments).await?;
     match name {
-        Scenario::Rotation => rotation::run_checks(harness, size).await?,
+        Scenario::Rotation => rotation::run_checks(harness, size, default_lease).await?,
         Scenario::ForcedRotation => forced_rotation::run_checks(harness).await?,
         Scenario::BadReceipts => bad_receipts::run_checks(harness, size, !no_floods).await?,
         Scenario::RotateValidators => governance::check_validator_rotation(harness).await?,

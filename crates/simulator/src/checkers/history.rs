@@ -6,8 +6,10 @@
 
 use std::ops::Range;
 
-use bexley_replica::{MatcherMessage, PeerMessage};
-use bexley_types::{BlockHeight, BookGeneration, Epoch, Store, Tier, client_protocol::EpochStart};
+use bexley_replica::{MatcherMessage, PeerMessage, Role};
+use bexley_types::{
+    BlockHeight, BookGeneration, Epoch, EpochStatus, Store, Tier, client_protocol::EpochStart,
+};
 
 use crate::{
     cluster::NodeId,
@@ -53,8 +55,23 @@ impl Simulation {
                 History,
                 "node {node} prunes {tier:?} block {height}, which the archive does not durably hold"
             );
+            require!(
+                tier == Tier::OrderLog
+                    || self.nodes[node].role != Role::Validator
+                    || !self.is_awaited_by_order_log(height),
+                History,
+                "validator {node} prunes settlement block {height}, which the order log lacks"
+            );
         }
         Ok(())
+    }
+
+    /// Only rules with a lease let the validators know that.
+    fn is_awaited_by_order_log(&self, height: BlockHeight) -> bool {
+        let content = self.checkers.chains.get_tip(Tier::OrderLog).as_order_log();
+        self.checkers.get_last_epoch().status == EpochStatus::Active
+            && self.checkers.order_log.lease.get_first_height().is_some_and(|first| first < height)
+            && content.is_some_and(|content| content.settlement_height < height)
     }
 
     /// An append discards the blocks above it, and every stored block is final.

@@ -8,6 +8,7 @@ mod calls;
 mod chains;
 mod history;
 mod idempotency;
+mod lease;
 mod log_claims;
 mod lost_logs;
 mod order_log;
@@ -84,6 +85,7 @@ impl Checkers {
             genesis: genesis.clone(),
             ledger,
         };
+        checkers.order_log.lease.record_settlement_block(&checkers.ledger);
         checkers.follow_epochs(&header);
         checkers
     }
@@ -210,6 +212,7 @@ impl Checkers {
             create_violation!(Agreement, "the reference ledger refuses a final block: {error}")
         })?;
         self.balances.check_block(block, &self.ledger, coverage)?;
+        self.order_log.lease.record_settlement_block(&self.ledger);
         self.follow_epochs(block.block.get_header());
         Ok(())
     }

@@ -10,6 +10,7 @@ use bexley_types::{
     OrderLogBlock, Payload, ReceiptBatch, Request, RequestAck, RequestResult, SignedRequest,
 };
 
+use super::lease::{LeaseChecker, LeaseTerms};
 use crate::{
     Coverage,
     report::{CheckResult, create_violation, require},
@@ -17,6 +18,7 @@ use crate::{
 
 #[derive(Default)]
 pub(crate) struct OrderLogChecker {
+    pub lease: LeaseChecker,
     /// A closed epoch's log can go on while the next generation's starts.
     engines: BTreeMap<BookGeneration, MatchingEngine>,
     batches: BTreeMap<Digest, (BlockHeight, ReceiptBatch)>,
@@ -61,10 +63,12 @@ impl OrderLogChecker {
         }
         let engine = self.engines.get_mut(&BookGeneration::from_log_height(height));
         let engine = engine.expect("the block descends from an anchor");
+        let lease_terms = LeaseTerms::from_ledger(engine.get_ledger());
         let result =
             engine.execute_block(&finalized.block, &finalized.payloads).map_err(|error| {
                 create_violation!(Agreement, "the reference engine refuses block {height}: {error}")
             })?;
+        self.lease.check_log_block(header, lease_terms, &result.list_results(), coverage)?;
         self.batches.extend(
             result.closed_batches.into_iter().map(|batch| (batch.get_digest(), (height, batch))),
         );

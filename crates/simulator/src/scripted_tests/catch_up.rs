@@ -1,11 +1,14 @@
 //! A node that is behind recovers from whatever its peers still hold, also while its chain is halted.
 
 use bexley_types::{
-    AccountId, BlockHeight, Epoch, SECOND_US, SnapshotId, Store, Tier,
+    AccountId, BlockHeight, Epoch, RulesVersion, SECOND_US, SnapshotId, Store, Tier,
     client_protocol::{MAX_BLOCK_AGE_US, Query},
 };
 
-use super::{ARCHIVE, FIRST_SET, STEP_US, WAIT_TIMEOUT_US, run_script, run_sized_script};
+use super::{
+    ARCHIVE, FIRST_SET, STEP_US, WAIT_TIMEOUT_US, run_script, run_sized_script,
+    run_versioned_script,
+};
 use crate::{
     cluster::{NodeId, ReadErrors},
     faults::{Condition, Fault},
@@ -274,11 +277,9 @@ fn members_load_a_listed_snapshot_once_its_block_is_readable() {
     run_script(false, |it| check_resumption_without_archives(it, BlockFailure::LateUnreadSegment));
 }
 
-/// A known issue: see `journal/progress-needs-an-archive.md`.
 #[test]
-#[should_panic(expected = "the order log needed a settlement archive")]
-fn the_order_log_embeds_pruned_settlement_blocks_without_an_archive() {
-    run_script(false, |simulation| {
+fn the_order_log_embeds_the_settlement_blocks_of_its_outage_without_an_archive() {
+    run_versioned_script(RulesVersion::NEWEST, |simulation| {
         simulation.store_every_snapshot();
         simulation.archives.insert(TIER, vec![0]);
         simulation.advance_time(2 * SECOND_US);
@@ -298,6 +299,7 @@ fn the_order_log_embeds_pruned_settlement_blocks_without_an_archive() {
         simulation.deploy_node(0);
         simulation.wait_until(is_log_current);
         assert!(has_resumed, "the order log needed a settlement archive");
+        simulation.wait_until(|it| it.list_block_holders(TIER, height) == [0]);
     });
 }
 

@@ -3,6 +3,7 @@
 
 mod catch_up;
 mod history;
+mod lease;
 mod outages;
 mod rotation;
 mod stale_ledger;
@@ -12,9 +13,9 @@ mod validators;
 use std::{fmt::Debug, str::FromStr};
 
 use bexley_replica::Role;
-use bexley_types::{Epoch, EpochStatus, GovernanceOperation, SECOND_US, Tier};
+use bexley_types::{Epoch, EpochStatus, GovernanceOperation, RulesVersion, SECOND_US, Tier};
 
-use crate::{Options, cluster::NodeId, simulation::Simulation};
+use crate::{Options, cluster::NodeId, scenario::Scenario, simulation::Simulation};
 
 const SEED_COUNT: u64 = 3;
 const STEP_US: u64 = SECOND_US / 10;
@@ -32,10 +33,20 @@ fn run_script(has_prepared_keys: bool, script: impl Fn(&mut Simulation)) {
     run_sized_script((4, 4), has_prepared_keys, script);
 }
 
+/// Runs under `rules_version`, whichever the seed would choose.
+fn run_versioned_script(rules_version: RulesVersion, script: impl Fn(&mut Simulation)) {
+    run_configured_script((4, 4), false, |it| it.first_rules_version = rules_version, script);
+}
+
+fn run_sized_script(counts: (u64, u64), has_prepared_keys: bool, script: impl Fn(&mut Simulation)) {
+    run_configured_script(counts, has_prepared_keys, |_| {}, script);
+}
+
 /// The nodes start when `script` first lets time pass.
-fn run_sized_script(
+fn run_configured_script(
     (validator_count, matcher_count): (u64, u64),
     has_prepared_keys: bool,
+    configure: impl Fn(&mut Scenario),
     script: impl Fn(&mut Simulation),
 ) {
     let first_seed = read_variable("BEXLEY_SCRIPT_SEED").unwrap_or(0);
@@ -46,7 +57,7 @@ fn run_sized_script(
         let verbose = read_variable("BEXLEY_SCRIPT_VERBOSITY").unwrap_or(0);
         let options =
             Options { seed, validators, matchers, verbose, no_faults: true, ..Options::default() };
-        let mut simulation = Simulation::new(&options);
+        let mut simulation = Simulation::with_scenario(&options, &configure);
         simulation.scenario.healing_at_us = 3_600 * SECOND_US;
         // It sets the number of prepared keys. The operator's steps are already drawn.
         simulation.scenario.rotation_count = 1;

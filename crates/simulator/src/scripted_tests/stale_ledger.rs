@@ -1,4 +1,5 @@
-//! After a matcher stall, orders wait for the settlement blocks that became final meanwhile.
+//! After a matcher stall, orders wait for the settlement blocks that became final meanwhile. Under
+//! the rules without a lease that is an estimate; `lease` tests the bound.
 
 use bexley_types::{
     AccountId, Action, BlockHeader, BlockHeight, LogPayload, MarketId, OrderLogBlock, SECOND_US,
@@ -51,19 +52,6 @@ fn no_order_executes_while_resumed_matchers_read_old_settlement_blocks_slowly() 
 #[test]
 fn no_order_executes_while_resumed_matchers_reconnect_to_the_validators() {
     check_matcher_stall(4, 0, 3 * SECOND_US);
-}
-
-/// The matchers cannot tell this from an outage of the validators.
-#[test]
-#[should_panic(expected = "an order executed on settlement_height")]
-fn no_order_executes_while_the_validators_answer_over_5_s_after_a_stall() {
-    check_matcher_stall(4, 0, 9 * SECOND_US);
-}
-
-#[test]
-#[should_panic(expected = "an order executed on settlement_height")]
-fn no_order_executes_on_an_old_ledger_in_a_partition_between_the_tiers() {
-    check_matcher_stall(0, 0, SECOND_US);
 }
 
 /// With a `reconnect_delay_us`, the validators are unreachable until that long after the pause.

@@ -4,7 +4,7 @@ use bexley_replica::{Caller, Input, Role};
 use bexley_types::{
     AccountId, Action, ActionError, Amount, AssetId, BlockHeight, ClientOrderId, Deposit, KeyLimit,
     LedgerTime, MarketId, NewOrder, OwnerCommand, OwnerOperation, Request, RequestError,
-    SelfTradeMode, Side, SignedRequest, TimeInForce, TradingKey, Transaction,
+    SelfTradeMode, Side, SignedRequest, Tier, TimeInForce, TradingKey, Transaction,
     client_protocol::{AccountSelector, Query, Response},
 };
 
@@ -23,6 +23,8 @@ const RECENT_CALL_COUNT: usize = 4;
 #[derive(Default)]
 pub(crate) struct Clients {
     pub is_stopped: bool,
+    /// Whether requests expire by the order log's time while that is ahead, as the SDK's do.
+    pub follows_log_time: bool,
     pub(super) probe: Probe,
     /// Numbers the requests and the orders.
     last_id: u64,
@@ -181,12 +183,17 @@ impl Simulation {
     pub fn sign_request(&mut self, account: AccountId, actions: Vec<Action>) -> SignedRequest {
         self.clients.last_id += 1;
         let owner = self.genesis.create_owner(account);
+        let log_time = self.checkers.chains.get_tip(Tier::OrderLog).timestamp;
+        let now = match self.clients.follows_log_time {
+            true => self.get_wall_time().max(log_time),
+            false => self.get_wall_time(),
+        };
         let request = Request {
             book_generation: self.checkers.ledger.get_book_generation(),
             account,
             public_key: owner.get_public_key(),
             request_id: self.clients.last_id,
-            expires_at: self.get_wall_time().add_us(self.random.draw_duration(500..10_000)),
+            expires_at: now.add_us(self.random.draw_duration(500..10_000)),
             actions,
         };
         let signature = owner.sign_message(&request.create_signing_message(&self.genesis.chain_id));

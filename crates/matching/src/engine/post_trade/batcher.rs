@@ -156,6 +156,11 @@ impl Batcher {
         self.cursor.next_unlock_sequence
     }
 
+    /// Returns 0 until the generation's first batch.
+    pub fn get_last_close_time(&self) -> Timestamp {
+        self.cursor.last_closed_at
+    }
+
     /// Returns `None` if the open batch is empty.
     pub fn get_close_time(&self, batch_interval_us: u64) -> Option<Timestamp> {
         (!self.open_receipts.is_empty())
@@ -243,7 +248,8 @@ impl Batcher {
         }
     }
 
-    fn issue_batch(&mut self, template: &BatchHeader) {
+    /// Closes the open batch, even if it is empty.
+    pub fn issue_batch(&mut self, template: &BatchHeader) {
         let cursor = &mut self.cursor;
         let (mut body, mut bytes) = (BatchBody::default(), Vec::new());
         for receipt in self.open_receipts.drain(..) {

@@ -1,6 +1,7 @@
 //! Estimates, after a start or a stall, when the settlement blocks of that period have arrived.
 //!
-//! It cannot tell a partition from an outage of the validators, so it gives no bound.
+//! It cannot tell a partition from an outage of the validators, so it gives no bound. The ledger lease
+//! replaces it from rules version 4, unless the order log's time is ahead of the clocks.
 
 use bexley_types::{BlockHeader, MonotonicTime, SECOND_US, Timestamp};
 

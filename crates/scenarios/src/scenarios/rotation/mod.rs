@@ -1,6 +1,7 @@
 //! The matcher set rotates under load while certified receipts are held back.
 
 mod crashes;
+mod default_lease;
 mod forgeries;
 
 use std::time::Instant;
@@ -15,14 +16,11 @@ use crate::harness::Harness;
 
 const RESTING_ORDER_COUNT: usize = 4;
 
-pub async fn run_checks(harness: &Harness, size: Size) -> Result<()> {
-    check_disjoint_rotation(harness, size.select_value(100, 200_000)).await?;
-    check_consecutive_rotations(harness).await?;
-    if harness.deployment.owns_processes() {
-        crashes::check_absent_sets(harness).await?;
-        crashes::check_each_step(harness).await?;
-    } else {
-        harness.report.print_note("skipped with --directory: absent sets and crashes");
+pub async fn run_checks(harness: &Harness, size: Size, keeps_default_lease: bool) -> Result<()> {
+    let receipt_count = size.select_value(100, 200_000);
+    match keeps_default_lease {
+        true => default_lease::check_rotation(harness, receipt_count).await?,
+        false => check_rotations(harness, receipt_count).await?,
     }
     harness.finish_load().await?;
     let expired_count = harness.lock_history().expired_receipt_count;
@@ -36,11 +34,33 @@ pub async fn run_checks(harness: &Harness, size: Size) -> Result<()> {
     harness.check_audit(true).await
 }
 
-async fn check_disjoint_rotation(harness: &Harness, min_receipt_count: u64) -> Result<()> {
-    let old_set = harness.get_active_set().await?;
-    let (old_nodes, mut new_nodes) = harness.split_matchers(&old_set);
+async fn check_rotations(harness: &Harness, min_receipt_count: u64) -> Result<()> {
+    harness.raise_ledger_lease().await?;
+    check_disjoint_rotation(harness, min_receipt_count).await?;
+    check_consecutive_rotations(harness).await?;
+    if harness.deployment.owns_processes() {
+        crashes::check_absent_sets(harness).await?;
+        crashes::check_each_step(harness).await?;
+    } else {
+        harness.report.print_note("skipped with --directory: absent sets and crashes");
+    }
+    Ok(())
+}
+
+/// Returns the members of `old_set`, and as many standbys.
+fn split_disjoint_sets<'a>(
+    harness: &'a Harness,
+    old_set: &MatcherSet,
+) -> Result<(Vec<&'a NodeEntry>, Vec<&'a NodeEntry>)> {
+    let (old_nodes, mut new_nodes) = harness.split_matchers(old_set);
     ensure!(new_nodes.len() >= old_nodes.len(), "the cluster needs {} standbys", old_nodes.len());
     new_nodes.truncate(old_nodes.len());
+    Ok((old_nodes, new_nodes))
+}
+
+async fn check_disjoint_rotation(harness: &Harness, min_receipt_count: u64) -> Result<()> {
+    let old_set = harness.get_active_set().await?;
+    let (old_nodes, new_nodes) = split_disjoint_sets(harness, &old_set)?;
     let makers = place_resting_orders(harness).await?;
     harness.hold_batches().await?;
     forgeries::check_before_seal(harness, &old_set).await?;
