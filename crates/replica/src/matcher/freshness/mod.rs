@@ -39,7 +39,7 @@ enum SettlementActivity {
 impl SettlementActivity {
     fn new(context: &Context<'_>, settlement: &SettlementChain) -> Self {
         let silence_us = context.now.get_us_since(settlement.get_committed_at());
-        if silence_us > SETTLEMENT_OUTAGE_US {
+        if silence_us >= SETTLEMENT_OUTAGE_US {
             Self::Down
         } else if silence_us > SETTLEMENT_HALT_US {
             Self::Silent
