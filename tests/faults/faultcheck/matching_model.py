@@ -13,7 +13,12 @@ from .protocol import GENERATION_SIZE, SECOND_US, UNLOCK_MARKET, compute_digest
 
 MAX_REQUEST_LIFETIME_US = 60 * SECOND_US
 CANCEL_ACTIONS = ("Cancel", "CancelAll", "ScheduleCancelAll")
-MAX_AGE_WINDOW_US = 5_000_000
+FIRST_RULES_VERSION_WITH_LEASE = 4
+DEFAULT_LEASE_US = 10 * SECOND_US
+
+
+def compute_lease_us(history: History) -> int:
+    return int(min(DEFAULT_LEASE_US, history.genesis["parameters"]["receipt_ttl_us"] // 2))
 
 
 class MatchingModel:
@@ -36,20 +41,23 @@ class MatchingModel:
         self.receipt_contents: dict[tuple[int, int], Sequence[object]] = {}
         self.log_ends: dict[int, int] = {}
         self.book_generation = -1
-        self.ledger_age: tuple[int, int, int] | None = None
+        self.lease_us = compute_lease_us(history)
+        self.first_generation = history.setup["ledger"]["book_generation"]
+        # The log time of this generation's newest batch that has come back, if one is recorded.
+        self.renewed_at: int | None = None
         for ledger in replay_ledger(history):
             self.ledger_states[ledger.height] = {
                 "clock": ledger.clock,
                 "timestamp": ledger.timestamp,
                 "deadlines": {key: row.lock_deadline for key, row in ledger.accounts.items()},
             }
-        # (settlement height, deadline) of each batch, by the log block that closed it.
+        # (settlement height, deadline, log time) of each batch, by the log block that closed it.
         self.closed_batches = defaultdict(list)
         for block in list_chain(history, "Settlement"):
             for header in (batch["header"] for batch in block["payloads"]):
-                batch = get_header(block)["height"], header["deadline"]
+                batch = get_header(block)["height"], header["deadline"], header["log_time"]
                 self.closed_batches[header["log_block_digest"]].append(batch)
-        self.unresolved_batches: list[tuple[int, int]] = []
+        self.unresolved_batches: list[tuple[int, int, int]] = []
 
     def apply_block(self, block: Struct) -> None:
         header = get_header(block)
@@ -64,34 +72,13 @@ class MatchingModel:
             self.unresolved_batches + self.closed_batches[compute_digest("BlockHeader", header)]
         )
         self.unresolved_batches = [batch for batch in batches if batch[0] > self.settlement_height]
+        settled_times = (time for height, _, time in batches if height <= self.settlement_height)
+        self.renewed_at = max(settled_times, default=self.renewed_at)
         self.fire_cancel_triggers()
         for name, payload in block["payloads"]:
             if name == "Requests":
                 for request in decode_requests(payload):
                     self.apply_request(request)
-        if self.rules_version >= 3:
-            for height in range(self.settlement_height, self.settlement_height + embedded_count):
-                self.update_ledger_age(height)
-
-    def update_ledger_age(self, parent_height: int) -> None:
-        """Applies the embedded settlement block after `parent_height`."""
-        if parent_height not in self.ledger_states:  # The record starts after genesis.
-            return
-        now, parent_time = self.log_time, self.ledger_states[parent_height]["timestamp"]
-        time = self.ledger_states[parent_height + 1]["timestamp"]
-        initial_age = min(parent_time, now), parent_time, now
-        current_at, start_time, started_at = self.ledger_age or initial_age
-        current_at = min(current_at + time - parent_time, now)
-        period_us = min(self.parameters["receipt_ttl_us"] // 4, MAX_AGE_WINDOW_US)
-        if now // period_us != started_at // period_us:
-            if now - started_at > period_us // 2:
-                speed_percent = (time - start_time) * 100 // (now - started_at)
-                if 150 <= speed_percent <= 250:
-                    current_at = now
-                elif 33 <= speed_percent <= 300:
-                    current_at = max(current_at, min(time, now))
-            start_time, started_at = time, now
-        self.ledger_age = current_at, start_time, started_at
 
     def fire_cancel_triggers(self) -> None:
         for account, trigger_at in list(self.cancel_triggers.items()):
@@ -114,7 +101,7 @@ class MatchingModel:
 
     def start_generation(self, book_generation: int) -> None:
         self.book_generation, self.unresolved_batches = book_generation, []
-        self.ledger_age = None
+        self.renewed_at = None
         self.books = {market: BookModel() for market in self.books}
         self.unlocks, self.order_retention_ends, self.cancel_triggers = [], {}, {}
         self.receipt_contents[book_generation, UNLOCK_MARKET] = self.unlocks
@@ -123,10 +110,18 @@ class MatchingModel:
 
     def is_settlement_behind(self) -> bool:
         ledger, limit_us = self.get_ledger_state(), self.parameters["receipt_ttl_us"] // 2
-        current_at = self.ledger_age[0] if self.ledger_age else ledger["timestamp"]
-        return self.log_time > current_at + limit_us or any(
-            deadline - ledger["clock"] <= limit_us for _, deadline in self.unresolved_batches
+        return self.is_ledger_too_old() or any(
+            deadline - ledger["clock"] <= limit_us for _, deadline, _ in self.unresolved_batches
         )
+
+    def is_ledger_too_old(self) -> bool:
+        """This predicts acks from the manual's rule. `check_freshness` judges that rule."""
+        if self.rules_version < FIRST_RULES_VERSION_WITH_LEASE:
+            age_us = self.log_time - self.get_ledger_state()["timestamp"]
+            return bool(age_us > self.parameters["receipt_ttl_us"] // 2)
+        if self.renewed_at is None:  # The first generation's last renewal precedes the record.
+            return bool(self.book_generation > self.first_generation)
+        return self.log_time > self.renewed_at + self.lease_us
 
     def get_ledger_state(self) -> Struct:
         return self.ledger_states[self.settlement_height]

@@ -194,6 +194,12 @@ def execute_retry_again(history: History) -> Change:
     return ack, {"log_height": ack["log_height"] + 1}
 
 
+@expect_violation("freshness")
+def trade_on_old_ledger(history: History) -> Change:
+    event, _ = find_response(history, "Block")
+    return event, {"time_us": history.setup["time_us"]}
+
+
 @expect_violation("allowances")
 def refuse_compliant_account(history: History) -> Change:
     account = history.events["allowance"][0]["compliant_account"]
