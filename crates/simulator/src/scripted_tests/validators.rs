@@ -149,6 +149,8 @@ fn an_archive_asks_the_scheduled_validators_once_its_own_set_is_gone() {
 #[test]
 fn matchers_keep_the_logged_blocks_whose_validators_they_forgot() {
     run_script(false, |simulation| {
+        // Local snapshots can be fewer than five blocks apart.
+        simulation.scenario.replica.min_local_snapshot_bytes = u64::MAX;
         simulation.activate_newest_rules();
         simulation.replace_validators();
         simulation.advance_time(2 * SECOND_US);
