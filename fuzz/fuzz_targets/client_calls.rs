@@ -22,7 +22,11 @@ fn create_seeds() -> Vec<Vec<u8>> {
         Query::GetBalanceProof { account },
         Query::GetLedgerSettings { min_height: height },
         Query::GetAccountSettings { account, min_height: height },
-        Query::GetIdempotencyRecord { sender: Sender::Account(account), idempotency_key: IdempotencyKey::ZERO, min_height: height },
+        Query::GetIdempotencyRecord {
+            sender: Sender::Account(account),
+            idempotency_key: IdempotencyKey::ZERO,
+            min_height: height,
+        },
         Query::GetTradingAccount { account, min_log_height: height },
         Query::GetOrder { account, client_order_id: ClientOrderId(1), min_log_height: height },
         Query::GetOrderBook { market: MarketId(0), max_level_count: 5, min_log_height: height },

@@ -263,7 +263,7 @@ impl Ledger {
         let assets = (0..globals.listings.assets.len() as u16).map(AssetId);
         LedgerSettingsView {
             height: globals.height,
-            ledger_lease_us: globals.get_protocol_config().hashes_global_writes.then_some(lease_us),
+            ledger_lease_us: globals.get_protocol_config().has_ledger_lease.then_some(lease_us),
             encryption_keys: assets.map(|id| globals.encryption_keys.get(&id).copied()).collect(),
         }
     }

@@ -44,7 +44,7 @@ impl GenesisDraft {
         self.ledger.set_rules_version(self.rules_version);
         if let Some(lease_us) = self.ledger_lease_us {
             ensure!(
-                self.rules_version.get_config().hashes_global_writes,
+                self.rules_version.get_config().has_ledger_lease,
                 "a ledger lease needs rules version 4"
             );
             self.ledger.set_ledger_lease_us(lease_us);
