@@ -41,6 +41,6 @@ so rules version 2 records a request that meets a settlement backlog in the log.
 
 ## What remains
 
-- A Byzantine matcher can reorder requests that it takes or proposes. The signed sequence would close that.
+- A Byzantine matcher can reorder requests that it takes or proposes. [Signed sessions](signed-sessions.md) closed that in rules version 4.
 - On a gateway, a request whose key is not valid yet can follow one of another key and another connection, for which no order is
   promised. See [invalid-key-request-executes-late](invalid-key-request-executes-late.md).
