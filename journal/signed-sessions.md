@@ -108,3 +108,9 @@ nothing in the matcher: released SDKs send predecessors and the open-copy marker
 
 Once a cancel could pass an unanswered order, a test of a settlement stall timed out. The backlog refused the order's retries, so its client never learned that it was superseded. A
 backlog now admits a request that the log can only supersede.
+
+## Cancels in a matcher's chain of batches
+
+A matcher's batches enter the log in order, so a cancel waited up to 2 s behind orders that a stale ledger held. Now a session's cancel without predecessors gets a batch outside the chain once
+orders are 500 ms overdue. Doing so always would let an order pass the cancel that frees its ID or its funds, without any fault. My first version used 200 ms, and refused that cancel's
+successors; across regions that would have been the normal case. Neither limit was measured.

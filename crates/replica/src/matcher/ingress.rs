@@ -38,6 +38,9 @@ const _: () = assert!(MAX_REQUEST_BATCH_BYTES / ACTION_BYTES <= MAX_BATCH_ACTION
 const RESEND_INTERVAL_US: u64 = 250 * MILLISECOND_US;
 /// How long a batch with orders may delay the cancels behind it while no block takes orders.
 const MAX_HOLD_US: u64 = 1_000 * MILLISECOND_US;
+/// The same for a session's cancel without predecessors, whatever delays the orders. It is above a
+/// healthy log's latency across regions, because a later order can pass such a cancel.
+const MAX_CANCEL_DELAY_US: u64 = 500 * MILLISECOND_US;
 /// One bad signature makes its whole group cost four times as much.
 const INVALID_SIGNATURES_PER_SECOND: u64 = 20;
 /// Checking this many signatures takes about as long as the sync that the replica thread awaits.
@@ -52,6 +55,8 @@ struct PendingBatch {
     batch: RequestBatch,
     callers: Vec<Caller>,
     work: PipelineWork,
+    /// Whether it enters the log after this matcher's earlier such batches.
+    is_chained: bool,
     released_at: MonotonicTime,
     created_at: MonotonicTime,
 }
@@ -272,7 +277,7 @@ impl Ingress {
         self.checks[index] = Some(checked);
         while let Some(Some(checked)) = self.checks.pop_front_if(|check| check.is_some()) {
             self.finished_check_count += 1;
-            self.create_batch(context, checked);
+            self.create_batches(context, checked);
         }
     }
 
@@ -295,39 +300,65 @@ impl Ingress {
         Ok(())
     }
 
-    /// Makes one batch of the valid requests.
-    fn create_batch(&mut self, context: &mut Context<'_>, checked: RequestsChecked) {
-        let WaitingRequest { received_at: oldest_at, released_at, .. } = checked.requests[0];
-        let (mut callers, mut requests) = (Vec::new(), Vec::new());
-        let mut work = PipelineWork::default();
+    /// Makes a batch of the valid requests. While an earlier batch with orders is overdue, the sessions'
+    /// cancels that need not follow it get a batch of their own.
+    fn create_batches(&mut self, context: &mut Context<'_>, checked: RequestsChecked) {
+        let has_overdue_orders = self
+            .find_oldest_orders()
+            .is_some_and(|created_at| context.now.get_us_since(created_at) >= MAX_CANCEL_DELAY_US);
+        let (mut chained, mut unchained) = (Vec::with_capacity(checked.requests.len()), Vec::new());
         for (index, waiting) in checked.requests.into_iter().enumerate() {
             if checked.invalid_indexes.binary_search(&index).is_ok() {
                 self.finish_work(context, waiting.pipeline_work);
                 self.invalid_signatures.charge_sender(context.now, waiting.caller.connection_id, 1);
                 refuse_request(context, waiting.caller, RequestError::InvalidSignature);
+            } else if has_overdue_orders && waiting.is_unordered_cancel() {
+                self.batched.add_unchained_request(context.now, &waiting.signed.request);
+                unchained.push(waiting);
             } else if let Err(error) = self.record_as_batched(context.now, &waiting) {
                 self.finish_work(context, waiting.pipeline_work);
                 refuse_request(context, waiting.caller, error);
             } else {
-                self.admission.confirm_claims(context.now, &waiting);
-                work.add_work(waiting.pipeline_work);
-                callers.push(waiting.caller);
-                requests.push(waiting.signed);
+                chained.push(waiting);
             }
         }
-        if requests.is_empty() {
-            return context.schedule_poll(context.now);
-        }
-        context.record_duration("stage_ingress_seconds", context.now.get_us_since(oldest_at));
+        self.push_batch(context, unchained, false);
+        self.push_batch(context, chained, true);
+    }
+
+    fn push_batch(
+        &mut self,
+        context: &mut Context<'_>,
+        waiting: Vec<WaitingRequest>,
+        is_chained: bool,
+    ) {
+        let Some(&WaitingRequest { received_at, released_at, .. }) = waiting.first() else {
+            return;
+        };
+        context.record_duration("stage_ingress_seconds", context.now.get_us_since(received_at));
+        let mut work = PipelineWork::default();
+        let take_request = |waiting: WaitingRequest| {
+            self.admission.confirm_claims(context.now, &waiting);
+            work.add_work(waiting.pipeline_work);
+            (waiting.caller, waiting.signed)
+        };
+        let (callers, requests) = waiting.into_iter().map(take_request).unzip();
         let batch = RequestBatch::new(context.environment.rng.random(), requests);
+        let created_at = context.now;
         self.pending.push_back(PendingBatch {
             batch,
             callers,
             work,
+            is_chained,
             released_at,
-            created_at: context.now,
+            created_at,
         });
         self.unsent_count += 1;
+    }
+
+    /// Returns when the oldest pending batch with an order was created.
+    fn find_oldest_orders(&self) -> Option<MonotonicTime> {
+        self.pending.iter().find(|pending| has_orders(&pending.batch)).map(|it| it.created_at)
     }
 
     /// Sends the new batches to `matchers`, unless a vote is about to leave.
@@ -355,9 +386,11 @@ impl Ingress {
         recipients: &[NodeKey],
         index: usize,
     ) {
-        let batch = self.pending[index].batch.clone();
+        let (batch, is_chained) =
+            (self.pending[index].batch.clone(), self.pending[index].is_chained);
         let previous =
-            index.checked_sub(1).map(|previous| self.pending[previous].batch.get_digest());
+            self.pending.range(..index).rfind(|earlier| is_chained && earlier.is_chained);
+        let previous = previous.map(|previous| previous.batch.get_digest());
         let node_key = context.environment.node_key;
         pool.add_batch(context.now, node_key, batch.clone(), previous, CheckState::Valid);
         let message = PeerMessage::Matcher(MatcherMessage::Requests { batch, previous });
@@ -424,8 +457,7 @@ impl Ingress {
     /// Gives up on the pending batches if one with orders is overdue, because later cancels would have
     /// to follow it.
     pub fn abandon_held_orders(&mut self, context: &mut Context<'_>) {
-        let held = self.pending.iter().find(|pending| has_orders(&pending.batch));
-        if held.is_some_and(|held| context.is_due(held.created_at.add_us(MAX_HOLD_US))) {
+        if self.find_oldest_orders().is_some_and(|time| context.is_due(time.add_us(MAX_HOLD_US))) {
             self.refuse_all(context, RequestError::LedgerStale);
         }
     }
@@ -455,7 +487,7 @@ impl Ingress {
 
 #[cfg(test)]
 mod tests {
-    use bexley_types::{AccountId, Action};
+    use bexley_types::{AccountId, Action, SessionHeader, SessionId};
 
     use super::*;
     use crate::{
@@ -488,6 +520,49 @@ mod tests {
                 ingress.record_as_batched(START, &waiting)
             });
         assert_eq!(results.map(|result| result.is_ok()), [true, false, true, true, false]);
+    }
+
+    #[test]
+    fn only_a_sessions_cancel_passes_an_overdue_order_batch() {
+        let (mut fixture, mut ingress, mut pool) =
+            (Fixture::new(), Ingress::new(), RequestPool::new());
+        let cancel = Action::CancelAll { market: None };
+        let header = Action::Session(SessionHeader {
+            session_id: SessionId(1),
+            sequence: 1,
+            floor: 0,
+            requires_switch: false,
+        });
+        for (actions, predecessor_ids, expected_count) in [
+            (vec![create_amend(0), header], vec![], 0),
+            (vec![cancel], vec![], 0),
+            (vec![cancel, header], vec![1], 0),
+            (vec![cancel, header], vec![], 1),
+            // It follows the orders, and not the cancel that passed them.
+            (vec![cancel], vec![], 1),
+        ] {
+            let (signed, now) = (sign_request(&fixture, actions), fixture.now);
+            let (context, caller) =
+                (&mut fixture.create_context(), Caller { connection_id: 0, call_id: 0 });
+            ingress.add_request(now, caller, signed, predecessor_ids).unwrap();
+            ingress.validate_requests(context, |_| true);
+            ingress.start_checks(context, true);
+            ingress.send_new_batches(context, &mut pool, &[], false);
+            let proposable = pool.iter_proposable(Default::default(), 4, has_orders);
+            assert_eq!(proposable.count(), expected_count);
+            fixture.now = now.add_us(MAX_CANCEL_DELAY_US);
+        }
+        assert_eq!(ingress.pending.len(), 5);
+
+        let create_request =
+            |request_id, actions| Request { request_id, ..sign_request(&fixture, actions).request };
+        ingress
+            .batched
+            .add_unchained_request(fixture.now, &create_request(2, vec![cancel, header]));
+        let results = [vec![cancel], vec![cancel, header]].map(|actions| {
+            ingress.batched.add_request(fixture.now, &create_request(3, actions), &[2])
+        });
+        assert_eq!(results, [Err(RequestError::PredecessorMissing), Ok(())]);
     }
 
     #[test]

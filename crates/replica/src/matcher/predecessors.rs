@@ -3,7 +3,7 @@
 //! Its batches enter the log in order. Whatever admission refuses or reorders, a request that
 //! passes this check therefore executes after its predecessors. Forgetting only causes a retry.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use bexley_types::{AccountId, MonotonicTime, Request, RequestError, SECOND_US};
 
@@ -12,8 +12,9 @@ const GENERATION_US: u64 = 2 * SECOND_US;
 
 #[derive(Default)]
 pub(super) struct BatchedRequests {
-    /// By account and `request_id`; the current generation, and then the previous one.
-    generations: [BTreeSet<(AccountId, u64)>; 2],
+    /// By account and `request_id`; the current generation, and then the previous one. A value
+    /// says whether later batches follow the request's.
+    generations: [BTreeMap<(AccountId, u64), bool>; 2],
     generation_ends_at: MonotonicTime,
 }
 
@@ -25,17 +26,30 @@ impl BatchedRequests {
         request: &Request,
         predecessor_ids: &[u64],
     ) -> Result<(), RequestError> {
+        self.advance_generation(now);
+        let is_batched = |id: &u64| {
+            let mut values =
+                self.generations.iter().filter_map(|keys| keys.get(&(request.account, *id)));
+            values.any(|is_chained| *is_chained || request.get_session().is_some())
+        };
+        if !predecessor_ids.iter().all(is_batched) {
+            return Err(RequestError::PredecessorMissing);
+        }
+        self.generations[0].insert((request.account, request.request_id), true);
+        Ok(())
+    }
+
+    /// Records a cancel that a later batch can pass. Only a request with a session is safe from it then.
+    pub fn add_unchained_request(&mut self, now: MonotonicTime, request: &Request) {
+        self.advance_generation(now);
+        self.generations[0].entry((request.account, request.request_id)).or_insert(false);
+    }
+
+    fn advance_generation(&mut self, now: MonotonicTime) {
         if now >= self.generation_ends_at {
             self.generations[1] = std::mem::take(&mut self.generations[0]);
             self.generation_ends_at = now.add_us(GENERATION_US);
         }
-        let is_batched =
-            |id: &u64| self.generations.iter().any(|keys| keys.contains(&(request.account, *id)));
-        if !predecessor_ids.iter().all(is_batched) {
-            return Err(RequestError::PredecessorMissing);
-        }
-        self.generations[0].insert((request.account, request.request_id));
-        Ok(())
     }
 
     /// Forgets a request that reached the log and did not execute.

@@ -129,7 +129,7 @@ impl WaitingRequest {
     }
 
     /// A session's cancel needs no position in its flow, because the engine orders it.
-    fn is_unordered_cancel(&self) -> bool {
+    pub fn is_unordered_cancel(&self) -> bool {
         let request = &self.signed.request;
         self.predecessor_ids.is_empty()
             && request.get_session().is_some()
