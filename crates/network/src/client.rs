@@ -7,6 +7,8 @@ use std::{
     cell::RefCell,
     collections::VecDeque,
     future::poll_fn,
+    io::ErrorKind,
+    net::SocketAddr,
     pin::Pin,
     sync::{Arc, Mutex, MutexGuard, atomic::AtomicUsize},
     task::{Context, Poll, ready},
@@ -19,10 +21,11 @@ use bexley_types::{
     client_protocol::{MAX_CLIENT_FRAME_BYTES, MAX_SERVER_FRAME_BYTES},
 };
 use bytes::Bytes;
+use futures_util::{StreamExt, stream::FuturesUnordered};
 use tokio::{
     io::{AsyncRead, AsyncWriteExt, ReadBuf},
     net::{
-        TcpStream,
+        TcpStream, lookup_host,
         tcp::{OwnedReadHalf, OwnedWriteHalf},
     },
     time::{Instant, timeout, timeout_at},
@@ -38,6 +41,8 @@ use crate::{
     tls::{Identity, Service, TlsAcceptor, start_outbound_session},
 };
 
+/// The head start of each address of a host name. Three silent ones fit in the SDK's `silence_timeout`.
+const ADDRESS_DELAY: Duration = Duration::from_millis(100);
 const READ_BUFFER_BYTES: usize = 64 << 10;
 /// A writer frees a buffer that has grown beyond this.
 const MAX_RETAINED_BUFFER_BYTES: usize = 16 << 10;
@@ -62,14 +67,36 @@ pub async fn connect_to_node(
     node_key: &NodeKey,
     chain_id: &ChainId,
 ) -> Result<(FrameReader, FrameWriter), NetworkError> {
-    limit_handshake_time(async {
-        let stream = (TcpStream::connect(address).await)
-            .map_err(|cause| NetworkError::Connect { address: address.to_owned(), cause })?;
+    let create_error = |cause| NetworkError::Connect { address: address.to_owned(), cause };
+    let connect = |socket_address: SocketAddr| async move {
+        let stream = TcpStream::connect(socket_address).await.map_err(create_error)?;
         configure_stream(&stream, NODE_SILENCE_TIMEOUT)?;
         let session = start_outbound_session(None, *node_key)?;
         exchange_hellos(split_stream(stream, session, MAX_SERVER_FRAME_BYTES, None), chain_id).await
+    };
+    limit_handshake_time(async {
+        let socket_addresses = lookup_host(address).await.map_err(create_error)?;
+        let result = race_attempts(socket_addresses.map(connect)).await;
+        result.unwrap_or_else(|| Err(create_error(ErrorKind::AddrNotAvailable.into())))
     })
     .await
+}
+
+/// Starts each attempt once the previous one has failed or `ADDRESS_DELAY` has passed, as in RFC 8305.
+/// Returns the first success, the last error, or `None` without attempts.
+async fn race_attempts<T, E>(
+    mut attempts: impl Iterator<Item = impl Future<Output = Result<T, E>>>,
+) -> Option<Result<T, E>> {
+    let (mut running, mut last_error) = (FuturesUnordered::new(), None);
+    loop {
+        running.extend(attempts.next());
+        match timeout(ADDRESS_DELAY, running.next()).await {
+            Ok(Some(Ok(value))) => return Some(Ok(value)),
+            Ok(Some(Err(error))) => last_error = Some(Err(error)),
+            Ok(None) => return last_error,
+            Err(_) => {}
+        }
+    }
 }
 
 /// The node's side of client connections. The caller limits their number.
@@ -290,5 +317,28 @@ impl FrameWriter {
         self.ciphertext.clear();
         self.ciphertext.shrink_to(MAX_RETAINED_BUFFER_BYTES);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_silent_address_delays_the_next_one_briefly_and_a_refusing_one_not_at_all() {
+        for (results, expected, delay_count) in [
+            (vec![None, Some(Err(1)), None, Some(Ok(3))], Some(Ok(3)), 2),
+            (vec![Some(Ok(0)), Some(Ok(1))], Some(Ok(0)), 0),
+            (vec![Some(Err(0)), Some(Err(1))], Some(Err(1)), 0),
+            (vec![], None, 0),
+        ] {
+            let attempts = results.into_iter().map(async |result| match result {
+                Some(result) => result,
+                None => std::future::pending().await,
+            });
+            let started_at = Instant::now();
+            assert_eq!(timeout(HANDSHAKE_TIMEOUT, race_attempts(attempts)).await, Ok(expected));
+            assert_eq!(started_at.elapsed(), ADDRESS_DELAY * delay_count);
+        }
     }
 }
