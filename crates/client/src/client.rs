@@ -11,7 +11,8 @@ use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    ClientError, ClientOptions, SubmitError, VerificationError, Verifier, directory::Directory,
+    Anchor, ClientError, ClientOptions, SubmitError, VerificationError, Verifier,
+    anchor_store::AnchorStore, blocking::run_blocking, directory::Directory,
     session_signer::SessionSigner, session_support::SessionSupport, submission::SubmissionQueue,
 };
 
@@ -36,6 +37,9 @@ impl Client {
         genesis: GenesisHeader,
         mut options: ClientOptions,
     ) -> Result<Self, ClientError> {
+        let chain_id = genesis.compute_chain_id();
+        let (anchor_store, mut options) =
+            run_blocking(move || (AnchorStore::attach(&mut options, &chain_id), options)).await;
         let anchor = options.anchor.take();
         anchor.iter().try_for_each(|anchor| anchor.check_age(options.max_anchor_age))?;
         let (handovers, address_records, matchers) = anchor
@@ -52,6 +56,10 @@ impl Client {
             directory.add_matcher_candidates(matchers);
         }
         directory.read_initial_ledger().await?;
+        if let Some(store) = anchor_store {
+            let anchor = directory.get_anchor();
+            run_blocking(move || store.store_anchor(anchor)).await;
+        }
         let session_support = Arc::new(SessionSupport::read(&directory).await);
         let submissions = SubmissionQueue::start(directory.clone(), session_support, None);
         let ClientOptions { session_id, shares_session, .. } = directory.options;
@@ -77,6 +85,11 @@ impl Client {
     /// Returns whether the network runs rules version 4 or a later one.
     pub fn has_sessions(&self) -> bool {
         self.submissions.session_support.is_active()
+    }
+
+    /// Returns the value for `ClientOptions::anchor` in a later run.
+    pub fn get_anchor(&self) -> Anchor {
+        self.directory.get_anchor()
     }
 
     pub fn get_genesis(&self) -> &GenesisHeader {
@@ -185,16 +198,5 @@ impl Client {
         let timeout = self.directory.options.operation_timeout;
         let result = tokio::time::timeout(timeout, wait).await;
         result.map_err(|_| ClientError::WaitTimeout { timeout, condition })
-    }
-}
-
-pub(crate) async fn run_blocking<T: Send + 'static>(
-    work: impl FnOnce() -> T + Send + 'static,
-) -> T {
-    match tokio::task::spawn_blocking(work).await.map_err(|error| error.try_into_panic()) {
-        Ok(value) => value,
-        Err(Ok(panic)) => std::panic::resume_unwind(panic),
-        // The runtime is shutting down, and will drop this task.
-        Err(Err(_)) => std::future::pending().await,
     }
 }

@@ -26,7 +26,7 @@ use crate::{
     heights::{AckedHeights, SeenHeight},
     log_clock::LogClock,
     options::compute_failover_delay,
-    order_lookup::OrderLookups,
+    order_records::OrderLookups,
 };
 
 /// The nodes that can serve a call, in order of preference.

@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     ClientError, NodeConnection, VerificationError,
-    client::run_blocking,
+    blocking::run_blocking,
     directory::{Directory, NodeGroup},
     error::match_response,
     get_wall_time,

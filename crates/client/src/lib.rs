@@ -3,8 +3,11 @@
 //! Blocks, transaction outcomes, final fills and proofs are verified from the genesis header.
 //! `docs/sdk.md` lists what each other answer rests on.
 
+mod addresses;
 mod agreed_views;
 mod anchor;
+mod anchor_store;
+mod blocking;
 mod channel;
 mod client;
 mod confirmation;
@@ -14,8 +17,10 @@ mod error;
 mod evidence;
 mod heights;
 mod log_clock;
+mod log_time;
 mod options;
 mod order_lookup;
+mod order_records;
 mod queries;
 mod session_signer;
 mod session_support;
@@ -39,6 +44,7 @@ pub use confirmation::{AccountCredentials, IssuerCredentials};
 pub use connection::{NodeConnection, ResponseStream};
 pub use error::*;
 pub use options::*;
+pub use order_lookup::OrderLookup;
 pub use session_switch::SessionSwitch;
 pub use signing::*;
 pub use streams::{EventStream, FillCursor, FillEvent, FillStatus};

@@ -1,12 +1,12 @@
 //! A client's settings.
 
-use std::{sync::Arc, time::Duration};
+use std::{path::PathBuf, sync::Arc, time::Duration};
 
 pub(crate) use bexley_session::compute_backoff;
 use bexley_session::{AttemptEvent, SubmissionOptions, compute_attempt_timeout};
 use bexley_types::SessionId;
 
-use crate::{Anchor, DAY, DEFAULT_MAX_ANCHOR_AGE_DAYS};
+use crate::anchor::{Anchor, DAY, DEFAULT_MAX_ANCHOR_AGE_DAYS};
 
 #[derive(Clone)]
 pub struct ClientOptions {
@@ -43,13 +43,15 @@ pub struct ClientOptions {
     pub status_interval: Duration,
     /// Sees every attempt of every request. It runs on the submission task, so it must not block.
     pub attempt_observer: Option<AttemptObserver>,
-    /// The result of an earlier `Client::get_anchor`. With `None`, the client trusts the validators
-    /// of genesis, whatever their age.
+    /// The result of an earlier `Client::get_anchor`. With `None`, the client uses `anchor_directory`.
     pub anchor: Option<Anchor>,
+    /// Where a client without an `anchor` keeps its own, from the validators' first change on. Until
+    /// it has one, it trusts the validators of genesis, whatever their age.
+    pub anchor_directory: Option<PathBuf>,
     /// Gets the anchor after each periodic read of the ledger, so that a long-running program can
     /// store it. It runs on the submission task, so it must not block.
     pub anchor_observer: Option<Arc<dyn Fn(Anchor) + Send + Sync>>,
-    /// An older `anchor` is refused, because its validators may have retired and lost their keys.
+    /// An older anchor is refused, because its validators may have retired and lost their keys.
     pub max_anchor_age: Duration,
 }
 
@@ -71,6 +73,7 @@ impl Default for ClientOptions {
             status_interval: Duration::from_secs(1),
             attempt_observer: None,
             anchor: None,
+            anchor_directory: dirs::data_local_dir().map(|it| it.join("bexley/anchors")),
             anchor_observer: None,
             max_anchor_age: DAY * DEFAULT_MAX_ANCHOR_AGE_DAYS,
         }

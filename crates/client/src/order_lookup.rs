@@ -1,40 +1,44 @@
 //! Looks an order up. The matchers keep a closed order only for `result_retention_us` after its
 //! request's `expires_at`, and only within its generation, so they can lack one that executed.
 
-use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
+use std::time::Duration;
 
 use bexley_types::{
     AccountId, Action, ActionEffect, ActionResult, BlockHeight, BookGeneration, ClientOrderId,
-    Ed25519PublicKey, MAX_REQUEST_LIFETIME_US, MarketId, Request, RequestAck, Tier, Timestamp,
+    MAX_REQUEST_LIFETIME_US, Request, RequestIdentity, RequestStatus, Tier, Timestamp,
     client_protocol::{LogPosition, OrderStatus, OrderView, Query, Response},
 };
-use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use crate::{Client, ClientError, error::match_response, queries::LogRead};
+use crate::{
+    Client, ClientError,
+    error::match_response,
+    order_records::{EarlierOrder, RequestValidity, has_effect},
+    queries::LogRead,
+};
 
 /// Each lookup reads from every matcher.
 const ORDER_POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// Beyond it, the oldest half is forgotten.
-const MAX_UNRESOLVED_ORDER_COUNT: usize = 1 << 18;
 
-/// An order, and the `expires_at` and `request_id` of a request for it.
-type AttemptKey = (AccountId, ClientOrderId, Timestamp, u64);
+/// The answer to "what became of the order with this ID?"
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OrderLookup {
+    Found(OrderView),
+    /// This client sent it without getting an answer. It did not execute, and no longer can.
+    NeverExecuted,
+    /// The matchers cannot tell. It may have filled, so read the fill stream before you place it again.
+    Unknown {
+        reason: &'static str,
+    },
+}
 
-/// A request's `book_generation` and `expires_at`.
-type Expiry = (BookGeneration, Timestamp);
-
-/// A request for one order that ended without a known outcome.
-#[derive(Clone, Copy)]
-struct RequestValidity {
-    request_id: u64,
-    public_key: Ed25519PublicKey,
-    book_generation: BookGeneration,
-    expires_at: Timestamp,
-    /// The index of the order among the request's actions, or `None` if it only amends or cancels it.
-    action_index: Option<usize>,
-    /// The result of a later request for the order, in which it neither filled nor rested.
-    retry_result: Option<ActionResult>,
+/// When a lookup may say that an order does not exist.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Absence {
+    /// Only if this client knows the request that would have placed it.
+    Proven,
+    /// Also if the caller can be assumed to ask about a recent request.
+    Recent,
 }
 
 /// What the matchers' retained results show about a request for one order.
@@ -44,38 +48,6 @@ enum Execution {
     At(BlockHeight, Option<ActionResult>),
     Absent,
     Unknown,
-}
-
-#[derive(Default)]
-struct UnansweredOrders {
-    attempts: BTreeMap<AttemptKey, RequestValidity>,
-    earlier_orders: BTreeMap<(AccountId, ClientOrderId), EarlierOrder>,
-}
-
-/// A closed order that a lookup excluded, because no attempt with its ID had executed.
-#[derive(Clone, Copy)]
-struct EarlierOrder {
-    view: OrderView,
-    /// After it, an equal order is likely enough to be a later one of another client.
-    excluded_until: Timestamp,
-}
-
-#[derive(Default)]
-pub(crate) struct OrderLookups {
-    unanswered: Mutex<UnansweredOrders>,
-    /// The last expiry of the unanswered cancel-alls, by account and market.
-    cancel_alls: Mutex<BTreeMap<(AccountId, Option<MarketId>), Expiry>>,
-    /// The timestamp of the settlement block that started a generation.
-    generation_start: Mutex<Option<(BookGeneration, Timestamp)>>,
-}
-
-fn get_attempt_range(account: AccountId, id: ClientOrderId) -> RangeInclusive<AttemptKey> {
-    (account, id, Timestamp(0), 0)..=(account, id, Timestamp(u64::MAX), u64::MAX)
-}
-
-/// Returns whether the order has filled or rested.
-fn has_effect(result: &ActionResult) -> bool {
-    matches!(result, Ok(ActionEffect::Order(it)) if it.filled_lots > 0 || it.resting_lots > 0)
 }
 
 /// Returns whether a `Place` with `result` may have left the closed order `view`.
@@ -88,111 +60,8 @@ fn may_have_placed(result: &ActionResult, view: &OrderView) -> bool {
     }
 }
 
-impl OrderLookups {
-    pub fn record_unknown_outcome(&self, request: &Request) {
-        let Request { account, request_id, public_key, book_generation, expires_at, .. } = *request;
-        let attempts = &mut self.unanswered.lock().attempts;
-        if attempts.len() >= MAX_UNRESOLVED_ORDER_COUNT {
-            let mut times: Vec<_> = attempts.values().map(|it| it.expires_at).collect();
-            let median = *times.select_nth_unstable(attempts.len() / 2).1;
-            attempts.retain(|_, validity| validity.expires_at > median);
-        }
-        for (index, action) in request.get_actions().iter().enumerate() {
-            if let Action::CancelAll { market } = *action {
-                let mut cancel_alls = self.cancel_alls.lock();
-                if cancel_alls.len() >= MAX_UNRESOLVED_ORDER_COUNT {
-                    cancel_alls.pop_first();
-                }
-                let expiry = (book_generation, expires_at);
-                let last_expiry = cancel_alls.entry((account, market)).or_insert(expiry);
-                *last_expiry = expiry.max(*last_expiry);
-            }
-            let Some((id, _)) = action.get_order_key() else { continue };
-            let validity =
-                attempts.entry((account, id, expires_at, request_id)).or_insert(RequestValidity {
-                    request_id,
-                    public_key,
-                    book_generation,
-                    expires_at,
-                    action_index: None,
-                    retry_result: None,
-                });
-            if let Action::Place(_) = action {
-                validity.action_index = Some(index);
-            }
-        }
-    }
-
-    /// An order that has filled or rests supersedes the attempts with its ID before `request`.
-    pub fn record_ack(&self, request: &Request, ack: &RequestAck) {
-        let UnansweredOrders { attempts, earlier_orders } = &mut *self.unanswered.lock();
-        if attempts.is_empty() && earlier_orders.is_empty() {
-            return;
-        }
-        for (action, result) in request.get_actions().iter().zip(&ack.results) {
-            let Some((id, _)) = action.get_order_key() else { continue };
-            let range = get_attempt_range(request.account, id);
-            if !matches!(action, Action::Place(_)) {
-                let is_acked =
-                    |_: &_, it: &mut RequestValidity| it.request_id == request.request_id;
-                attempts.extract_if(range, is_acked).for_each(drop);
-                continue;
-            }
-            earlier_orders.remove(&(request.account, id));
-            let key = (request.account, id, request.expires_at, request.request_id);
-            let range = if attempts.contains_key(&key) { *range.start()..=key } else { range };
-            let removed = attempts.extract_if(range, |_, attempt| {
-                // A rejection does not replace the record of an accepted order.
-                attempt.retry_result = attempt.retry_result.filter(Result::is_ok).or(Some(*result));
-                has_effect(result) || attempt.request_id == request.request_id
-            });
-            removed.for_each(drop);
-        }
-    }
-
-    /// Returns the attempts of an order by ascending `expires_at`, and its excluded earlier order.
-    fn list_attempts(
-        &self,
-        (account, id): (AccountId, ClientOrderId),
-    ) -> (Vec<RequestValidity>, Option<EarlierOrder>) {
-        let UnansweredOrders { attempts, earlier_orders } = &*self.unanswered.lock();
-        let attempts = attempts.range(get_attempt_range(account, id)).map(|(_, it)| *it);
-        (attempts.collect(), earlier_orders.get(&(account, id)).copied())
-    }
-
-    /// Returns the last expiry of the account's unanswered cancel-alls that cover `market`.
-    fn find_cancel_all_expiry(&self, account: AccountId, market: MarketId) -> Option<Expiry> {
-        let cancel_alls = self.cancel_alls.lock();
-        [None, Some(market)].iter().filter_map(|it| cancel_alls.get(&(account, *it))).max().copied()
-    }
-
-    /// Replaces the `decided` attempts by `earlier_order`, which the next lookup would also find.
-    fn record_decision(
-        &self,
-        (account, id): (AccountId, ClientOrderId),
-        decided: &[RequestValidity],
-        earlier_order: Option<EarlierOrder>,
-    ) {
-        let UnansweredOrders { attempts, earlier_orders } = &mut *self.unanswered.lock();
-        let remove =
-            |it: &RequestValidity| attempts.remove(&(account, id, it.expires_at, it.request_id));
-        // An ack during the lookup may have superseded them, or placed an equal order.
-        let is_current = decided.iter().filter_map(remove).filter(|it| it.retry_result.is_none());
-        match (is_current.count(), earlier_order) {
-            (0, Some(_)) => {}
-            (_, Some(order)) => {
-                if earlier_orders.len() >= MAX_UNRESOLVED_ORDER_COUNT {
-                    earlier_orders.pop_first();
-                }
-                earlier_orders.insert((account, id), order);
-            }
-            (_, None) => _ = earlier_orders.remove(&(account, id)),
-        }
-    }
-}
-
 impl Client {
-    /// Returns what f + 1 matchers report. `None` is definite for a request of the position's
+    /// Returns the record that f + 1 matchers hold now. `None` is definite for a request of the position's
     /// `book_generation`, from its `expires_at` until `result_retention_us` after that.
     pub async fn get_order(
         &self,
@@ -222,13 +91,55 @@ impl Client {
         Ok((position, answers[0].1.as_deref().copied()))
     }
 
-    /// Like [`Self::get_order`], but returns `None` only once the log's time has reached that of the
-    /// call, and fails with `OrderOutcomeUnknown` if the matchers may have forgotten the order.
-    /// After a request with an unknown outcome, it returns no earlier closed order with the same ID.
+    /// Tells what became of the last order with `client_order_id`. After a request of this client with
+    /// an unknown outcome, it waits until that has executed or expired, and takes no earlier order for it.
+    pub async fn look_up_order(
+        &self,
+        account: AccountId,
+        client_order_id: ClientOrderId,
+    ) -> Result<OrderLookup, ClientError> {
+        match self.resolve_order(account, client_order_id, Absence::Proven).await {
+            Ok(order) => Ok(order.map_or(OrderLookup::NeverExecuted, OrderLookup::Found)),
+            Err(ClientError::OrderOutcomeUnknown { reason }) => Ok(OrderLookup::Unknown { reason }),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Like [`Self::look_up_order`], with `OrderOutcomeUnknown` for an unknown order. It also returns
+    /// `None` for an ID that the matchers lack, unless this client has seen it rest or fill. That proves
+    /// only that no request for it which expired in the last 2/3 of `result_retention_us` executed.
     pub async fn find_order(
         &self,
         account: AccountId,
         client_order_id: ClientOrderId,
+    ) -> Result<Option<OrderView>, ClientError> {
+        self.resolve_order(account, client_order_id, Absence::Recent).await
+    }
+
+    /// Returns what f + 1 matchers report about any request, also one of another process.
+    pub async fn get_request_status(
+        &self,
+        request: RequestIdentity,
+    ) -> Result<RequestStatus, ClientError> {
+        let parse =
+            |response| match_response!(response, Response::RequestStatus { status, .. } => status);
+        let query = Query::GetRequestStatus { request };
+        let status = self
+            .directory
+            .read_confirmed(Tier::OrderLog, query, parse, |a, b| a == b)
+            .await?
+            .remove(0);
+        if let RequestStatus::Executed(ack) = &status {
+            self.directory.log_height.raise_to(ack.log_height);
+        }
+        Ok(status)
+    }
+
+    async fn resolve_order(
+        &self,
+        account: AccountId,
+        client_order_id: ClientOrderId,
+        absence: Absence,
     ) -> Result<Option<OrderView>, ClientError> {
         let (key, called_at) = ((account, client_order_id), Instant::now());
         let (attempts, excluded_order) = self.directory.order_lookups.list_attempts(key);
@@ -275,13 +186,26 @@ impl Client {
                           may be the earlier one or an equal later one";
             return Err(ClientError::OrderOutcomeUnknown { reason });
         }
+        let lookups = &self.directory.order_lookups;
+        if order.is_none()
+            && !attempts.iter().any(|it| it.action_index.is_some())
+            && (absence == Absence::Proven || lookups.may_have_filled(key))
+        {
+            let reason = "the matchers keep a closed order only for result_retention_us, so it may have filled";
+            return Err(ClientError::OrderOutcomeUnknown { reason });
+        }
         if order.is_none() {
             let first_attempt =
                 attempts.iter().min_by_key(|it| (it.book_generation, it.expires_at));
             self.check_absence(position, first_attempt.copied(), called_at.elapsed()).await?;
         }
-        self.directory.order_lookups.record_decision(key, &attempts, earlier_order);
-        Ok(order.filter(|_| earlier_order.is_none()))
+        let order = order.filter(|_| earlier_order.is_none());
+        order.iter().for_each(|view| lookups.record_view(key, view));
+        // The attempts are the proof of an absence, which the next lookup needs again.
+        if order.is_some() || absence == Absence::Recent {
+            lookups.record_decision(key, &attempts, earlier_order);
+        }
+        Ok(order)
     }
 
     /// Returns whether `view` is a closed order, and no request in `attempts` has executed. It fails

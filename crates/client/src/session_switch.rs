@@ -2,14 +2,17 @@
 
 use std::time::Duration;
 
-use bexley_types::BookGeneration;
+use bexley_types::{
+    BookGeneration, OwnerOperation, Tier,
+    client_protocol::{Query, Response},
+};
 use tokio::{
     sync::watch,
     time::{sleep, timeout},
 };
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{Client, ClientError, Trader};
+use crate::{Client, ClientError, Trader, error::match_response};
 
 const RENEWALS_PER_TIMEOUT: u32 = 4;
 const RENEWAL_RETRY_DELAY: Duration = Duration::from_millis(250);
@@ -22,6 +25,10 @@ pub struct SessionSwitch {
     trader: Trader,
     renewals: AbortOnDropHandle<()>,
     last_error: watch::Receiver<Option<ClientError>>,
+}
+
+fn convert_to_us(duration: Duration) -> u64 {
+    duration.as_micros().try_into().unwrap_or(u64::MAX)
 }
 
 impl Trader {
@@ -59,9 +66,31 @@ impl Trader {
         self.client.session.lock_account(self.account).set_requires_switch(requires_switch);
     }
 
+    /// Makes each forced closure, which discards every schedule, start a scheduled cancel of all the
+    /// account's orders with `timeout`. It needs the owner key, unless the ledger has that setting.
+    pub async fn set_cancel_after_closure(
+        &self,
+        timeout: Option<Duration>,
+    ) -> Result<(), ClientError> {
+        let (directory, timeout_us) = (&self.client.directory, timeout.map(convert_to_us));
+        let query = Query::GetAccountSettings {
+            account: self.account,
+            min_height: directory.settlement_height.get(),
+        };
+        let parse = |response| match_response!(response, Response::AccountSettings { settings, .. } => settings.and_then(|it| it.cancel_after_closure_us));
+        if directory.read_confirmed(Tier::OrderLog, query, parse, |a, b| a == b).await?[0]
+            != timeout_us
+        {
+            self.execute_operation(OwnerOperation::SetCancelAfterClosure { timeout_us }).await?;
+        }
+        Ok(())
+    }
+
     async fn arm_session_switch(&self, timeout: Duration) -> Result<(), ClientError> {
-        let timeout_us = timeout.as_micros().try_into().unwrap_or(u64::MAX);
-        self.schedule_session_cancel(Some(self.client.get_log_time().add_us(timeout_us))).await
+        self.schedule_session_cancel(Some(
+            self.client.get_log_time().add_us(convert_to_us(timeout)),
+        ))
+        .await
     }
 
     fn clone_signer(&self) -> Self {

@@ -11,8 +11,8 @@ use bexley_types::{
 use tokio::sync::{Mutex, oneshot};
 
 use crate::{
-    AccountCredentials, Client, ClientError, SubmitError, error::match_response, sign_request,
-    transactions::PendingCommands,
+    AccountCredentials, Client, ClientError, OrderLookup, SubmitError, error::match_response,
+    sign_request, transactions::PendingCommands,
 };
 
 const DEFAULT_REQUEST_LIFETIME: Duration = Duration::from_secs(10);
@@ -248,7 +248,15 @@ impl Trader {
         }
     }
 
-    /// See [`Client::find_order`].
+    /// See [`Client::look_up_order`].
+    pub async fn look_up_order(
+        &self,
+        client_order_id: ClientOrderId,
+    ) -> Result<OrderLookup, ClientError> {
+        self.client.look_up_order(self.account, client_order_id).await
+    }
+
+    /// The earlier form of [`Self::look_up_order`]. It is [`Client::find_order`], not `Client::get_order`.
     pub async fn get_order(
         &self,
         client_order_id: ClientOrderId,

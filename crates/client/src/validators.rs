@@ -9,7 +9,7 @@ use bexley_types::{
 };
 
 use crate::{
-    ClientError, NodeConnection, NodeEndpoint, client::run_blocking, directory::Directory,
+    ClientError, NodeConnection, NodeEndpoint, blocking::run_blocking, directory::Directory,
     error::match_response,
 };
 

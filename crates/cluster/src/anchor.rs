@@ -14,12 +14,9 @@ use std::{
 use anyhow::{Context, Result};
 use bexley_client::{Anchor, Client, ClientError, ClientOptions, Verifier};
 use bexley_terminal::files::{add_version, read_versioned_file, replace_json_file};
-use bexley_types::{GenesisHeader, MatcherSet, SECOND_US};
+use bexley_types::{GenesisHeader, MatcherSet};
 
 use crate::manifest::MANIFEST_FILE;
-
-/// The least advance of `verified_at` for which the file is rewritten.
-const RENEWAL_INTERVAL_US: u64 = 3_600 * SECOND_US;
 
 #[derive(Clone)]
 pub struct AnchorFile {
@@ -62,7 +59,7 @@ impl AnchorFile {
         let (file, last_anchor) = (Arc::new(self.clone()), Mutex::new(options.anchor.clone()));
         options.anchor_observer = Some(Arc::new(move |anchor| {
             let mut last_anchor = last_anchor.lock().expect("no holder panics");
-            if is_newer(&anchor, last_anchor.as_ref())
+            if anchor.should_replace(last_anchor.as_ref())
                 || anchor.matchers.as_ref()
                     != last_anchor.as_ref().and_then(|it| it.matchers.as_ref())
             {
@@ -93,7 +90,7 @@ impl AnchorFile {
 
     fn write_anchor(&self, anchor: &Anchor) {
         let write_file = || -> Result<()> {
-            if is_newer(anchor, self.read_anchor()?.as_ref()) {
+            if anchor.should_replace(self.read_anchor()?.as_ref()) {
                 let anchor = Anchor { matchers: None, ..anchor.clone() };
                 replace_json_file(&self.path, &add_version(&anchor)?)?;
             }
@@ -109,19 +106,4 @@ impl AnchorFile {
             _ = writeln!(stderr(), "warning: the anchor is not stored: {error:#}");
         }
     }
-}
-
-fn is_newer(anchor: &Anchor, stored: Option<&Anchor>) -> bool {
-    let Some(stored) = stored else {
-        return !(anchor.handovers.is_empty() && anchor.address_records.is_empty());
-    };
-    anchor
-        .handovers
-        .len()
-        .cmp(&stored.handovers.len())
-        .then_with(|| {
-            let is_due = anchor.verified_at.get_us_since(stored.verified_at) > RENEWAL_INTERVAL_US;
-            (is_due || anchor.address_records != stored.address_records).cmp(&false)
-        })
-        .is_gt()
 }

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use bexley_client::{Client, ClientError, ClientOptions, SubmitError, Trader, get_wall_time};
+use bexley_client::{
+    Client, ClientError, ClientOptions, OrderLookup, SubmitError, Trader, get_wall_time,
+};
 use bexley_ledger::fixtures::TestChain;
 use bexley_types::{
     client_protocol::{AccountSelector, OrderStatus, OrderView},
@@ -287,7 +289,7 @@ async fn an_absence_is_unknown_after_the_retention_of_an_amend() {
     let result = client.find_order(AccountId(0), client_order_id).await;
     assert!(matches!(result, Err(ClientError::OrderOutcomeUnknown { .. })), "{result:?}");
     let order = create_order(0);
-    let view = OrderView { order, status: OrderStatus::Filled, filled_lots: 1, resting_lots: 0 };
+    let view = OrderView { order, status: OrderStatus::Cancelled, filled_lots: 0, resting_lots: 0 };
     for expected in [Some(view), None] {
         cluster.update(|state| state.order = expected);
         assert_eq!(client.find_order(AccountId(0), client_order_id).await, Ok(expected));
@@ -539,4 +541,54 @@ async fn confirms_an_expiry_only_by_more_than_f_matchers_within_the_retention() 
         cluster.set_fault(MATCHERS.take(matcher_count), fault);
         assert_eq!(client.confirm_request_expiry(&signed).await, expected);
     }
+}
+
+#[tokio::test]
+async fn an_executed_order_is_unknown_and_not_absent_after_its_retention() {
+    let cluster = MockCluster::start().await;
+    let trader = create_trader(&cluster, &cluster.connect().await);
+    trader.place_order(create_order(0)).await.unwrap();
+    let view = OrderView {
+        order: create_order(1),
+        status: OrderStatus::Filled,
+        filled_lots: 2,
+        resting_lots: 0,
+    };
+    cluster.update(|state| state.order = Some(view));
+    assert_eq!(trader.look_up_order(ClientOrderId(1)).await, Ok(OrderLookup::Found(view)));
+    cluster.update(|state| state.order = None);
+    for id in [0, 1].map(ClientOrderId) {
+        let result = trader.get_order(id).await;
+        assert!(matches!(result, Err(ClientError::OrderOutcomeUnknown { .. })), "{id}: {result:?}");
+    }
+    assert_eq!(trader.get_order(ClientOrderId(2)).await, Ok(None));
+    for id in [0, 1, 2].map(ClientOrderId) {
+        let result = trader.look_up_order(id).await;
+        assert!(matches!(result, Ok(OrderLookup::Unknown { .. })), "{id}: {result:?}");
+    }
+}
+
+#[tokio::test]
+async fn an_unanswered_order_is_never_executed_only_within_its_retention() {
+    let cluster = MockCluster::start().await;
+    let client = cluster.connect().await;
+    cluster.set_fault(MATCHERS, Fault::AbandonsRequests);
+    submit_unanswered_order(&client, 1, 0).await;
+    let look_up_order = || client.look_up_order(AccountId(0), ClientOrderId(0));
+    for _ in 0..2 {
+        assert_eq!(look_up_order().await, Ok(OrderLookup::NeverExecuted));
+    }
+    cluster.update(|state| state.clock_lead_s = 3_600);
+    let result = look_up_order().await;
+    assert!(matches!(result, Ok(OrderLookup::Unknown { .. })), "{result:?}");
+}
+
+#[tokio::test]
+async fn takes_no_request_status_from_one_matcher() {
+    let cluster = MockCluster::start().await;
+    let (client, signed) = (cluster.connect().await, create_request(0, 0));
+    cluster.set_fault([0], Fault::ForgesAcks);
+    cluster.set_fault(1..4, Fault::Slow);
+    let status = client.get_request_status(signed.request.get_identity()).await;
+    assert_eq!(status, Ok(RequestStatus::NeverExecuted));
 }

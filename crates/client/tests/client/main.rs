@@ -1,5 +1,6 @@
 //! Tests the SDK against mock nodes on loopback, which serve a real ledger's signed blocks.
 
+mod anchors;
 mod connection;
 mod evidence;
 mod fill_stream;

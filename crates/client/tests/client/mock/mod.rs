@@ -74,7 +74,9 @@ impl MockCluster {
 
     pub async fn connect_with(&self, options: ClientOptions) -> Client {
         let genesis = self.read(|state| (*state.chain.genesis.header).clone());
-        Client::connect_with_options(genesis, options).await.unwrap()
+        Client::connect_with_options(genesis, ClientOptions { anchor_directory: None, ..options })
+            .await
+            .unwrap()
     }
 
     pub fn read<T>(&self, read: impl FnOnce(&ClusterState) -> T) -> T {

@@ -8,8 +8,8 @@ use bexley_types::{
     AccountId, Action, ActionEffect, ActionError, BatchExtract, Block, BlockExtract, BlockHeader,
     BlockHeight, CertifiedExtract, FeeRates, FinalHeader, FinalityProof, MarketId, MemberIndex,
     OrderEffect, ProvenReceipt, QuorumSignature, Receipt, ReceiptBatch, ReceiptBody, Request,
-    RequestAck, RequestError, SECOND_US, SettlementBlock, SignerBitmap, Tier, Timestamp,
-    Transaction, TransactionOutcome, Vote, VoteCertificate,
+    RequestAck, RequestError, RequestStatus, SECOND_US, SettlementBlock, SignerBitmap, Tier,
+    Timestamp, Transaction, TransactionOutcome, Vote, VoteCertificate,
     client_protocol::{
         CallError, ChainStatus, LogPosition, NodeStatus, OrderBookView, OrderView, Query, Response,
         Subscription,
@@ -348,6 +348,18 @@ impl ClusterState {
                     position: self.get_position(node),
                     ack: is_acked.then_some(ack),
                 }
+            }
+            Query::GetRequestStatus { request } => {
+                let is_acked = self.acked_requests.iter().any(|it| it.2 == request.request_id);
+                let ack = RequestAck {
+                    log_height: ACK_LOG_HEIGHT,
+                    results: self.retained_results.clone(),
+                };
+                let status = match is_acked || self.faults[node] == Fault::ForgesAcks {
+                    true => RequestStatus::Executed(ack),
+                    false => RequestStatus::NeverExecuted,
+                };
+                Response::RequestStatus { position: self.get_position(node), status }
             }
             Query::GetOrderBook { .. } => Response::OrderBook {
                 position: self.get_position(node),
