@@ -6,6 +6,8 @@ mod journal;
 mod market;
 mod old_journals;
 mod order;
+mod order_schedule;
+mod order_session;
 mod proof;
 mod text;
 mod transaction;

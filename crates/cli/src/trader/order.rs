@@ -1,33 +1,34 @@
 //! `bexley order`.
 
-use std::{
-    io::{Write, stderr},
-    time::Duration,
-};
+use std::{num::NonZeroU64, time::Duration};
 
-use anyhow::{Context, Result, ensure};
-use bexley_client::{Client, ClientOptions, Trader};
+use anyhow::{Context, Result, bail, ensure};
+use bexley_client::{Client, ClientOptions, OrderLookup, Trader};
 use bexley_terminal::output::Output;
 use bexley_types::{
-    ClientOrderId, MarketId, NewOrder, OrderEffect, SECOND_US, SelfTradeMode, Side, TimeInForce,
-    Timestamp,
+    Action, ActionEffect, ClientOrderId, MarketId, NewOrder, OrderEffect, SECOND_US, SelfTradeMode,
+    SessionId, Side, TimeInForce, Timestamp,
 };
 use clap::{Args, Subcommand, ValueEnum};
 use serde::Serialize;
 use serde_json::json;
-use tokio::time::{sleep, timeout};
 
-use super::text::format_orders;
+use super::{
+    order_schedule::{ScheduleOptions, Scope, to_timeout},
+    order_session::{compute_machine_session_id, execute_action},
+    text::format_orders,
+};
 use crate::chain::AccountOptions;
 
 const GENERATION_POLL_INTERVAL: Duration = Duration::from_millis(20);
-/// The shortest interval of renewals, which is that of `--after-s 1`.
-const RENEWAL_RETRY_DELAY: Duration = Duration::from_millis(250);
 
 #[derive(Args)]
 pub struct OrderCommand {
     #[command(subcommand)]
     action: OrderAction,
+    /// The session that owns the orders and the switch, for the commands of one machine [default: this machine's]
+    #[arg(long, global = true, env = "BEXLEY_SESSION_ID", hide_env_values = true)]
+    session_id: Option<NonZeroU64>,
     #[command(flatten)]
     options: AccountOptions,
 }
@@ -55,14 +56,17 @@ enum OrderAction {
         market: Option<MarketId>,
     },
     /// The dead-man's switch: cancel all of the account's orders later, unless this is repeated
-    ScheduleCancelAll {
-        /// The time from now. It replaces the previous schedule, and 0 removes it
+    ScheduleCancelAll(ScheduleOptions),
+    /// Like schedule-cancel-all, for the orders of --session-id only. With --renew, it is cancel-on-disconnect
+    ScheduleSessionCancel(ScheduleOptions),
+    /// Make each forced closure start a schedule-cancel-all, which it otherwise discards. It needs the owner key
+    CancelAfterClosure {
+        /// The time from the closure, and 0 for never
         #[arg(long)]
         after_s: u32,
-        /// Keep running and repeat it, so that the orders go once this process or its machine does
-        #[arg(long)]
-        renew: bool,
     },
+    /// Cancel the account's resting orders, and every order that its sessions have already signed
+    Fence,
     /// Look up a resting or recently closed order
     Show {
         /// The ID that the order was placed with
@@ -115,6 +119,9 @@ struct PlaceOptions {
     /// What is cancelled when the order meets one of the same account
     #[arg(long, default_value = "cancel_maker")]
     self_trade_mode: SelfTradeOption,
+    /// Fail instead of resting unless the switch of --session-id is armed
+    #[arg(long, requires = "session_id")]
+    require_switch: bool,
     /// An ID that the account is not using [default: random]
     #[arg(long)]
     client_order_id: Option<ClientOrderId>,
@@ -154,93 +161,111 @@ struct OrderReport {
 
 impl OrderCommand {
     pub async fn run_command(self, output: Output) -> Result<()> {
-        let mut defaults = ClientOptions::default();
-        if let OrderAction::ScheduleCancelAll { renew: true, .. } = self.action {
-            defaults.status_interval = GENERATION_POLL_INTERVAL;
-        }
-        let client = &self.options.chain.connect_with_defaults(defaults).await?;
-        client.read_log_time().await;
+        let client = &self.connect_client().await?;
         let trader = self.options.create_trader(client);
-        let order_count = match self.action {
+        let action = match self.action {
             OrderAction::Place(options) => {
-                let order = options.into_order(client.get_log_time())?;
-                let effect = trader.await?.place_order(order).await;
-                return print_effect(order.client_order_id, effect, output);
+                let trader = trader.await?;
+                trader.set_requires_switch(options.require_switch);
+                let action = Action::Place(options.into_order(client.get_log_time())?);
+                return execute_and_print(client, &trader, action, output).await;
             }
-            OrderAction::Amend { order, price_ticks, quantity } => {
-                let (trader, id, market) = (trader.await?, order.client_order_id, order.market);
-                let effect = match (quantity.total_quantity_lots, quantity.remaining_quantity_lots)
-                {
-                    (Some(lots), _) => {
-                        trader.amend_order_total(id, market, price_ticks, lots).await
-                    }
-                    (_, Some(lots)) => trader.amend_order(id, market, price_ticks, lots).await,
-                    (None, None) => unreachable!("clap requires one quantity"),
-                };
-                return print_effect(id, effect, output);
+            OrderAction::Amend {
+                order: OrderSelector { market, client_order_id },
+                price_ticks,
+                quantity,
+            } => match (quantity.total_quantity_lots, quantity.remaining_quantity_lots) {
+                (Some(total_quantity_lots), _) => {
+                    Action::AmendTotal { client_order_id, market, price_ticks, total_quantity_lots }
+                }
+                (_, Some(quantity_lots)) => {
+                    Action::Amend { client_order_id, market, price_ticks, quantity_lots }
+                }
+                (None, None) => unreachable!("clap requires one quantity"),
+            },
+            OrderAction::Cancel(OrderSelector { market, client_order_id }) => {
+                Action::Cancel { client_order_id, market }
+            }
+            OrderAction::CancelAll { market } => Action::CancelAll { market },
+            OrderAction::Fence => Action::FenceAccount,
+            OrderAction::CancelAfterClosure { after_s } => {
+                ensure!(client.has_sessions(), "the network has not activated rules version 4");
+                trader.await?.set_cancel_after_closure(to_timeout(after_s)).await?;
+                return output
+                    .print_result(&json!({ "after_s": after_s }), "The ledger has the setting");
             }
             OrderAction::Show { client_order_id } => {
                 let account = self.options.find_account_id(client).await?;
-                let order =
-                    client.find_order(account, client_order_id).await?.with_context(|| {
-                        format!(
-                            "account {account} has no resting or recent order {client_order_id}"
-                        )
-                    })?;
-                return output.print_result(&order, format_orders(&[order]));
+                let missing =
+                    format!("account {account} has no resting or recent order {client_order_id}");
+                return match client.look_up_order(account, client_order_id).await? {
+                    OrderLookup::Found(order) => {
+                        output.print_result(&order, format_orders(&[order]))
+                    }
+                    OrderLookup::NeverExecuted => bail!("{missing}; it never executed"),
+                    OrderLookup::Unknown { reason } => {
+                        bail!("{missing}; its outcome is unknown: {reason}")
+                    }
+                };
             }
-            OrderAction::ScheduleCancelAll { after_s, renew } => {
-                return schedule_cancel_all(client, &trader.await?, after_s, renew, output).await;
+            OrderAction::ScheduleCancelAll(options) => {
+                return options.run_schedule(Scope::Account, client, &trader.await?, output).await;
             }
-            OrderAction::Cancel(order) => {
-                trader.await?.cancel_order(order.client_order_id, order.market).await.map(|()| 1)?
+            OrderAction::ScheduleSessionCancel(options) => {
+                return options.run_schedule(Scope::Session, client, &trader.await?, output).await;
             }
-            OrderAction::CancelAll { market } => trader.await?.cancel_all_orders(market).await?,
         };
-        output.print_result(
-            &json!({ "order_count": order_count }),
-            format!("Orders cancelled: {order_count}"),
-        )
+        execute_and_print(client, &trader.await?, action, output).await
+    }
+
+    async fn connect_client(&self) -> Result<Client> {
+        use OrderAction::{ScheduleCancelAll, ScheduleSessionCancel};
+        let session_id = self.session_id.map(|id| SessionId(id.get()));
+        ensure!(
+            session_id.is_some() || !matches!(self.action, ScheduleSessionCancel(_)),
+            "set --session-id to that of the orders"
+        );
+        let mut defaults = ClientOptions {
+            session_id: Some(session_id.unwrap_or_else(compute_machine_session_id)),
+            shares_session: true,
+            ..ClientOptions::default()
+        };
+        if let ScheduleCancelAll(options) | ScheduleSessionCancel(options) = &self.action
+            && options.renew
+        {
+            defaults.status_interval = GENERATION_POLL_INTERVAL;
+        }
+        let client = self.options.chain.connect_with_defaults(defaults).await?;
+        ensure!(
+            session_id.is_none() || client.has_sessions(),
+            "--session-id needs rules version 4, which the network has not activated"
+        );
+        client.read_log_time().await;
+        Ok(client)
     }
 }
 
-async fn schedule_cancel_all(
+async fn execute_and_print(
     client: &Client,
     trader: &Trader,
-    after_s: u32,
-    renews: bool,
+    action: Action,
     output: Output,
 ) -> Result<()> {
-    const RENEWALS_PER_TIMEOUT: u32 = 4;
-    ensure!(after_s > 0 || !renews, "--renew needs --after-s above 0");
-    let compute_trigger =
-        || (after_s > 0).then(|| client.get_log_time().add_us(u64::from(after_s) * SECOND_US));
-    let (trigger_at, mut generation) = (compute_trigger(), client.get_book_generation());
-    trader.schedule_cancel_all(trigger_at).await?;
-    let text = match after_s {
-        0 => "Removed the schedule".into(),
-        _ => format!("All orders are cancelled {after_s} s after the last renewal"),
-    };
-    output.print_result(&json!({ "trigger_at": trigger_at }), text)?;
-    if !renews {
-        return Ok(());
-    }
-    let interval = Duration::from_secs(after_s.into()) / RENEWALS_PER_TIMEOUT;
-    let mut delay = interval;
-    loop {
-        // A forced closure discards the schedule with the books.
-        let wait_for_closure = async {
-            while client.get_book_generation() == generation {
-                sleep(GENERATION_POLL_INTERVAL).await;
-            }
+    let effect = execute_action(client, trader, action).await;
+    if let Some((client_order_id, _)) = action.get_order_key().filter(|_| !action.is_cancel()) {
+        return match effect.with_context(|| format!("client_order_id {client_order_id}"))? {
+            ActionEffect::Order(effect) => print_effect(client_order_id, effect, output),
+            effect => bail!("order {client_order_id} has the unexpected result {effect:?}"),
         };
-        timeout(delay, wait_for_closure).await.ok();
-        (generation, delay) = (client.get_book_generation(), interval);
-        if let Err(error) = trader.schedule_cancel_all(compute_trigger()).await {
-            _ = writeln!(stderr(), "warning: cannot renew the schedule: {error}");
-            delay = RENEWAL_RETRY_DELAY;
-        }
     }
+    let effect = effect?;
+    let ActionEffect::Cancelled { order_count } = effect else {
+        bail!("the cancel has the unexpected result {effect:?}")
+    };
+    output.print_result(
+        &json!({ "order_count": order_count }),
+        format!("Orders cancelled: {order_count}"),
+    )
 }
 
 impl PlaceOptions {
@@ -277,12 +302,7 @@ impl PlaceOptions {
     }
 }
 
-fn print_effect(
-    client_order_id: ClientOrderId,
-    effect: Result<OrderEffect, bexley_client::ClientError>,
-    output: Output,
-) -> Result<()> {
-    let effect = effect.with_context(|| format!("client_order_id {client_order_id}"))?;
+fn print_effect(client_order_id: ClientOrderId, effect: OrderEffect, output: Output) -> Result<()> {
     let OrderEffect { filled_lots, resting_lots, first_fill_sequence, fill_count } = effect;
     let mut text =
         format!("Order {client_order_id}: {filled_lots} lots filled, {resting_lots} resting");

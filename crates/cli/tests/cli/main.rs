@@ -23,6 +23,7 @@ mod processes;
 mod releases;
 mod rolling_restart;
 mod rotation;
+mod sessions;
 mod support;
 mod trading;
 mod upgrade;
