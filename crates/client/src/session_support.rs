@@ -34,7 +34,12 @@ fn is_claimed(directory: &Directory) -> bool {
 async fn ask_matchers(directory: &Directory) -> Option<bool> {
     let parse = |response| match_response!(response, Response::Ledger(ledger) => ledger.rules_version.get_config().has_sessions);
     let query = Query::GetLedger { min_height: BlockHeight(0) };
-    Some(directory.read_confirmed(Tier::OrderLog, query, parse, |a, b| a == b).await.ok()?[0])
+    let answers = directory.read_confirmed(Tier::OrderLog, query, parse, |a, b| a == b).await;
+    // Most clients never query the other matchers again.
+    for member in &directory.get_matcher_set().members {
+        directory.discard_connection(&directory.get_connection(member.into()));
+    }
+    Some(answers.ok()?[0])
 }
 
 impl SessionSupport {

@@ -97,6 +97,9 @@ impl Simulation {
                 if let Some(id) = self.checkers.find_unresolved_fill()? {
                     return Ok(Some((Promise::AckedFills, format!("{id:?} is unresolved"))));
                 }
+                if self.checkers.sessions.has_pending_requests() {
+                    return Ok(Some((Promise::Sessions, "a request has no outcome".to_owned())));
+                }
                 let call = self.checkers.calls.find_pending_call();
                 return Ok(call.map(|(node, query)| {
                     (Promise::OneResponse, format!("node {node} does not answer {query:?}"))

@@ -21,6 +21,8 @@ pub enum Promise {
     AckedFills,
     /// Each copy of a request gets the first result.
     Retries,
+    /// A client's orders execute in its order or not at all, and none after its cancel.
+    Sessions,
     /// No honest node signs two conflicting messages.
     NoConflict,
     /// A vote, and the block of a notarize vote, are durable before the vote is sent.

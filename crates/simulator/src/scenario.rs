@@ -29,6 +29,9 @@ pub struct Options {
     /// Changes the validators in every seed that reaches rules version 2, not only in a third.
     #[arg(long)]
     pub rotate_validators: bool,
+    /// Runs the SDK's session clients in every seed, not only in a quarter.
+    #[arg(long)]
+    pub session_clients: bool,
     /// Prints faults, commits and log lines; twice, also every message.
     #[arg(long, short, action = clap::ArgAction::Count)]
     pub verbose: u8,
@@ -42,6 +45,7 @@ impl Options {
             command.extend(count.map(|count| format!(" --{flag} {count}")));
         }
         command += if self.rotate_validators { " --rotate-validators" } else { "" };
+        command += if self.session_clients { " --session-clients" } else { "" };
         command + if self.no_faults { " --no-faults" } else { "" }
     }
 }
@@ -51,6 +55,16 @@ pub(crate) struct SecondRound {
     /// From the last goal of the first round to the first fault.
     pub interval_us: u64,
     pub duration_us: u64,
+}
+
+/// What the session clients meet besides the cluster's faults.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct SessionFaults {
+    pub has_faulty_connections: bool,
+    /// The first member of each set withholds some requests, and submits them later.
+    pub has_byzantine_matcher: bool,
+    /// The share of requests without a session header.
+    pub presigned_percent: u64,
 }
 
 #[derive(Debug)]
@@ -79,6 +93,8 @@ pub(crate) struct Scenario {
     pub archive_changes: Vec<Tier>,
     /// `None` once it has begun.
     pub second_round: Option<SecondRound>,
+    pub has_session_clients: bool,
+    pub session_faults: SessionFaults,
 }
 
 impl Scenario {
@@ -103,6 +119,8 @@ impl Scenario {
             validator_rotation_count: 0,
             archive_changes: Vec::new(),
             second_round: None,
+            has_session_clients: options.session_clients,
+            session_faults: SessionFaults::default(),
         };
         // Of seven seeds, one stays at version 1 and two upgrade from it.
         if options.seed % 7 < 3 {
@@ -133,6 +151,14 @@ impl Scenario {
         if options.no_faults {
             (scenario.faults, scenario.behaviors, scenario.rotation_count) = Default::default();
             return scenario;
+        }
+        scenario.has_session_clients |= options.seed % 4 == 2;
+        if scenario.has_session_clients {
+            scenario.session_faults = SessionFaults {
+                has_faulty_connections: true,
+                has_byzantine_matcher: random.draw_bool(50),
+                presigned_percent: random.choose_item(&[0, 0, 10]),
+            };
         }
         scenario.faults.extend(Fault::CATCH_UP.into_iter().filter(|_| random.draw_bool(50)));
         let change_percent = if scenario.validator_rotation_count > 0 { 30 } else { 10 };

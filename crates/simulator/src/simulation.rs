@@ -23,7 +23,7 @@ use crate::{
     random::Random,
     report::{CheckResult, create_violation},
     scenario::Scenario,
-    workload::{Clients, Operator},
+    workload::{Clients, Operator, SessionClients, SessionEvent},
 };
 
 /// The interval of the operator, the forger and the convergence check.
@@ -48,6 +48,7 @@ pub(crate) enum Event {
         slow_node: Option<NodeId>,
     },
     RunClient,
+    Session(SessionEvent),
     Tick,
 }
 
@@ -65,6 +66,7 @@ pub(crate) struct Simulation {
     pub conditions: Conditions,
     pub adversary: Adversary,
     pub clients: Clients,
+    pub session_clients: SessionClients,
     pub operator: Operator,
     pub checkers: Checkers,
     pub convergence: Convergence,
@@ -121,6 +123,7 @@ impl Simulation {
             conditions: Conditions::default(),
             adversary: Adversary::default(),
             clients: Clients::default(),
+            session_clients: SessionClients::default(),
             convergence: Convergence::default(),
             coverage: Coverage::default(),
             logs: LogCapture::new(options.verbose),
@@ -135,6 +138,9 @@ impl Simulation {
         self.events.schedule_at(self.scenario.healing_at_us, Event::HealFaults);
         self.events.schedule_at(0, Event::RunClient);
         self.events.schedule_at(0, Event::Tick);
+        if self.scenario.has_session_clients {
+            self.start_session_clients();
+        }
     }
 
     pub fn run_until_converged(&mut self) -> CheckResult {
@@ -161,6 +167,7 @@ impl Simulation {
                 self.start_second_round(interval_us, slow_node)
             }
             Event::RunClient => self.run_client(),
+            Event::Session(event) => self.handle_session_event(event)?,
             Event::Tick => {
                 self.events.schedule_after(TICK_INTERVAL_US, Event::Tick);
                 self.run_operator();

@@ -59,3 +59,12 @@ fn a_seed_determines_its_run() {
         assert_ne!(report.trace_hash, run_seed(seed + 1).trace_hash);
     }
 }
+
+#[test]
+fn sessions_keep_their_order_in_20_000_resends() {
+    let options = Options { session_clients: true, ..Options::default() };
+    let resend_count = run_seeds(0..100, &options).get_count("session.order_resent");
+    assert!(resend_count >= 20_000, "{resend_count}");
+    let coverage = run_seeds(0..14, &Options { no_faults: true, ..options });
+    assert!(coverage.get_count("session.order_rested") > 0);
+}

@@ -13,6 +13,7 @@ mod log_claims;
 mod lost_logs;
 mod order_log;
 mod receipts;
+mod sessions;
 #[cfg(test)]
 mod tests;
 mod validators;
@@ -34,11 +35,12 @@ use self::log_claims::EarlyClaim;
 pub use self::log_claims::{LogClaim, LogHeights};
 pub(crate) use self::{
     balances::ASSET_COUNT,
+    sessions::{SESSION_ACCOUNT, SubmittedRequest},
     votes::{RecordSummary, VoteSender},
 };
 use self::{
     balances::BalanceModel, calls::CallChecker, chains::ChainChecker, order_log::OrderLogChecker,
-    receipts::ReceiptChecker, votes::VoteChecker,
+    receipts::ReceiptChecker, sessions::SessionChecker, votes::VoteChecker,
 };
 use crate::{
     Coverage,
@@ -57,6 +59,7 @@ pub(crate) struct Checkers {
     pub balances: BalanceModel,
     pub votes: VoteChecker,
     pub calls: CallChecker,
+    pub sessions: SessionChecker,
     /// The nodes that published each `batch_sequence` as certified, and have kept their disks.
     pub certificate_holders: BTreeMap<u64, Vec<NodeId>>,
     early_claims: Vec<EarlyClaim>,
@@ -78,6 +81,7 @@ impl Checkers {
             balances: BalanceModel::new(&ledger),
             votes: VoteChecker::new(config),
             calls: CallChecker::default(),
+            sessions: SessionChecker::default(),
             certificate_holders: BTreeMap::new(),
             early_claims: Vec::new(),
             committees: [((Tier::Settlement, Epoch(0)), validators)].into(),
@@ -223,7 +227,7 @@ impl Checkers {
         coverage: &mut Coverage,
     ) -> CheckResult {
         self.chains.check_embedded_blocks(block)?;
-        self.order_log.check_block(&self.genesis, block, coverage)
+        self.order_log.check_block(&self.genesis, block, &mut self.sessions, coverage)
     }
 
     /// Checks a message of an honest node. Returns the epoch if it holds a vote above everything

@@ -10,7 +10,10 @@ use bexley_types::{
     OrderLogBlock, Payload, ReceiptBatch, Request, RequestAck, RequestResult, SignedRequest,
 };
 
-use super::lease::{LeaseChecker, LeaseTerms};
+use super::{
+    lease::{LeaseChecker, LeaseTerms},
+    sessions::SessionChecker,
+};
 use crate::{
     Coverage,
     report::{CheckResult, create_violation, require},
@@ -49,6 +52,7 @@ impl OrderLogChecker {
         &mut self,
         genesis: &TestGenesis,
         finalized: &OrderLogBlock,
+        sessions: &mut SessionChecker,
         coverage: &mut Coverage,
     ) -> CheckResult {
         let header = finalized.block.get_header();
@@ -75,10 +79,14 @@ impl OrderLogChecker {
         for (payload, results) in finalized.payloads.iter().zip(result.results) {
             let LogPayload::Requests(batch) = payload else { continue };
             for (signed, result) in batch.get_requests().iter().zip(results.to_vec()) {
+                if let (Ok(ack), None) = (&result, self.find_result(&signed.request)) {
+                    sessions.check_execution(&signed.request, ack, coverage)?;
+                }
                 self.check_request(genesis, signed, result, coverage)?;
             }
         }
-        Ok(())
+        let generation = BookGeneration::from_log_height(height);
+        sessions.check_books(generation, &self.engines[&generation])
     }
 
     fn check_request(

@@ -105,6 +105,9 @@ impl Simulation {
         if self.verbosity > 1 {
             self.print_trace(format_args!("node {node} answers {caller:?}: {response:?}"));
         }
+        if self.forward_session_response(caller, &response) {
+            return Ok(());
+        }
         let log_heights = self.get_process(node).log_heights;
         let query = self.checkers.check_response((node, log_heights), caller.call_id, &response)?;
         let clients = &mut self.clients;

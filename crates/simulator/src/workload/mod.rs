@@ -5,9 +5,14 @@ mod clients;
 mod keyed_commands;
 mod operator;
 mod probe;
+mod sessions;
 
-pub(crate) use self::{clients::Clients, operator::Operator};
+pub(crate) use self::{
+    clients::Clients,
+    operator::Operator,
+    sessions::{SessionClients, SessionEvent},
+};
 
-/// Account 0 collects the fees, accounts 1 and 2 trade the probe, and the others trade at random.
+/// Account 0 collects the fees and trades in sessions, accounts 1 and 2 trade the probe, and the others trade at random.
 pub(crate) const GENESIS_ACCOUNT_COUNT: u32 = 7;
 const FIRST_TRADER_ACCOUNT: u32 = 3;

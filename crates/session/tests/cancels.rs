@@ -1,0 +1,263 @@
+//! No cancel of a session is dropped, or waits for long behind an order.
+
+use std::{sync::Arc, time::Duration};
+
+use bexley_crypto::FakeCrypto;
+use bexley_ledger::fixtures::{TestConfig, TestGenesis};
+use bexley_session::*;
+use bexley_types::{client_protocol::*, *};
+
+const CANCEL_ALL: Action = Action::CancelAll { market: None };
+const ORDER: Action = Action::Unlock { asset: AssetId(0), amount: Amount(1) };
+const START: Timestamp = Timestamp(1_000 * SECOND_US);
+
+struct Attempt {
+    link_index: usize,
+    call_id: u64,
+    request_id: u64,
+    predecessor_ids: Vec<u64>,
+}
+
+#[derive(Default)]
+struct RecordingDriver {
+    tags: Vec<LinkTag>,
+    unanswered: Vec<Attempt>,
+    outcomes: Vec<(u64, RequestOutcome)>,
+}
+
+impl Driver for RecordingDriver {
+    type Caller = ();
+
+    fn open_connection(&mut self, tag: LinkTag, _matcher: &Member) {
+        self.tags.push(tag);
+    }
+
+    fn close_connection(&mut self, _link_index: usize) {}
+
+    fn send_frame(&mut self, link_index: usize, ClientFrame { call_id, call }: ClientFrame) {
+        let (signed, predecessor_ids) = match call {
+            Call::Query(Query::SubmitRequest(signed)) => (signed, Vec::new()),
+            Call::Query(Query::SubmitRequestAfter { signed, predecessor_ids }) => {
+                (signed, predecessor_ids)
+            }
+            _ => return,
+        };
+        let request_id = signed.request.request_id;
+        self.unanswered.push(Attempt { link_index, call_id, request_id, predecessor_ids });
+    }
+
+    fn report_outcome(&mut self, (): (), request: &Request, outcome: RequestOutcome) {
+        self.outcomes.push((request.request_id, outcome));
+    }
+
+    fn get_book_generation(&self) -> BookGeneration {
+        BookGeneration(0)
+    }
+
+    fn has_sessions(&self) -> bool {
+        true
+    }
+}
+
+struct Fixture {
+    client: ClientSession<RecordingDriver>,
+    session: Session,
+    now: MonotonicTime,
+    request_count: u64,
+    source_id: Option<u64>,
+}
+
+fn create_ack() -> Response {
+    Response::Request(Ok(RequestAck { log_height: BlockHeight(1), results: Vec::new() }))
+}
+
+fn create_refusal(error: RequestError) -> Response {
+    Response::Request(Err(error))
+}
+
+fn create_abandonment() -> Response {
+    Response::Error(CallError::Unavailable { reason: String::new() })
+}
+
+impl Fixture {
+    /// No timeout of a link ends within a test.
+    fn new() -> Self {
+        let genesis = TestGenesis::new(FakeCrypto::new_shared(), TestConfig::default());
+        let (timeout, now) = (Duration::from_secs(600), MonotonicTime(0));
+        let options = SubmissionOptions {
+            silence_timeout: timeout,
+            attempt_timeout: timeout,
+            ..Default::default()
+        };
+        let client = ClientSession::new(
+            RecordingDriver::default(),
+            options,
+            Arc::new(genesis.matchers.set),
+            now,
+        );
+        let session = Session::new(SessionId(1), Delivery::Ordered);
+        Self { client, session, now, request_count: 0, source_id: None }
+    }
+
+    /// Returns the `request_id`.
+    fn add_request(&mut self, action: Action, has_session: bool) -> u64 {
+        let (request_id, wall_time) = (self.request_count, START.add_us(self.now.0));
+        self.request_count += 1;
+        let mut request = Request {
+            book_generation: BookGeneration(0),
+            account: AccountId(0),
+            public_key: Ed25519PublicKey::ZERO,
+            request_id,
+            expires_at: wall_time.add_us(50 * SECOND_US),
+            actions: vec![action],
+        };
+        if has_session {
+            self.session.add_header(&mut request, false, wall_time);
+        }
+        let request = SignedRequest { request, signature: Ed25519Signature::ZERO };
+        self.client.add_submissions([Submission {
+            request,
+            source_id: self.source_id,
+            caller: (),
+            queued_at: self.now,
+        }]);
+        request_id
+    }
+
+    fn start_submissions(&mut self) {
+        let wall_time = START.add_us(self.now.0);
+        self.client.start_submissions(Clocks { now: self.now, wall_time, log_time: wall_time });
+    }
+
+    /// Each attempt gets the result of `answer`, or stays unanswered.
+    fn run_for_ms(&mut self, duration_ms: u64, answer: impl Fn(&Attempt) -> Option<Response>) {
+        let end = self.now.add_us(duration_ms * MILLISECOND_US);
+        while self.now < end {
+            self.start_submissions();
+            let RecordingDriver { tags, unanswered, .. } = self.client.get_driver_mut();
+            let mut frames = Vec::new();
+            unanswered.retain(|attempt| {
+                let Some(response) = answer(attempt) else { return true };
+                frames.push((
+                    tags[attempt.link_index],
+                    Some(ServerFrame { call_id: attempt.call_id, response }),
+                ));
+                false
+            });
+            self.client.handle_frames(frames, self.now);
+            self.now = self.now + TICK_INTERVAL;
+            self.client.handle_tick(self.now);
+        }
+    }
+
+    fn is_sent_alone(&mut self, request_id: u64) -> bool {
+        let attempts = &self.client.get_driver_mut().unanswered;
+        attempts.iter().any(|it| it.request_id == request_id && it.predecessor_ids.is_empty())
+    }
+
+    fn find_outcome(&mut self, request_id: u64) -> Option<RequestOutcome> {
+        let outcomes = &self.client.get_driver_mut().outcomes;
+        outcomes.iter().find(|(id, _)| *id == request_id).map(|(_, outcome)| outcome.clone())
+    }
+}
+
+#[test]
+fn an_overdue_cancel_passes_the_intake_unless_an_order_has_no_session() {
+    for (wait_ms, has_session, expected) in
+        [(250, true, true), (249, true, false), (250, false, false)]
+    {
+        let mut fixture = Fixture::new();
+        fixture.add_request(ORDER, has_session);
+        (0..20_000).for_each(|_| _ = fixture.add_request(ORDER, true));
+        let cancel = fixture.add_request(CANCEL_ALL, true);
+        fixture.now = MonotonicTime(wait_ms * MILLISECOND_US);
+        fixture.start_submissions();
+        assert_eq!(fixture.is_sent_alone(cancel), expected, "{wait_ms} ms, {has_session}");
+    }
+}
+
+#[test]
+fn an_overdue_cancel_passes_a_backlog_unless_an_order_has_no_session() {
+    for sessionless_index in [None, Some(0), Some(15_000)] {
+        let mut fixture = Fixture::new();
+        (0..20_000)
+            .for_each(|index| _ = fixture.add_request(ORDER, Some(index) != sessionless_index));
+        fixture.run_for_ms(200, |_| None);
+        let cancel = fixture.add_request(CANCEL_ALL, true);
+        fixture.run_for_ms(240, |_| None);
+        assert!(!fixture.is_sent_alone(cancel));
+        fixture.run_for_ms(60, |_| None);
+        assert_eq!(
+            fixture.is_sent_alone(cancel),
+            sessionless_index.is_none(),
+            "{sessionless_index:?}"
+        );
+    }
+}
+
+#[test]
+fn a_cancel_passes_an_unanswered_order_only_if_both_have_a_session() {
+    for sessions in [[true, true], [false, true], [true, false]] {
+        let mut fixture = Fixture::new();
+        let order = fixture.add_request(ORDER, sessions[0]);
+        let cancel = fixture.add_request(CANCEL_ALL, sessions[1]);
+        fixture.run_for_ms(400, |attempt| {
+            Some(match attempt.link_index {
+                0 if attempt.request_id == order => create_abandonment(),
+                _ if attempt.request_id == order => create_refusal(RequestError::LedgerStale),
+                _ if attempt.predecessor_ids.is_empty() => create_ack(),
+                _ => create_refusal(RequestError::PredecessorMissing),
+            })
+        });
+        let outcome = fixture.find_outcome(cancel);
+        assert_eq!(
+            outcome.map(|it| it.is_ok()),
+            (sessions == [true; 2]).then_some(true),
+            "{sessions:?}"
+        );
+    }
+}
+
+#[test]
+fn a_matcher_that_refuses_a_cancel_and_acks_its_successor_does_not_end_it() {
+    let mut fixture = Fixture::new();
+    let cancel = fixture.add_request(CANCEL_ALL, true);
+    fixture.add_request(ORDER, true);
+    fixture.run_for_ms(200, |attempt| match (attempt.link_index, attempt.request_id == cancel) {
+        (0, true) => Some(create_refusal(RequestError::Overloaded)),
+        _ => Some(create_ack()),
+    });
+    assert!(matches!(fixture.find_outcome(cancel), Some(Ok(_))));
+}
+
+#[test]
+fn a_cancel_for_a_pending_order_outlasts_the_allowance_and_a_lagging_activation() {
+    let lag_error = RequestError::UnsupportedAction { required_version: RulesVersion::V4 };
+    for error in [RequestError::AllowanceExceeded { retry_after_us: 1 }, lag_error] {
+        let mut fixture = Fixture::new();
+        let order = fixture.add_request(ORDER, true);
+        let cancel = fixture.add_request(CANCEL_ALL, true);
+        fixture.run_for_ms(1_000, |it| {
+            Some(if it.request_id == order { create_ack() } else { create_refusal(error) })
+        });
+        fixture.run_for_ms(2_000, |_| Some(create_ack()));
+        assert!(matches!(fixture.find_outcome(cancel), Some(Ok(_))), "{error}");
+    }
+}
+
+#[test]
+fn a_relayed_cancel_is_not_refused_for_a_sessions_order_that_can_become_valid() {
+    for has_session in [true, false] {
+        let mut fixture = Fixture::new();
+        fixture.source_id = Some(0);
+        let order = fixture.add_request(ORDER, has_session);
+        let rejection = create_refusal(RequestError::UnauthorizedKey { account: AccountId(0) });
+        fixture.run_for_ms(200, |it| {
+            Some(if it.link_index == 0 { create_abandonment() } else { rejection.clone() })
+        });
+        assert_eq!(fixture.find_outcome(order), Some(Err(SubmitError::Timeout)));
+        let cancel = fixture.add_request(CANCEL_ALL, true);
+        fixture.run_for_ms(200, |_| Some(create_ack()));
+        assert_eq!(fixture.find_outcome(cancel).unwrap().is_ok(), has_session);
+    }
+}
