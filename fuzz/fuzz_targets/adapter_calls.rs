@@ -12,7 +12,10 @@ use std::{
     fs,
     io::{self, BufRead, BufReader, Write},
     net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream},
-    sync::{LazyLock, Mutex},
+    sync::{
+        LazyLock, Mutex,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
     thread,
     time::{Duration, Instant},
 };
@@ -45,15 +48,20 @@ const CALLS: &str = r#"Gping Gtime GexchangeInfo?symbols=["A1A0"] Gdepth?symbol=
     U{"id":"a","method":"time"} U{"id":3,"method":"userDataStream.unsubscribe"}
     U{"method":"userDataStream.subscribe.signature","params":{"apiKey":"a","timestamp":1,"signature":"00"}}"#;
 const RECONNECT_TIMEOUT: Duration = Duration::from_secs(50);
+const MAX_CONNECTION_MESSAGE_COUNT: usize = 256;
 
 static HARNESS: LazyLock<Harness> = LazyLock::new(Harness::start);
 static FORGED_RESPONSES: Mutex<VecDeque<Vec<u8>>> = Mutex::new(VecDeque::new());
 static GENUINE_RESPONSES: Mutex<Vec<Vec<u8>>> = Mutex::new(Vec::new());
+/// Whether the adapter has received a forged response since the market stream was connected.
+static HAS_DELIVERED_FORGERY: AtomicBool = AtomicBool::new(false);
 
 struct Harness {
     address: SocketAddr,
     credentials: Value,
     market_socket: Mutex<JsonSocket>,
+    /// The messages that `market_socket` has carried.
+    market_messages: Mutex<Vec<Vec<u8>>>,
     user_socket: Mutex<JsonSocket>,
     _resources: (Runtime, TempDir),
 }
@@ -77,6 +85,7 @@ fn serve_proxy_connection(mut stream: TcpStream, gateway: SocketAddr) -> io::Res
         if path != "/v1/status" {
             GENUINE_RESPONSES.lock().unwrap().push(body.clone());
             let forged = FORGED_RESPONSES.lock().unwrap().pop_front();
+            HAS_DELIVERED_FORGERY.fetch_or(forged.is_some(), SeqCst);
             (status, body) = forged.map_or((status, body), |forged| (200, forged));
         }
         let head = format!("HTTP/1.1 {status} OK\r\ncontent-length: {}\r\n\r\n", body.len());
@@ -134,6 +143,7 @@ impl Harness {
             address,
             credentials: serde_json::from_slice(&credentials).unwrap(),
             market_socket: JsonSocket::connect(address, "ws").unwrap().into(),
+            market_messages: Mutex::default(),
             user_socket: JsonSocket::connect(address, "ws-api/v3").unwrap().into(),
             _resources: (runtime, directory),
         }
@@ -148,30 +158,52 @@ impl Harness {
         format!("{route}?{query}&signature={signature}")
     }
 
-    fn send_rest_call(&self, method: &str, call: &[u8]) {
+    /// Returns whether the status is 200.
+    fn send_rest_call(&self, method: &str, call: &[u8]) -> bool {
         let path = match call {
             [b'!', path @ ..] => self.sign_path(&escape_uri(path)),
             path => escape_uri(path),
         };
         let headers = [("x-mbx-apikey", self.credentials["apiKey"].as_str().unwrap())];
         let response = send_call(self.address, method, &format!("api/v3/{path}"), &headers, &[]);
-        if let Some((status, body)) = response {
+        response.is_some_and(|(status, body)| {
             let body: Value = serde_json::from_slice(&body).unwrap();
             assert!(status == 200 || body["code"].is_i64(), "{body}");
-        }
+            status == 200
+        })
     }
 
     /// The adapter closes its market streams when a background call gets a forged response, which
-    /// can be that of an earlier input.
+    /// can be that of an earlier input. Without forgeries, the same messages must then get replies.
     fn send_market_message(&self, text: &[u8]) {
-        let (mut socket, start_time) = (self.market_socket.lock().unwrap(), Instant::now());
-        while let Err(error) = socket.exchange_message(text, is_reply) {
-            assert!(start_time.elapsed() < RECONNECT_TIMEOUT, "no connection replies: {error}");
-            FORGED_RESPONSES.lock().unwrap().clear();
-            thread::sleep(Duration::from_millis(10));
-            if let Ok(new_socket) = JsonSocket::connect(self.address, "ws") {
-                *socket = new_socket;
+        let mut socket = self.market_socket.lock().unwrap();
+        let mut messages = self.market_messages.lock().unwrap();
+        messages.push(text.to_vec());
+        if let Err(error) = socket.exchange_message(text, is_reply) {
+            assert!(HAS_DELIVERED_FORGERY.load(SeqCst), "closed without a forgery: {error}");
+            *socket = self.connect_without_forgeries();
+            for message in messages.iter() {
+                socket.exchange_message(message, is_reply).unwrap();
             }
+        }
+        if messages.len() >= MAX_CONNECTION_MESSAGE_COUNT {
+            *socket = self.connect_without_forgeries();
+            messages.clear();
+        }
+    }
+
+    fn connect_without_forgeries(&self) -> JsonSocket {
+        FORGED_RESPONSES.lock().unwrap().clear();
+        let start_time = Instant::now();
+        loop {
+            // The adapter may still be reading the last forgery.
+            thread::sleep(Duration::from_millis(100));
+            if !HAS_DELIVERED_FORGERY.swap(false, SeqCst)
+                && self.send_rest_call("GET", b"!openOrders")
+            {
+                return JsonSocket::connect(self.address, "ws").unwrap();
+            }
+            assert!(start_time.elapsed() < RECONNECT_TIMEOUT, "the adapter does not synchronize");
         }
     }
 
@@ -197,9 +229,9 @@ fn run_input(input: &[u8]) {
     *FORGED_RESPONSES.lock().unwrap() = items.map(<[u8]>::to_vec).collect();
     GENUINE_RESPONSES.lock().unwrap().clear();
     match call {
-        [b'G', call @ ..] => HARNESS.send_rest_call("GET", call),
-        [b'P', call @ ..] => HARNESS.send_rest_call("POST", call),
-        [b'D', call @ ..] => HARNESS.send_rest_call("DELETE", call),
+        [b'G', call @ ..] => _ = HARNESS.send_rest_call("GET", call),
+        [b'P', call @ ..] => _ = HARNESS.send_rest_call("POST", call),
+        [b'D', call @ ..] => _ = HARNESS.send_rest_call("DELETE", call),
         [b'M', text @ ..] => HARNESS.send_market_message(text),
         [b'U', text @ ..] => {
             HARNESS.user_socket.lock().unwrap().exchange_message(text, is_reply).unwrap();

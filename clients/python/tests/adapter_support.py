@@ -10,6 +10,7 @@ import socketserver
 import subprocess
 import threading
 import time
+from http.client import HTTPResponse
 from urllib.parse import urlsplit
 
 import ccxt
@@ -55,6 +56,26 @@ def run_proxy(gateway_url, rewrite, tls_context=None):
             yield f"{'https' if tls_context else 'http'}://127.0.0.1:{server.server_address[1]}"
         finally:
             server.shutdown()
+
+
+def send_call(adapter, method, query):
+    """Returns the socket without waiting for the response."""
+    timestamp = time.time_ns() // 10**6
+    query = f"symbol={adapter.symbol_id}&recvWindow=60000&timestamp={timestamp}&{query}"
+    signature = hmac.new(adapter.exchange.secret.encode(), query.encode(), "sha256").hexdigest()
+    host, port = adapter.address.split(":")
+    connection = socket.create_connection((host, int(port)), TIMEOUT_S)
+    connection.sendall(
+        f"{method} /api/v3/order?{query}&signature={signature} HTTP/1.1\r\nHost: {host}\r\n"
+        f"X-MBX-APIKEY: {adapter.exchange.apiKey}\r\n\r\n".encode()
+    )
+    return connection
+
+
+def read_response(connection):
+    with connection, HTTPResponse(connection) as response:
+        response.begin()
+        return json.load(response)
 
 
 class Adapter:

@@ -1,15 +1,12 @@
 """The adapter against Binance's documents. Order log blocks are slow, which exposes races."""
 
-import hmac
 import json
 import re
-import socket
 import subprocess
 import time
-from http.client import HTTPResponse
 
 import pytest
-from adapter_support import run_proxy
+from adapter_support import read_response, run_proxy, send_call
 from cluster_support import ACCOUNT_SEED, TIMEOUT_S, run_cluster, wait_until
 from websockets.sync.client import connect
 
@@ -73,26 +70,6 @@ def test_rejected_retry_does_not_hide_the_executed_order(adapter):
     adapter.restart()
     found = call_json(adapter, "GET", "order", "origClientOrderId=once")
     assert (found.get("orderId"), found.get("status")) == (order["orderId"], "FILLED")
-
-
-def send_call(adapter, method, query):
-    """Returns the socket without waiting for the response."""
-    timestamp = time.time_ns() // 10**6
-    query = f"symbol={adapter.symbol_id}&recvWindow=60000&timestamp={timestamp}&{query}"
-    signature = hmac.new(adapter.exchange.secret.encode(), query.encode(), "sha256").hexdigest()
-    host, port = adapter.address.split(":")
-    connection = socket.create_connection((host, int(port)), TIMEOUT_S)
-    connection.sendall(
-        f"{method} /api/v3/order?{query}&signature={signature} HTTP/1.1\r\nHost: {host}\r\n"
-        f"X-MBX-APIKEY: {adapter.exchange.apiKey}\r\n\r\n".encode()
-    )
-    return connection
-
-
-def read_response(connection):
-    with connection, HTTPResponse(connection) as response:
-        response.begin()
-        return json.load(response)
 
 
 def test_concurrent_orders_execute_in_arrival_order(adapter):

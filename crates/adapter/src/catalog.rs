@@ -14,6 +14,11 @@ use crate::{
     parameters::describe_malformed,
 };
 
+/// A zero amount of any asset.
+pub const ZERO: &str = "0.00000000";
+/// Binance gives every amount this many fractional digits.
+const WHOLE_NUMBER_SCALE: i64 = 8;
+
 pub struct Listing {
     pub id: u16,
     pub symbol: String,
@@ -180,7 +185,8 @@ impl Listing {
     /// Returns the whole `price_ticks * quantity_lots` that the `quoteOrderQty` in `text` pays for.
     pub fn parse_quote_quantity(&self, text: &str) -> ApiResult<u128> {
         let size = UnitSize::for_atoms(self.quote.decimals);
-        let atoms = parse_count(&size, "quoteOrderQty", text, u64::MAX)?.ok_or_else(|| {
+        let digits = truncate_to_atoms(text, self.quote.decimals, self.get_quote_precision());
+        let atoms = parse_count(&size, "quoteOrderQty", digits, u64::MAX)?.ok_or_else(|| {
             let step = format_atoms(1, &self.quote);
             ApiError::for_filter(
                 "NOTIONAL",
@@ -190,6 +196,12 @@ impl Listing {
         Ok((atoms / self.market.quote_atoms_per_tick_lot).into())
     }
 
+    /// Returns the fractional digits that suffice for every price and every quote amount. Bots format
+    /// both to it, and a tick can be finer than an atom of the quote asset.
+    pub fn get_quote_precision(&self) -> usize {
+        self.tick_size.fractional_digit_count().max(self.quote.decimals.into()) as usize
+    }
+
     /// Returns the price band of the adapter's key.
     pub fn get_band_ppm(&self, is_owner_key: bool) -> Option<u32> {
         let limits = self.limits?;
@@ -197,16 +209,16 @@ impl Listing {
     }
 
     pub fn format_price(&self, ticks: impl Into<i128>) -> String {
-        (BigDecimal::from(ticks.into()) * &self.tick_size).to_plain_string()
+        format_decimal(BigDecimal::from(ticks.into()) * &self.tick_size)
     }
 
     pub fn format_quantity(&self, lots: impl Into<u128>) -> String {
-        (BigDecimal::from(lots.into()) * &self.lot_size).to_plain_string()
+        format_decimal(BigDecimal::from(lots.into()) * &self.lot_size)
     }
 
     /// `tick_lots` is a sum of `price_ticks * quantity_lots`.
     pub fn format_quote_amount(&self, tick_lots: u128) -> String {
-        (BigDecimal::from(tick_lots) * &self.tick_size * &self.lot_size).to_plain_string()
+        format_decimal(BigDecimal::from(tick_lots) * &self.tick_size * &self.lot_size)
     }
 
     pub fn format_average_price(&self, tick_lots: u128, lots: u128) -> String {
@@ -233,12 +245,61 @@ fn parse_count(size: &UnitSize, name: &str, text: &str, max_count: u64) -> ApiRe
     Ok(size.parse_count(name, text).ok().filter(|count| (1..=max_count).contains(count)))
 }
 
+/// Drops the fractional digits beyond `atom_digit_count`, if there are at most `max_digit_count`.
+fn truncate_to_atoms(text: &str, atom_digit_count: u8, max_digit_count: usize) -> &str {
+    let Some((whole, fraction)) = text.split_once('.') else { return text };
+    let atom_digit_count = usize::from(atom_digit_count);
+    match (atom_digit_count..=max_digit_count).contains(&fraction.len())
+        && fraction.bytes().all(|byte| byte.is_ascii_digit())
+    {
+        true if fraction.is_empty() => text,
+        true => text[..=whole.len() + atom_digit_count].trim_end_matches('.'),
+        false => text,
+    }
+}
+
+/// The result has a decimal point, because bots split at it and strip the trailing zeros.
+fn format_decimal(value: BigDecimal) -> String {
+    match value.fractional_digit_count() {
+        1.. => value.to_plain_string(),
+        _ => value.with_scale(WHOLE_NUMBER_SCALE).to_plain_string(),
+    }
+}
+
 pub fn format_atoms(atoms: u64, asset: &Asset) -> String {
-    BigDecimal::new(atoms.into(), asset.decimals.into()).to_plain_string()
+    format_decimal(BigDecimal::new(atoms.into(), asset.decimals.into()))
 }
 
 /// Rounds to `digit_count` fractional digits. The ratio is 0 if `denominator` is.
 pub fn format_ratio(numerator: BigDecimal, denominator: BigDecimal, digit_count: i64) -> String {
     let ratio = if denominator.is_zero() { denominator } else { numerator / denominator };
     ratio.with_scale_round(digit_count, RoundingMode::HalfEven).to_plain_string()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn decimal_has_a_point_and_no_exponent() {
+        for (text, expected) in
+            [("1e3", "1000.00000000"), ("0", ZERO), ("1e-9", "0.000000001"), ("-1.50", "-1.50")]
+        {
+            assert_eq!(format_decimal(text.parse().unwrap()), expected);
+        }
+    }
+
+    #[test]
+    fn only_digits_within_the_precision_are_truncated() {
+        for (text, atom_digit_count, expected) in [
+            ("1.2349", 2, "1.23"),
+            ("1.2349", 0, "1"),
+            ("1.2", 2, "1.2"),
+            ("1.23499", 2, "1.23499"),
+            ("1.23x", 2, "1.23x"),
+            ("1.", 0, "1."),
+        ] {
+            assert_eq!(truncate_to_atoms(text, atom_digit_count, 4), expected);
+        }
+    }
 }

@@ -37,9 +37,10 @@ use tokio::{
     time::{Instant, sleep, timeout, timeout_at},
 };
 use tokio_tungstenite::{
-    Connector, MaybeTlsStream, WebSocketStream, connect_async_tls_with_config,
+    Connector, MaybeTlsStream, WebSocketStream, client_async_tls_with_config,
     tungstenite::{Message, protocol::WebSocketConfig},
 };
+use tower_service::Service;
 
 use crate::{
     error::{ApiError, ApiResult, BoxedError, StartError},
@@ -54,6 +55,10 @@ const MAX_UNANSWERED_PROBE_COUNT: u32 = 3;
 const PROBE_CALL: &str = r#"{"op":"unsubscribe","topic":"blocks"}"#;
 pub const RATE_LIMIT_DELAY: Duration = Duration::from_millis(10);
 const MAX_CONCURRENT_RETRY_COUNT: usize = 16;
+/// Each takes a file descriptor, as does each idle connection.
+const MAX_CONCURRENT_CALL_COUNT: usize = 128;
+/// The addresses of a host name share it, so a silent one leaves time for the next.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// A snapshot of a million orders is one frame.
 const MAX_MESSAGE_BYTES: usize = 512 << 20;
@@ -73,6 +78,7 @@ pub struct GatewayClient {
     client: Mutex<HttpClient>,
     /// Rate-limited calls repeat in the order of their arrival, so that none starves.
     retry_permits: Semaphore,
+    call_permits: Semaphore,
 }
 
 pub struct GatewayStream {
@@ -98,6 +104,7 @@ impl GatewayClient {
             client: create_http_client(&tls_config).into(),
             tls_config: Arc::new(tls_config),
             retry_permits: Semaphore::new(MAX_CONCURRENT_RETRY_COUNT),
+            call_permits: Semaphore::new(MAX_CONCURRENT_CALL_COUNT),
         })
     }
 
@@ -214,6 +221,7 @@ impl GatewayClient {
         path: &str,
     ) -> Result<bexley_api::ApiResult<T>, BoxedError> {
         let uri: Uri = format!("{url}/v1{path}").parse()?;
+        let _permit = self.call_permits.acquire().await?;
         let response = self.client.lock().get(uri);
         let (head, body) = response.await?.into_parts();
         let body = Limited::new(body, MAX_RESPONSE_BYTES).collect().await?.to_bytes();
@@ -268,8 +276,11 @@ impl GatewayClient {
         let connector = Some(Connector::Rustls(self.tls_config.clone()));
         let limit = Some(MAX_MESSAGE_BYTES);
         let config = WebSocketConfig::default().max_frame_size(limit).max_message_size(limit);
-        let connect = connect_async_tls_with_config(url, Some(config), true, connector);
-        let (socket, _) = run_with_timeout(async { Ok(connect.await?) }).await?;
+        let connect = async {
+            let stream = create_tcp_connector().call(self.get_url().parse()?).await?.into_inner();
+            Ok(client_async_tls_with_config(url, stream, Some(config), connector).await?)
+        };
+        let (socket, _) = run_with_timeout(connect).await?;
         let next_probe_at = Instant::now() + PROBE_INTERVAL;
         Ok(GatewayStream { socket, next_probe_at, unanswered_probe_count: 0 })
     }
@@ -320,9 +331,20 @@ impl GatewayStream {
     }
 }
 
+fn create_tcp_connector() -> HttpConnector {
+    let mut connector = HttpConnector::new();
+    connector.enforce_http(false);
+    connector.set_nodelay(true);
+    connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
+    connector
+}
+
 fn create_http_client(tls_config: &ClientConfig) -> HttpClient {
     let connector = HttpsConnectorBuilder::new().with_tls_config(tls_config.clone());
-    Client::builder(TokioExecutor::new()).build(connector.https_or_http().enable_http1().build())
+    let connector = connector.https_or_http().enable_http1().wrap_connector(create_tcp_connector());
+    Client::builder(TokioExecutor::new())
+        .pool_max_idle_per_host(MAX_CONCURRENT_CALL_COUNT / 2)
+        .build(connector)
 }
 
 fn check_log_current(status: &Status) -> ApiResult<()> {

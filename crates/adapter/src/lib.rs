@@ -8,6 +8,7 @@ mod balances;
 mod cancel_switch;
 mod candle_search;
 mod catalog;
+mod connections;
 mod credentials;
 mod error;
 mod gateway;

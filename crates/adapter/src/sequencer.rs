@@ -4,19 +4,22 @@
 //! so that they share disk syncs, and each then waits until every earlier one has submitted.
 //!
 //! A `cancelReplace` must see its cancel's result before it places. So that many of them need two
-//! round trips in all and not one each, its cancel may pass the places of earlier ones.
+//! round trips in all and not one each, its cancel may pass the places of earlier ones. Any cancel of
+//! an executed order passes the calls that have delayed it for `MAX_CANCEL_DELAY`, as on a slow disk.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
+    time::Duration,
 };
 
 use parking_lot::Mutex;
-use tokio::sync::SetOnce;
+use tokio::{sync::SetOnce, time::timeout};
 
 use crate::error::{ApiError, ApiResult, Code};
 
 const MAX_WAITING_CALL_COUNT: usize = 4096;
+const MAX_CANCEL_DELAY: Duration = Duration::from_millis(250);
 
 /// By sequence number. The first one's signal is set.
 type Signals = BTreeMap<u64, Arc<SetOnce<()>>>;
@@ -97,12 +100,21 @@ impl Slot {
     /// Waits until a cancel of `order_name`, or of an order ID, can pass the earlier calls.
     pub async fn wait_for_barriers(&self, order_name: Option<&str>) {
         self.barrier_signal.wait().await;
-        let is_unsent = order_name.is_some_and(|order_name| {
-            self.queues.lock().names.range(..self.sequence).any(|(_, name)| name == order_name)
-        });
-        if is_unsent {
+        if self.is_placed_earlier(order_name) {
             self.wait_for_predecessors().await;
         }
+    }
+
+    /// Returns `false` if an earlier call is still unsent after `MAX_CANCEL_DELAY`.
+    pub async fn wait_briefly_for_predecessors(&self) -> bool {
+        timeout(MAX_CANCEL_DELAY, self.wait_for_predecessors()).await.is_ok()
+    }
+
+    /// Returns whether an earlier call may still place an order named `order_name`.
+    pub fn is_placed_earlier(&self, order_name: Option<&str>) -> bool {
+        order_name.is_some_and(|order_name| {
+            self.queues.lock().names.range(..self.sequence).any(|(_, name)| name == order_name)
+        })
     }
 
     /// The call has nothing left to submit but its place.

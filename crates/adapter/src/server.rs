@@ -1,30 +1,27 @@
 //! Start-up and the routes.
 
 use std::{
-    fs::DirBuilder, io, net::SocketAddr, os::unix::fs::DirBuilderExt, path::PathBuf, sync::Arc,
-    time::Duration,
+    fs::DirBuilder, future::ready, io, net::SocketAddr, os::unix::fs::DirBuilderExt, path::PathBuf,
+    sync::Arc, time::Duration,
 };
 
 use axum::{
     Router,
     extract::{Request, State},
-    middleware::map_request_with_state,
+    middleware::{from_fn_with_state, map_request_with_state, map_response},
     routing::get,
-    serve::ListenerExt,
+    serve::Listener,
 };
 use bexley_api::Account;
 use bexley_client::{Client, Trader};
 use bexley_crypto::Ed25519Signer;
 use bexley_types::AccountId;
-use tokio::{
-    net::{TcpListener, TcpSocket},
-    sync::watch,
-    task::JoinSet,
-};
+use tokio::{sync::watch, task::JoinSet};
 
 use crate::{
     cancel_switch::{CancelSwitch, maintain_switch},
     catalog::Catalog,
+    connections::{ConnectionLimit, LimitedListener},
     credentials::Credentials,
     error::{ApiError, ApiResult, Code, StartError},
     gateway::GatewayClient,
@@ -108,8 +105,9 @@ impl Adapter {
             reason: error.to_string(),
         };
         let orders = OrderStore::open(&path, &chain_id, account).map_err(convert_error)?;
-        let address = options.listen_address;
-        let (local_address, listener) = bind_listener(address)
+        let (address, connections) =
+            (options.listen_address, ConnectionLimit::from_descriptor_limit());
+        let (local_address, listener) = LimitedListener::bind(address, connections.clone())
             .and_then(|listener| Ok((listener.local_addr()?, listener)))
             .map_err(|source| StartError::Bind { address, source })?;
         let gateway = GatewayClient::new(&options.gateway_urls)?;
@@ -129,6 +127,8 @@ impl Adapter {
             catalog: Arc::new(Catalog::new(&client.get_trading_ledger().await?)).into(),
             symbol_changes: Default::default(),
             unanswered_orders: Default::default(),
+            order_count: Default::default(),
+            connections,
             max_slippage_bps: options.max_slippage_bps,
             has_started: watch::Sender::new(false),
             is_synced: watch::Sender::new(false),
@@ -182,11 +182,12 @@ async fn connect_gateway(
     }
 }
 
-async fn serve_routes(listener: TcpListener, state: SharedState) -> io::Result<()> {
+async fn serve_routes(listener: LimitedListener, state: SharedState) -> io::Result<()> {
     let mut has_started = state.has_started.subscribe();
     _ = tokio::time::timeout(START_TIMEOUT, has_started.wait_for(|value| *value)).await;
     let refuse_call =
         async || ApiError::new(Code::UnsupportedOperation, "This operation is not supported.");
+    let connections = state.connections.clone();
     let router = Router::new()
         .merge(rest::create_router())
         .route("/ws", get(streams::open_raw_streams))
@@ -195,8 +196,9 @@ async fn serve_routes(listener: TcpListener, state: SharedState) -> io::Result<(
         .route("/ws-api/v3", get(streams::open_user_stream))
         .fallback(refuse_call)
         .method_not_allowed_fallback(refuse_call)
-        .layer(map_request_with_state(state.clone(), check_route_available));
-    let listener = listener.tap_io(|stream| _ = stream.set_nodelay(true));
+        .layer(map_request_with_state(state.clone(), check_route_available))
+        .layer(from_fn_with_state(state.clone(), rest::add_usage_headers))
+        .layer(map_response(move |response| ready(connections.limit_keep_alive(response))));
     axum::serve(listener, router.with_state(state)).await
 }
 
@@ -220,13 +222,4 @@ async fn follow_catalog(state: SharedState) {
             tracing::debug!(%error, "cannot read the markets");
         }
     }
-}
-
-/// With Tokio's backlog of 128, a burst of new connections would wait a second to retransmit.
-fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
-    const LISTEN_BACKLOG: u32 = 4_096;
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
-    socket.listen(LISTEN_BACKLOG)
 }

@@ -18,6 +18,7 @@ use crate::{
     balances::BalanceSheet,
     cancel_switch::CancelSwitch,
     catalog::{Catalog, Listing},
+    connections::ConnectionLimit,
     credentials::Credentials,
     error::{ApiError, ApiResult, Code},
     gateway::GatewayClient,
@@ -55,6 +56,9 @@ pub struct AdapterState {
     pub symbol_changes: watch::Sender<()>,
     /// Each order holds a read lock from its submission to its outcome.
     pub unanswered_orders: tokio::sync::RwLock<()>,
+    /// The index of a rate limit's interval, and the orders that were placed in it.
+    pub order_count: Mutex<(u64, u64)>,
+    pub connections: ConnectionLimit,
     pub max_slippage_bps: u16,
     /// Whether the first synchronization has ended, and the background tasks run.
     pub has_started: watch::Sender<bool>,

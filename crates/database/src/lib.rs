@@ -55,20 +55,25 @@ pub fn ensure_database(directory: &Path) -> Result<(), DatabaseError> {
 /// recovered them, and would append after a hole. Evicting them instead makes ext4 fail their reads.
 /// The database must be open, which locks `directory`, and must have no writer yet.
 fn rewrite_active_journal(directory: &Path) -> io::Result<()> {
-    let mut numbers = Vec::new();
+    open_newest_journals(directory)?.into_iter().try_for_each(rewrite_file)
+}
+
+/// One of them was the active journal when this was called, unless fjall has since synced and deleted
+/// it. A flush may start another one at any time.
+fn open_newest_journals(directory: &Path) -> io::Result<Vec<File>> {
+    let (mut numbers, mut files) = (Vec::new(), Vec::new());
     for entry in fs::read_dir(directory)? {
         let name = entry?.file_name();
         numbers.extend(name.to_str().and_then(|it| it.strip_suffix(".jnl")?.parse::<u64>().ok()));
     }
     numbers.sort_unstable();
-    // Since the recovery, a flush may have started one more journal, and deleted older ones.
     for number in numbers.iter().rev().take(2) {
         match File::options().read(true).write(true).open(directory.join(format!("{number}.jnl"))) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-            file => rewrite_file(file?)?,
+            file => files.push(file?),
         }
     }
-    Ok(())
+    Ok(files)
 }
 
 fn rewrite_file(mut file: File) -> io::Result<()> {
@@ -88,6 +93,7 @@ fn rename_durably(source: &Path, target: &Path) -> io::Result<()> {
 /// Numbers the batches of one database.
 pub struct BatchSequence {
     database: Database,
+    directory: PathBuf,
     keyspaces: Vec<Keyspace>,
     last_number: Mutex<u64>,
     /// Locked for the whole of each sync.
@@ -103,8 +109,13 @@ impl BatchSequence {
         keyspaces: Vec<Keyspace>,
     ) -> Result<Self, DatabaseError> {
         let path = directory.join(SYNCED_BATCH_FILE);
-        let sequence =
-            Self { database, keyspaces, last_number: 1.into(), synced_path: path.clone().into() };
+        let sequence = Self {
+            database,
+            directory: directory.into(),
+            keyspaces,
+            last_number: 1.into(),
+            synced_path: path.clone().into(),
+        };
         let mut synced_number = None;
         if path.try_exists()? {
             let number = String::from_utf8_lossy(&fs::read(&path)?).parse::<u64>();
@@ -164,11 +175,24 @@ impl BatchSequence {
         Ok(())
     }
 
-    /// Makes the committed batches durable. `open` reports a later loss of any of them.
+    /// Makes the committed batches durable. After an error, the caller must stop writing.
+    ///
+    /// fjall's own sync holds the lock that every commit needs. It syncs a journal before it starts
+    /// the next, so only the newest one can hold unsynced batches.
+    pub fn sync_journal(&self) -> Result<(), DatabaseError> {
+        self.database.persist(PersistMode::Buffer)?;
+        if let Some(journal) = open_newest_journals(&self.directory)?.first() {
+            journal.sync_data()?;
+        }
+        // This fails if a concurrent sync of fjall's has consumed the file's write error.
+        Ok(self.database.persist(PersistMode::Buffer)?)
+    }
+
+    /// Like `sync_journal`, and `open` reports a later loss of any of them.
     pub fn sync_batches(&self) -> Result<(), DatabaseError> {
         let path = self.synced_path.lock();
         let number = *self.last_number.lock();
-        self.database.persist(PersistMode::SyncData)?;
+        self.sync_journal()?;
         let temporary_path = path.with_extension("tmp");
         let mut file = File::create(&temporary_path)?;
         write!(file, "{number}")?;

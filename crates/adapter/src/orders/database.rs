@@ -18,7 +18,7 @@ use std::{
 
 use bexley_database::{BatchSequence, DatabaseError, MARKER_PREFIX, ensure_database};
 use bexley_storage::STORAGE_FAILURE_EXIT_CODE;
-use fjall::{Keyspace, KeyspaceCreateOptions, OwnedWriteBatch, PersistMode};
+use fjall::{Keyspace, KeyspaceCreateOptions, OwnedWriteBatch};
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::task::spawn_blocking;
 
@@ -29,6 +29,8 @@ use crate::{
 };
 
 const FORMAT_VERSION: u32 = 2;
+/// fjall's default of 900 would exceed the descriptors that client connections leave.
+const MAX_OPEN_FILE_COUNT: usize = 128;
 const IDENTITY_KEY: &str = "identity";
 /// Whether each renumbered order with trades has its `format_upgrade_key`.
 const HAS_UPGRADED_IDS_KEY: &str = "has_upgraded_order_ids";
@@ -99,7 +101,8 @@ impl Database {
 
     fn open_tables(path: &Path) -> Result<Self, DatabaseError> {
         ensure_database(path)?;
-        let (database, mut keyspaces) = (fjall::Database::builder(path).open()?, Vec::new());
+        let builder = fjall::Database::builder(path).max_cached_files(Some(MAX_OPEN_FILE_COUNT));
+        let (database, mut keyspaces) = (builder.open()?, Vec::new());
         let mut open_keyspace = |name| {
             let keyspace = database.keyspace(name, KeyspaceCreateOptions::default);
             keyspace.inspect(|keyspace| keyspaces.push(keyspace.clone()))
@@ -175,9 +178,9 @@ impl Database {
         let request_index = self.sync_request_count.fetch_add(1, SeqCst);
         let mut synced_count = self.synced_count.lock().await;
         if *synced_count <= request_index {
-            let (database, covered_count) =
-                (self.database.clone(), self.sync_request_count.load(SeqCst));
-            self.run_sync(move || Ok(database.persist(PersistMode::SyncData)?)).await;
+            let (batches, covered_count) =
+                (self.batches.clone(), self.sync_request_count.load(SeqCst));
+            self.run_sync(move || batches.sync_journal()).await;
             *synced_count = covered_count;
         }
     }

@@ -34,7 +34,8 @@ binance_enums! {
     PreventionMode { ExpireMaker, ExpireTaker, ExpireBoth }
     OrderStatus { New, PartiallyFilled, Filled, Canceled, PendingCancel, Expired }
     ResponseType { Ack, Result, Full }
-    SymbolStatus { Trading, Halt, Break }
+    SymbolStatus { Trading, EndOfDay, Halt, Break, CancelOnly }
+    CancelRestriction { OnlyNew, OnlyPartiallyFilled }
     TickerType { Full, Mini }
     ReplaceMode { StopOnFailure, AllowFailure }
 }

@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 
 use super::{BookState, Execution, OrderEvent, OrderRecord, OrderStatus, OrderType, get_tick_lots};
 use crate::{
-    catalog::{Listing, format_atoms},
+    catalog::{Listing, ZERO, format_atoms},
     error::ApiResult,
     state::AdapterState,
     time::TimeUnit,
@@ -89,7 +89,7 @@ impl OrderRecord {
             "origQty": listing.format_quantity(terms.quantity_lots),
             "executedQty": listing.format_quantity(self.totals.settled_lots),
             "cummulativeQuoteQty": listing.format_quote_amount(self.totals.settled_tick_lots),
-            "origQuoteOrderQty": terms.quote_quantity.as_deref().unwrap_or("0"),
+            "origQuoteOrderQty": terms.quote_quantity.as_deref().unwrap_or(ZERO),
             "status": self.get_status(), "timeInForce": terms.time_in_force,
             "type": terms.order_type, "side": terms.side, "workingTime": unit.convert_time(self.created_us),
             "selfTradePreventionMode": terms.prevention_mode,
@@ -100,7 +100,7 @@ impl OrderRecord {
     /// The form of `GET /order`, `/openOrders` and `/allOrders`.
     pub fn format_query_result(&self, listing: &Listing, unit: TimeUnit) -> Value {
         let fields = json!({
-            "stopPrice": "0", "icebergQty": "0", "time": unit.convert_time(self.created_us),
+            "stopPrice": ZERO, "icebergQty": ZERO, "time": unit.convert_time(self.created_us),
             "updateTime": unit.convert_time(self.updated_us), "isWorking": true,
         });
         self.format_order(listing, unit, fields)
@@ -125,17 +125,17 @@ impl OrderEvent {
         state: &AdapterState,
         unit: TimeUnit,
     ) -> ApiResult<Value> {
-        let Self { execution, status, record } = self;
+        let Self { execution_id, execution, status, record } = self;
         let order = record.format_order(listing, unit, Value::Null);
         let [created, updated] =
             [record.created_us, record.updated_us].map(|time| unit.convert_time(time));
         let report = json!({
             "e": "executionReport", "E": unit.get_current_time(), "T": updated, "s": listing.symbol,
             "c": order["clientOrderId"], "C": "", "S": order["side"], "o": order["type"],
-            "f": order["timeInForce"], "q": order["origQty"], "p": order["price"], "P": "0", "F": "0",
+            "f": order["timeInForce"], "q": order["origQty"], "p": order["price"], "P": ZERO, "F": ZERO,
             "g": -1, "X": status, "r": "NONE", "i": record.key.1, "z": order["executedQty"],
-            "Z": order["cummulativeQuoteQty"], "l": "0", "L": "0", "Y": "0", "n": "0", "N": null,
-            "t": -1, "I": 0, "w": record.book_state == BookState::Resting, "m": false, "M": false,
+            "Z": order["cummulativeQuoteQty"], "l": ZERO, "L": ZERO, "Y": ZERO, "n": "0", "N": null,
+            "t": -1, "I": execution_id, "w": record.book_state == BookState::Resting, "m": false, "M": false,
             "O": created, "W": created, "Q": order["origQuoteOrderQty"],
             "V": order["selfTradePreventionMode"],
         });

@@ -77,6 +77,7 @@ struct Summary {
     open_ids: BTreeSet<(NativeKey, u64)>,
     fill_cursor: Option<FillCursor>,
     last_order_id: u64,
+    last_execution_id: u64,
     last_change_us: u64,
     /// Up to when the order changes were applied, since the start.
     order_time: LogTime,
@@ -462,7 +463,9 @@ impl OrderStore {
         summary.created_count += usize::from(previous.is_none());
         // Dropping the sender wakes its receivers.
         summary.watchers.remove(&record.key);
-        for event in list_events(previous.unwrap_or(&OrderRecord::default()), record, fill) {
+        let empty_record = OrderRecord::default();
+        let previous = previous.unwrap_or(&empty_record);
+        for event in list_events(previous, record, fill, &mut summary.last_execution_id) {
             summary.last_change_us = summary.last_change_us.max(record.updated_us);
             _ = self.events.send(event);
         }

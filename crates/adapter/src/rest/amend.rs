@@ -15,7 +15,7 @@ use super::{
     run_detached,
 };
 use crate::{
-    catalog::Listing,
+    catalog::{Listing, ZERO},
     error::{ApiError, ApiResult, Code},
     orders::{OrderKey, OrderRecord, OrderStatus, OrderTerms, PendingAmend},
     parameters::Signed,
@@ -161,7 +161,7 @@ fn check_amend<'a>(
 fn format_amended_order(record: &OrderRecord, listing: &Listing, unit: TimeUnit) -> Value {
     let order = record.format_order(listing, unit, Value::Null);
     let fields = json!({
-        "qty": order["origQty"], "quoteOrderQty": "0", "preventedQty": "0",
+        "qty": order["origQty"], "quoteOrderQty": ZERO, "preventedQty": ZERO,
         "cumulativeQuoteQty": order["cummulativeQuoteQty"],
     });
     record.format_order(listing, unit, fields)

@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeMap,
+    ops::Range,
     time::{Duration, Instant},
 };
 
@@ -10,13 +11,13 @@ use bexley_api::{Candle, ErrorCode, Status};
 use bexley_types::SECOND_US;
 use serde_json::{Value, json};
 
-use super::JsonResult;
+use super::{JsonResult, kline_grid::KlineGrid};
 use crate::{
     candle_search::CandleSearch,
-    catalog::Listing,
+    catalog::{Listing, ZERO},
     error::{ApiError, ApiResult, Code},
     history::TradeQuery,
-    parameters::Parameters,
+    parameters::{MAX_LIMIT, Parameters},
     state::SharedState,
     time::{TimeUnit, get_time_us},
 };
@@ -57,6 +58,15 @@ impl Statistics {
         Self { prices_ticks: [ticks; 4], lots: 0, tick_lots: 0, fill_count: 0 }
     }
 
+    fn merge_later(&mut self, later: Self) {
+        let ([open, high, low, _], later_ticks) = (self.prices_ticks, later.prices_ticks);
+        self.prices_ticks =
+            [open, high.max(later_ticks[1]), low.min(later_ticks[2]), later_ticks[3]];
+        self.lots = self.lots.saturating_add(later.lots);
+        self.tick_lots = self.tick_lots.saturating_add(later.tick_lots);
+        self.fill_count = self.fill_count.saturating_add(later.fill_count);
+    }
+
     pub fn format_kline(&self, listing: &Listing, [start_time, end_time]: [u64; 2]) -> Value {
         let [open, high, low, close] = self.prices_ticks.map(|ticks| listing.format_price(ticks));
         let (volume, turnover) =
@@ -71,8 +81,8 @@ impl Statistics {
             end_time,
             turnover,
             self.fill_count,
-            "0",
-            "0",
+            ZERO,
+            ZERO,
             "0"
         ])
     }
@@ -98,17 +108,17 @@ pub async fn list_candles(
 ) -> JsonResult {
     let listing = state.take_listing(&mut parameters)?;
     let interval_us = parse_interval_us(&parameters.require::<String>("interval")?)?;
+    let grid = KlineGrid::new(interval_us, parameters.take::<String>("timeZone")?.as_deref())?;
     let ((start_us, end_us), limit) = (parameters.take_times()?, parameters.take_limit()? as u64);
     parameters.finish()?;
     let search = CandleSearch { gateway: &state.gateway, market: listing.id };
-    // An interval's index is its start time divided by its length.
-    let open_index = find_open_index(&state, interval_us).await?;
-    let first_candle = search.find_first_candle(open_index * interval_us).await?;
-    let first_index = first_candle.map_or(open_index, |it| it.start_time_us.0 / interval_us);
+    let open_index = find_open_index(&state, grid).await?;
+    let first_candle = search.find_first_candle(grid.get_start_us(open_index)).await?;
+    let first_index = first_candle.map_or(open_index, |it| grid.get_index(it.start_time_us.0));
     let select_indexes = |last_index: u64| {
-        let end_index = last_index.min(end_us.unwrap_or(u64::MAX) / interval_us) + 1;
-        let start_index =
-            start_us.map_or(end_index.saturating_sub(limit), |time| time.div_ceil(interval_us));
+        let end_index = last_index.min(grid.get_index(end_us.unwrap_or(u64::MAX))) + 1;
+        let start_index = start_us
+            .map_or(end_index.saturating_sub(limit), |time_us| grid.get_next_index(time_us));
         let start_index = start_index.max(first_index).min(end_index);
         start_index..end_index.min(start_index + limit)
     };
@@ -116,20 +126,20 @@ pub async fn list_candles(
     if indexes.is_empty() {
         return Ok(Json(json!([])));
     }
-    let mut candles = read_candles(&state, listing.id, interval_us, indexes.start, limit).await?;
+    let mut candles = read_klines(&state, listing.id, grid, &indexes).await?;
     if indexes.contains(&open_index)
-        && state.gateway.get_status().await?.server_time_us.0 / interval_us > open_index
+        && grid.get_index(state.gateway.get_status().await?.server_time_us.0) > open_index
     {
         indexes = select_indexes(open_index.saturating_sub(1));
-        candles = read_candles(&state, listing.id, interval_us, indexes.start, limit).await?;
+        candles = read_klines(&state, listing.id, grid, &indexes).await?;
     }
-    let previous_candle = search.find_last_candle(indexes.start * interval_us).await?;
+    let previous_candle = search.find_last_candle(grid.get_start_us(indexes.start)).await?;
     let mut close_ticks = previous_candle.map(|candle| candle.close_ticks.0);
     let klines = indexes.filter_map(|index| {
         let statistics = candles.get(&index).copied().or(close_ticks.map(Statistics::for_price))?;
         close_ticks = Some(statistics.prices_ticks[3]);
-        let times_us =
-            [0, interval_us - 1].map(|offset_us| (index * interval_us).saturating_add(offset_us));
+        let times_us = [0, interval_us - 1]
+            .map(|offset_us| grid.get_start_us(index).saturating_add(offset_us));
         Some(statistics.format_kline(&listing, times_us.map(|time_us| unit.convert_time(time_us))))
     });
     Ok(Json(klines.collect()))
@@ -159,9 +169,9 @@ pub async fn get_average_price(
 }
 
 /// Returns the first interval that can still get a fill. It waits briefly for the ended ones.
-async fn find_open_index(state: &SharedState, interval_us: u64) -> ApiResult<u64> {
-    let get_open_index = |status: &Status| status.candles_closed_before_us.0 / interval_us;
-    let current_index = state.gateway.get_status().await?.server_time_us.0 / interval_us;
+async fn find_open_index(state: &SharedState, grid: KlineGrid) -> ApiResult<u64> {
+    let get_open_index = |status: &Status| grid.get_index(status.candles_closed_before_us.0);
+    let current_index = grid.get_index(state.gateway.get_status().await?.server_time_us.0);
     let deadline = Instant::now() + CLOSE_TIMEOUT;
     let is_done = |status: &Status| {
         get_open_index(status) >= current_index
@@ -191,7 +201,26 @@ async fn find_last_trade(state: &SharedState, market: u16) -> ApiResult<Option<(
     }
 }
 
-/// Returns the intervals that have a trade, by index.
+/// Like `read_candles`, for the intervals of `grid`.
+async fn read_klines(
+    state: &SharedState,
+    market: u16,
+    grid: KlineGrid,
+    indexes: &Range<u64>,
+) -> ApiResult<BTreeMap<u64, Statistics>> {
+    let (candle_us, mut klines) = (grid.get_candle_interval_us(), BTreeMap::<_, Statistics>::new());
+    let [start, end] = [indexes.start, indexes.end].map(|it| grid.get_start_us(it) / candle_us);
+    for first in (start..end).step_by(MAX_LIMIT) {
+        let limit = (end - first).min(MAX_LIMIT as u64);
+        for (index, candle) in read_candles(state, market, candle_us, first, limit).await? {
+            let entry = klines.entry(grid.get_index(index.saturating_mul(candle_us)));
+            entry.and_modify(|kline| kline.merge_later(candle)).or_insert(candle);
+        }
+    }
+    Ok(klines)
+}
+
+/// Returns the intervals that have a trade, by their start time divided by `interval_us`.
 pub async fn read_candles(
     state: &SharedState,
     market: u16,

@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 
 use super::{JsonResult, market_data::select_listings};
 use crate::{
-    catalog::{Listing, format_ratio},
+    catalog::{Listing, ZERO, format_ratio},
     parameters::Signed,
     state::SharedState,
 };
@@ -22,7 +22,7 @@ pub fn get_account_rates(listing: &Listing, account: &Account) -> FeeRates {
 pub fn format_rates(FeeRates { maker_ppm, taker_ppm }: FeeRates) -> Value {
     let [maker, taker] = [i64::from(maker_ppm), taker_ppm.into()]
         .map(|ppm| format_ratio(ppm.into(), FEE_RATE_DENOMINATOR.into(), 8));
-    json!({ "maker": maker, "taker": taker, "buyer": "0", "seller": "0" })
+    json!({ "maker": maker, "taker": taker, "buyer": ZERO, "seller": ZERO })
 }
 
 pub async fn get_commission(
@@ -37,7 +37,7 @@ pub async fn get_commission(
     Ok(Json(json!({
         "symbol": listing.symbol, "standardCommission": format_rates(get_account_rates(&listing, &account)),
         "specialCommission": zero_rates, "taxCommission": zero_rates,
-        "discount": { "enabledForAccount": false, "enabledForSymbol": false, "discountAsset": null, "discount": "0" },
+        "discount": { "enabledForAccount": false, "enabledForSymbol": false, "discountAsset": null, "discount": ZERO },
     })))
 }
 

@@ -4,22 +4,21 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use axum::{Json, extract::State};
 use bexley_api::{BookSnapshot, Fill, PriceBands, Side};
-use bexley_types::{FEE_RATE_DENOMINATOR, MarketStatus};
+use bexley_types::{FEE_RATE_DENOMINATOR, MarketStatus, client_protocol::MAX_BOOK_LEVEL_COUNT};
 use serde_json::{Value, json};
 
-use super::{JsonResult, candles::AVERAGE_PRICE_MINUTES};
+use super::{JsonResult, candles::AVERAGE_PRICE_MINUTES, rate_limits::format_rate_limits};
 use crate::{
     catalog::{Catalog, Listing, format_atoms, format_ratio},
     error::{ApiError, ApiResult, Code},
     history::{PairTrade, TradeQuery},
     orders::{OrderType, PreventionMode, SymbolStatus, get_tick_lots},
-    parameters::Parameters,
-    state::SharedState,
+    parameters::{Parameters, describe_malformed},
+    state::{AdapterState, SharedState},
     time::TimeUnit,
 };
 
 const DEFAULT_DEPTH: u32 = 100;
-const MAX_DEPTH: u32 = 5000;
 
 /// Takes `symbol` or `symbols`. Without either, it returns every listing.
 pub fn select_listings(
@@ -46,6 +45,24 @@ pub fn select_listings(
     symbols.iter().map(|symbol| catalog.find_listing(symbol)).collect()
 }
 
+/// Like `select_listings`, and takes `symbolStatus`. A single `symbol` must have that status.
+pub async fn select_listings_by_status(
+    state: &AdapterState,
+    parameters: &mut Parameters,
+) -> ApiResult<Vec<Arc<Listing>>> {
+    let Some(status) = parameters.take_enum("symbolStatus", Code::InvalidSymbolStatus)? else {
+        return select_listings(&state.get_catalog(), parameters);
+    };
+    let is_single = parameters.0.contains_key("symbol");
+    let mut listings = select_listings(&*state.refresh_catalog().await?, parameters)?;
+    listings.retain(|listing| get_symbol_status(listing) == status);
+    if is_single && listings.is_empty() {
+        let message = "The symbol's status does not match the requested symbolStatus.";
+        return Err(ApiError::new(Code::SymbolStatusMismatch, message));
+    }
+    Ok(listings)
+}
+
 pub async fn get_exchange_info(
     State(state): State<SharedState>,
     unit: TimeUnit,
@@ -70,7 +87,7 @@ pub async fn get_exchange_info(
         format_symbol(listing, filters, shows_permission_sets)
     });
     Ok(Json(json!({
-        "timezone": "UTC", "serverTime": unit.get_current_time(), "rateLimits": [],
+        "timezone": "UTC", "serverTime": unit.get_current_time(), "rateLimits": format_rate_limits(&catalog),
         "exchangeFilters": [{ "filterType": "EXCHANGE_MAX_NUM_ORDERS", "maxNumOrders": catalog.max_open_order_count }],
         "symbols": Value::from_iter(symbols),
     })))
@@ -79,7 +96,7 @@ pub async fn get_exchange_info(
 fn get_symbol_status(listing: &Listing) -> SymbolStatus {
     match listing.market.status {
         MarketStatus::Open => SymbolStatus::Trading,
-        MarketStatus::CancelOnly => SymbolStatus::Break,
+        MarketStatus::CancelOnly => SymbolStatus::CancelOnly,
         MarketStatus::Halted => SymbolStatus::Halt,
     }
 }
@@ -123,12 +140,12 @@ fn format_filters(listing: &Listing, key_lots: u64, band_ppm: Option<u32>) -> Va
 }
 
 fn format_symbol(listing: &Listing, filters: Value, shows_permission_sets: bool) -> Value {
-    let Listing { base, quote, .. } = listing;
+    let (Listing { base, quote, .. }, quote_precision) = (listing, listing.get_quote_precision());
     let permission_sets = Vec::from_iter(shows_permission_sets.then_some(["SPOT"]));
     json!({
         "symbol": listing.symbol, "status": get_symbol_status(listing), "filters": filters,
         "baseAsset": base.symbol, "baseAssetPrecision": base.decimals,
-        "quoteAsset": quote.symbol, "quotePrecision": quote.decimals, "quoteAssetPrecision": quote.decimals,
+        "quoteAsset": quote.symbol, "quotePrecision": quote_precision, "quoteAssetPrecision": quote_precision,
         "baseCommissionPrecision": base.decimals, "quoteCommissionPrecision": quote.decimals,
         "orderTypes": [OrderType::Limit, OrderType::LimitMaker, OrderType::Market],
         "icebergAllowed": false, "ocoAllowed": false, "otoAllowed": false,
@@ -159,12 +176,26 @@ pub async fn get_reference_price(
 }
 
 pub async fn get_depth(State(state): State<SharedState>, mut parameters: Parameters) -> JsonResult {
-    let listing = state.take_listing(&mut parameters)?;
-    let depth = parameters.take("limit")?.unwrap_or(DEFAULT_DEPTH).clamp(1, MAX_DEPTH);
+    parameters
+        .0
+        .contains_key("symbol")
+        .then_some(())
+        .ok_or_else(|| describe_malformed("symbol"))?;
+    let listing = select_listings_by_status(&state, &mut parameters).await?.remove(0);
+    let limit = parameters.take("limit")?.unwrap_or(DEFAULT_DEPTH);
     parameters.finish()?;
+    let depth = limit.clamp(1, MAX_BOOK_LEVEL_COUNT);
     let (market, log_height) = (listing.id, state.get_min_log_height());
     let path = format!("/markets/{market}/book?depth={depth}&min_log_height={log_height}");
     let book: BookSnapshot = state.gateway.get_json(&path).await?;
+    // A client takes a side that is shorter than `limit` for the whole of it.
+    if limit > depth && book.bids.len().max(book.asks.len()) == depth as usize {
+        let message = format!(
+            "The book has {depth} or more levels on a side, and only {depth} are available; \
+             send a limit of at most {depth}, not {limit}."
+        );
+        return Err(ApiError::new(Code::InvalidParameter, message));
+    }
     Ok(Json(json!({
         "lastUpdateId": book.sequence.0,
         "bids": listing.format_levels(&book.bids), "asks": listing.format_levels(&book.asks),

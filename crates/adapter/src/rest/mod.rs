@@ -4,10 +4,12 @@ mod account;
 mod amend;
 mod candles;
 mod fees;
+mod kline_grid;
 mod listen_key;
 mod market_data;
 mod market_order;
 mod new_order;
+mod rate_limits;
 mod tickers;
 mod trading;
 
@@ -17,6 +19,7 @@ use axum::{
 };
 pub use candles::{Statistics, parse_interval_us, read_candles};
 pub use market_data::format_aggregate_trade;
+pub use rate_limits::add_usage_headers;
 use serde_json::{Value, json};
 pub use tickers::format_day_ticker;
 

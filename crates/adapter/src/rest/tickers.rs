@@ -5,7 +5,7 @@ use bexley_api::{Level, Ticker, compute_day_start_s};
 use bexley_types::SECOND_US;
 use serde_json::{Value, json};
 
-use super::{JsonResult, candles::Statistics, market_data::select_listings};
+use super::{JsonResult, candles::Statistics, market_data::select_listings_by_status};
 use crate::{
     catalog::{Listing, format_ratio},
     error::Code,
@@ -67,7 +67,7 @@ async fn get_tickers(
     format_ticker: impl Fn(&Ticker, &Listing) -> Value,
 ) -> JsonResult {
     let is_single = parameters.0.contains_key("symbol");
-    let listings = select_listings(&state.get_catalog(), &mut parameters)?;
+    let listings = select_listings_by_status(state, &mut parameters).await?;
     parameters.finish()?;
     if is_single {
         let ticker = state.gateway.get_json(&format!("/markets/{}/ticker", listings[0].id)).await?;

@@ -1,6 +1,6 @@
 //! The calls that place and cancel orders. A cancel needs no gateway.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use axum::{
     Json,
@@ -22,7 +22,7 @@ use crate::{
     cancel_switch::set_countdown,
     catalog::Listing,
     error::{ApiError, ApiResult, Code},
-    orders::{BookState, OrderKey, OrderRecord, OrderStatus, ReplaceMode},
+    orders::{BookState, CancelRestriction, OrderKey, OrderRecord, OrderStatus, ReplaceMode},
     parameters::{Parameters, Signed},
     sequencer::Slot,
     state::{AdapterState, SharedState},
@@ -65,7 +65,9 @@ pub async fn cancel_order(
     let (slot, expires_at_us) =
         (state.sequencer.reserve_slot(None)?, state.compute_expiry_us(deadline_us));
     slot.mark_cancel();
-    slot.wait_for_predecessors().await;
+    if !slot.wait_briefly_for_predecessors().await && !request.can_pass_calls(&state, &slot)? {
+        slot.wait_for_predecessors().await;
+    }
     let (key, action) = request.prepare_action(&state)?;
     let outcome = state.submit_action(action, expires_at_us);
     drop(slot);
@@ -97,28 +99,35 @@ pub async fn cancel_open_orders(
     let (slot, expires_at_us) =
         (state.sequencer.reserve_slot(None)?, state.compute_expiry_us(deadline_us));
     slot.mark_cancel();
-    slot.wait_for_predecessors().await;
-    // Each earlier call has stored its order by now. So may a later one, whose order is not sent.
-    let mut records = state.orders.list_open_records()?;
-    let unsent_names = state.sequencer.list_unsent_names();
-    let is_unsent = |record: &OrderRecord| {
-        record.book_state == BookState::Unknown
-            && record.terms.as_ref().is_some_and(|terms| unsent_names.contains(&terms.name))
+    let (mut keys, mut outcomes) = (BTreeSet::new(), Vec::new());
+    let mut submit_cancel = || {
+        keys.extend(list_sent_quotes(&state, listing.id)?);
+        let action = Action::CancelAll { market: Some(MarketId(listing.id)) };
+        outcomes.push(state.submit_action(action, expires_at_us));
+        ApiResult::Ok(())
     };
-    records.retain(|record| {
-        record.key.0 == listing.id
-            && !record.is_off_book()
-            && !record.is_immediate()
-            && !is_unsent(record)
-    });
-    let outcome = state
-        .submit_action(Action::CancelAll { market: Some(MarketId(listing.id)) }, expires_at_us);
+    // The resting orders do not wait for a delayed call. The second request covers that call's order.
+    if !slot.wait_briefly_for_predecessors().await {
+        submit_cancel()?;
+        slot.wait_for_predecessors().await;
+    }
+    submit_cancel()?;
     drop(slot);
-    if let (_, ActionEffect::Cancelled { order_count: 0 }) = outcome.await? {
+    let mut has_cancelled = false;
+    for outcome in outcomes {
+        match outcome.await.map_err(ApiError::from) {
+            Ok((_, ActionEffect::Cancelled { order_count: 0 })) => {}
+            Ok(_) => has_cancelled = true,
+            // A 4xx status would deny what the first request has executed.
+            Err(error) if has_cancelled => return Err(ApiError::new(Code::Timeout, error)),
+            Err(error) => return Err(error),
+        }
+    }
+    if !has_cancelled {
         return Err(ApiError::for_unknown_order());
     }
     let (deadline, mut reports) = (Instant::now() + SETTLEMENT_TIMEOUT, Vec::new());
-    for OrderRecord { key, .. } in records {
+    for key in keys {
         let record = wait_for_record(&state, key, deadline, |_| false).await?;
         let is_cancelled = matches!(record.book_state, BookState::Resting | BookState::Cancelled);
         if is_cancelled && record.get_status() != OrderStatus::Filled {
@@ -126,6 +135,24 @@ pub async fn cancel_open_orders(
         }
     }
     Ok(Json(reports.into()))
+}
+
+/// Returns the orders of `market` that rest, or that are submitted and still may.
+fn list_sent_quotes(state: &AdapterState, market: u16) -> ApiResult<Vec<OrderKey>> {
+    // A call stores its order before it is sent.
+    let records = state.orders.list_open_records()?;
+    let unsent_names = state.sequencer.list_unsent_names();
+    let is_unsent = |record: &OrderRecord| {
+        record.book_state == BookState::Unknown
+            && record.terms.as_ref().is_some_and(|terms| unsent_names.contains(&terms.name))
+    };
+    let is_selected = |record: &&OrderRecord| {
+        record.key.0 == market
+            && !record.is_off_book()
+            && !record.is_immediate()
+            && !is_unsent(record)
+    };
+    Ok(records.iter().filter(is_selected).map(|record| record.key).collect())
 }
 
 /// It runs as a task, so that a client's disconnection cannot end it between its two requests.
@@ -218,6 +245,8 @@ struct CancelRequest {
     selector: OrderSelector,
     /// The `clientOrderId` of the cancel itself.
     name: Option<String>,
+    /// From `cancelRestrictions`.
+    requires_fill: bool,
 }
 
 impl CancelRequest {
@@ -228,7 +257,21 @@ impl CancelRequest {
     ) -> ApiResult<Self> {
         let selector =
             OrderSelector::take_parameters(listings, parameters, [id_key, order_name_key])?;
-        Ok(Self { selector, name: take_order_name(parameters, cancel_name_key)? })
+        let code = Code::InvalidCancelRestrictions;
+        let restriction = parameters.take_enum("cancelRestrictions", code)?;
+        if restriction == Some(CancelRestriction::OnlyNew) {
+            let message = "Invalid cancelRestrictions: ONLY_NEW is not supported, because the order \
+                could fill before the matchers execute the cancel.";
+            return Err(ApiError::new(code, message));
+        }
+        let name = take_order_name(parameters, cancel_name_key)?;
+        Ok(Self { selector, name, requires_fill: restriction.is_some() })
+    }
+
+    /// Returns whether its order has executed, and no earlier call can place another with its name.
+    fn can_pass_calls(&self, state: &AdapterState, slot: &Slot) -> ApiResult<bool> {
+        Ok(!slot.is_placed_earlier(self.selector.name.as_deref())
+            && self.selector.find_record(state)?.is_some_and(|(record, _)| record.is_accepted))
     }
 
     /// Call it after any earlier call that may place the order has submitted.
@@ -239,8 +282,13 @@ impl CancelRequest {
         if record.is_none() {
             state.check_started()?;
         }
-        let OrderRecord { key, native_id, cancel_name, .. } =
+        let OrderRecord { key, native_id, cancel_name, totals, .. } =
             record.ok_or_else(ApiError::for_unknown_order)?;
+        if self.requires_fill && totals.settled_lots == 0 {
+            state.check_synced()?;
+            let message = "Order was not canceled due to cancel restrictions.";
+            return Err(ApiError::new(Code::CancelRejected, message));
+        }
         if cancel_name != self.name {
             state.orders.update_record(key, |record| record.cancel_name = self.name)?;
         }

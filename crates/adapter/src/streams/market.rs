@@ -10,7 +10,7 @@ use std::{
 };
 
 use axum::{
-    extract::{Path, State, WebSocketUpgrade, ws::WebSocket},
+    extract::{Path, State, WebSocketUpgrade},
     response::Response,
 };
 use bexley_api::{ErrorCode, Level, MessageBody};
@@ -20,16 +20,15 @@ use futures_util::{
 };
 use serde_json::{Value, json};
 use tokio::{
-    sync::watch,
+    sync::{OwnedSemaphorePermit, watch},
     time::{Instant, sleep},
 };
 
 use super::{
-    Call,
+    Call, ClientSocket,
     best_prices::BookCopy,
     limit_message_size,
     polled::{PolledKind, stream_polled_events},
-    receive_call, send_json,
     user::{LISTEN_KEY_EXPIRY_EVENT, stream_listen_key},
 };
 use crate::{
@@ -68,6 +67,7 @@ struct Topic {
 struct Session {
     state: SharedState,
     upstream: GatewayStream,
+    _upstream_permit: OwnedSemaphorePermit,
     topics: BTreeMap<String, Topic>,
     /// The streams that no topic feeds, by name, and their events with that name.
     handles: BTreeMap<String, AbortHandle>,
@@ -113,10 +113,14 @@ async fn open_session(
     parameters.finish()?;
     let gateway_selection = state.gateway.selection.subscribe();
     let symbol_changes = state.symbol_changes.subscribe();
+    let upstream_permit = state.connections.try_reserve_connection().ok_or_else(|| {
+        ApiError::new(Code::ServerBusy, "The adapter is at its limit of connections.")
+    })?;
     let upstream = state.gateway.open_stream().await?;
     let mut session = Session {
         state,
         upstream,
+        _upstream_permit: upstream_permit,
         topics: BTreeMap::new(),
         handles: BTreeMap::new(),
         events: SelectAll::new(),
@@ -129,18 +133,18 @@ async fn open_session(
     for name in names.iter().flat_map(|names| names.split('/')) {
         session.subscribe_stream(name).await?;
     }
-    Ok(limit_message_size(upgrade).on_upgrade(async move |mut socket| {
-        let Err(error) = session.serve_socket(&mut socket).await;
+    Ok(limit_message_size(upgrade).on_upgrade(async move |socket| {
+        let Err(error) = session.serve_socket(&mut ClientSocket::new(socket)).await;
         tracing::debug!(%error, "closing a market stream");
     }))
 }
 
 impl Session {
-    async fn serve_socket(&mut self, socket: &mut WebSocket) -> ApiResult<Infallible> {
+    async fn serve_socket(&mut self, socket: &mut ClientSocket) -> ApiResult<Infallible> {
         let mut is_synced = self.state.is_synced.subscribe();
         loop {
             for message in std::mem::take(&mut self.output) {
-                send_json(socket, message).await?;
+                socket.send_json(message).await?;
             }
             tokio::select! {
                 biased;
@@ -149,7 +153,7 @@ impl Session {
                 // A hung gateway sends nothing, like a quiet market. The tracker's calls detect it.
                 _ = is_synced.changed() => self.state.check_synced()?,
                 Some((name, event)) = self.events.next() => self.handle_event(&name, event?),
-                call = receive_call(socket) => self.handle_call(call?).await?,
+                call = socket.receive_call() => self.handle_call(call?).await?,
                 message = self.upstream.receive_message() => self.handle_message(message?).await?,
             }
         }

@@ -11,14 +11,19 @@ use axum::extract::ws::{Message, WebSocket, WebSocketUpgrade};
 pub use market::{open_combined_streams, open_raw_streams};
 use serde::Deserialize;
 use serde_json::Value;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 pub use user::open_user_stream;
 
-use crate::error::{ApiError, ApiResult, Code};
+use crate::{
+    error::{ApiError, ApiResult, Code},
+    time::get_time_us,
+};
 
 const MAX_MESSAGE_BYTES: usize = 64 << 10;
 /// A client that does not read for this long is disconnected.
 const SEND_TIMEOUT: Duration = Duration::from_secs(10);
+/// As on Binance. Some clients close a connection that sends no ping.
+const PING_INTERVAL: Duration = Duration::from_secs(20);
 
 /// A client's message. Malformed JSON becomes a call with an empty `method`.
 #[derive(Default, Deserialize)]
@@ -34,19 +39,52 @@ fn limit_message_size(upgrade: WebSocketUpgrade) -> WebSocketUpgrade {
     upgrade.max_message_size(MAX_MESSAGE_BYTES).max_frame_size(MAX_MESSAGE_BYTES)
 }
 
-/// It is cancel-safe.
-async fn receive_call(socket: &mut WebSocket) -> ApiResult<Call> {
-    while let Some(Ok(message)) = socket.recv().await {
-        if let Message::Text(text) = message {
-            return Ok(serde_json::from_str(&text).unwrap_or_default());
-        }
-    }
-    Err(ApiError::new(Code::Disconnected, "The client closed the connection."))
+struct ClientSocket {
+    socket: WebSocket,
+    next_ping_at: Instant,
 }
 
-async fn send_json(socket: &mut WebSocket, value: Value) -> ApiResult<()> {
-    match timeout(SEND_TIMEOUT, socket.send(Message::text(value.to_string()))).await {
-        Ok(Ok(())) => Ok(()),
-        _ => Err(ApiError::new(Code::Disconnected, "The client does not read its messages.")),
+impl ClientSocket {
+    fn new(socket: WebSocket) -> Self {
+        Self { socket, next_ping_at: Instant::now() + PING_INTERVAL }
+    }
+
+    /// Sends the pings that become due meanwhile. It is cancel-safe.
+    async fn receive_call(&mut self) -> ApiResult<Call> {
+        loop {
+            match timeout_at(self.next_ping_at, self.socket.recv()).await {
+                Ok(Some(Ok(Message::Text(text)))) => {
+                    return Ok(serde_json::from_str(&text).unwrap_or_default());
+                }
+                Ok(Some(Ok(_))) => {}
+                Ok(_) => {
+                    return Err(ApiError::new(
+                        Code::Disconnected,
+                        "The client closed the connection.",
+                    ));
+                }
+                Err(_) => self.send_due_ping().await?,
+            }
+        }
+    }
+
+    async fn send_json(&mut self, value: Value) -> ApiResult<()> {
+        self.send_due_ping().await?;
+        self.send_message(Message::text(value.to_string())).await
+    }
+
+    async fn send_due_ping(&mut self) -> ApiResult<()> {
+        if Instant::now() >= self.next_ping_at {
+            self.send_message(Message::Ping(get_time_us().to_string().into())).await?;
+            self.next_ping_at = Instant::now() + PING_INTERVAL;
+        }
+        Ok(())
+    }
+
+    async fn send_message(&mut self, message: Message) -> ApiResult<()> {
+        match timeout(SEND_TIMEOUT, self.socket.send(message)).await {
+            Ok(Ok(())) => Ok(()),
+            _ => Err(ApiError::new(Code::Disconnected, "The client does not read its messages.")),
+        }
     }
 }

@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use tokio::time::{MissedTickBehavior, interval};
 
 use crate::{
-    catalog::Listing,
+    catalog::{Listing, ZERO},
     error::ApiResult,
     parameters::MAX_LIMIT,
     rest::{Statistics, format_day_ticker, read_candles},
@@ -124,7 +124,7 @@ impl Poller {
                 (statistics.format_kline(&self.listing, times), &self.listing.symbol);
             let kline = json!({
                 "t": row[0], "T": row[6], "s": symbol, "i": name, "o": row[1], "h": row[2], "l": row[3],
-                "c": row[4], "v": row[5], "q": row[7], "n": row[8], "x": is_closed, "V": "0", "Q": "0", "B": "0",
+                "c": row[4], "v": row[5], "q": row[7], "n": row[8], "x": is_closed, "V": ZERO, "Q": ZERO, "B": "0",
             });
             if std::mem::replace(&mut self.last_kline, kline.clone()) != kline {
                 events.push(json!({ "e": "kline", "E": self.unit.get_current_time(), "s": symbol, "k": kline }));

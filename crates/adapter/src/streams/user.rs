@@ -3,14 +3,17 @@
 use std::{convert::Infallible, time::Duration};
 
 use axum::{
-    extract::{State, WebSocketUpgrade, ws::WebSocket},
+    extract::{State, WebSocketUpgrade},
     response::Response,
 };
-use futures_util::{Stream, StreamExt, stream};
+use futures_util::{
+    Stream, StreamExt,
+    stream::{self, BoxStream},
+};
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
-use super::{Call, limit_message_size, receive_call, send_json};
+use super::{Call, ClientSocket, limit_message_size};
 use crate::{
     balances::{Balance, BalanceSheet},
     error::{ApiError, ApiResult, Code},
@@ -20,6 +23,8 @@ use crate::{
 };
 
 pub const LISTEN_KEY_EXPIRY_EVENT: &str = "listenKeyExpired";
+/// A connection has at most one subscription, because the adapter serves one account.
+const SUBSCRIPTION_ID: u64 = 0;
 const MIN_BALANCE_INTERVAL: Duration = Duration::from_millis(100);
 /// A lock or an unlock changes no order, so balances are also polled.
 const MAX_BALANCE_INTERVAL: Duration = Duration::from_secs(1);
@@ -31,45 +36,75 @@ pub async fn open_user_stream(
     mut parameters: Parameters,
 ) -> ApiResult<Response> {
     let unit = parameters.take_time_unit()?;
-    Ok(limit_message_size(upgrade).on_upgrade(async move |mut socket| {
-        let Err(error) = serve_socket(&state, &mut socket, unit).await;
+    Ok(limit_message_size(upgrade).on_upgrade(async move |socket| {
+        let Err(error) = serve_socket(&state, &mut ClientSocket::new(socket), unit).await;
         tracing::debug!(%error, "closing a user data stream");
     }))
 }
 
+type EventStream = BoxStream<'static, ApiResult<Value>>;
+
 async fn serve_socket(
     state: &SharedState,
-    socket: &mut WebSocket,
+    socket: &mut ClientSocket,
     unit: TimeUnit,
 ) -> ApiResult<Infallible> {
-    let mut events = stream::pending().boxed();
+    let mut events: Option<EventStream> = None;
+    let wrap_event = |event| json!({ "subscriptionId": SUBSCRIPTION_ID, "event": event });
     loop {
-        let message = tokio::select! {
-            call = receive_call(socket) => {
-                let Call { id, method, parameters } = call?;
-                let result = match method.as_str() {
-                    "ping" => Ok(json!({})),
-                    "time" => Ok(json!({ "serverTime": unit.get_current_time() })),
-                    "userDataStream.subscribe.signature" => verify_call(state, parameters).and_then(|()| {
-                        let result = state.check_synced();
-                        events = match result.clone() {
-                            Ok(()) => stream_user_events(state.clone(), unit).boxed(),
-                            // This closes the socket, on which ccxt would never subscribe again.
-                            Err(error) => stream::iter([Err(error)]).boxed(),
-                        };
-                        result.map(|()| json!({ "subscriptionId": 0 }))
-                    }),
-                    "userDataStream.unsubscribe" => {
-                        events = stream::pending().boxed();
-                        Ok(json!({}))
-                    }
-                    _ => Err(ApiError::new(Code::UnsupportedOperation, format!("Method '{method}' is not supported."))),
-                };
-                format_response(id, result)
+        let call = tokio::select! {
+            call = socket.receive_call() => call?,
+            Some(event) = async { events.as_mut()?.next().await } => {
+                socket.send_json(wrap_event(event?)).await?;
+                continue;
             }
-            Some(event) = events.next() => json!({ "subscriptionId": 0, "event": event? }),
         };
-        send_json(socket, message).await?;
+        let was_subscribed = events.is_some();
+        let result = execute_call(state, &call, &mut events, unit);
+        socket.send_json(format_response(call.id, result)).await?;
+        if was_subscribed && events.is_none() {
+            let event = json!({ "e": "eventStreamTerminated", "E": unit.get_current_time() });
+            socket.send_json(wrap_event(event)).await?;
+        }
+    }
+}
+
+/// `events` is the connection's subscription.
+fn execute_call(
+    state: &SharedState,
+    Call { method, parameters, .. }: &Call,
+    events: &mut Option<EventStream>,
+    unit: TimeUnit,
+) -> ApiResult<Value> {
+    let subscription = json!({ "subscriptionId": SUBSCRIPTION_ID });
+    match method.as_str() {
+        "ping" => Ok(json!({})),
+        "time" => Ok(json!({ "serverTime": unit.get_current_time() })),
+        "session.subscriptions" => Ok(events.iter().map(|_| subscription.clone()).collect()),
+        "userDataStream.subscribe.signature" => {
+            verify_call(state, parameters)?;
+            if events.is_some() {
+                let message = "User Data Stream subscription already active.";
+                return Err(ApiError::new(Code::SubscriptionActive, message));
+            }
+            let result = state.check_synced();
+            *events = Some(match result.clone() {
+                Ok(()) => stream_user_events(state.clone(), unit).boxed(),
+                // This closes the socket, on which ccxt would never subscribe again.
+                Err(error) => stream::iter([Err(error)]).boxed(),
+            });
+            result.map(|()| subscription)
+        }
+        "userDataStream.unsubscribe" => {
+            let id = &parameters["subscriptionId"];
+            let message = "User Data Stream subscription not active.";
+            (events.take_if(|_| id.is_null() || *id == SUBSCRIPTION_ID).map(|_| json!({})))
+                .ok_or_else(|| ApiError::new(Code::SubscriptionInactive, message))
+        }
+        _ => {
+            let message = format!("Method '{method}' is not supported.");
+            Err(ApiError::new(Code::UnsupportedOperation, message))
+        }
     }
 }
 
@@ -81,7 +116,7 @@ fn format_response(id: Value, result: ApiResult<Value>) -> Value {
 }
 
 /// The signed payload is the other parameters as `name=value`, sorted by name and joined by `&`.
-fn verify_call(state: &AdapterState, parameters: Value) -> ApiResult<()> {
+fn verify_call(state: &AdapterState, parameters: &Value) -> ApiResult<()> {
     let entries = parameters.as_object().into_iter().flatten().map(|(name, value)| {
         (name.clone(), value.as_str().map_or_else(|| value.to_string(), str::to_owned))
     });
@@ -96,6 +131,7 @@ fn verify_call(state: &AdapterState, parameters: Value) -> ApiResult<()> {
         &mut parameters,
         get_time_us(),
     )?;
+    parameters.take::<bool>("returnRateLimits")?;
     parameters.finish()
 }
 
