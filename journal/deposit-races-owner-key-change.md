@@ -10,3 +10,5 @@
 - **Not affected:** Refunds and transfers name an account ID, and the SDKs' deposits take a key.
 - **Cost:** None.
 - **Test:** `fails_each_run_of_a_deposit_that_credited_a_replaced_owner_key`.
+
+Rules version 4 fixes it: the deposit names its account ([payment-identity](payment-identity.md)).

@@ -7,3 +7,5 @@
 - **Fix:** The `Client` holds the pending digests, and every call that returns an outcome removes its digest.
 - **Cost:** None.
 - **Test:** `pays_again_after_a_lookup_returned_the_outcome`, `test_equal_payment_after_a_lookup_pays_again`.
+
+That fix let a retry after a lookup pay twice. [payment-identity](payment-identity.md) has the present rule.

@@ -26,3 +26,4 @@ a deliberate second payment.
   commands would report success. The first command claims the digest; the other waits for it and signs again.
 
 Rules version 4 has the key in the ledger after all, [bounded by a signed retention](ledger-idempotency-keys.md).
+The rule for a repetition has moved into the SDK ([payment-identity](payment-identity.md)).

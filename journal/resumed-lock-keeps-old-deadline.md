@@ -10,3 +10,5 @@
   The libraries differ, because their repeated call names the deadline that it asks for.
 - **Cost:** A resumed lock reads one block.
 - **Tests:** Cli `a_resumed_lock_that_executed_late_gets_its_whole_duration`, `a_resumed_lock_does_not_undo_a_later_deadline`, `a_resumed_lock_with_a_nonce_fails_if_it_executed_late`.
+
+The SDK now has the command's rule, and a failure is stored, so each repetition fails too ([payment-identity](payment-identity.md)).

@@ -140,7 +140,9 @@ fn takes_the_genesis_balances_of_a_statement_from_no_archive() {
     let [actual, expected] = [&[&forged][..], &[]].map(|snapshots| {
         let (directory, cluster) = fixture.write_cluster(snapshots);
         let path = directory.path().join("statement.csv");
-        export_statement(&cluster, AccountId(1), Period::default(), &path).unwrap().closing_balances
+        export_statement(&cluster, AccountId(1), Period::default(), &path, &|_| ())
+            .unwrap()
+            .closing_balances
     });
     assert_eq!(actual, expected);
 }

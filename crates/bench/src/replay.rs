@@ -35,6 +35,8 @@ const MIN_LEAD_TIME_US: u64 = SECOND_US;
 const MIN_SLEEP: Duration = Duration::from_micros(500);
 const RECORDING_INTERVAL: Duration = Duration::from_millis(20);
 const RATE_PER_CLIENT: u64 = 75_000;
+/// Transfers are signed and checked on the runtime's threads, which orders share.
+const TRANSFER_RATE_PER_WORKER: u32 = 4_000;
 
 enum Arrival {
     Outcome(RequestOutcome),
@@ -119,7 +121,9 @@ fn connect_clients(
     let rate = summary.peak_rate;
     let client_count =
         options.clients.map_or(rate.div_ceil(RATE_PER_CLIENT).clamp(1, 16) as usize, usize::from);
-    let worker_count = (2 * client_count).min(rayon::current_num_threads());
+    let transfer_rate = options.transactions_per_second.unwrap_or_default();
+    let worker_count = (2 * client_count + (transfer_rate / TRANSFER_RATE_PER_WORKER) as usize)
+        .min(rayon::current_num_threads());
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(worker_count)
         .enable_all()

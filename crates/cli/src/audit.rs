@@ -26,7 +26,7 @@ use clap::{Args, Subcommand};
 
 use crate::{
     chain::ChainOptions,
-    trader::{ProofDocument, ProofFile},
+    trader::{DecryptionOptions, ProofDocument, ProofFile},
 };
 
 #[derive(Args)]
@@ -78,6 +78,8 @@ pub enum ExportCommand {
         #[arg(long, value_name = "DIR")]
         proof_directory: Option<PathBuf>,
         #[command(flatten)]
+        decryption: DecryptionOptions,
+        #[command(flatten)]
         arguments: ExportArguments,
     },
     /// Write every change of one account's balances, after its opening balances
@@ -91,6 +93,8 @@ pub enum ExportCommand {
         /// The end of the period, which it excludes [default: the newest block]
         #[arg(long, value_name = "TIME")]
         to: Option<jiff::Timestamp>,
+        #[command(flatten)]
+        decryption: DecryptionOptions,
         #[command(flatten)]
         arguments: ExportArguments,
     },
@@ -118,17 +122,22 @@ pub fn run_export(command: ExportCommand, output: Output) -> Result<()> {
     match command {
         ExportCommand::Actions(arguments) => export_rows(arguments, export_actions),
         ExportCommand::Fills(arguments) => export_rows(arguments, export_fills),
-        ExportCommand::Withdrawals { asset, after, proof_directory, arguments } => {
+        ExportCommand::Withdrawals { asset, after, proof_directory, decryption, arguments } => {
+            let reader = decryption.create_reader(&arguments.chain)?;
+            let decrypt = |withdrawal: &mut _| reader.decrypt_or_warn(withdrawal);
             let (cluster, path) = (arguments.chain.open_cluster()?, arguments.output);
             let mut write_proof = proof_directory.map(create_proof_writer).transpose()?;
             let filter = WithdrawalFilter { asset, after_sequence: after };
             let row_count =
-                export_withdrawals(&cluster, filter, &path, write_proof.as_deref_mut())?;
+                export_withdrawals(&cluster, filter, &path, &decrypt, write_proof.as_deref_mut())?;
             output.print_row_count(row_count, &path)
         }
-        ExportCommand::Statement { account, from, to, arguments } => {
+        ExportCommand::Statement { account, from, to, decryption, arguments } => {
+            let reader = decryption.create_reader(&arguments.chain)?;
+            let decrypt = |withdrawal: &mut _| reader.decrypt_or_warn(withdrawal);
             let (cluster, path) = (arguments.chain.open_cluster()?, arguments.output);
-            let summary = export_statement(&cluster, account, Period { from, to }, &path)?;
+            let summary =
+                export_statement(&cluster, account, Period { from, to }, &path, &decrypt)?;
             let rows =
                 summary.closing_balances.iter().map(|(asset, atoms)| list_cells![asset, atoms]);
             let text = format!(

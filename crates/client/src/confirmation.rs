@@ -14,7 +14,9 @@ use rand::seq::SliceRandom;
 use tokio::time::{sleep, timeout};
 
 use crate::{
-    Client, ClientError, NodeEndpoint, directory::Directory, error::match_response,
+    Client, ClientError, NodeEndpoint,
+    directory::{Directory, compute_retry_delay},
+    error::match_response,
     options::compute_failover_delay,
 };
 
@@ -151,7 +153,7 @@ impl Client {
     }
 
     /// Later reads start at the lowest of the answers' heights, which an honest validator has reached.
-    async fn read_from_validators<T: PartialEq>(
+    pub(crate) async fn read_from_validators<T: PartialEq>(
         &self,
         query: Query,
         parse: impl Fn(Response) -> Result<(BlockHeight, T), ClientError>,
@@ -225,7 +227,7 @@ impl Directory {
                         Err(error) => last_error = error,
                     }
                 }
-                sleep(compute_failover_delay(round_count)).await;
+                sleep(compute_retry_delay(&last_error, round_count)).await;
                 round_count += 1;
             }
         };
@@ -268,6 +270,6 @@ impl Directory {
             }
         };
         let result = node.run_with_timeout(self.options.attempt_timeout, query_until_current).await;
-        result.inspect_err(|_| self.discard_connection(&node))
+        result.inspect_err(|error| self.discard_if_faulty(&node, error))
     }
 }

@@ -6,11 +6,13 @@
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use bexley_types::{
-    ChainId,
-    client_protocol::{Call, CallError, ClientFrame, NodeStatus, Query, Response, Subscription},
+    BlockHeight, ChainId,
+    client_protocol::{
+        Call, CallError, ClientFrame, NodeStatus, Query, Response, ServerFrame, Subscription,
+    },
 };
 use parking_lot::Mutex;
-use tokio::sync::mpsc;
+use tokio::{sync::mpsc, time::Instant};
 
 use crate::{
     ClientError, NodeEndpoint,
@@ -31,6 +33,7 @@ struct ConnectionParts {
     channel: FrameChannel,
     calls: Arc<Mutex<CallTable>>,
     header_lock: tokio::sync::Mutex<()>,
+    status_lock: tokio::sync::Mutex<()>,
 }
 
 #[derive(Default)]
@@ -38,6 +41,9 @@ struct CallTable {
     next_call_id: u64,
     sinks: HashMap<u64, mpsc::Sender<Response>>,
     error: Option<ClientError>,
+    answered_at: Option<Instant>,
+    /// The highest that the node has claimed, in a status or a transaction's outcome.
+    settlement_height: Option<BlockHeight>,
 }
 
 /// The responses to one call. Dropping it ends a subscription.
@@ -56,7 +62,8 @@ impl NodeConnection {
             FrameChannel::open(endpoint.clone(), chain_id, OUTGOING_FRAME_CAPACITY, (), sender);
         let calls = Arc::default();
         tokio::spawn(route_responses(events, Arc::clone(&calls)));
-        Self(Arc::new(ConnectionParts { endpoint, channel, calls, header_lock: ().into() }))
+        let (header_lock, status_lock) = Default::default();
+        Self(Arc::new(ConnectionParts { endpoint, channel, calls, header_lock, status_lock }))
     }
 
     pub fn get_endpoint(&self) -> &NodeEndpoint {
@@ -65,6 +72,36 @@ impl NodeConnection {
 
     pub fn is_closed(&self) -> bool {
         self.0.calls.lock().error.is_some()
+    }
+
+    pub(crate) fn is_same_connection(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+
+    /// Returns whether another clone or a stream exists.
+    pub(crate) fn is_shared(&self) -> bool {
+        Arc::strong_count(&self.0) > 1
+    }
+
+    pub(crate) fn is_silent_for(&self, duration: Duration) -> bool {
+        self.0.calls.lock().answered_at.is_none_or(|time| time.elapsed() >= duration)
+    }
+
+    /// Returns the highest settlement height that the node has claimed on this connection. Only if
+    /// that is absent or below `min_height` does it read a status, which concurrent calls share.
+    pub(crate) async fn read_claimed_height(
+        &self,
+        min_height: BlockHeight,
+    ) -> Result<BlockHeight, ClientError> {
+        let find_height = || self.0.calls.lock().settlement_height.filter(|it| *it >= min_height);
+        if let Some(height) = find_height() {
+            return Ok(height);
+        }
+        let _guard = self.0.status_lock.lock().await;
+        match find_height() {
+            Some(height) => Ok(height),
+            None => Ok(self.get_status().await?.settlement.height),
+        }
     }
 
     /// Waits without a timeout. `Response::Error` becomes `ClientError::Call`.
@@ -135,6 +172,18 @@ impl CallTable {
         self.sinks.insert(self.next_call_id, sink);
         Ok(self.next_call_id)
     }
+
+    /// Returns the sink of the frame's call.
+    fn record_frame(&mut self, frame: &ServerFrame) -> Option<mpsc::Sender<Response>> {
+        let height = match &frame.response {
+            Response::Status(status) => Some(status.settlement.height),
+            Response::Transaction { height, .. } => *height,
+            _ => None,
+        };
+        self.settlement_height = self.settlement_height.max(height);
+        self.answered_at = Some(Instant::now());
+        self.sinks.get(&frame.call_id).cloned()
+    }
 }
 
 async fn route_responses(
@@ -144,7 +193,7 @@ async fn route_responses(
     while let Some(((), event)) = events.recv().await {
         match event {
             Ok(frame) => {
-                let sink = calls.lock().sinks.get(&frame.call_id).cloned();
+                let sink = calls.lock().record_frame(&frame);
                 if let Some(sink) = sink {
                     sink.send(frame.response).await.ok();
                 }

@@ -3,17 +3,18 @@
 //! `evidence.rs` holds the rules by which it changes.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::HashMap,
     sync::{
         Arc,
         atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
+    time::Duration,
 };
 
 use bexley_crypto::AddressBook;
 use bexley_types::{
-    Block, BlockHeight, ChainId, GenesisHeader, MatcherSet, Member, NodeKey,
-    client_protocol::{LedgerView, Query, Response},
+    ChainId, GenesisHeader, MatcherSet, Member, NodeKey,
+    client_protocol::{CallError, LedgerView, Query, Response},
 };
 use parking_lot::{Mutex, RwLock};
 use tokio::{
@@ -25,9 +26,16 @@ use crate::{
     ClientError, ClientOptions, NodeConnection, NodeEndpoint, Verifier,
     heights::{AckedHeights, SeenHeight},
     log_clock::LogClock,
-    options::compute_failover_delay,
+    options::{compute_backoff, compute_failover_delay},
     order_records::OrderLookups,
+    settings::RulesCache,
+    transactions::{RecentBlocks, TransactionWindow},
 };
+
+/// With more shared connections than this, the unused ones are closed.
+const MAX_IDLE_CONNECTION_COUNT: usize = 64;
+const MIN_OVERLOAD_DELAY: Duration = Duration::from_millis(20);
+const MAX_OVERLOAD_DELAY: Duration = Duration::from_secs(1);
 
 /// The nodes that can serve a call, in order of preference.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -57,8 +65,9 @@ pub(crate) struct Directory {
     pub ledger: Mutex<Option<Arc<LedgerView>>>,
     /// The newest timestamp of a header that proved a `ledger`, in microseconds.
     pub ledger_timestamp: AtomicU64,
-    /// The newest verified blocks that held this client's transactions.
-    pub recent_blocks: Mutex<BTreeMap<BlockHeight, Block>>,
+    pub recent_blocks: RecentBlocks,
+    pub rules_cache: RulesCache,
+    pub transaction_window: TransactionWindow,
     /// The node and the archive that a block subscription dialed last. The next one starts there.
     pub block_node_index: AtomicUsize,
     pub archive_index: AtomicUsize,
@@ -87,7 +96,9 @@ impl Directory {
             refresh_signal: Notify::new(),
             addresses: RwLock::default(),
             ledger: Mutex::default(),
-            recent_blocks: Mutex::default(),
+            recent_blocks: RecentBlocks::default(),
+            rules_cache: RulesCache::default(),
+            transaction_window: TransactionWindow::default(),
             block_node_index: AtomicUsize::new(0),
             archive_index: AtomicUsize::new(0),
             node_offset: rand::random::<u16>().into(),
@@ -130,9 +141,13 @@ impl Directory {
     /// Returns the shared connection for queries.
     pub fn get_connection(&self, endpoint: NodeEndpoint) -> NodeConnection {
         let mut connections = self.connections.lock();
-        connections.retain(|_, connection| !connection.is_closed());
+        if let Some(connection) = connections.get(&endpoint.node_key).filter(|it| !it.is_closed()) {
+            return connection.clone();
+        }
+        let keeps_idle = connections.len() < MAX_IDLE_CONNECTION_COUNT;
+        connections.retain(|_, it| !it.is_closed() && (keeps_idle || it.is_shared()));
         let entry = connections.entry(endpoint.node_key);
-        entry.or_insert_with(|| self.open_connection(endpoint)).clone()
+        entry.insert_entry(self.open_connection(endpoint)).get().clone()
     }
 
     /// Returns a connection that no other call shares.
@@ -140,8 +155,22 @@ impl Directory {
         NodeConnection::open(self.locate_node(endpoint), self.chain_id)
     }
 
-    pub fn discard_connection(&self, connection: &NodeConnection) {
-        self.connections.lock().remove(&connection.get_endpoint().node_key);
+    /// Stops sharing `connection` if `error` is a false proof, or a timeout with no answer to any
+    /// call. A refusal shows that the connection works.
+    pub fn discard_if_faulty(&self, connection: &NodeConnection, error: &ClientError) {
+        let is_faulty = match error {
+            ClientError::NodeTimeout { timeout, .. } => connection.is_silent_for(*timeout),
+            error => matches!(error, ClientError::Verification(_)),
+        };
+        let (mut connections, key) = (self.connections.lock(), &connection.get_endpoint().node_key);
+        if is_faulty && connections.get(key).is_some_and(|it| it.is_same_connection(connection)) {
+            connections.remove(key);
+        }
+    }
+
+    /// Stops sharing the connections to `members`. Each closes once its calls have ended.
+    pub fn release_connections(&self, members: &[Member]) {
+        self.connections.lock().retain(|key, _| members.iter().all(|it| it.node_key != *key));
     }
 
     /// Moves `group` to its next node.
@@ -170,8 +199,8 @@ impl Directory {
             tracing::debug!(address = connection.get_endpoint().address, %last_error, "failover");
             // Concurrent calls that failed on the same node advance the cursor once.
             cursor.compare_exchange(index, index + 1, Relaxed, Relaxed).ok();
-            self.discard_connection(&connection);
-            sleep(compute_failover_delay(failure_count)).await;
+            self.discard_if_faulty(&connection, &last_error);
+            sleep(compute_retry_delay(&last_error, failure_count)).await;
         }
         Err(ClientError::Unavailable { timeout, last_error: Box::new(last_error) })
     }
@@ -184,4 +213,14 @@ impl Directory {
     ) -> Result<Response, ClientError> {
         node.run_with_timeout(self.options.attempt_timeout, node.query(query)).await
     }
+}
+
+/// Returns the delay before the next attempt. After `Overloaded` it is longer and random, so that
+/// the calls that were refused together do not return together.
+pub(crate) fn compute_retry_delay(error: &ClientError, failure_count: u32) -> Duration {
+    if *error != CallError::Overloaded.into() {
+        return compute_failover_delay(failure_count);
+    }
+    compute_backoff(MIN_OVERLOAD_DELAY, failure_count, MAX_OVERLOAD_DELAY)
+        .mul_f64(rand::random_range(0.5..=1.0))
 }

@@ -60,6 +60,15 @@ pub enum ClientError {
         /// A validator's claim, which no block confirms.
         refusal: Option<TransactionError>,
     },
+    /// The funds have moved, so the payment must not be made again.
+    #[error("transaction {} is final, but {mismatch}", payment.digest)]
+    PaymentMismatch { payment: crate::FinalPayment, mismatch: crate::PaymentMismatch },
+    #[error(
+        "withdrawal {digest} at height {height} has this nonce or idempotency key, asset and amount, but only its owner key, which was replaced, can compare its destination; do not withdraw again before you have checked it"
+    )]
+    IncomparableWithdrawal { digest: Digest, height: BlockHeight },
+    #[error("the store holds a payment of another sender, kind, asset or amount")]
+    OtherPendingPayment,
     #[error(
         "the anchor is {age_days} days old, above the limit of {max_age_days}, so its validators may have retired; get a current one from the operators"
     )]

@@ -12,6 +12,7 @@ mod channel;
 mod client;
 mod confirmation;
 mod connection;
+mod destinations;
 mod directory;
 mod error;
 mod evidence;
@@ -21,10 +22,12 @@ mod log_time;
 mod options;
 mod order_lookup;
 mod order_records;
+mod payments;
 mod queries;
 mod session_signer;
 mod session_support;
 mod session_switch;
+mod settings;
 mod signing;
 mod streams;
 mod submission;
@@ -42,9 +45,14 @@ pub use channel::NodeEndpoint;
 pub use client::Client;
 pub use confirmation::{AccountCredentials, IssuerCredentials};
 pub use connection::{NodeConnection, ResponseStream};
+pub use destinations::*;
 pub use error::*;
 pub use options::*;
 pub use order_lookup::OrderLookup;
+pub use payments::{
+    FinalPayment, Payment, PaymentMismatch, PaymentStore, PendingPayment, SequenceChoice,
+    derive_idempotency_key,
+};
 pub use session_switch::SessionSwitch;
 pub use signing::*;
 pub use streams::{EventStream, FillCursor, FillEvent, FillStatus};

@@ -199,8 +199,8 @@ impl Client {
                     }
                     sleep(POLL_INTERVAL).await;
                 }
-                Err(_) => {
-                    self.directory.discard_connection(&node);
+                Err(error) => {
+                    self.directory.discard_if_faulty(&node, &error);
                     sleep(compute_failover_delay(poll_count)).await;
                 }
             }

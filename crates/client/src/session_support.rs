@@ -36,9 +36,7 @@ async fn ask_matchers(directory: &Directory) -> Option<bool> {
     let query = Query::GetLedger { min_height: BlockHeight(0) };
     let answers = directory.read_confirmed(Tier::OrderLog, query, parse, |a, b| a == b).await;
     // Most clients never query the other matchers again.
-    for member in &directory.get_matcher_set().members {
-        directory.discard_connection(&directory.get_connection(member.into()));
-    }
+    directory.release_connections(&directory.get_matcher_set().members);
     Some(answers.ok()?[0])
 }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bexley_types::{
-    BookGeneration, OwnerOperation, Tier,
+    BookGeneration, Tier,
     client_protocol::{Query, Response},
 };
 use tokio::{
@@ -66,9 +66,9 @@ impl Trader {
         self.client.session.lock_account(self.account).set_requires_switch(requires_switch);
     }
 
-    /// Makes each forced closure, which discards every schedule, start a scheduled cancel of all the
-    /// account's orders with `timeout`. It needs the owner key, unless the ledger has that setting.
-    pub async fn set_cancel_after_closure(
+    /// Calls [`Self::set_cancel_after_closure`], which needs the owner key, unless the ledger
+    /// already has that setting.
+    pub async fn ensure_cancel_after_closure(
         &self,
         timeout: Option<Duration>,
     ) -> Result<(), ClientError> {
@@ -81,7 +81,7 @@ impl Trader {
         if directory.read_confirmed(Tier::OrderLog, query, parse, |a, b| a == b).await?[0]
             != timeout_us
         {
-            self.execute_operation(OwnerOperation::SetCancelAfterClosure { timeout_us }).await?;
+            self.set_cancel_after_closure(timeout).await?;
         }
         Ok(())
     }

@@ -4,8 +4,8 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use bexley_crypto::Ed25519Signer;
 use bexley_types::{
-    Approval, ChainId, Deposit, GovernanceProposal, IssuerCommand, OwnerCommand, Request,
-    SignedRequest, Timestamp, Transaction,
+    Approval, ChainId, Deposit, GovernanceProposal, IssuerCommand, KeyedCommand, OwnerCommand,
+    Request, SignedRequest, Timestamp, Transaction,
 };
 
 pub fn get_wall_time() -> Timestamp {
@@ -47,6 +47,16 @@ pub fn sign_owner_command(
 ) -> Transaction {
     let signature = owner.sign_message(&command.create_signing_message(chain_id));
     Transaction::Owner { command, owner_key: owner.get_public_key(), signature }
+}
+
+/// `signer` holds the sender's owner key or issuer key.
+pub fn sign_keyed_command(
+    signer: &dyn Ed25519Signer,
+    chain_id: &ChainId,
+    command: KeyedCommand,
+) -> Transaction {
+    let signature = signer.sign_message(&command.create_signing_message(chain_id));
+    Transaction::Keyed { command, signer_key: signer.get_public_key(), signature }
 }
 
 pub fn sign_approval(

@@ -24,6 +24,8 @@ pub enum SigningDomain {
     AddressRecord = 13,
     MemberRecord = 14,
     KeyedCommand = 20,
+    /// This signature is never published.
+    DestinationSecret = 21,
 }
 
 /// `0x00 || "bexley" || version: u16 || domain: u8 || chain_id || borsh(payload)`.

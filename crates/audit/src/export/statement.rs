@@ -6,8 +6,9 @@ use anyhow::{Context, Result, ensure};
 use bexley_cluster::Cluster;
 use bexley_ledger::Ledger;
 use bexley_types::{
-    AccountId, AssetId, BalanceChange, BlockHeader, BlockHeight, ExecutedTransaction, FillId,
-    ReceiptBody, ReceiptOutcome, SettlementBlock, Timestamp, client_protocol::AccountSelector,
+    AccountId, Amount, AssetId, BalanceChange, BlockHeader, BlockHeight, ChangeKind,
+    ExecutedTransaction, FillId, ReceiptBody, ReceiptOutcome, SettlementBlock, Timestamp,
+    Withdrawal, client_protocol::AccountSelector,
 };
 use serde::Serialize;
 
@@ -73,10 +74,23 @@ impl Statement {
     }
 
     /// `ledger` has executed `block`.
-    fn write_changes(&mut self, ledger: &Ledger, block: &SettlementBlock) -> Result<()> {
+    fn write_changes(
+        &mut self,
+        ledger: &Ledger,
+        block: &SettlementBlock,
+        decrypt_destination: &dyn Fn(&mut Withdrawal),
+    ) -> Result<()> {
         let Some(totals) = &mut self.totals else { return Ok(()) };
         let BlockHeader { height, timestamp, .. } = *block.block.get_header();
-        for change in list_changes(self.account, ledger, block) {
+        for mut change in list_changes(self.account, ledger, block) {
+            if change.kind == ChangeKind::Withdrawal {
+                let BalanceChange { account, asset, atoms, payout_sequence, .. } = change;
+                let (amount, destination) = (Amount(atoms.unsigned_abs() as u64), change.reference);
+                let mut withdrawal =
+                    Withdrawal { account, asset, amount, destination, payout_sequence };
+                decrypt_destination(&mut withdrawal);
+                change.reference = withdrawal.destination;
+            }
             let total = totals.entry(change.asset).or_default();
             *total += change.atoms;
             let fill = change.fill_id.map(|id| (id.market.0, id.fill_sequence));
@@ -145,6 +159,7 @@ pub fn export_statement(
     account: AccountId,
     Period { from, to }: Period,
     path: &Path,
+    decrypt_destination: &dyn Fn(&mut Withdrawal),
 ) -> Result<StatementSummary> {
     ensure!(from.zip(to).is_none_or(|(from, to)| from < to), "--from is not before --to");
     let mut statement =
@@ -172,7 +187,7 @@ pub fn export_statement(
         }
         (ledger.apply_finalized_block(&block))
             .with_context(|| format!("block {height} is invalid"))?;
-        statement.write_changes(&ledger, &block)?;
+        statement.write_changes(&ledger, &block, decrypt_destination)?;
     }
     chain.verify_finality()?;
     let last_time = format_time(ledger.get_timestamp())?;

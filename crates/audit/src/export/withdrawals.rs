@@ -43,6 +43,7 @@ pub fn export_withdrawals(
     cluster: &Cluster,
     filter: WithdrawalFilter,
     path: &Path,
+    decrypt_destination: &dyn Fn(&mut Withdrawal),
     handle_proof: Option<&mut ProofHandler<'_>>,
 ) -> Result<u64> {
     let mut table = TableWriter::create(path, HEADER)?;
@@ -89,6 +90,7 @@ pub fn export_withdrawals(
             handle_proof(withdrawal_sequence, proof, &handovers[..epoch.0 as usize])?;
         }
     }
+    rows.iter_mut().for_each(|row| decrypt_destination(&mut row.withdrawal));
     rows.into_iter().try_for_each(|row| write_row(&mut table, row, &resolutions))?;
     table.finish()
 }

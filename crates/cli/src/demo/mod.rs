@@ -10,7 +10,7 @@ mod bots;
 use std::{io, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use bexley_client::{Client, Trader};
+use bexley_client::{Client, Payment, Trader};
 use bexley_cluster::{
     Cluster, InitOptions, Launcher, NodeFilter, Signal, accounts::QUOTE_ASSET, init_cluster,
     keys::load_signer, manifest::get_issuer_key_path, reserve_ports, start_cluster, stop_cluster,
@@ -19,13 +19,13 @@ use bexley_crypto::{CryptoProvider, Ed25519Signer, NativeCrypto};
 use bexley_node::{NodeRole, keys::generate_seed};
 use bexley_terminal::output::Output;
 use bexley_types::{
-    Amount, AssetId, ClientOrderId, FillId, LedgerTime, MarketId, NewOrder, ReceiptOutcome,
-    SECOND_US, SelfTradeMode, Side, TimeInForce, TransactionEffect,
+    Amount, AssetId, ClientOrderId, FillId, IssuerOperation, KeyedOperation, LedgerTime, MarketId,
+    NewOrder, ReceiptOutcome, SECOND_US, SelfTradeMode, Side, TimeInForce, TransactionEffect,
 };
 use clap::Args;
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::trader::{VerifiedProof, sign_next_deposit};
+use crate::trader::VerifiedProof;
 
 const START_TIMEOUT: Duration = Duration::from_secs(180);
 const MARKET: MarketId = MarketId(0);
@@ -150,8 +150,10 @@ async fn fund_trader(
     let issuer = load_signer(&get_issuer_key_path(&cluster.directory))?;
     let mut trader = None;
     for (asset, amount) in deposits {
-        let signed = sign_next_deposit(client, &*issuer, owner.get_public_key(), (asset, amount));
-        let deposit = client.submit_transaction(signed.await?).await?;
+        let operation = IssuerOperation::Deposit { owner_key: owner.get_public_key(), amount };
+        let payment =
+            Payment::new(KeyedOperation::Issuer { asset, operation, reference: String::new() });
+        let deposit = client.execute_payment(&*issuer, &payment, &mut None).await?.transaction;
         let TransactionEffect::Deposited { account } = deposit.effect else {
             anyhow::bail!("the deposit's effect is {:?}", deposit.effect);
         };

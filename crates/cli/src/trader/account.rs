@@ -1,14 +1,14 @@
 //! `bexley account`: funds and trading keys.
 
-use std::{path::PathBuf, time::Duration};
+use std::{cell::Cell, path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result};
 use bexley_client::{Client, ClientError, Trader};
 use bexley_cluster::keys::{load_signer, parse_public_key};
 use bexley_terminal::output::Output;
 use bexley_types::{
-    AccountId, Amount, AssetId, Ed25519PublicKey, KeyLimit, OwnerOperation, SECOND_US, TradingKey,
-    TransactionError,
+    AccountId, Amount, AssetId, Ed25519PublicKey, KeyLimit, KeyedOperation, OwnerOperation,
+    SECOND_US, TradingKey, TransactionError,
 };
 use clap::{Args, Subcommand};
 use serde::Serialize;
@@ -17,14 +17,17 @@ use serde_json::json;
 use super::{
     issuer::DepositOptions,
     journal::RepeatOptions,
+    payment::execute_payment,
     text::{describe_staleness, format_account, format_trading_account, format_transaction},
-    transaction::{TransactionReport, submit_once},
+    transaction::TransactionReport,
     unlock::unlock_once,
 };
 use crate::chain::AccountOptions;
 
 /// Bounds the delay of the error for a key that the account never had.
 const REVOCATION_SEARCH_TIMEOUT: Duration = Duration::from_secs(5);
+/// A command goes on without a setting that the validators do not report.
+const SETTING_READ_TIMEOUT: Duration = Duration::from_secs(3);
 /// Balances are shown even when no matcher answers.
 const TRADING_VIEW_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -49,7 +52,7 @@ enum AccountAction {
         #[command(flatten)]
         repeat: RepeatOptions,
     },
-    /// Replace the owner key, and revoke every trading key. Funds and open orders stay
+    /// Replace the owner key, revoke every trading key, and wait until none can trade. Funds and open orders stay
     SetOwnerKey {
         /// The new key file, from `key create`. It must own no account
         #[arg(long, value_name = "FILE")]
@@ -67,7 +70,8 @@ enum OwnerAction {
     Withdraw {
         #[command(flatten)]
         funds: Funds,
-        /// Where the issuer pays
+        /// Where the issuer pays. It is encrypted to the issuer; for an asset without an encryption
+        /// key, it is public for ever
         #[arg(long)]
         destination: String,
         #[command(flatten)]
@@ -115,7 +119,16 @@ enum OwnerAction {
         #[arg(long = "limit", value_name = "MARKET:LOTS", value_parser = parse_key_limit)]
         limits: Vec<KeyLimit>,
     },
-    /// Revoke a trading key
+    /// Make the books that start after a forced closure schedule a cancel of all the account's orders
+    SetCancelAfterClosure {
+        /// How long after their start those books cancel, unless the schedule is renewed
+        #[arg(long, required_unless_present = "remove", value_parser = clap::value_parser!(u32).range(1..))]
+        timeout_s: Option<u32>,
+        /// Remove the setting
+        #[arg(long, conflicts_with = "timeout_s")]
+        remove: bool,
+    },
+    /// Revoke a trading key, and wait until it cannot trade
     RevokeKey {
         /// The trading key
         #[arg(long, value_name = "HEX")]
@@ -199,26 +212,41 @@ impl OwnerAction {
             Self::Withdraw { payment, .. }
             | Self::Transfer { payment, .. }
             | Self::Lock { payment, .. } => {
-                let payer = json!(trader.get_account_id());
-                let mut journal =
-                    payment.repeat.open_journal(client.get_chain_id(), payer, json!(self), None)?;
-                journal.has_fixed_sequence = payment.nonce.is_some();
-                if let Self::Lock { duration_s, .. } = self {
-                    journal.lock_duration_s = duration_s;
+                let account = trader.get_account_id();
+                let journal = payment.repeat.open_journal(
+                    client.get_chain_id(),
+                    json!(account),
+                    json!(self),
+                    None,
+                )?;
+                let mut payment = payment
+                    .repeat
+                    .create_payment(KeyedOperation::Owner { account, operation }, payment.nonce);
+                match self {
+                    Self::Lock { duration_s, .. } => {
+                        payment.lock_duration_us = Some(u64::from(duration_s) * SECOND_US);
+                    }
+                    Self::Withdraw { funds: Funds { asset, .. }, .. } => {
+                        warn_if_public(client, asset).await
+                    }
+                    _ => {}
                 }
-                let sign =
-                    async || Ok(trader.sign_operation(operation.clone(), payment.nonce).await?);
-                let may_extend = matches!(self, Self::Lock { .. }) && payment.nonce.is_none();
-                submit_once(client, journal, may_extend.then_some(&trader), sign).await?
+                execute_payment(client, &*options.load_account_signer(account)?, &payment, journal)
+                    .await?
             }
             // A repetition of these moves no funds.
-            Self::SetLockDeadline { .. } | Self::AddKey { .. } | Self::RevokeKey { .. } => {
+            Self::SetLockDeadline { .. }
+            | Self::AddKey { .. }
+            | Self::SetCancelAfterClosure { .. } => {
                 submit_state_change(client, &trader, &operation).await?
             }
+            Self::RevokeKey { public_key } => revoke_key(client, &trader, *public_key).await?,
         };
         // The transaction is final, so a failure here must not suggest that it be repeated.
-        if matches!(self, Self::Lock { .. } | Self::AddKey { .. })
-            && let Err(error) = client.wait_for_settlement_height(report.transaction.height).await
+        if matches!(
+            self,
+            Self::Lock { .. } | Self::AddKey { .. } | Self::SetCancelAfterClosure { .. }
+        ) && let Err(error) = client.wait_for_settlement_height(report.transaction.height).await
         {
             eprintln!("warning: the transaction is final, but orders cannot use it yet: {error}");
         }
@@ -252,8 +280,65 @@ impl OwnerAction {
                     limits: limits.clone(),
                 })
             }
+            Self::SetCancelAfterClosure { timeout_s, .. } => {
+                OwnerOperation::SetCancelAfterClosure { timeout_us: timeout_s.map(convert_to_us) }
+            }
             Self::RevokeKey { public_key } => OwnerOperation::RevokeTradingKey { public_key },
         }
+    }
+}
+
+/// The signing reads the key again, and fails if the validators do not answer.
+async fn warn_if_public(client: &Client, asset: AssetId) {
+    let key = tokio::time::timeout(SETTING_READ_TIMEOUT, client.get_encryption_key(asset)).await;
+    match key {
+        Ok(Ok(Some(_))) => {}
+        Ok(Ok(None)) => eprintln!(
+            "warning: asset {asset} has no encryption key, so --destination will be public for ever"
+        ),
+        _ => eprintln!(
+            "warning: unless asset {asset} has an encryption key, --destination will be public for ever"
+        ),
+    }
+}
+
+/// The suspension needs no validator, so it stops the key even if the revocation fails.
+async fn revoke_key(
+    client: &Client,
+    trader: &Trader,
+    public_key: Ed25519PublicKey,
+) -> Result<TransactionReport> {
+    let is_suspended = Cell::new(false);
+    let suspend = async {
+        match trader.suspend_trading_keys(Some(public_key)).await {
+            Ok(0) => {}
+            Ok(_) => {
+                is_suspended.set(true);
+                eprintln!("The matchers have suspended the key");
+            }
+            Err(error) => {
+                eprintln!("warning: the matchers have not confirmed the key's suspension: {error}")
+            }
+        }
+        std::future::pending().await
+    };
+    let revoke = async {
+        let report =
+            submit_state_change(client, trader, &OwnerOperation::RevokeTradingKey { public_key })
+                .await?;
+        client.wait_for_revocation(report.transaction.height).await?;
+        Ok(report)
+    };
+    let result = tokio::select! {
+        result = revoke => result,
+        result = suspend => result,
+    };
+    match is_suspended.get() {
+        true => result.context(
+            "the key is suspended, but a forced closure would end that, and its revocation is not \
+             confirmed; repeat the command",
+        ),
+        false => result,
     }
 }
 
@@ -291,7 +376,13 @@ async fn show_account(options: &AccountOptions, client: &Client, output: Output)
     let staleness = describe_staleness(&ledger);
     let query =
         tokio::time::timeout(TRADING_VIEW_TIMEOUT, client.get_trading_account(account.account));
-    let trading = query.await.ok().and_then(|result| result.ok()?.1);
+    let setting = tokio::time::timeout(
+        SETTING_READ_TIMEOUT,
+        client.get_cancel_after_closure(account.account),
+    );
+    let (trading, setting) = tokio::join!(query, setting);
+    let trading = trading.ok().and_then(|result| result.ok()?.1);
+    let cancel_after_closure = setting.ok().and_then(Result::ok);
     let remaining_us = account.lock_deadline.get_us_since(ledger.ledger_clock);
     let report = json!({
         "account": account,
@@ -300,12 +391,18 @@ async fn show_account(options: &AccountOptions, client: &Client, output: Output)
         "ledger_clock_us": ledger.ledger_clock,
         "estimated_lock_expiry": ledger.timestamp.add_us(remaining_us),
         "trading": trading,
+        "settings": cancel_after_closure.map(|timeout| {
+            json!({ "cancel_after_closure_us": timeout.map(|it| it.as_micros() as u64) })
+        }),
     });
     let text = format!(
-        "{}{}\nLocks return in {} s of ledger time\n{}",
+        "{}{}\nLocks return in {} s of ledger time\n{}{}",
         staleness.unwrap_or_default(),
         format_account(&account),
         remaining_us / SECOND_US,
+        cancel_after_closure.flatten().map_or_else(String::new, |timeout| {
+            format!("Orders are cancelled {timeout:?} after a forced closure, unless the schedule is renewed\n")
+        }),
         trading
             .as_ref()
             .map_or("No matcher reported the open orders".into(), format_trading_account)

@@ -2,23 +2,26 @@
 
 use std::{path::PathBuf, sync::Arc};
 
-use anyhow::{Context, Result, ensure};
-use bexley_client::{Client, sign_deposit, sign_issuer_command};
+use anyhow::{Context, Result};
+use bexley_client::{Client, Payment, SequenceChoice};
 use bexley_cluster::keys::{load_signer, parse_public_key};
 use bexley_crypto::Ed25519Signer;
 use bexley_terminal::output::Output;
 use bexley_types::{
-    Amount, AssetId, BlockHeight, Deposit, Digest, Ed25519PublicKey, ExecutedTransaction,
-    IssuerCommand, IssuerOperation, Transaction, Withdrawal,
+    AssetId, BlockHeight, Digest, Ed25519PublicKey, ExecutedTransaction, IssuerOperation,
+    KeyedOperation, Withdrawal,
 };
 use clap::{Args, Subcommand};
 use serde_json::json;
 
 use super::{
     account::Funds,
-    journal::{Journal, JournalAlias, RepeatOptions},
+    destination::DecryptionOptions,
+    journal::{JournalAlias, RepeatOptions},
     old_journals::IssuerPayment,
-    transaction::{TransactionReport, submit_once},
+    payment::execute_payment,
+    text::format_transaction,
+    transaction::TransactionReport,
 };
 use crate::chain::{AccountOptions, ChainOptions};
 
@@ -58,37 +61,80 @@ pub struct WithdrawalCommand {
 
 #[derive(Subcommand)]
 enum WithdrawalAction {
+    /// Read a withdrawal from a verified block, and decrypt its destination
+    Show {
+        #[command(flatten)]
+        location: WithdrawalLocation,
+        #[command(flatten)]
+        decryption: DecryptionOptions,
+    },
     /// Record that you pay a withdrawal outside the ledger. It can then not be refunded
     MarkPaid(ResolutionOptions),
     /// Return a withdrawal's amount to its account. It can then not be marked paid
     Refund(ResolutionOptions),
+    /// Publish the key to which later withdrawals encrypt their destinations. Keep the replaced
+    /// key's file for the earlier ones
+    SetEncryptionKey {
+        /// The asset's ID
+        #[arg(long)]
+        asset: AssetId,
+        /// The public key of a key file [default: the issuer's]
+        #[arg(long, value_name = "HEX", value_parser = parse_public_key)]
+        public_key: Option<Ed25519PublicKey>,
+        /// Remove the key, so that later destinations are public
+        #[arg(long, conflicts_with = "public_key")]
+        remove: bool,
+        /// The issuer's key file [default: the generated one, with --directory]
+        #[arg(long, value_name = "FILE")]
+        issuer_key: Option<PathBuf>,
+    },
 }
 
 #[derive(Args)]
-struct ResolutionOptions {
+struct WithdrawalLocation {
     /// The withdrawal's digest in hexadecimal
     digest: Digest,
     /// The withdrawal's height [default: search backward from the newest block]
     #[arg(long)]
     height: Option<BlockHeight>,
+}
+
+#[derive(Args)]
+struct ResolutionOptions {
+    #[command(flatten)]
+    location: WithdrawalLocation,
     #[command(flatten)]
     issuer: IssuerOptions,
 }
 
-impl IssuerOptions {
-    fn load_key(&self, chain: &ChainOptions) -> Result<Arc<dyn Ed25519Signer>> {
-        let path = self.issuer_key.clone().or(chain.get_generated_issuer_key_path());
-        load_signer(&path.context("set --issuer-key")?)
-    }
+fn load_issuer_key(path: Option<&PathBuf>, chain: &ChainOptions) -> Result<Arc<dyn Ed25519Signer>> {
+    let path = path.cloned().or(chain.get_generated_issuer_key_path());
+    load_signer(&path.context("set --issuer-key")?)
+}
 
-    async fn open_journal(&self, client: &Client, payment: IssuerPayment) -> Result<Journal> {
-        let mut arguments = payment.command.clone();
-        if let Some(account) = payment.account {
+impl IssuerOptions {
+    /// `identity` names the journal's file.
+    async fn execute_operation(
+        &self,
+        client: &Client,
+        signer: &dyn Ed25519Signer,
+        identity: IssuerPayment,
+        operation: IssuerOperation,
+        sequence: Option<u64>,
+    ) -> Result<TransactionReport> {
+        let (asset, mut arguments) = (identity.asset, identity.command.clone());
+        if let Some(account) = identity.account {
             arguments["deposit"]["owner"] = json!({ "account": account });
         }
-        let alias = JournalAlias { payer: json!({ "asset": payment.asset }), arguments };
-        let (payer, command) = payment.find_journal_identity(client, &self.repeat).await?;
-        self.repeat.open_journal(client.get_chain_id(), payer, command, Some(alias))
+        let alias = JournalAlias { payer: json!({ "asset": asset }), arguments };
+        let (payer, command) = identity.find_journal_identity(client, &self.repeat).await?;
+        let journal =
+            self.repeat.open_journal(client.get_chain_id(), payer, command, Some(alias))?;
+        let reference = self.reference.clone().unwrap_or_default();
+        let payment = self
+            .repeat
+            .create_payment(KeyedOperation::Issuer { asset, operation, reference }, sequence);
+        execute_payment(client, signer, &payment, journal).await
     }
 }
 
@@ -98,8 +144,8 @@ impl DepositOptions {
         options: &AccountOptions,
         client: &Client,
     ) -> Result<TransactionReport> {
-        let Self { funds, owner, deposit_sequence, issuer } = self;
-        let signer = issuer.load_key(&options.chain)?;
+        let Self { funds: funds @ Funds { asset, amount }, owner, deposit_sequence, issuer } = self;
+        let signer = load_issuer_key(issuer.issuer_key.as_ref(), &options.chain)?;
         let owner_key = match owner {
             Some(owner_key) => owner_key,
             None => options.find_owner_key(client).await?,
@@ -110,63 +156,87 @@ impl DepositOptions {
         if let Some(reference) = &issuer.reference {
             command["reference"] = json!(reference);
         }
-        let (issuer_key, account) =
-            (signer.get_public_key(), options.account.filter(|_| owner.is_none()));
-        let payment = IssuerPayment { asset: funds.asset, issuer_key, command, account };
-        let mut journal = issuer.open_journal(client, payment).await?;
-        journal.has_fixed_sequence = deposit_sequence.is_some();
-        journal.has_payment_id = journal.has_fixed_sequence
-            && issuer.reference.as_ref().is_some_and(|it| !it.is_empty());
-        journal.deposit_account = account;
-        let sign = async || {
-            let (chain_id, funds) = (client.get_chain_id(), (funds.asset, funds.amount));
-            let deposit =
-                create_deposit(client, &*signer, owner_key, funds, deposit_sequence).await?;
-            Ok(match issuer.reference.clone() {
-                Some(reference) => {
-                    let command = IssuerCommand { reference, ..deposit.into() };
-                    sign_issuer_command(&*signer, chain_id, command)
-                }
-                None if deposit_sequence.is_some() => sign_deposit(&*signer, chain_id, deposit),
-                None => client.sign_unique_deposit(&*signer, deposit).await?,
-            })
+        let account = options.account.filter(|_| owner.is_none());
+        let operation = match account {
+            Some(account) => IssuerOperation::DepositToAccount { account, amount },
+            None => IssuerOperation::Deposit { owner_key, amount },
         };
-        submit_once(client, journal, None, sign).await
+        let identity =
+            IssuerPayment { asset, issuer_key: signer.get_public_key(), command, account };
+        issuer.execute_operation(client, &*signer, identity, operation, deposit_sequence).await
     }
 }
 
 impl WithdrawalCommand {
     pub async fn run_command(self, output: Output) -> Result<()> {
-        let (WithdrawalAction::MarkPaid(options) | WithdrawalAction::Refund(options)) =
-            &self.action;
-        let ResolutionOptions { digest, height, issuer } = options;
-        let (signer, client) = (issuer.load_key(&self.chain)?, &self.chain.connect_client().await?);
+        let chain = &self.chain;
+        match self.action {
+            WithdrawalAction::Show { location, decryption } => {
+                let reader = decryption.create_reader(chain)?;
+                let mut withdrawal =
+                    location.find_withdrawal(&chain.connect_client().await?).await?;
+                reader.decrypt_destination(&mut withdrawal)?;
+                let Withdrawal { account, asset, amount, destination, .. } = &withdrawal;
+                let text = format!(
+                    "{amount} atoms of asset {asset}, from account {account} to {destination:?}"
+                );
+                output.print_result(&withdrawal, text)
+            }
+            WithdrawalAction::MarkPaid(options) => {
+                options.resolve_withdrawal(chain, false, output).await
+            }
+            WithdrawalAction::Refund(options) => {
+                options.resolve_withdrawal(chain, true, output).await
+            }
+            WithdrawalAction::SetEncryptionKey { asset, public_key, remove, issuer_key } => {
+                let signer = load_issuer_key(issuer_key.as_ref(), chain)?;
+                let encryption_key =
+                    (!remove).then(|| public_key.unwrap_or(signer.get_public_key()));
+                let operation = IssuerOperation::SetEncryptionKey { encryption_key };
+                let payment = Payment {
+                    sequence: SequenceChoice::Next,
+                    ..Payment::new(KeyedOperation::Issuer {
+                        asset,
+                        operation,
+                        reference: String::new(),
+                    })
+                };
+                // A repetition moves no funds, so it needs no journal.
+                let client = chain.connect_client().await?;
+                let success = client.execute_payment(&*signer, &payment, &mut None).await?;
+                let report =
+                    TransactionReport { transaction: success.transaction, digest: success.digest };
+                output.print_result(&report, format_transaction(&report.transaction))
+            }
+        }
+    }
+}
+
+impl ResolutionOptions {
+    async fn resolve_withdrawal(
+        self,
+        chain: &ChainOptions,
+        is_refund: bool,
+        output: Output,
+    ) -> Result<()> {
+        let Self { location, issuer } = self;
+        let signer = load_issuer_key(issuer.issuer_key.as_ref(), chain)?;
+        let client = &chain.connect_client().await?;
         let Withdrawal { account, asset, amount, payout_sequence, .. } =
-            find_withdrawal(client, *digest, *height).await?;
+            location.find_withdrawal(client).await?;
         let payout_sequence = payout_sequence.context(
             "the withdrawal executed under rules version 1, so the ledger cannot record its \
              payment; to refund it, deposit its amount",
         )?;
-        let (operation, verb) = match self.action {
-            WithdrawalAction::MarkPaid(_) => {
-                (IssuerOperation::MarkPaid { payout_sequence }, "Marked as paid")
-            }
-            WithdrawalAction::Refund(_) => {
-                (IssuerOperation::Refund { payout_sequence, account, amount }, "Refunded")
-            }
+        let (operation, verb) = match is_refund {
+            true => (IssuerOperation::Refund { payout_sequence, account, amount }, "Refunded"),
+            false => (IssuerOperation::MarkPaid { payout_sequence }, "Marked as paid"),
         };
         let reference = issuer.reference.clone().unwrap_or_default();
         let command = json!({ "asset": asset, "operation": operation, "reference": reference });
-        let (chain_id, issuer_key) = (client.get_chain_id(), signer.get_public_key());
-        let payment = IssuerPayment { asset, issuer_key, command, account: None };
-        let journal = issuer.open_journal(client, payment).await?;
-        let sign = async || {
-            let deposit_sequence = get_next_sequence(client, &*signer, asset).await?;
-            let command =
-                IssuerCommand { asset, deposit_sequence, operation, reference: reference.clone() };
-            Ok(sign_issuer_command(&*signer, chain_id, command))
-        };
-        let report = submit_once(client, journal, None, sign).await?;
+        let identity =
+            IssuerPayment { asset, issuer_key: signer.get_public_key(), command, account: None };
+        let report = issuer.execute_operation(client, &*signer, identity, operation, None).await?;
         let text = format!(
             "{verb} at height {}: {amount} atoms of asset {asset}, withdrawn by account {account}\n\
              Transaction {}",
@@ -176,53 +246,15 @@ impl WithdrawalCommand {
     }
 }
 
-/// Reads the withdrawal from a verified block.
-async fn find_withdrawal(
-    client: &Client,
-    digest: Digest,
-    height: Option<BlockHeight>,
-) -> Result<Withdrawal> {
-    let record = (client.find_transaction(digest, height).await?)
-        .with_context(|| format!("no searched block holds transaction {digest}"))?;
-    let executed = ExecutedTransaction { transaction: record.transaction, outcome: record.outcome };
-    (executed.to_withdrawal())
-        .with_context(|| format!("transaction {digest} is not a withdrawal that took effect"))
-}
-
-async fn get_next_sequence(
-    client: &Client,
-    issuer: &dyn Ed25519Signer,
-    asset: AssetId,
-) -> Result<u64> {
-    let credentials = (client.get_issuer_credentials(asset).await?)
-        .with_context(|| format!("asset {asset} is not listed"))?;
-    ensure!(
-        credentials.issuer_key == issuer.get_public_key(),
-        "the signer is not authorized: the issuer_key of asset {asset} is {}",
-        credentials.issuer_key
-    );
-    Ok(credentials.next_deposit_sequence)
-}
-
-/// `deposit_sequence` defaults to the asset's next.
-async fn create_deposit(
-    client: &Client,
-    issuer: &dyn Ed25519Signer,
-    owner_key: Ed25519PublicKey,
-    (asset, amount): (AssetId, Amount),
-    deposit_sequence: Option<u64>,
-) -> Result<Deposit> {
-    let next_sequence = get_next_sequence(client, issuer, asset).await?;
-    let deposit_sequence = deposit_sequence.unwrap_or(next_sequence);
-    Ok(Deposit { asset, deposit_sequence, owner_key, amount })
-}
-
-pub async fn sign_next_deposit(
-    client: &Client,
-    issuer: &dyn Ed25519Signer,
-    owner_key: Ed25519PublicKey,
-    funds: (AssetId, Amount),
-) -> Result<Transaction> {
-    let deposit = create_deposit(client, issuer, owner_key, funds, None).await?;
-    Ok(sign_deposit(issuer, client.get_chain_id(), deposit))
+impl WithdrawalLocation {
+    /// Reads the withdrawal from a verified block.
+    async fn find_withdrawal(&self, client: &Client) -> Result<Withdrawal> {
+        let Self { digest, height } = *self;
+        let record = (client.find_transaction(digest, height).await?)
+            .with_context(|| format!("no searched block holds transaction {digest}"))?;
+        let executed =
+            ExecutedTransaction { transaction: record.transaction, outcome: record.outcome };
+        (executed.to_withdrawal())
+            .with_context(|| format!("transaction {digest} is not a withdrawal that took effect"))
+    }
 }

@@ -10,10 +10,10 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, bail, ensure};
-use bexley_client::get_wall_time;
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use bexley_client::{Payment, SequenceChoice, get_wall_time};
 use bexley_terminal::files::create_directory;
-use bexley_types::{AccountId, BlockHeight, ChainId, Digest, SECOND_US, Timestamp};
+use bexley_types::{BlockHeight, ChainId, Digest, KeyedOperation, SECOND_US, Timestamp};
 use clap::{Args, builder::NonEmptyStringValueParser};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::{Value, json};
@@ -24,7 +24,8 @@ const REPETITION_WINDOW_HOURS: u64 = 12;
 
 #[derive(Args, Default)]
 pub struct RepeatOptions {
-    /// Names this payment: a command with a used name only prints the first result. Set a new one
+    /// Names this payment: a command with a used name only prints the first result. Under rules
+    /// version 4 that holds on other machines too, for 24 hours, except for an unlock. Set a new one
     /// to repeat a payment on purpose [default: an identical command is refused for 12 hours]
     #[arg(long, value_name = "TEXT", value_parser = NonEmptyStringValueParser::new())]
     pub idempotency_key: Option<String>,
@@ -40,6 +41,9 @@ pub enum Stage<Signed, Outcome> {
     Executed {
         height: BlockHeight,
         outcome: Outcome,
+        /// The error of the command, if it moved its funds but did not do all that it asked for.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        failure: Option<String>,
     },
 }
 
@@ -79,12 +83,6 @@ pub struct Journal {
     has_key: bool,
     /// The command names its nonce or `deposit_sequence`, so it cannot execute again at any age.
     pub has_fixed_sequence: bool,
-    /// The command also names its `reference`, so any command with equal bytes is the same payment.
-    pub has_payment_id: bool,
-    /// The `--duration-s` of a lock, which its transaction does not record.
-    pub lock_duration_s: u32,
-    /// The `--account` of a deposit, whose transaction names only the owner key of that time.
-    pub deposit_account: Option<AccountId>,
 }
 
 /// A second identity of a command whose `payer` or `command` holds a replaceable public key. It
@@ -112,6 +110,15 @@ pub fn create_journal_directory(chain_id: &ChainId) -> Result<PathBuf> {
 }
 
 impl RepeatOptions {
+    pub fn create_payment(&self, operation: KeyedOperation, sequence: Option<u64>) -> Payment {
+        let sequence = sequence.map_or(SequenceChoice::Next, SequenceChoice::Chosen);
+        Payment {
+            idempotency_key: self.idempotency_key.clone(),
+            sequence,
+            ..Payment::new(operation)
+        }
+    }
+
     pub fn compute_file_name(&self, payer: &Value, command: &Value) -> PathBuf {
         let identity = match &self.idempotency_key {
             Some(key) => json!([payer, key]),
@@ -145,17 +152,7 @@ impl RepeatOptions {
         let file = open_file().with_context(|| format!("cannot open {}", path.display()))?;
         let arguments = alias.map(|alias| alias.arguments);
         let has_key = self.idempotency_key.is_some();
-        Ok(Journal {
-            path,
-            file,
-            command,
-            arguments,
-            has_key,
-            has_fixed_sequence: false,
-            has_payment_id: false,
-            lock_duration_s: 0,
-            deposit_account: None,
-        })
+        Ok(Journal { path, file, command, arguments, has_key, has_fixed_sequence: false })
     }
 }
 
@@ -180,11 +177,12 @@ impl Journal {
                 || matches!(stage, Stage::Unsigned),
             "--idempotency-key already names another command: {command}"
         );
-        if let Stage::Executed { outcome, .. } = &stage {
+        if let Stage::Executed { outcome, failure, .. } = &stage {
             if !(is_recent || self.has_key || self.has_fixed_sequence) {
                 return Ok(Stage::Unsigned);
             }
             check_outcome(outcome)?;
+            failure.clone().map_or(Ok(()), |message| Err(anyhow!(message)))?;
         }
         match stage {
             Stage::Unsigned => {}

@@ -1,6 +1,7 @@
 //! The commands of a trader. Amounts are in atoms, prices in ticks and quantities in lots.
 
 mod account;
+mod destination;
 mod issuer;
 mod journal;
 mod market;
@@ -8,13 +9,15 @@ mod old_journals;
 mod order;
 mod order_schedule;
 mod order_session;
+mod payment;
 mod proof;
 mod text;
 mod transaction;
 mod unlock;
 
 pub use account::AccountCommand;
-pub use issuer::{WithdrawalCommand, sign_next_deposit};
+pub(crate) use destination::DecryptionOptions;
+pub use issuer::WithdrawalCommand;
 pub use market::{LedgerCommand, MarketCommand};
 pub use order::OrderCommand;
 pub use proof::{ProofCommand, ProofDocument, ProofFile, VerifiedProof};

@@ -6,10 +6,10 @@
 use std::{collections::BTreeSet, fs, io::ErrorKind, path::Path};
 
 use anyhow::{Context, Result};
-use bexley_client::{Client, ClientError};
+use bexley_client::{Client, ClientError, PendingPayment};
 use bexley_terminal::files::{create_private_json_file, read_json};
 use bexley_types::{
-    AccountId, AssetId, Ed25519PublicKey, IssuerAuthorization, TransactionEffect,
+    AccountId, AssetId, Ed25519PublicKey, Sender, TransactionEffect,
     client_protocol::AccountSelector,
 };
 use serde::{Deserialize, Serialize};
@@ -17,7 +17,7 @@ use serde_json::{Value, json};
 
 use super::{
     journal::{Record, RepeatOptions, Stage, create_journal_directory},
-    transaction::{PendingTransaction, TransactionStage},
+    payment::TransactionStage,
 };
 
 const INDEX_FILE: &str = "old-journals.json";
@@ -48,10 +48,13 @@ fn read_file(path: &Path) -> Result<Vec<u8>> {
 }
 
 /// Returns the signer of the first attempt in a file, if that is an issuer.
-fn find_issuer(bytes: &[u8]) -> Option<IssuerAuthorization> {
+fn find_issuer(bytes: &[u8]) -> Option<(AssetId, Ed25519PublicKey)> {
     bytes.split(|byte| *byte == b'\n').find_map(|line| {
         match serde_json::from_slice::<Record<TransactionStage>>(line).ok()?.stage {
-            Stage::Pending(pending) => pending.transaction.get_issuer_authorization(),
+            Stage::Pending(pending) => match pending.payment.transaction.get_signer()? {
+                (Sender::Issuer(asset), issuer_key) => Some((asset, *issuer_key)),
+                (Sender::Account(_), _) => None,
+            },
             _ => None,
         }
     })
@@ -101,11 +104,10 @@ impl OldJournalIndex {
     fn add_file(&mut self, path: &Path) -> Result<()> {
         let bytes = read_file(path)?;
         let Some(issuer) = find_issuer(&bytes) else { return Ok(()) };
-        self.issuer_keys.insert((issuer.asset, issuer.issuer_key));
+        self.issuer_keys.insert(issuer);
         if let Some(Record { command, arguments: None, .. }) = find_live_record(&bytes, false)
-            && path.ends_with(
-                RepeatOptions::default().compute_file_name(&json!(issuer.issuer_key), &command),
-            )
+            && path
+                .ends_with(RepeatOptions::default().compute_file_name(&json!(issuer.1), &command))
         {
             self.deposits.push(command);
         }
@@ -144,7 +146,7 @@ impl IssuerPayment {
                 {
                     return Ok((payer, record.command));
                 }
-                if has_key && find_issuer(&bytes).is_some_and(|it| it.asset == self.asset) {
+                if has_key && find_issuer(&bytes).is_some_and(|(asset, _)| asset == self.asset) {
                     // The journal refuses the key, which names another command.
                     return Ok((payer, self.command));
                 }
@@ -180,7 +182,7 @@ impl IssuerPayment {
                 {
                     return Ok(false);
                 }
-                match find_effect(client, pending).await? {
+                match find_effect(client, &pending.payment).await? {
                     // It has credited nobody, so only an idempotency key can tie it to this command.
                     None => return Ok(has_key),
                     effect => effect,
@@ -197,7 +199,7 @@ impl IssuerPayment {
 /// Returns the effect of a deposit, if it has executed.
 async fn find_effect(
     client: &Client,
-    pending: &PendingTransaction,
+    pending: &PendingPayment,
 ) -> Result<Option<TransactionEffect>> {
     let signed = pending.transaction.get_issuer_authorization().context("expected a deposit")?;
     let issuer = client.get_issuer_credentials(signed.asset).await?;

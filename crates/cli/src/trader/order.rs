@@ -190,7 +190,7 @@ impl OrderCommand {
             OrderAction::Fence => Action::FenceAccount,
             OrderAction::CancelAfterClosure { after_s } => {
                 ensure!(client.has_sessions(), "the network has not activated rules version 4");
-                trader.await?.set_cancel_after_closure(to_timeout(after_s)).await?;
+                trader.await?.ensure_cancel_after_closure(to_timeout(after_s)).await?;
                 return output
                     .print_result(&json!({ "after_s": after_s }), "The ledger has the setting");
             }

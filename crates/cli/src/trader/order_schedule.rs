@@ -76,7 +76,7 @@ impl ScheduleOptions {
             if scope == Scope::Account
                 && client.has_sessions()
                 && (renew || after_s == 0)
-                && let Err(error) = trader.set_cancel_after_closure(to_timeout(after_s)).await
+                && let Err(error) = trader.ensure_cancel_after_closure(to_timeout(after_s)).await
             {
                 _ = writeln!(
                     stderr(),

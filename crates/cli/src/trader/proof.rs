@@ -62,6 +62,8 @@ enum ProofAction {
     Verify {
         /// The proof
         file: PathBuf,
+        #[command(flatten)]
+        decryption: super::DecryptionOptions,
     },
 }
 
@@ -114,7 +116,7 @@ impl ProofCommand {
     pub async fn run_command(self, output: Output) -> Result<()> {
         let chain = &self.options.chain;
         let (client, proof, path) = match self.action {
-            ProofAction::Verify { file } => {
+            ProofAction::Verify { file, decryption } => {
                 let (anchor, file) = (chain.open_anchor()?, ProofDocument::read_file(&file)?);
                 let verifier = anchor.create_verifier()?;
                 verifier
@@ -127,7 +129,11 @@ impl ProofCommand {
                      ledger` updates that file from the network",
                     anchor.path.display()
                 );
-                return output.print_report(&file.proof.verify_proof(&verifier)?);
+                let mut proof = file.proof.verify_proof(&verifier)?;
+                if let VerifiedProof::Withdrawal(proof) = &mut proof {
+                    decryption.create_reader(chain)?.decrypt_or_warn(&mut proof.withdrawal);
+                }
+                return output.print_report(&proof);
             }
             ProofAction::Fill { market, fill_sequence, book_generation, output: path } => {
                 let (_spinner, client) =

@@ -80,7 +80,7 @@ pub async fn unlock_once(
         Ok(ReceiptOutcome::Settled) => {
             let height = pending.next_height;
             // If this write fails, a repetition still finds the receipt of the pending request.
-            journal.write_stage(UnlockStage::Executed { height, outcome: () }).ok();
+            journal.write_stage(UnlockStage::Executed { height, outcome: (), failure: None }).ok();
             Ok(height)
         }
         Ok(outcome) => {

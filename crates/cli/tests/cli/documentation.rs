@@ -19,17 +19,19 @@ A `deposit`, `withdraw`, `transfer`, `lock` or `unlock` is safe to repeat. It re
 
 | The earlier command | A repetition |
 |---|---|
-| Ended without an outcome | Resends the same bytes, and prints their outcome |
+| Ended without an outcome | Resends the same bytes, and prints their outcome. It signs anew only once those can no longer execute. |
 | Succeeded | Fails and sends nothing, for 12 hours. With the same `--idempotency-key`, it always prints the first result. |
 | Failed | Signs a new attempt |
 
 To make the same payment twice, give each its own `--idempotency-key`. A record stays valid after the issuer key or
-the account's owner key is replaced. An unlock that got no ack cannot be told from another client's equal one, so if
+the account's owner key is replaced. Under rules version 4, the ledger also keeps the key, so for 24 hours from its first use
+it protects a repetition on another machine too, except for an unlock. An unlock that got no ack cannot be told from another client's equal one, so if
 such an unlock settles, the command reports that its outcome is unknown.
 
 A `lock` that repeats a `--nonce` fails if its `--duration-s` is over 60 s longer than that of the lock that executed, unless the account's
 deadline covers it. Unless that lock has expired, the funds are locked then, so run `set-lock-deadline` instead of locking again. Without `--nonce`, a repetition raises the deadline
-of a lock that executed over 60 s after it was signed. It fails in the same way if that deadline is near or past, or if the account has used a later nonce.
+of a lock that executed over 60 s after it was signed. It fails in the same way if that deadline is near or past, or if the account has used a later nonce,
+and so does each further repetition.
 ";
 
 fn render_command(command: &Command, path: &str, text: &mut String) {

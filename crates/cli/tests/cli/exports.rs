@@ -188,7 +188,7 @@ fn check_proofs(test: &TestCluster) {
     assert_eq!(json!(fields.map(|name| &verified[name])), json!([2, "13", "bank", 2, rows[0][7]]));
     let text = fs::read_to_string(test.get_path("proofs/withdrawal-2.json")).unwrap();
     for (original, forged, expected) in [
-        (r#""bank""#, r#""thief""#, "transactions_digest"),
+        (r#""ciphertext":""#, r#""ciphertext":"00"#, "transactions_digest"),
         (r#""payout_sequence":2"#, r#""payout_sequence":3"#, "transactions_digest"),
         (r#""transaction_index":"#, r#""transaction_index":9"#, "not a withdrawal"),
         (r#""timestamp":1"#, r#""timestamp":2"#, "invalid finality proof"),

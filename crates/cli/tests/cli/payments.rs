@@ -2,17 +2,24 @@
 
 use std::{fs, process::Stdio};
 
-use bexley_client::{get_wall_time, sign_deposit, sign_request};
+use bexley_client::{get_wall_time, sign_request};
 use bexley_cluster::keys::load_signer;
-use bexley_types::{
-    AccountId, Amount, AssetId, Deposit, Request, SECOND_US, Timestamp, TransactionEffect,
-};
+use bexley_types::{Request, SECOND_US, Timestamp};
 use serde_json::{Value, json};
 
 use crate::support::{TestCluster, wait_until};
 
 fn start_with_account() -> TestCluster {
-    let test = TestCluster::start("");
+    start_with_options("")
+}
+
+/// It signs the transactions, and writes the journals, of the releases up to 0.3.3.
+fn start_under_version_3() -> TestCluster {
+    start_with_options("--rules-version 3")
+}
+
+fn start_with_options(options: &str) -> TestCluster {
+    let test = TestCluster::start(options);
     test.create_key("alice.key");
     test.call("account deposit --key alice.key --asset 0 --amount 1000");
     test
@@ -239,31 +246,37 @@ fn remove_aliases(test: &TestCluster) {
     }
 }
 
-fn replace_keys(test: &TestCluster) {
-    test.create_key("new.key");
-    test.call("account set-owner-key --key alice.key --new-key new.key");
-    fs::rename(test.get_path("new.key"), test.get_path("alice.key")).unwrap();
-    let issuer_key = test.create_key("issuer.key");
-    test.call(&format!(
-        "governance propose set-issuer --asset 0 --issuer-key {issuer_key} --output proposal.json"
-    ));
+fn execute_proposal(test: &TestCluster, operation: &str) {
+    test.call(&format!("governance propose {operation} --output proposal.json"));
     for index in 0..2 {
         test.call(&format!(
             "governance sign proposal.json --key net/keys/governance-{index}.key --output {index}.json"
         ));
     }
     test.call("governance submit proposal.json --approvals 0.json 1.json");
+    for name in ["proposal.json", "0.json", "1.json"] {
+        fs::remove_file(test.get_path(name)).unwrap();
+    }
+}
+
+fn replace_keys(test: &TestCluster) {
+    test.create_key("new.key");
+    test.call("account set-owner-key --key alice.key --new-key new.key");
+    fs::rename(test.get_path("new.key"), test.get_path("alice.key")).unwrap();
+    let issuer_key = test.create_key("issuer.key");
+    execute_proposal(test, &format!("set-issuer --asset 0 --issuer-key {issuer_key}"));
     fs::rename(test.get_path("issuer.key"), test.get_path("net/keys/issuer.key")).unwrap();
 }
 
 #[test]
 fn finds_an_earlier_releases_journal_after_both_keys_were_replaced() {
-    let test = start_with_account();
+    let test = start_under_version_3();
     let deposit = format!("account deposit --account {} --asset 0", get_account(&test)["account"]);
     let commands = ["5 --idempotency-key wire", "7 --idempotency-key pending", "7", "9"]
         .map(|arguments| format!("{deposit} --amount {arguments}"));
     let results = commands.each_ref().map(|command| test.call(command));
     replace_keys(&test);
+    test.call("admin upgrade");
     remove_aliases(&test);
     edit_journals(&test, |records| {
         if records[0]["command"]["deposit"]["funds"]["amount"] == "7" {
@@ -282,7 +295,7 @@ fn finds_an_earlier_releases_journal_after_both_keys_were_replaced() {
 
 #[test]
 fn signs_an_unsent_deposit_again_with_the_current_keys() {
-    let test = start_with_account();
+    let test = start_under_version_3();
     let account = get_account(&test)["account"].clone();
     let deposit =
         format!("account deposit --account {account} --asset 0 --amount 5 --idempotency-key a");
@@ -358,8 +371,9 @@ fn a_resumed_lock_does_not_undo_a_later_deadline() {
     let lock = "account lock --asset 0 --amount 10 --key alice.key --idempotency-key a";
     execute_delayed_lock(&test, lock);
     test.call("account set-lock-deadline --key alice.key --duration-s 1000");
-    test.assert_call_failure(&format!("{lock} --duration-s 7000"), "do not lock again");
-    test.call(&format!("{lock} --duration-s 7000"));
+    for _ in 0..2 {
+        test.assert_call_failure(&format!("{lock} --duration-s 7000"), "do not lock again");
+    }
     wait_until("no further command has executed", || get_account(&test)["next_nonce"] == 2);
 }
 
@@ -463,23 +477,174 @@ fn repeats_a_deposit_by_its_sequence_on_another_machine_after_an_owner_key_chang
 }
 
 #[test]
-#[should_panic(expected = "the deposit credited another account")]
 fn a_deposit_credits_its_account_after_a_concurrent_owner_key_change() {
     let test = start_with_account();
-    let account = AccountId(get_account(&test)["account"].as_u64().unwrap() as u32);
-    let owner_key = load_signer(&test.get_path("alice.key")).unwrap().get_public_key();
-    let issuer = load_signer(&test.get_path("net/keys/issuer.key")).unwrap();
-    let deposit = Deposit { asset: AssetId(0), deposit_sequence: 1, owner_key, amount: Amount(5) };
-    let transaction = sign_deposit(&*issuer, &test.cluster.genesis.compute_chain_id(), deposit);
+    let account = get_account(&test)["account"].clone();
+    let deposit = format!("account deposit --account {account} --asset 0 --amount 5");
+    // The ledger refuses the deposit while the issuer key is frozen, so it stays pending.
+    execute_proposal(&test, "freeze-issuer --asset 0");
+    let old_paths = list_journals(&test);
+    test.assert_call_failure(&deposit, "the outcome is unknown");
+    let path = list_journals(&test).into_iter().find(|path| !old_paths.contains(path)).unwrap();
+    let record: Value = serde_json::from_str(&fs::read_to_string(path).unwrap()).unwrap();
+    let transaction =
+        serde_json::from_value(record["stage"]["pending"]["transaction"].clone()).unwrap();
     test.create_key("new.key");
     test.call("account set-owner-key --key alice.key --new-key new.key");
+    let issuer_key = load_signer(&test.get_path("net/keys/issuer.key")).unwrap().get_public_key();
+    execute_proposal(&test, &format!("set-issuer --asset 0 --issuer-key {issuer_key}"));
     let submit =
         async { Ok(test.cluster.connect_client().await?.submit_transaction(transaction).await?) };
-    let effect = bexley_terminal::block_on(submit).unwrap().effect;
+    let success = bexley_terminal::block_on(submit).unwrap();
+    assert_eq!(json!(success.effect)["deposited"]["account"], account);
+    assert_eq!(test.call(&deposit)["height"], json!(success.height));
+}
+
+#[test]
+fn an_idempotency_key_pays_once_on_every_machine() {
+    let test = start_with_account();
+    for payment in &PAYMENTS[..4] {
+        let command = format!(
+            "account {payment} --asset 0 --key alice.key --idempotency-key {}",
+            &payment[..4]
+        );
+        let first = test.call(&command);
+        fs::remove_dir_all(test.get_path(".local")).unwrap();
+        test.assert_call_failure(
+            &command.replace("--amount ", "--amount 1"),
+            "names another command",
+        );
+        assert_eq!(test.call(&command), first, "{payment}");
+    }
+    wait_for_balance(&test, 1000 + 100 - 1 - 10 - 50, 50);
+}
+
+#[test]
+fn resumes_the_payments_of_rules_version_3_after_the_activation() {
+    let test = start_under_version_3();
+    let commands = PAYMENTS.map(|payment| format!("account {payment} --asset 0 --key alice.key"));
+    let results = Vec::from_iter(commands[..4].iter().map(|command| test.call(command)));
+    edit_journals(&test, |records| records.truncate(1));
+    test.call("admin upgrade");
+    for (command, result) in commands.iter().zip(results) {
+        assert_eq!(test.call(command), result, "{command}");
+    }
+    wait_for_balance(&test, 1000 + 100 - 1 - 10 - 50, 50);
+}
+
+#[test]
+fn only_the_issuers_keys_decrypt_destinations_and_a_replacement_loses_none() {
+    let test = start_with_account();
+    // Returns the digest, and whether the command warned.
+    let withdraw = |destination: &str| {
+        let arguments = format!(
+            "account withdraw --asset 0 --amount 1 --key alice.key --destination {destination} --directory net --json"
+        );
+        let output = test.create_command(&arguments).output().unwrap();
+        let digest = serde_json::from_slice::<Value>(&output.stdout).unwrap()["digest"].take();
+        (
+            digest.as_str().unwrap().to_owned(),
+            String::from_utf8(output.stderr).unwrap().contains("public for ever"),
+        )
+    };
+    let (first, has_warned) = withdraw("=IBAN-1");
     assert!(
-        effect == TransactionEffect::Deposited { account },
-        "the deposit credited another account"
+        !has_warned
+            && !test.call(&format!("transaction show {first}")).to_string().contains("IBAN")
     );
+    let public_key = test.create_key("payouts.key");
+    test.call(&format!("withdrawal set-encryption-key --asset 0 --public-key {public_key}"));
+    let (second, _) = withdraw("IBAN-2");
+    test.call("withdrawal set-encryption-key --asset 0 --remove");
+    assert!(withdraw("IBAN-3").1);
+
+    assert_eq!(test.call(&format!("withdrawal show {first}"))["destination"], "=IBAN-1");
+    test.assert_call_failure(&format!("withdrawal show {second}"), &public_key);
+    let export_destinations = |options: &str| {
+        let mut destinations = Vec::new();
+        wait_until("the archive has each withdrawal", || {
+            test.call(&format!(
+                "export withdrawals --output out.csv --proof-directory proofs {options}"
+            ));
+            let text = fs::read_to_string(test.get_path("out.csv")).unwrap();
+            destinations =
+                text.lines().skip(1).map(|row| row.split(',').nth(5).unwrap().to_owned()).collect();
+            destinations.len() == 3
+        });
+        destinations
+    };
+    let keys = "--decryption-key net/keys/issuer.key --decryption-key payouts.key";
+    assert_eq!(export_destinations(keys), ["'=IBAN-1", "IBAN-2", "IBAN-3"]);
+    assert!(export_destinations("")[1].starts_with(&format!("encrypted:{public_key}")));
+    assert_eq!(
+        test.call(&format!("proof verify proofs/withdrawal-2.json {keys}"))["destination"],
+        "IBAN-2"
+    );
+    assert!(
+        !fs::read_to_string(test.get_path("proofs/withdrawal-2.json")).unwrap().contains("IBAN")
+    );
+    // A refund needs no decryption.
+    test.call(&format!("withdrawal refund {second}"));
+    wait_for_balance(&test, 998, 0);
+}
+
+/// Returns the command that revokes a new trading key, and one that places an order with it.
+fn add_trading_key(test: &TestCluster) -> (String, String) {
+    let public_key = test.create_key("bot.key");
+    test.call(&format!("account add-key --account 1 --public-key {public_key}"));
+    let order = "order place --account 1 --key bot.key --market 0 --side buy --price-ticks 100 --quantity-lots 1";
+    (format!("account revoke-key --account 1 --public-key {public_key}"), order.into())
+}
+
+#[test]
+fn a_revocation_under_rules_version_3_fails_until_the_matchers_have_it() {
+    let test = TestCluster::start("--rules-version 3");
+    let (revoke, order) = add_trading_key(&test);
+    test.call("cluster stop --node matcher-0,matcher-1");
+    test.assert_call_failure(&revoke, "the key may still trade");
+    test.start_nodes(None);
+    test.call(&revoke);
+    test.assert_call_failure(&order, "nor a valid trading key");
+}
+
+#[test]
+fn a_revocation_suspends_its_key_while_the_validators_are_down() {
+    let test = TestCluster::start("");
+    let (revoke, order) = add_trading_key(&test);
+    // The ledger lease stops no cancel, so only the suspension refuses this one.
+    let cancel = "order cancel-all --account 1 --key bot.key";
+    test.call(cancel);
+    test.call("cluster stop --node validator-0,validator-1");
+    test.assert_call_failure(&revoke, "the key is suspended, but");
+    test.assert_call_failure(cancel, "nor a valid trading key");
+    test.start_nodes(None);
+    test.call(&revoke);
+    wait_until("the matchers take orders", || {
+        test.is_call_successful(&order.replace("--key bot.key", ""))
+    });
+    test.assert_call_failure(&order, "nor a valid trading key");
+}
+
+#[test]
+fn a_revocation_without_matchers_succeeds_once_their_lease_has_ended() {
+    let test = TestCluster::start("");
+    let (revoke, order) = add_trading_key(&test);
+    test.call("cluster stop --node matcher-0,matcher-1");
+    let started_at = std::time::Instant::now();
+    test.call(&revoke);
+    assert!(started_at.elapsed().as_micros() > bexley_types::DEFAULT_LEDGER_LEASE_US.into());
+    test.start_nodes(None);
+    assert!(!test.is_call_successful(&order));
+}
+
+#[test]
+fn sets_and_shows_the_cancel_after_a_closure() {
+    let test = TestCluster::start("");
+    for (option, expected) in [("--timeout-s 7", json!(7 * SECOND_US)), ("--remove", json!(null))] {
+        test.call(&format!("account set-cancel-after-closure --account 1 {option}"));
+        let settings = &test.call("account show --account 1")["settings"];
+        assert_eq!(*settings, json!({ "cancel_after_closure_us": expected }));
+    }
 }
 
 #[test]

@@ -4,44 +4,22 @@
 use std::{ops::Range, pin::pin, sync::atomic::Ordering::Relaxed};
 
 use bexley_types::{
-    Block, BlockHeight, Digest, ErrorCode, LedgerTime, Transaction, TransactionError,
-    TransactionOutcome, client_protocol::AccountSelector,
+    Block, BlockHeight, Digest, ErrorCode, Sender, Timestamp, Transaction, TransactionError,
+    client_protocol::AccountSelector,
 };
 use futures_util::StreamExt;
 use tokio::time::timeout;
 
-use super::outcome::{FinalOutcome, find_outcome, has_consumed_sequence, has_same_sequence};
+use super::outcome::{Decision, TransactionRecord, find_decision, find_record, has_same_sequence};
 use crate::{Client, ClientError, FinalTransaction, get_wall_time};
 
 /// The backward search doubles its window from this many blocks.
 const FIRST_WINDOW_LENGTH: u64 = 64;
 
-/// A transaction with its final outcome, from the verified block `height`.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct TransactionRecord {
-    pub height: BlockHeight,
-    pub ledger_clock: LedgerTime,
-    pub transaction: Transaction,
-    pub outcome: TransactionOutcome,
-}
-
-fn find_record(
-    block: &Block,
-    is_match: impl Fn(&Transaction) -> bool,
-) -> Option<TransactionRecord> {
-    let executed = (block.get_transactions().iter())
-        .find(|executed| has_consumed_sequence(executed) && is_match(&executed.transaction))?;
-    Some(TransactionRecord {
-        height: block.get_header().height,
-        ledger_clock: block.get_header().as_settlement()?.ledger_clock,
-        transaction: executed.transaction.clone(),
-        outcome: executed.outcome.clone(),
-    })
-}
-
 impl Client {
     /// Searches the blocks from `from_height` to the newest, or without it backward from the
     /// newest. After `None` the transaction can still execute, until it expires or its sequence is used.
+    /// A `Trader` still resends a found transaction if its call is repeated next.
     pub async fn find_transaction(
         &self,
         digest: Digest,
@@ -51,7 +29,11 @@ impl Client {
             transaction.compute_digest() == digest
                 || transaction.compute_intent_digest() == Some(digest)
         };
-        self.find_matching_transaction(from_height, is_match).await
+        let record = self.find_matching_transaction(from_height, is_match).await?;
+        if let Some(record) = &record {
+            self.pending_digests.lock().remove(&record.transaction.compute_digest());
+        }
+        Ok(record)
     }
 
     /// Searches backward from the newest block for the proposal that has used `nonce`.
@@ -63,7 +45,7 @@ impl Client {
         self.find_matching_transaction(None, is_match).await
     }
 
-    async fn find_matching_transaction(
+    pub(crate) async fn find_matching_transaction(
         &self,
         from_height: Option<BlockHeight>,
         is_match: impl Fn(&Transaction) -> bool,
@@ -71,18 +53,15 @@ impl Client {
         self.directory.read_initial_ledger().await?;
         let find = |block: &Block| find_record(block, &is_match);
         let record = self.search_to_newest(from_height, &find).await?;
-        if let Some(record) = &record {
-            if self.get_verifier().is_retired_height(record.height)
-                && self.search_retired_block(record.height, find).await.as_ref() != Some(record)
-            {
-                let from_height = from_height.unwrap_or(BlockHeight(1));
-                return Err(ClientError::TransactionOutcomeUnknown {
-                    digest: record.transaction.compute_digest(),
-                    from_height,
-                    refusal: None,
-                });
-            }
-            self.pending_digests.lock().remove(&record.transaction.compute_digest());
+        if let Some(record) = &record
+            && self.get_verifier().is_retired_height(record.height)
+            && self.search_retired_block(record.height, find).await.as_ref() != Some(record)
+        {
+            return Err(ClientError::TransactionOutcomeUnknown {
+                digest: record.transaction.compute_digest(),
+                from_height: from_height.unwrap_or(BlockHeight(1)),
+                refusal: None,
+            });
         }
         Ok(record)
     }
@@ -142,19 +121,50 @@ impl Client {
         self.search_forward(height.0..height.0.saturating_add(1), &find).await
     }
 
-    /// Searches outward from `height` for the block that consumed the sequence of `transaction`.
-    /// One validator's claim starts it, so the search of earlier blocks outlasts `operation_timeout`
-    /// only if f + 1 validators confirm that claim.
+    /// Finds the block that consumed the sequence of `transaction`. After a failover, thousands of
+    /// transactions need the same few blocks, so searches start in turn and share what they read.
     pub(super) async fn search_outcome(
         &self,
         transaction: &Transaction,
         height: BlockHeight,
-    ) -> Option<FinalOutcome> {
-        let find = |block: &Block| find_outcome(transaction, block);
+    ) -> Option<Decision> {
+        let (recent_blocks, options) = (&self.directory.recent_blocks, &self.directory.options);
+        let permit =
+            timeout(options.operation_timeout, recent_blocks.search_permits.acquire()).await;
+        if let Some(decision) = recent_blocks.find_decision(transaction) {
+            return Some(decision);
+        }
+        let (permit, mut search) = (permit.ok()?, pin!(self.search_outward(transaction, height)));
+        if let Ok(found) = timeout(options.attempt_timeout, &mut search).await {
+            return found;
+        }
+        drop(permit);
+        search.await
+    }
+
+    /// One validator's claim starts this search, so that of the blocks before `height` outlasts
+    /// `operation_timeout` only if f + 1 validators confirm that claim.
+    async fn search_outward(
+        &self,
+        transaction: &Transaction,
+        height: BlockHeight,
+    ) -> Option<Decision> {
+        let find = |block: &Block| {
+            self.directory.recent_blocks.insert_block(block);
+            find_decision(transaction, block)
+        };
         let (end, duration) =
             (self.get_search_end().max(height).0, self.directory.options.operation_timeout);
         let future_search = timeout(duration, self.search_forward(end..u64::MAX, &find));
+        let is_forward_done = tokio::sync::Notify::new();
+        let forward_search = async {
+            let found = self.search_forward(height.0..end, &find).await;
+            is_forward_done.notify_one();
+            found
+        };
         let backward_search = async {
+            // Most searches are for a lost answer, and need no earlier block.
+            timeout(self.directory.options.attempt_timeout, is_forward_done.notified()).await.ok();
             let mut search = pin!(self.search_backward(height.0, &find));
             match timeout(duration, &mut search).await {
                 Ok(result) => result,
@@ -163,7 +173,7 @@ impl Client {
             }
         };
         tokio::select! {
-            Ok(Some(found)) = self.search_forward(height.0..end, &find) => Some(found),
+            Ok(Some(found)) = forward_search => Some(found),
             Ok(Ok(Some(found))) = future_search => Some(found),
             Ok(Some(found)) = backward_search => Some(found),
             else => None,
@@ -171,23 +181,46 @@ impl Client {
     }
 
     /// Returns what f + 1 validators report.
-    async fn is_sequence_used(&self, transaction: &Transaction) -> Result<bool, ClientError> {
-        if let Transaction::Owner { command, .. } = transaction {
-            let account =
-                self.get_account_credentials(AccountSelector::Id(command.account)).await?;
-            return Ok(account.is_some_and(|account| account.next_nonce > command.nonce));
+    pub(super) async fn is_sequence_used(
+        &self,
+        transaction: &Transaction,
+    ) -> Result<bool, ClientError> {
+        if let Transaction::Governance { proposal, .. } = transaction {
+            return self
+                .check_ledger_condition(|it| it.next_governance_nonce > proposal.nonce)
+                .await;
         }
-        let issuer = transaction.get_issuer_authorization();
-        self.check_ledger_condition(|ledger| match transaction {
-            Transaction::Governance { proposal, .. } => {
-                ledger.next_governance_nonce > proposal.nonce
+        let Some(((sender, _), sequence)) =
+            transaction.get_signer().zip(transaction.get_sender_sequence())
+        else {
+            return Ok(false);
+        };
+        match sender {
+            Sender::Account(account) => {
+                let account = self.get_account_credentials(AccountSelector::Id(account)).await?;
+                Ok(account.is_some_and(|account| account.next_nonce > sequence))
             }
-            _ => issuer.is_some_and(|signed| {
-                let asset = ledger.assets.get(usize::from(signed.asset.0));
-                asset.is_some_and(|asset| asset.next_deposit_sequence > signed.deposit_sequence)
-            }),
-        })
-        .await
+            Sender::Issuer(asset) => {
+                self.check_ledger_condition(|ledger| {
+                    let asset = ledger.assets.get(usize::from(asset.0));
+                    asset.is_some_and(|asset| asset.next_deposit_sequence > sequence)
+                })
+                .await
+            }
+        }
+    }
+
+    /// Returns `decision`, or that of the block which the current validators' blocks link to.
+    pub(super) async fn confirm_credibility(
+        &self,
+        transaction: &Transaction,
+        decision: Decision,
+        from_height: BlockHeight,
+    ) -> Option<Decision> {
+        if self.is_credible(decision.height, from_height) {
+            return Some(decision);
+        }
+        self.search_retired_block(decision.height, |block| find_decision(transaction, block)).await
     }
 
     /// Applies `find` to the block `height` of retired validators, if parent digests link that block
@@ -214,7 +247,7 @@ impl Client {
     }
 
     /// Searches backward from the newest block for a successful transaction.
-    pub(super) async fn find_success(
+    pub(crate) async fn find_success(
         &self,
         is_match: impl Fn(&Transaction) -> bool,
     ) -> Result<Option<FinalTransaction>, ClientError> {
@@ -232,10 +265,10 @@ impl Client {
         &self,
         transaction: &Transaction,
         height: BlockHeight,
-    ) -> Option<FinalOutcome> {
+    ) -> Option<Decision> {
         self.get_ledger().await.ok()?;
         let end = self.get_search_end();
-        self.search_forward(height.0..end.0, &|block| find_outcome(transaction, block))
+        self.search_forward(height.0..end.0, &|block| find_decision(transaction, block))
             .await
             .ok()?
     }
@@ -246,31 +279,40 @@ impl Client {
         &self,
         transaction: &Transaction,
         refusals: &[TransactionError],
-    ) -> Option<FinalOutcome> {
+    ) -> Option<Decision> {
         let Transaction::Owner { command, .. } = transaction else { return None };
-        let error = TransactionError::from(ErrorCode::TransactionExpired);
-        let expires_at = command
-            .expires_at
-            .filter(|time| *time < get_wall_time() || refusals.contains(&error))?;
-        let confirm = async {
-            let height = self.get_ledger().await.ok()?.height;
-            let mut blocks = self.stream_blocks(height);
-            let header = loop {
-                let header = blocks.recv().await.block.get_header().clone();
-                if header.timestamp > expires_at {
-                    break header;
+        let height = self.wait_for_expiry(command.expires_at?, refusals).await?;
+        let outcome = Err(ErrorCode::TransactionExpired.into());
+        let is_used = self.is_sequence_used(transaction).await.ok()?;
+        (!is_used).then_some(Decision { height, outcome, record: None })
+    }
+
+    /// Returns the height of a verified block after `expires_at`. It waits for one only if the cached
+    /// ledger or a validator claims that the time has passed.
+    pub(super) async fn wait_for_expiry(
+        &self,
+        expires_at: Timestamp,
+        refusals: &[TransactionError],
+    ) -> Option<BlockHeight> {
+        if self.directory.get_cached_ledger().timestamp <= expires_at
+            && !refusals.contains(&ErrorCode::TransactionExpired.into())
+        {
+            return None;
+        }
+        let wait = async {
+            let mut blocks = self.stream_blocks(self.get_ledger().await.ok()?.height);
+            loop {
+                let finalized = blocks.recv().await;
+                if finalized.block.get_header().timestamp > expires_at {
+                    return Some(finalized.block.get_header().height);
                 }
-            };
-            self.directory.settlement_height.raise_to(header.height);
-            let selector = AccountSelector::Id(command.account);
-            let next_nonce = self.get_account_credentials(selector).await.ok()??.next_nonce;
-            (next_nonce <= command.nonce).then_some((header.height, Err(error)))
+            }
         };
-        timeout(self.directory.options.operation_timeout, confirm).await.ok()?
+        timeout(self.directory.options.operation_timeout, wait).await.ok()?
     }
 
     /// Fails only if no block arrives for `operation_timeout`.
-    async fn search_forward<T>(
+    pub(super) async fn search_forward<T>(
         &self,
         heights: Range<u64>,
         find: &impl Fn(&Block) -> Option<T>,
@@ -288,7 +330,7 @@ impl Client {
         Ok(None)
     }
 
-    async fn search_backward<T>(
+    pub(super) async fn search_backward<T>(
         &self,
         mut end: u64,
         find: &impl Fn(&Block) -> Option<T>,

@@ -1,27 +1,72 @@
-//! A trader's ledger operations. A payment that is repeated after an unknown outcome executes once.
+//! A trader's ledger operations. One that is repeated after an unknown outcome executes once.
 
-use std::{pin::pin, time::Duration};
+use std::{collections::BTreeSet, time::Duration};
 
 use bexley_crypto::Ed25519Signer;
 use bexley_types::{
-    Amount, AssetId, BlockHeight, Digest, Ed25519PublicKey, ErrorCode, KeyLimit, LedgerTime,
+    AccountId, Amount, AssetId, Digest, Ed25519PublicKey, KeyLimit, KeyedOperation, LedgerTime,
     OwnerCommand, OwnerOperation, SECOND_US, Timestamp, TradingKey, Transaction, TransactionError,
-    client_protocol::AccountSelector, create_owner_key_message,
+    client_protocol::AccountSelector,
 };
-use futures_util::StreamExt;
+use parking_lot::Mutex;
 
+use super::{
+    has_same_sequence, refuse_transaction,
+    revocation::{is_redundant_revocation, run_alongside},
+};
 use crate::{
-    AccountCredentials, ClientError, FinalTransaction, Trader, get_wall_time, sign_owner_command,
+    AccountCredentials, Client, ClientError, FinalTransaction, Payment, PaymentStore,
+    PendingPayment, SequenceChoice, Trader, get_wall_time, payments::PaymentCall,
+    sign_owner_command,
 };
 
-const COMMAND_LIFETIME_US: u64 = 3_600 * SECOND_US;
-
-/// The commands that may have executed, each with the first height that can hold it, and with the
-/// success of an earlier execution of its operation, which no call has returned.
+/// The operations of a trader that may have executed.
 #[derive(Default)]
-pub struct PendingCommands(
-    Vec<(OwnerOperation, Transaction, BlockHeight, Option<FinalTransaction>)>,
-);
+pub struct PendingCommands(Vec<PendingCommand>);
+
+struct PendingCommand {
+    /// Without its times.
+    operation: OwnerOperation,
+    pending: PendingPayment,
+    /// Of an earlier execution of the operation. No call has returned it.
+    earlier_success: Option<FinalTransaction>,
+}
+
+/// Stores the transaction of one operation in its trader's list.
+struct CommandStore<'a> {
+    commands: &'a mut Vec<PendingCommand>,
+    pending_digests: &'a Mutex<BTreeSet<Digest>>,
+    operation: OwnerOperation,
+    earlier_success: Option<FinalTransaction>,
+}
+
+impl CommandStore<'_> {
+    fn find_command(&self) -> Option<&PendingCommand> {
+        self.commands.iter().find(|command| command.operation == self.operation)
+    }
+}
+
+impl PaymentStore for CommandStore<'_> {
+    type Error = ClientError;
+
+    fn load_pending(&mut self) -> Result<Option<PendingPayment>, ClientError> {
+        Ok(self.find_command().map(|command| command.pending.clone()))
+    }
+
+    fn save_pending(&mut self, pending: Option<&PendingPayment>) -> Result<(), ClientError> {
+        for old in self.commands.extract_if(.., |command| command.operation == self.operation) {
+            let digest = old.pending.transaction.compute_digest();
+            self.pending_digests.lock().remove(&digest);
+        }
+        if let Some(pending) = pending.cloned() {
+            let digest = pending.transaction.compute_digest();
+            self.pending_digests.lock().insert(digest);
+            let (operation, earlier_success) = (self.operation.clone(), self.earlier_success);
+            self.commands.push(PendingCommand { operation, pending, earlier_success });
+        }
+        Ok(())
+    }
+}
 
 /// A caller computes a new lock deadline, or a key's `expires_at`, for each attempt.
 fn remove_times(operation: &OwnerOperation) -> OwnerOperation {
@@ -50,20 +95,26 @@ fn has_key_lifetime(executed: &Transaction, requested: &OwnerOperation) -> bool 
     })
 }
 
-/// Returns whether a later command can overwrite the effect, and a second execution moves no funds.
-/// `SetOwnerKey` is valid for only one nonce, which its signature covers.
-fn is_state_change(operation: &OwnerOperation) -> bool {
-    use OwnerOperation::{AddTradingKey, RevokeTradingKey, SetLockDeadline};
-    matches!(operation, SetLockDeadline { .. } | AddTradingKey(_) | RevokeTradingKey { .. })
-}
-
-/// Returns whether `operation` is a revocation that a block rejected because its key is absent.
-fn is_redundant_revocation(operation: &OwnerOperation, error: &ClientError) -> bool {
-    let ClientError::TransactionFailed { height: Some(_), error } = error else { return false };
-    // Rules version 1 has no error codes.
-    matches!(operation, OwnerOperation::RevokeTradingKey { .. })
-        && (matches!(error, TransactionError::InvalidArgument { .. })
-            || *error == ErrorCode::UnknownTradingKey.into())
+impl Client {
+    /// Fails unless `signer` has the owner key. One node suffices if it reports `expected`.
+    pub(crate) async fn read_owner_credentials(
+        &self,
+        account: AccountId,
+        signer: &dyn Ed25519Signer,
+        expected: Option<AccountCredentials>,
+    ) -> Result<AccountCredentials, ClientError> {
+        let selector = AccountSelector::Id(account);
+        let credentials = match expected {
+            Some(_) if self.get_account(selector).await?.map(Into::into) == expected => expected,
+            _ => self.get_account_credentials(selector).await?,
+        };
+        let credentials =
+            credentials.ok_or_else(|| ClientError::NotFound(format!("account {account}")))?;
+        if credentials.owner_key != signer.get_public_key() {
+            return Err(refuse_transaction(TransactionError::Unauthorized));
+        }
+        Ok(credentials)
+    }
 }
 
 impl Trader {
@@ -79,162 +130,115 @@ impl Trader {
         operation: OwnerOperation,
         nonce: Option<u64>,
     ) -> Result<Transaction, ClientError> {
-        let expires_at = if nonce.is_none() { self.compute_expiry().await? } else { None };
+        if matches!(operation, OwnerOperation::Withdraw { .. }) {
+            return self.sign_withdrawal(operation, nonce).await;
+        }
+        let expires_at = if nonce.is_none() { self.client.compute_expiry().await? } else { None };
         self.sign_command(operation, nonce, expires_at).await
     }
 
-    /// Its random part keeps two payments apart that have an equal operation and nonce.
-    async fn compute_expiry(&self) -> Result<Option<Timestamp>, ClientError> {
-        let ledger = self.client.directory.get_cached_ledger();
-        let lifetime_us = COMMAND_LIFETIME_US + rand::random_range(0..SECOND_US);
-        // A chain whose time is ahead must not block withdrawals.
-        let expires_at = get_wall_time().max(ledger.timestamp).add_us(lifetime_us);
-        Ok(self.client.has_rule(|config| config.has_command_expiry).await?.then_some(expires_at))
+    /// A ciphertext depends on the asset's key and the transaction's form. So if `nonce` has already
+    /// made an equal withdrawal, this returns that transaction.
+    async fn sign_withdrawal(
+        &self,
+        operation: OwnerOperation,
+        nonce: Option<u64>,
+    ) -> Result<Transaction, ClientError> {
+        let (client, sequence) =
+            (&self.client, nonce.map_or(SequenceChoice::Next, SequenceChoice::Chosen));
+        let payment = &self.create_payment(operation, sequence);
+        let call = self.create_call(payment);
+        let (config, next_nonce) =
+            (client.read_protocol_config(true).await?, self.read_credentials().await?.next_nonce);
+        let nonce = nonce.unwrap_or(next_nonce);
+        let signed = call.sign_with_sequence(config, nonce, nonce < next_nonce).await?;
+        if nonce < next_nonce
+            && config.has_encryption_keys
+            && let Some(record) =
+                client.find_matching_transaction(None, |it| has_same_sequence(&signed, it)).await?
+            && call.has_same_terms(&record).await?
+        {
+            return Ok(record.transaction);
+        }
+        Ok(signed)
     }
 
-    async fn sign_command(
+    pub(super) async fn sign_command(
         &self,
         operation: OwnerOperation,
         nonce: Option<u64>,
         expires_at: Option<Timestamp>,
     ) -> Result<Transaction, ClientError> {
         let (account, client) = (self.account, &self.client);
-        let refuse = |error| ClientError::TransactionFailed { height: None, error };
+        let refuse_argument = |reason| TransactionError::InvalidArgument { reason };
         if let Err(code) = operation.check_arguments(client.get_ledger_time()) {
             client.refuse_unless_used(account, nonce, code.into()).await?;
         }
-        if let OwnerOperation::AddTradingKey(TradingKey { expires_at: Some(time), .. }) = operation
-            && time < get_wall_time()
-        {
-            let reason = format!("expires_at {time} is a Unix time in the past");
-            client
-                .refuse_unless_used(account, nonce, TransactionError::InvalidArgument { reason })
-                .await?;
-        }
-        let credentials = (self.read_credentials().await?)
-            .ok_or_else(|| ClientError::NotFound(format!("account {account}")))?;
-        if credentials.owner_key != self.signer.get_public_key() {
-            return Err(refuse(TransactionError::Unauthorized));
-        }
-        let command = OwnerCommand {
-            account,
-            nonce: nonce.unwrap_or(credentials.next_nonce),
-            expires_at,
-            operation,
-        };
-        let transaction = sign_owner_command(self.signer.as_ref(), client.get_chain_id(), command);
-        if let Err(code) = transaction.check_text() {
-            client.refuse_unless_used(account, nonce, code.into()).await?;
-        }
-        Ok(transaction)
-    }
-
-    /// Makes `new_owner` the owner key, and revokes every trading key. This trader cannot sign
-    /// afterward, but a repeated call returns the first outcome.
-    pub async fn replace_owner_key(
-        &self,
-        new_owner: &dyn Ed25519Signer,
-    ) -> Result<FinalTransaction, ClientError> {
-        match self.submit_owner_key(new_owner).await {
-            Err(error @ ClientError::TransactionFailed { .. }) => {
-                self.find_owner_key_change(new_owner.get_public_key()).await?.ok_or(error)
+        match operation {
+            OwnerOperation::AddTradingKey(TradingKey { expires_at: Some(time), .. })
+                if time < get_wall_time() =>
+            {
+                let reason = format!("expires_at {time} is a Unix time in the past");
+                client.refuse_unless_used(account, nonce, refuse_argument(reason)).await?;
             }
-            result => result,
-        }
-    }
-
-    /// Returns the transaction by which this trader's key made `new_key` the current owner key.
-    async fn find_owner_key_change(
-        &self,
-        new_key: Ed25519PublicKey,
-    ) -> Result<Option<FinalTransaction>, ClientError> {
-        let (account, old_key) = (self.account, self.signer.get_public_key());
-        let credentials = self.client.get_account_credentials(AccountSelector::Id(account)).await?;
-        if new_key == old_key
-            || credentials.is_none_or(|it| it.owner_key != new_key || it.next_nonce == 0)
-        {
-            return Ok(None);
-        }
-        let is_change = |transaction: &Transaction| match transaction {
-            Transaction::Owner { command, owner_key, .. } => {
-                (command.account, *owner_key) == (account, old_key)
-                    && matches!(command.operation, OwnerOperation::SetOwnerKey { owner_key, .. } if owner_key == new_key)
+            OwnerOperation::SetCancelAfterClosure { .. }
+                if !client.read_protocol_config(true).await?.has_idempotency_keys =>
+            {
+                let reason = "a cancel after a closure needs rules version 4".to_owned();
+                return Err(refuse_transaction(refuse_argument(reason)));
             }
-            _ => false,
-        };
-        self.client.find_success(is_change).await
+            _ => {}
+        }
+        let next_nonce = self.read_credentials().await?.next_nonce;
+        let command =
+            OwnerCommand { account, nonce: nonce.unwrap_or(next_nonce), expires_at, operation };
+        Ok(sign_owner_command(self.signer.as_ref(), client.get_chain_id(), command))
     }
 
-    /// If the revocation `operation` failed with `error` because its key was absent, returns the
-    /// newest earlier one that succeeded. For a key that was never added, it reads every block.
-    pub async fn find_earlier_revocation(
-        &self,
-        operation: &OwnerOperation,
-        error: &ClientError,
-    ) -> Option<(Digest, FinalTransaction)> {
-        let ClientError::TransactionFailed { height: Some(failure_height), .. } = error else {
-            return None;
-        };
-        if !is_redundant_revocation(operation, error) {
-            return None;
-        }
-        let is_revocation = |transaction: &Transaction| {
-            matches!(transaction, Transaction::Owner { command, .. }
-                if command.account == self.account && command.operation == *operation)
-        };
-        let start_height = self.client.find_success(is_revocation).await.ok()??.height;
-        // That search returns the oldest match in its window of blocks.
-        let mut blocks = pin!(self.client.stream_block_range(start_height..failure_height.next()));
-        let mut newest = None;
-        while let Some(finalized) = blocks.next().await {
-            let height = finalized.block.get_header().height;
-            for executed in finalized.block.get_transactions() {
-                if is_revocation(&executed.transaction)
-                    && let Ok(effect) = executed.outcome.clone()
-                {
-                    let digest = executed.transaction.compute_digest();
-                    newest = Some((digest, FinalTransaction { height, effect }));
-                }
-            }
-        }
-        newest
+    pub(super) async fn read_credentials(&self) -> Result<AccountCredentials, ClientError> {
+        let expected = *self.expected_credentials.lock();
+        self.client.read_owner_credentials(self.account, &*self.signer, expected).await
     }
 
-    async fn submit_owner_key(
-        &self,
-        new_owner: &dyn Ed25519Signer,
-    ) -> Result<FinalTransaction, ClientError> {
-        let (account, client) = (self.account, &self.client);
-        let credentials = (self.read_credentials().await?)
-            .ok_or_else(|| ClientError::NotFound(format!("account {account}")))?;
-        let message =
-            create_owner_key_message(client.get_chain_id(), account, credentials.next_nonce);
-        let (owner_key, signature) = (new_owner.get_public_key(), new_owner.sign_message(&message));
-        let operation = OwnerOperation::SetOwnerKey { owner_key, signature };
-        let (nonce, expires_at) = (Some(credentials.next_nonce), self.compute_expiry().await?);
-        client.submit_transaction(self.sign_command(operation, nonce, expires_at).await?).await
+    fn record_nonce(&self, nonce: Option<u64>) {
+        let (account, owner_key) = (self.account, self.signer.get_public_key());
+        *self.expected_credentials.lock() =
+            nonce.map(|nonce| AccountCredentials { account, owner_key, next_nonce: nonce + 1 });
     }
 
-    /// One node suffices if it reports the credentials that this trader expects.
-    async fn read_credentials(&self) -> Result<Option<AccountCredentials>, ClientError> {
-        let (selector, expected) =
-            (AccountSelector::Id(self.account), *self.expected_credentials.lock());
-        if expected.is_some()
-            && self.client.get_account(selector).await?.map(Into::into) == expected
-        {
-            return Ok(expected);
+    fn create_payment(&self, operation: OwnerOperation, sequence: SequenceChoice) -> Payment {
+        Payment {
+            sequence,
+            ..Payment::new(KeyedOperation::Owner { account: self.account, operation })
         }
-        self.client.get_account_credentials(selector).await
+    }
+
+    fn create_call<'a>(&'a self, payment: &'a Payment) -> PaymentCall<'a> {
+        let expected_credentials = *self.expected_credentials.lock();
+        PaymentCall { client: &self.client, signer: &*self.signer, payment, expected_credentials }
     }
 
     /// Signs `operation` with the account's next nonce, and waits until it is final. If an earlier
     /// call with the same operation ended without an outcome, it resends that transaction instead.
     /// One that sets state then executes again, if a later command may have overwritten it.
+    /// A revocation returns once its key cannot trade.
     pub async fn execute_operation(
         &self,
         operation: OwnerOperation,
     ) -> Result<FinalTransaction, ClientError> {
-        self.execute_pending(operation, false).await
+        let OwnerOperation::RevokeTradingKey { public_key } = operation else {
+            return self.execute_pending(operation, false).await;
+        };
+        let suspension = self.suspend_trading_keys(Some(public_key));
+        run_alongside(self.execute_pending(operation, false), suspension).await
+    }
+
+    /// Makes the next call with the operation of the transaction `digest` a new payment, although
+    /// no repetition has returned its outcome. That transaction may have executed, or still may.
+    pub async fn forget_payment(&self, digest: Digest) {
+        let PendingCommands(commands) = &mut *self.pending_commands.lock().await;
+        commands.retain(|command| command.pending.transaction.compute_digest() != digest);
+        self.client.pending_digests.lock().remove(&digest);
     }
 
     /// With `awaits_matchers`, the operation stays pending until the matchers have seen it.
@@ -243,67 +247,84 @@ impl Trader {
         operation: OwnerOperation,
         awaits_matchers: bool,
     ) -> Result<FinalTransaction, ClientError> {
-        let (key, PendingCommands(pending)) =
+        let (key, PendingCommands(commands)) =
             (remove_times(&operation), &mut *self.pending_commands.lock().await);
-        let pending_digests = &self.client.pending_digests;
-        pending.retain(|entry| pending_digests.lock().contains(&entry.1.compute_digest()));
-        let mut outdated_success = None;
-        if is_state_change(&operation)
-            && let Some(index) = pending.iter().position(|entry| entry.0 == key)
-        {
-            let (_, transaction, from_height, earlier_success) = &pending[index];
-            let digest = transaction.compute_digest();
-            *self.expected_credentials.lock() = None;
-            match self.client.resolve_transaction(transaction.clone(), *from_height).await {
+        let pending_digests = &*self.client.pending_digests;
+        // A caller that has seen an outcome and then starts another operation has ended its retries.
+        commands.retain(|command| {
+            command.operation == key
+                || pending_digests.lock().contains(&command.pending.transaction.compute_digest())
+        });
+        let mut store =
+            CommandStore { commands, pending_digests, operation: key, earlier_success: None };
+        let payment = self.create_payment(operation.clone(), SequenceChoice::Next);
+        let result = if !payment.is_supported() {
+            self.execute_state_change(&operation, &mut store).await
+        } else {
+            let result = self.create_call(&payment).execute_once(&mut store).await;
+            self.record_nonce(result.as_ref().ok().and_then(|(_, nonce)| *nonce));
+            result.map(|(success, _)| success.transaction)
+        };
+        match (&result, &operation) {
+            (
+                Ok(success),
+                OwnerOperation::RevokeTradingKey { .. } | OwnerOperation::SetOwnerKey { .. },
+            ) => {
+                self.client.wait_for_revocation(success.height).await?;
+            }
+            (Ok(success), _) if awaits_matchers => {
+                self.client.wait_for_settlement_height(success.height).await?;
+            }
+            (
+                Ok(_)
+                | Err(ClientError::TransactionFailed { .. } | ClientError::PaymentMismatch { .. }),
+                _,
+            ) => {}
+            (Err(_), _) => return result,
+        }
+        store.save_pending(None)?;
+        result
+    }
+
+    /// A second execution of `operation` moves no funds, and restores what a later command overwrote.
+    async fn execute_state_change(
+        &self,
+        operation: &OwnerOperation,
+        store: &mut CommandStore<'_>,
+    ) -> Result<FinalTransaction, ClientError> {
+        let submit = async |PendingPayment { transaction, from_height, .. }: &PendingPayment| {
+            self.client.decide_transaction(transaction, Some(*from_height)).await?.to_result()
+        };
+        if let Some(PendingCommand { pending, earlier_success, .. }) = store.find_command() {
+            self.record_nonce(None);
+            // The new key's signature is valid for only one nonce.
+            let is_single_use = matches!(operation, OwnerOperation::SetOwnerKey { .. });
+            store.earlier_success = match submit(pending).await {
+                result if is_single_use => return result,
                 Ok(success)
-                    if has_key_lifetime(transaction, &operation)
-                        && self.is_last_command(transaction).await =>
+                    if has_key_lifetime(&pending.transaction, operation)
+                        && self.is_last_command(&pending.transaction).await =>
                 {
-                    if awaits_matchers {
-                        self.client.wait_for_settlement_height(success.height).await?;
-                    }
-                    pending_digests.lock().remove(&digest);
                     return Ok(success);
                 }
-                Ok(success) => outdated_success = Some(success),
-                Err(ClientError::TransactionFailed { .. }) => outdated_success = *earlier_success,
+                Ok(success) => Some(success),
+                Err(ClientError::TransactionFailed { .. }) => *earlier_success,
                 Err(error) => return Err(error),
-            }
-            pending_digests.lock().remove(&digest);
-            pending.remove(index);
-        }
-        if !pending.iter().any(|entry| entry.0 == key) {
-            let from_height = self.client.get_next_height();
-            let transaction = self.sign_operation(operation.clone(), None).await?;
-            pending_digests.lock().insert(transaction.compute_digest());
-            pending.push((key.clone(), transaction, from_height, outdated_success));
-        }
-        let (_, transaction, from_height, _) =
-            pending.iter().find(|entry| entry.0 == key).expect("the entry was added above");
-        let result = self.client.resolve_transaction(transaction.clone(), *from_height).await;
-        if let (Ok(_), Transaction::Owner { command, owner_key, .. }) = (&result, transaction) {
-            let (account, owner_key, next_nonce) = (self.account, *owner_key, command.nonce + 1);
-            *self.expected_credentials.lock() =
-                Some(AccountCredentials { account, owner_key, next_nonce });
-        }
-        if let Ok(FinalTransaction { height, .. }) = result {
-            // Any other error would tell the caller to lock again.
-            let create_error = |_| ClientError::TransactionOutcomeUnknown {
-                digest: transaction.compute_digest(),
-                from_height: *from_height,
-                refusal: None,
             };
-            let extension = self.extend_resent_lock(transaction, &operation).await;
-            let height = extension.map_err(create_error)?.map_or(height, |it| it.height);
-            if awaits_matchers {
-                self.client.wait_for_settlement_height(height).await?;
-            }
         }
-        if let Ok(_) | Err(ClientError::TransactionFailed { .. }) = result {
-            pending_digests.lock().remove(&transaction.compute_digest());
-        }
+        let from_height = self.client.get_next_height();
+        let transaction = self.sign_operation(operation.clone(), None).await?;
+        let pending = PendingPayment { transaction, from_height, replaced: Vec::new() };
+        store.save_pending(Some(&pending))?;
+        let result = submit(&pending).await;
+        let keeps_owner =
+            result.is_ok() && !matches!(operation, OwnerOperation::SetOwnerKey { .. });
+        self.record_nonce(pending.transaction.get_sender_sequence().filter(|_| keeps_owner));
         result.or_else(|error| {
-            outdated_success.filter(|_| is_redundant_revocation(&operation, &error)).ok_or(error)
+            store
+                .earlier_success
+                .filter(|_| is_redundant_revocation(operation, &error))
+                .ok_or(error)
         })
     }
 
@@ -312,22 +333,6 @@ impl Trader {
         let Transaction::Owner { command, .. } = transaction else { return false };
         let result = self.client.get_account_credentials(AccountSelector::Id(self.account)).await;
         matches!(result, Ok(Some(credentials)) if credentials.next_nonce <= command.nonce + 1)
-    }
-
-    /// Raises the account's deadline to that of `requested`, if `executed` had an earlier one.
-    async fn extend_resent_lock(
-        &self,
-        executed: &Transaction,
-        requested: &OwnerOperation,
-    ) -> Result<Option<FinalTransaction>, ClientError> {
-        if let Transaction::Owner { command, .. } = executed
-            && let OwnerOperation::Lock { lock_deadline: first_deadline, .. } = command.operation
-            && let OwnerOperation::Lock { lock_deadline, .. } = *requested
-            && lock_deadline > first_deadline.add_us(Self::LOCK_DEADLINE_TOLERANCE_US)
-        {
-            return self.raise_lock_deadline(lock_deadline).await;
-        }
-        Ok(None)
     }
 
     /// Sets the account's deadline to `lock_deadline`, or returns `None` if it is at least that.
@@ -344,6 +349,17 @@ impl Trader {
         }
         *self.expected_credentials.lock() = None;
         self.client.submit_transaction(extension).await.map(Some)
+    }
+
+    /// Makes the books that start after a forced closure schedule a cancel of the account's orders,
+    /// `timeout` ahead, so that a scheduled cancel protects the account there too. `None` ends that.
+    /// It needs rules version 4.
+    pub async fn set_cancel_after_closure(
+        &self,
+        timeout: Option<Duration>,
+    ) -> Result<FinalTransaction, ClientError> {
+        let timeout_us = timeout.map(|timeout| timeout.as_micros().try_into().unwrap_or(u64::MAX));
+        self.execute_pending(OwnerOperation::SetCancelAfterClosure { timeout_us }, true).await
     }
 
     /// Locks `amount`, and waits until orders can spend it. After `WaitTimeout` the lock is final,

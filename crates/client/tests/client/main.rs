@@ -2,6 +2,7 @@
 
 mod anchors;
 mod connection;
+mod destinations;
 mod evidence;
 mod fill_stream;
 mod ledger;
@@ -9,6 +10,8 @@ mod lookups;
 mod mock;
 mod ordering;
 mod outcomes;
+mod payments;
 mod protocol_vectors;
 mod submission;
+mod transaction_load;
 mod verification;

@@ -14,16 +14,16 @@ use crate::{
 
 const ACCOUNT: AccountSelector = AccountSelector::Id(AccountId(1));
 
-fn create_trader(cluster: &MockCluster, client: Client) -> Trader {
+pub fn create_trader(cluster: &MockCluster, client: Client) -> Trader {
     let signer = cluster.read(|state| state.chain.genesis.create_owner(AccountId(1)));
     Trader::new(client, AccountId(1), signer)
 }
 
-fn get_next_nonce(cluster: &MockCluster) -> u64 {
+pub fn get_next_nonce(cluster: &MockCluster) -> u64 {
     cluster.read(|state| state.chain.ledger.get_account_view(ACCOUNT).unwrap().next_nonce)
 }
 
-fn create_withdrawal(destination: &str) -> OwnerOperation {
+pub fn create_withdrawal(destination: &str) -> OwnerOperation {
     OwnerOperation::Withdraw {
         asset: AssetId(0),
         amount: Amount(1),
@@ -255,22 +255,6 @@ async fn reports_a_repetition_by_nonce_as_the_payment_that_executed() {
     let first = trader.execute_operation(create_withdrawal("bank")).await;
     let repetition = trader.sign_operation(create_withdrawal("bank"), Some(0)).await.unwrap();
     assert_eq!(client.submit_transaction(repetition).await, Ok(first.unwrap()));
-}
-
-#[tokio::test]
-async fn pays_again_after_a_lookup_returned_the_outcome() {
-    let cluster = MockCluster::start().await;
-    let client = cluster.connect().await;
-    let trader = create_trader(&cluster, client.clone());
-    cluster.set_fault(VALIDATORS, Fault::InventsRefusal);
-    let result = trader.execute_operation(create_withdrawal("bank")).await;
-    let Err(ClientError::TransactionOutcomeUnknown { digest, from_height, .. }) = result else {
-        panic!("{result:?}")
-    };
-    cluster.set_fault(VALIDATORS, Fault::None);
-    assert!(client.find_transaction(digest, Some(from_height)).await.unwrap().is_some());
-    trader.execute_operation(create_withdrawal("bank")).await.unwrap();
-    assert_eq!(get_next_nonce(&cluster), 2);
 }
 
 #[tokio::test]

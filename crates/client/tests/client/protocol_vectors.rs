@@ -80,6 +80,33 @@ fn describe_session_request(chain_id: &ChainId, mut request: Request) -> Value {
     })
 }
 
+fn describe_encrypted_destination(genesis: &TestGenesis) -> Value {
+    use bexley_client::{DestinationSalt, SecretDestination, derive_idempotency_key};
+    let (asset, destination, owner) = (AssetId(1), "Zürich 12", genesis.create_owner(ACCOUNT));
+    let salts =
+        [DestinationSalt::Nonce(3), DestinationSalt::Key(derive_idempotency_key("wire-4711", 0))];
+    let cases = salts.map(|salt| {
+        let secret =
+            SecretDestination::new(&*owner, &genesis.chain_id, (ACCOUNT, asset), salt, destination);
+        let encrypted_destination = secret.encrypt_to(genesis.issuer.get_public_key()).unwrap();
+        let operation =
+            OwnerOperation::WithdrawEncrypted { asset, amount: Amount(5), encrypted_destination };
+        json!({
+            "salt": encode_hex(&salt),
+            "commitment": secret.compute_commitment(),
+            "operation": describe_value(&operation),
+        })
+    });
+    json!({
+        "issuer_seed": hex::encode(derive_fixture_seed("issuer", 0).0),
+        "owner_seed": hex::encode(derive_test_seed(0, ACCOUNT).0),
+        "account": ACCOUNT,
+        "asset": asset,
+        "destination": destination,
+        "cases": cases,
+    })
+}
+
 /// The ledger accepts each of these, in this order.
 fn create_transactions(chain: &TestChain) -> [Transaction; 3] {
     let (asset, amount) = (AssetId(0), Amount(5_000));
@@ -285,6 +312,11 @@ fn create_vectors() -> Value {
         "session_request": describe_session_request(&chain_id, signed.request.clone()),
         "transactions": transactions.map(|entry| describe_transaction(&chain_id, &entry)),
         "keyed_commands": describe_keyed_commands(),
+        "idempotency_keys": {
+            "text": "wire-4711",
+            "keys": ([0, 1].map(|count| bexley_client::derive_idempotency_key("wire-4711", count))),
+        },
+        "encrypted_destination": describe_encrypted_destination(&chain.genesis),
         "frames": describe_frames(signed),
         "merkle_trees": ([0, 1, 5].map(describe_tree)),
         "settlement_block": encode_hex(&block),

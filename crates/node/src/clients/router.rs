@@ -4,10 +4,7 @@
 //! reconnecting does not evade the limit. The replica sees the router's own call IDs, because a
 //! client may repeat its own.
 
-use std::{
-    collections::{HashMap, HashSet},
-    sync::Arc,
-};
+use std::{collections::HashMap, sync::Arc};
 
 use bexley_replica::{Caller, Input};
 use bexley_types::{
@@ -25,6 +22,9 @@ use crate::{LimitSettings, NodeRole, context::NodeContext, disk_space::DiskSpace
 
 /// The `connection_id` of paced reads and of queries from within the process, which have only the node-wide limit.
 pub(crate) const LOCAL_CONNECTION_ID: u64 = 0;
+
+/// The further `GetStatus` calls of a connection that share the answer to its pending one.
+const MAX_SHARED_PROBE_COUNT: usize = 64;
 
 pub(crate) enum Destination {
     Connection { outbox: Arc<Outbox>, throttle: Arc<Throttle>, call_id: u64, is_request: bool },
@@ -75,8 +75,8 @@ struct PendingQueries {
     /// The highest `log_height` of any ack so far.
     acked_height: Option<BlockHeight>,
     connection_costs: HashMap<u64, usize>,
-    /// The client connections with a pending `GetStatus`.
-    probing_connections: HashSet<u64>,
+    /// The client connections with a pending `GetStatus`, and the calls that share its answer.
+    shared_probes: HashMap<u64, Vec<Destination>>,
     total_cost: usize,
     next_call_id: u64,
     is_open: bool,
@@ -105,6 +105,11 @@ impl QueryRouter {
                 let refusal =
                     refuse_query(context, &query, RequestError::Syncing, CallError::Syncing);
                 refusals.push((destination, refusal, None));
+            } else if query == Query::GetStatus
+                && let Some(probes) = pending.shared_probes.get_mut(&connection_id)
+                && probes.len() < MAX_SHARED_PROBE_COUNT
+            {
+                probes.push(destination);
             } else if pending.has_capacity(&context.config.limits, connection_id, &query)
                 && (!lacks_disk_space || has_open_copy(&query))
             {
@@ -113,7 +118,7 @@ impl QueryRouter {
                     inputs.push((Input::DiskSpaceLow, 0));
                 }
                 if query == Query::GetStatus && connection_id != LOCAL_CONNECTION_ID {
-                    pending.probing_connections.insert(connection_id);
+                    pending.shared_probes.insert(connection_id, Vec::new());
                 }
                 let acked_height = pending.acked_height;
                 let refusal_cost = query
@@ -147,19 +152,23 @@ impl QueryRouter {
         let mut pending = self.0.lock();
         let deliveries: Vec<_> = (responses.into_iter())
             .filter_map(|(caller, response)| {
-                if matches!(response, Response::Status(_)) {
-                    pending.probing_connections.remove(&caller.connection_id);
-                }
+                let shared_probes = match response {
+                    Response::Status(_) => pending.shared_probes.remove(&caller.connection_id),
+                    _ => None,
+                };
                 if let Response::Request(Ok(ack)) = &response {
                     pending.acked_height = pending.acked_height.max(Some(ack.log_height));
                 }
-                Some((pending.remove_call(caller)?, response))
+                Some((pending.remove_call(caller)?, response, shared_probes))
             })
             .collect();
         drop(pending);
-        for (call, mut response) in deliveries {
+        for (call, mut response, shared_probes) in deliveries {
             if let Response::Status(status) = &mut response {
                 context.status.clear_ready_if_stalled(status);
+            }
+            for destination in shared_probes.into_iter().flatten() {
+                destination.send_response(response.clone(), call.received_at, None);
             }
             let is_request =
                 matches!(call.destination, Destination::Connection { is_request: true, .. });
@@ -187,7 +196,7 @@ impl QueryRouter {
 impl PendingQueries {
     fn has_capacity(&self, limits: &LimitSettings, connection_id: u64, query: &Query) -> bool {
         // A connection's probes need no queue, and must not fill the one that requests use.
-        if *query == Query::GetStatus && self.probing_connections.contains(&connection_id) {
+        if *query == Query::GetStatus && self.shared_probes.contains_key(&connection_id) {
             return false;
         }
         let has_headroom =

@@ -221,3 +221,18 @@ async fn admits_only_cancels_while_disk_space_is_low() {
     assert_eq!(refusal.to_wire_version_2(), Some(OVERLOADED));
     admit_request(&mut node, &mut client, 2, true).await;
 }
+
+#[tokio::test]
+async fn concurrent_status_calls_of_a_connection_are_not_refused() {
+    let files = NodeFiles::create(NodeRole::Validator);
+    let node = files.start().await;
+    let mut client = node.connect().await;
+    for call_id in 0..64 {
+        client.queue_call(call_id, Call::Query(Query::GetStatus));
+    }
+    client.send_call(64, Call::Query(Query::GetStatus)).await;
+    for _ in 0..=64 {
+        assert!(matches!(client.receive_frame().await.response, Response::Status(_)));
+    }
+    node.wait_for_metric("bexley_queries_overloaded_total 0").await;
+}

@@ -258,13 +258,22 @@ impl TestClient {
         self.send_frame(&encode_value(&ClientFrame { call_id, call })).await;
     }
 
+    /// Sends the call together with the next one.
+    pub fn queue_call(&mut self, call_id: u64, call: Call) {
+        self.writer.queue_frame(&encode_value(&ClientFrame { call_id, call }));
+    }
+
     pub async fn subscribe(&mut self, call_id: u64, subscription: Subscription) {
         self.send_call(call_id, Call::Subscribe(subscription)).await;
     }
 
-    pub async fn receive_response(&mut self, expected_call_id: u64) -> Response {
+    pub async fn receive_frame(&mut self) -> ServerFrame {
         let frame = await_result(self.reader.read_frame()).await.unwrap().expect("an open stream");
-        let ServerFrame { call_id, response } = decode_value(&frame).unwrap();
+        decode_value(&frame).unwrap()
+    }
+
+    pub async fn receive_response(&mut self, expected_call_id: u64) -> Response {
+        let ServerFrame { call_id, response } = self.receive_frame().await;
         assert_eq!(call_id, expected_call_id, "{response:?}");
         response
     }

@@ -8,7 +8,7 @@ bexley proof fill --market 0 --fill-sequence 1 --output fill.json
 curl() { command curl --retry 100 --retry-delay 1 "$@"; }
 
 # include issuers.md: account deposit
-# include issuers.md: account withdraw
+# include issuers.md: withdrawal mark-paid
 jq -e '.amount == "300" and .payout_sequence == 1' verified.json
 is_paid() {
   bexley export withdrawals --output withdrawals.csv --proof-directory proofs
@@ -21,5 +21,10 @@ check_json '.destination == "IBAN DE02 1203"' proof verify proofs/withdrawal-1.j
 # include issuers.md: export statement
 curl -sf "$gateway/v1/accounts/1/statement" >statement.json
 jq -r '.rows[] | [.height, .kind, .asset, .amount, .balance, .reference] | join(",")' statement.json |
+  sed -E 's/,encrypted:[0-9a-f]+$/,IBAN DE02 1203/' |
   diff - <(tail -n +2 statement.csv | grep -v opening_balance | cut -d, -f1-5,12)
+jq -e '.rows[-1].reference | startswith("encrypted:")' statement.json
 jq -e '[.rows[].kind] == ["fill", "fee", "fill", "deposit", "withdrawal"]' statement.json
+
+# include issuers.md: set-encryption-key
+check_json '.destination == "IBAN DE02 5001"' withdrawal show "$digest" --decryption-key payouts.key

@@ -40,6 +40,10 @@ fn assign_addresses(members: &mut [Member], addresses: &[String]) {
 
 impl MockCluster {
     pub async fn start() -> Self {
+        Self::start_with_rules(TestConfig::default().rules_version).await
+    }
+
+    pub async fn start_with_rules(rules_version: bexley_types::RulesVersion) -> Self {
         let mut listeners = Vec::new();
         for _ in ALL_NODES {
             listeners.push(TcpListener::bind("127.0.0.1:0").await.unwrap());
@@ -47,8 +51,11 @@ impl MockCluster {
         let addresses: Vec<_> =
             listeners.iter().map(|listener| listener.local_addr().unwrap().to_string()).collect();
         // In the past, so that clients sign by their own clock.
-        let config =
-            TestConfig { timestamp: Timestamp(1_700_000_000 * SECOND_US), ..TestConfig::default() };
+        let config = TestConfig {
+            timestamp: Timestamp(1_700_000_000 * SECOND_US),
+            rules_version,
+            ..TestConfig::default()
+        };
         let mut genesis = TestGenesis::new(NativeCrypto::new_shared(), config);
         assign_addresses(&mut genesis.matchers.set.members, &addresses[MATCHERS]);
         assign_addresses(&mut genesis.validators.set.members, &addresses[VALIDATORS]);

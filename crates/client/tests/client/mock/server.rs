@@ -39,6 +39,7 @@ async fn serve_client(
     stream: TcpStream,
 ) -> Result<(), NetworkError> {
     let (mut reader, mut writer) = acceptor.accept(stream).await?;
+    cluster.state.lock().connection_count += 1;
     let mut changes = cluster.changes.subscribe();
     // Each subscription, with the number of items that it has passed.
     let mut subscriptions = BTreeMap::<u64, (Subscription, usize)>::new();

@@ -46,6 +46,10 @@ pub enum Fault {
     /// Takes request 0, whose execution fails the first time.
     FailsFirstRequestInLog(RequestError),
     ForgesAcks,
+    /// Refuses each transaction with `Overloaded`.
+    HasFullPool,
+    /// Refuses each transaction, and executes none.
+    RefusesTransactions,
     /// Executes a transaction and then goes down.
     CrashesAfterTransaction,
     /// Answers reads at height 0, ignoring their minimum height.
@@ -118,6 +122,9 @@ pub struct ClusterState {
     pub clock_lead_s: u64,
     pub book_read_count: usize,
     pub status_read_count: usize,
+    pub account_read_count: usize,
+    pub connection_count: usize,
+    pub transaction_attempt_count: usize,
     /// No node can read the blocks below this height, as during an outage of the history store.
     pub unavailable_end: BlockHeight,
     pub block_permit_count: usize,
@@ -179,6 +186,9 @@ impl ClusterState {
             clock_lead_s: 0,
             book_read_count: 0,
             status_read_count: 0,
+            account_read_count: 0,
+            connection_count: 0,
+            transaction_attempt_count: 0,
             unavailable_end: BlockHeight(0),
             block_permit_count: 0,
             order_read_count: 0,
@@ -259,6 +269,8 @@ impl ClusterState {
 
     pub fn answer_query(&mut self, node: usize, query: Query) -> Option<Response> {
         self.book_read_count += usize::from(matches!(query, Query::GetOrderBook { .. }));
+        self.account_read_count += usize::from(matches!(query, Query::GetAccount { .. }));
+        self.transaction_attempt_count += usize::from(matches!(query, Query::SubmitTransaction(_)));
         self.status_read_count += usize::from(matches!(query, Query::GetStatus));
         let mut response = self.create_response(node, query)?;
         super::forgery::forge_response(self, self.faults[node], &mut response);
@@ -365,6 +377,20 @@ impl ClusterState {
                 position: self.get_position(node),
                 book: self.book.clone().map(Box::new),
             },
+            Query::GetIdempotencyRecord { sender, idempotency_key, .. } => {
+                Response::IdempotencyRecord {
+                    height: ledger.get_height(),
+                    timestamp: ledger.get_finalized_timestamp(),
+                    record: ledger.get_idempotency_record(sender, idempotency_key),
+                }
+            }
+            Query::GetLedgerSettings { .. } => {
+                Response::LedgerSettings(ledger.get_settings_view().into())
+            }
+            Query::GetAccountSettings { account, .. } => Response::AccountSettings {
+                height: ledger.get_height(),
+                settings: ledger.get_account_settings(account),
+            },
             Query::GetHandovers { .. } => Response::Handovers(self.handovers.clone()),
             _ => Response::Error(CallError::Unsupported),
         })
@@ -424,6 +450,13 @@ impl ClusterState {
     }
 
     fn execute_transaction(&mut self, node: usize, transaction: Transaction) -> Option<Response> {
+        if self.faults[node] == Fault::HasFullPool {
+            return Some(Response::Error(CallError::Overloaded));
+        }
+        if self.faults[node] == Fault::RefusesTransactions {
+            let outcome = Err(bexley_types::TransactionError::SupplyOverflow);
+            return Some(Response::Transaction { height: None, outcome });
+        }
         if self.faults[node] == Fault::InventsSuccess {
             let outcome = Ok(bexley_types::TransactionEffect::Applied);
             return Some(Response::Transaction { height: Some(self.chain.header.height), outcome });

@@ -1,0 +1,79 @@
+//! The rules version and the settings of version 4, as f + 1 validators report them.
+
+use std::time::Duration;
+
+use bexley_types::{
+    AccountId, AssetId, Ed25519PublicKey, ProtocolConfig, RulesVersion,
+    client_protocol::{LedgerSettingsView, Query, Response},
+};
+use parking_lot::Mutex;
+
+use crate::{Client, ClientError, error::match_response};
+
+/// The newest rules version that f + 1 validators have reported.
+#[derive(Default)]
+pub(crate) struct RulesCache(Mutex<Option<RulesVersion>>);
+
+impl Client {
+    /// Returns what f + 1 validators report, or `None` before rules version 4.
+    pub async fn get_ledger_settings(&self) -> Result<Option<LedgerSettingsView>, ClientError> {
+        if !self.read_protocol_config(true).await?.has_encryption_keys {
+            return Ok(None);
+        }
+        let min_height = self.directory.settlement_height.get();
+        let parse = |response| {
+            let view = match_response!(response, Response::LedgerSettings(view) => *view)?;
+            Ok((view.height, LedgerSettingsView { height: min_height, ..view }))
+        };
+        self.read_from_validators(Query::GetLedgerSettings { min_height }, parse).await.map(Some)
+    }
+
+    /// Returns what f + 1 validators report. It is `None` for an account without that setting.
+    pub async fn get_cancel_after_closure(
+        &self,
+        account: AccountId,
+    ) -> Result<Option<Duration>, ClientError> {
+        if !self.read_protocol_config(true).await?.has_idempotency_keys {
+            return Ok(None);
+        }
+        let min_height = self.directory.settlement_height.get();
+        let parse = |response| match_response!(response, Response::AccountSettings { height, settings } => (height, settings));
+        let settings = (self
+            .read_from_validators(Query::GetAccountSettings { account, min_height }, parse)
+            .await?)
+            .ok_or_else(|| ClientError::NotFound(format!("account {account}")))?;
+        Ok(settings.cancel_after_closure_us.map(Duration::from_micros))
+    }
+
+    /// Returns the key to which withdrawals of `asset` encrypt their destinations. Without one, a
+    /// destination is public for ever.
+    pub async fn get_encryption_key(
+        &self,
+        asset: AssetId,
+    ) -> Result<Option<Ed25519PublicKey>, ClientError> {
+        let settings = self.get_ledger_settings().await?;
+        Ok(settings.and_then(|settings| *settings.encryption_keys.get(usize::from(asset.0))?))
+    }
+
+    /// Returns rules that f + 1 validators have reported. Without `is_current`, they may be older
+    /// than the network's while the cached ledger says so.
+    pub(crate) async fn read_protocol_config(
+        &self,
+        is_current: bool,
+    ) -> Result<&'static ProtocolConfig, ClientError> {
+        let (cache, claimed) =
+            (&self.directory.rules_cache.0, self.directory.get_cached_ledger().rules_version);
+        let known = *cache.lock();
+        if let Some(known) = known
+            && (known == RulesVersion::NEWEST || (!is_current && known >= claimed))
+        {
+            return Ok(known.get_config());
+        }
+        let min_height = self.directory.settlement_height.get();
+        let parse = |response| match_response!(response, Response::Ledger(it) => (it.height, it.rules_version));
+        let version = self.read_from_validators(Query::GetLedger { min_height }, parse).await?;
+        let mut known = cache.lock();
+        *known = known.max(Some(version));
+        Ok(version.get_config())
+    }
+}

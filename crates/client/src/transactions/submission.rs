@@ -1,0 +1,203 @@
+//! Sends one transaction to successive validators, until a verified block decides it or enough of
+//! them have refused it.
+
+use std::{
+    collections::BTreeMap,
+    sync::atomic::{AtomicU32, Ordering::Relaxed},
+};
+
+use bexley_types::{
+    Block, BlockHeight, FinalHeader, NodeKey, Transaction, TransactionError,
+    client_protocol::{CallError, Query, Response, Subscription},
+    compute_fault_limit,
+};
+use parking_lot::Mutex;
+
+use super::{
+    outcome::{Decision, find_decision, find_first_height},
+    window::WindowPermit,
+};
+use crate::{
+    Client, ClientError, NodeConnection, Verifier, directory::NodeGroup, error::match_response,
+    evidence::SAMPLE_SIZE,
+};
+
+const MAX_FETCHED_BLOCK_COUNT: u64 = 16;
+const UNPROVEN_OUTCOME: ClientError =
+    ClientError::UnexpectedResponse { expected: "an outcome in a final block" };
+
+pub(super) enum Answer {
+    Decided(Box<Decision>),
+    /// A verified block shows that the idempotency key has its outcome at this height.
+    KeyUsedAt(BlockHeight),
+    Undecided,
+}
+
+pub(super) struct SubmissionReport {
+    pub answer: Answer,
+    /// Validators' claims, which no block confirms.
+    pub refusals: Vec<TransactionError>,
+    pub has_unanswered_attempt: bool,
+}
+
+/// One call's attempts.
+struct Submission<'a> {
+    transaction: &'a Transaction,
+    permit: WindowPermit<'a>,
+    /// A validator below this height would refuse a valid nonce or a new account.
+    min_height: BlockHeight,
+    sent_count: AtomicU32,
+    refusals: Mutex<BTreeMap<NodeKey, TransactionError>>,
+}
+
+impl Client {
+    /// Fails only if it has sent nothing.
+    pub(super) async fn send_transaction(
+        &self,
+        transaction: &Transaction,
+    ) -> Result<SubmissionReport, ClientError> {
+        let directory = &*self.directory;
+        let (min_height, timeout) =
+            (directory.settlement_height.get(), directory.options.max_burst_duration);
+        let permit =
+            directory.transaction_window.acquire_permit(timeout).await.ok_or_else(|| {
+                ClientError::Unavailable {
+                    timeout,
+                    last_error: Box::new(CallError::Overloaded.into()),
+                }
+            })?;
+        let (sent_count, refusals) = Default::default();
+        let submission = Submission { transaction, permit, min_height, sent_count, refusals };
+        let attempt = |node| self.attempt_transaction(node, &submission);
+        let result = directory.call_with_failover(NodeGroup::Validators, attempt).await;
+        let sent_count = submission.sent_count.load(Relaxed) as usize;
+        let answer = match result {
+            Err(error) if sent_count == 0 => return Err(error),
+            result => result.unwrap_or(Answer::Undecided),
+        };
+        if matches!(answer, Answer::Decided(_)) {
+            submission.permit.record_outcome();
+        }
+        let refusals = Vec::from_iter(submission.refusals.into_inner().into_values());
+        Ok(SubmissionReport {
+            answer,
+            has_unanswered_attempt: sent_count > refusals.len(),
+            refusals,
+        })
+    }
+
+    /// Returns `Undecided` once so many validators have refused that another is unlikely to accept.
+    async fn attempt_transaction(
+        &self,
+        node: NodeConnection,
+        submission: &Submission<'_>,
+    ) -> Result<Answer, ClientError> {
+        let Submission { transaction, min_height, refusals, .. } = submission;
+        // Another transaction may have fetched the block of an attempt that timed out.
+        if let Some(decision) = self.directory.recent_blocks.find_decision(transaction)
+            && self.is_credible(decision.height, min_height.next())
+        {
+            return Ok(Answer::Decided(decision.into()));
+        }
+        let attempt_timeout = self.directory.options.attempt_timeout;
+        let read_height =
+            |min| node.run_with_timeout(attempt_timeout, node.read_claimed_height(min));
+        // Only a new connection reads a status here. An unreachable node thus gets no copy.
+        let was_behind = read_height(BlockHeight(0)).await? < *min_height;
+        let mut response = self.send_attempt(&node, submission).await?;
+        if was_behind && response.as_ref().is_err_and(|it| it.get_first_height().is_none()) {
+            let height = read_height(*min_height).await?;
+            if height < *min_height {
+                return Err(CallError::Behind { height }.into());
+            }
+            response = self.send_attempt(&node, submission).await?;
+        }
+        let claimed_height = match &response {
+            Ok(height) => Some(*height),
+            Err(error) => error.get_first_height(),
+        };
+        let mut result = Err(UNPROVEN_OUTCOME);
+        if let Some(height) = claimed_height {
+            let block =
+                node.run_with_timeout(attempt_timeout, self.fetch_block(&node, height)).await;
+            result = block.and_then(|block| {
+                let decision =
+                    find_decision(transaction, &block).map(Box::new).map(Answer::Decided);
+                (decision.or_else(|| find_first_height(transaction, &block).map(Answer::KeyUsedAt)))
+                    .filter(|_| self.is_credible(block.get_header().height, min_height.next()))
+                    .ok_or(UNPROVEN_OUTCOME)
+            });
+        }
+        let (Err(_), Err(refusal)) = (&result, response) else { return result };
+        let mut refusals = refusals.lock();
+        refusals.insert(node.get_endpoint().node_key, refusal);
+        let fault_limit = compute_fault_limit(self.directory.get_validators().get_members().len());
+        if refusals.len() >= SAMPLE_SIZE.min(fault_limit + 1) {
+            Ok(Answer::Undecided)
+        } else {
+            result
+        }
+    }
+
+    /// Returns the height that `node` claims for the transaction's block, or its refusal.
+    async fn send_attempt(
+        &self,
+        node: &NodeConnection,
+        Submission { transaction, permit, sent_count, .. }: &Submission<'_>,
+    ) -> Result<Result<BlockHeight, TransactionError>, ClientError> {
+        let timeout =
+            self.directory.options.compute_attempt_timeout(sent_count.fetch_add(1, Relaxed));
+        let query = node.query(Query::SubmitTransaction(Box::new((*transaction).clone())));
+        let response = node.run_with_timeout(timeout, query).await;
+        if let Err(ClientError::Call(CallError::Overloaded) | ClientError::NodeTimeout { .. }) =
+            response
+        {
+            permit.record_overload();
+        }
+        match response? {
+            Response::Transaction { height: Some(height), .. } => Ok(Ok(height)),
+            Response::Transaction { height: None, outcome: Err(error) } => Ok(Err(error)),
+            _ => Err(UNPROVEN_OUTCOME),
+        }
+    }
+
+    /// Returns a verified final block, which is the one at `height` if `node` is honest. It also
+    /// reads the later blocks that the node's answers have named, and one signature proves them all,
+    /// so a client that falls behind does less work for each block.
+    async fn fetch_block(
+        &self,
+        node: &NodeConnection,
+        height: BlockHeight,
+    ) -> Result<Block, ClientError> {
+        let recent_blocks = &self.directory.recent_blocks;
+        if let Some(block) = recent_blocks.get_block(height) {
+            return Ok(block);
+        }
+        let _guard = node.lock_header().await?;
+        if let Some(block) = recent_blocks.get_block(height) {
+            return Ok(block);
+        }
+        let mut blocks = Vec::new();
+        let last_height = (node.read_claimed_height(BlockHeight(0)).await?.0)
+            .clamp(height.0, height.0.saturating_add(MAX_FETCHED_BLOCK_COUNT - 1));
+        let mut responses = node.subscribe(Subscription::Blocks { from_height: height }).await?;
+        for _ in height.0..=last_height {
+            blocks.push(match_response!(responses.recv().await?, Response::Block(block) => block)?);
+        }
+        drop(responses);
+        // Decoding has checked each block's transactions against its header.
+        let is_linked = blocks.windows(2).all(|pair| {
+            pair[1].block.get_header().parent_digest == pair[0].block.get_header().compute_digest()
+        });
+        let last = blocks.last().filter(|_| is_linked).ok_or(UNPROVEN_OUTCOME)?;
+        let (header, proof) = (last.block.get_header().clone(), last.proof.clone());
+        let proven_height = header.height;
+        self.directory.follow_validators(node, header.epoch).await?;
+        let final_header = FinalHeader { header, proof };
+        let verify = move |verifier: &Verifier| verifier.verify_settlement_header(&final_header);
+        self.run_verifier(verify).await?;
+        self.directory.settlement_height.raise_to(proven_height);
+        blocks.iter().for_each(|finalized| recent_blocks.insert_block(&finalized.block));
+        Ok(blocks[0].block.clone())
+    }
+}

@@ -1,0 +1,382 @@
+//! A payment executes once, under rules versions 3 and 4 and across the activation.
+
+use std::time::Duration;
+
+use bexley_client::{
+    ClientError, ClientOptions, FinalPayment, Payment, PaymentMismatch, PendingPayment,
+    SequenceChoice, Trader,
+};
+use bexley_crypto::{CryptoProvider, NativeCrypto};
+use bexley_ledger::fixtures::derive_fixture_seed;
+use bexley_types::{
+    AccountId, Amount, AssetId, ErrorCode, GovernanceOperation, IssuerOperation, KeyedOperation,
+    LedgerTime, OwnerOperation, RulesActivation, RulesVersion, SECOND_US, TransactionEffect,
+    TransactionError,
+};
+
+use crate::{
+    ledger::create_short_timeout_options,
+    mock::*,
+    outcomes::{create_trader, get_next_nonce},
+};
+
+const VERSIONS: [RulesVersion; 2] = [RulesVersion::V3, RulesVersion::V4];
+const RECIPIENT: AccountId = AccountId(2);
+const HOUR_US: u64 = 3_600 * SECOND_US;
+
+fn create_transfer(atoms: u64) -> OwnerOperation {
+    OwnerOperation::Transfer { recipient: RECIPIENT, asset: AssetId(0), amount: Amount(atoms) }
+}
+
+pub fn create_payment(operation: OwnerOperation) -> Payment {
+    Payment::new(KeyedOperation::Owner { account: AccountId(1), operation })
+}
+
+fn get_received_atoms(cluster: &MockCluster) -> u64 {
+    let get_atoms =
+        |state: &ClusterState, account| state.chain.get_account(account).balances[0].available.0;
+    cluster.read(|state| get_atoms(state, RECIPIENT) - get_atoms(state, AccountId(3)))
+}
+
+/// Each call has a new client, as another process does.
+pub async fn execute_payment(
+    cluster: &MockCluster,
+    payment: &Payment,
+    store: &mut Option<PendingPayment>,
+) -> Result<FinalPayment, ClientError> {
+    let signer = cluster.read(|state| match payment.operation {
+        KeyedOperation::Owner { account, .. } => state.chain.genesis.create_owner(account),
+        KeyedOperation::Issuer { .. } => state.chain.genesis.issuer.clone(),
+    });
+    cluster.connect().await.execute_payment(&*signer, payment, store).await
+}
+
+/// Returns the store after an unknown outcome, as a restart reads it.
+pub async fn fail_payment(
+    cluster: &MockCluster,
+    payment: &Payment,
+    fault: Fault,
+) -> Option<PendingPayment> {
+    let mut store = None;
+    cluster.set_fault(VALIDATORS, fault);
+    let result = execute_payment(cluster, payment, &mut store).await;
+    assert!(matches!(result, Err(ClientError::TransactionOutcomeUnknown { .. })), "{result:?}");
+    cluster.set_fault(VALIDATORS, Fault::None);
+    serde_json::from_str(&serde_json::to_string(&store).unwrap()).unwrap()
+}
+
+pub fn activate_version_4(cluster: &MockCluster) {
+    cluster.update(|state| {
+        let height = bexley_types::BlockHeight(state.chain.header.height.0 + 2);
+        let activation = RulesActivation { version: RulesVersion::V4, height };
+        let proposal = state.chain.create_proposal(GovernanceOperation::ActivateRules(activation));
+        state.commit_transaction(proposal).unwrap();
+        while state.chain.ledger.get_view().rules_version < RulesVersion::V4 {
+            state.commit_empty_blocks(1);
+        }
+    });
+}
+
+/// The ledger clock advances by at most a second in each block.
+fn pass_time(cluster: &MockCluster, step_us: u64, step_count: u64) {
+    cluster.update(|state| {
+        for _ in 0..step_count {
+            state.blocks.push(state.chain.commit_block(step_us, &[], &[]).unwrap().into());
+        }
+    });
+}
+
+/// Makes a transfer with an unknown outcome, and finds its success.
+async fn find_lost_transfer(version: RulesVersion) -> (MockCluster, Trader, bexley_types::Digest) {
+    let cluster = MockCluster::start_with_rules(version).await;
+    let client = cluster.connect().await;
+    let trader = create_trader(&cluster, client.clone());
+    cluster.set_fault(VALIDATORS, Fault::InventsRefusal);
+    let result = trader.execute_operation(create_transfer(5)).await;
+    let Err(ClientError::TransactionOutcomeUnknown { digest, from_height, .. }) = result else {
+        panic!("{result:?}")
+    };
+    cluster.set_fault(VALIDATORS, Fault::None);
+    assert!(client.find_transaction(digest, Some(from_height)).await.unwrap().is_some());
+    (cluster, trader, digest)
+}
+
+#[tokio::test]
+async fn a_retry_after_a_lookup_pays_once() {
+    for version in VERSIONS {
+        let (cluster, trader, _) = find_lost_transfer(version).await;
+        for expected_atoms in [5, 10] {
+            trader.execute_operation(create_transfer(5)).await.unwrap();
+            assert_eq!(get_received_atoms(&cluster), expected_atoms, "{version}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn an_equal_payment_is_new_once_the_caller_has_ended_the_first() {
+    for version in VERSIONS {
+        let (cluster, trader, digest) = find_lost_transfer(version).await;
+        trader.forget_payment(digest).await;
+        trader.execute_operation(create_transfer(5)).await.unwrap();
+        assert_eq!(get_received_atoms(&cluster), 10);
+
+        let (cluster, trader, _) = find_lost_transfer(version).await;
+        for atoms in [1, 5] {
+            trader.execute_operation(create_transfer(atoms)).await.unwrap();
+        }
+        assert_eq!(get_received_atoms(&cluster), 11);
+    }
+}
+
+#[tokio::test]
+async fn a_repeated_lock_fails_instead_of_undoing_a_later_deadline() {
+    for version in VERSIONS {
+        let cluster = MockCluster::start_with_rules(version).await;
+        let trader = create_trader(&cluster, cluster.connect().await);
+        let get_account = || cluster.read(|state| state.chain.get_account(AccountId(1)));
+        let initial_atoms = get_account().balances[0].locked.0;
+        cluster.set_fault(VALIDATORS, Fault::InventsRefusal);
+        trader.lock_funds(AssetId(0), Amount(1), LedgerTime(720 * HOUR_US)).await.unwrap_err();
+        cluster.set_fault(VALIDATORS, Fault::None);
+        let lock_deadline = LedgerTime(HOUR_US);
+        let owner = create_trader(&cluster, cluster.connect().await);
+        owner.execute_operation(OwnerOperation::SetLockDeadline { lock_deadline }).await.unwrap();
+        let result = trader.lock_funds(AssetId(0), Amount(1), LedgerTime(721 * HOUR_US)).await;
+        assert!(
+            matches!(
+                result,
+                Err(ClientError::PaymentMismatch {
+                    mismatch: PaymentMismatch::ShortLock { .. },
+                    ..
+                })
+            ),
+            "{result:?}"
+        );
+        let account = get_account();
+        assert_eq!(
+            (account.lock_deadline, account.balances[0].locked.0),
+            (lock_deadline, initial_atoms + 1)
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_stored_payment_executes_once_whether_or_not_its_first_attempt_did() {
+    for (version, activates) in [(VERSIONS[0], false), (VERSIONS[0], true), (VERSIONS[1], false)] {
+        for fault in [Fault::InventsRefusal, Fault::RefusesTransactions] {
+            let cluster = MockCluster::start_with_rules(version).await;
+            let payment = create_payment(create_transfer(5));
+            let mut store = fail_payment(&cluster, &payment, fault).await;
+            if activates {
+                activate_version_4(&cluster);
+            }
+            let first = execute_payment(&cluster, &payment, &mut store).await.unwrap();
+            assert_eq!(execute_payment(&cluster, &payment, &mut store).await, Ok(first));
+            let result =
+                execute_payment(&cluster, &create_payment(create_transfer(6)), &mut store).await;
+            assert_eq!(result, Err(ClientError::OtherPendingPayment));
+            assert_eq!(get_received_atoms(&cluster), 5, "{version} {fault:?}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_stored_payment_whose_nonce_another_took_is_signed_again() {
+    for version in VERSIONS {
+        let cluster = MockCluster::start_with_rules(version).await;
+        let payment =
+            Payment { sequence: SequenceChoice::Next, ..create_payment(create_transfer(5)) };
+        let mut store = fail_payment(&cluster, &payment, Fault::RefusesTransactions).await;
+        execute_payment(&cluster, &payment, &mut None).await.unwrap();
+        execute_payment(&cluster, &payment, &mut store).await.unwrap();
+        assert_eq!((get_received_atoms(&cluster), get_next_nonce(&cluster)), (10, 2));
+    }
+}
+
+#[tokio::test]
+async fn a_stored_payment_executes_once_after_its_expiry_and_after_its_retention() {
+    for sequence in [SequenceChoice::Any, SequenceChoice::Next] {
+        for fault in [Fault::InventsRefusal, Fault::RefusesTransactions] {
+            // The mock's clock is behind, so a command expires after 180 s and is retained for 240 s.
+            for elapsed_s in [200, 400] {
+                let cluster = MockCluster::start().await;
+                let payment = Payment { sequence, ..create_payment(create_transfer(5)) };
+                let mut store = fail_payment(&cluster, &payment, fault).await;
+                pass_time(&cluster, SECOND_US, elapsed_s);
+                execute_payment(&cluster, &payment, &mut store).await.unwrap();
+                assert_eq!(get_received_atoms(&cluster), 5, "{sequence:?} {fault:?} {elapsed_s}");
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_keyed_transaction_gets_its_outcome_after_the_ledger_has_forgotten_its_key() {
+    let cluster = MockCluster::start().await;
+    let (payment, mut store) = (create_payment(create_transfer(5)), None);
+    let first = execute_payment(&cluster, &payment, &mut store).await.unwrap();
+    pass_time(&cluster, SECOND_US, 400);
+    let (client, transaction) = (cluster.connect().await, store.unwrap().transaction);
+    let command = transaction.get_keyed_command().unwrap();
+    assert_eq!(
+        client.get_idempotency_record(command.get_sender(), command.idempotency_key).await,
+        Ok(None)
+    );
+    assert_eq!(client.submit_transaction(transaction).await, Ok(first.transaction));
+}
+
+#[tokio::test]
+async fn a_payment_that_did_not_execute_within_an_hour_fails() {
+    let cluster = MockCluster::start().await;
+    let payment = create_payment(create_transfer(5));
+    let mut store = fail_payment(&cluster, &payment, Fault::RefusesTransactions).await;
+    pass_time(&cluster, HOUR_US, 2);
+    let result = execute_payment(&cluster, &payment, &mut store).await;
+    let Err(ClientError::TransactionFailed { error, .. }) = result else { panic!("{result:?}") };
+    assert_eq!(
+        (error, store, get_received_atoms(&cluster)),
+        (ErrorCode::TransactionExpired.into(), None, 0)
+    );
+}
+
+#[tokio::test]
+async fn a_deposit_that_did_not_execute_is_signed_again_at_any_age() {
+    let cluster = MockCluster::start().await;
+    let operation = IssuerOperation::DepositToAccount { account: RECIPIENT, amount: Amount(5) };
+    let payment = Payment::new(KeyedOperation::Issuer {
+        asset: AssetId(0),
+        operation,
+        reference: String::new(),
+    });
+    let mut store = fail_payment(&cluster, &payment, Fault::RefusesTransactions).await;
+    pass_time(&cluster, HOUR_US, 48);
+    execute_payment(&cluster, &payment, &mut store).await.unwrap();
+    assert_eq!(get_received_atoms(&cluster), 5);
+}
+
+#[tokio::test]
+async fn a_payment_executes_although_the_cached_ledger_is_hours_old() {
+    let cluster = MockCluster::start().await;
+    let hour = Duration::from_micros(HOUR_US);
+    let options = ClientOptions {
+        status_interval: hour,
+        ledger_refresh_interval: hour,
+        ..ClientOptions::default()
+    };
+    let trader = create_trader(&cluster, cluster.connect_with(options).await);
+    pass_time(&cluster, HOUR_US, 2);
+    trader.execute_operation(create_transfer(5)).await.unwrap();
+    assert_eq!(get_received_atoms(&cluster), 5);
+}
+
+fn create_named_transfer(atoms: u64) -> Payment {
+    Payment { idempotency_key: Some("wire".into()), ..create_payment(create_transfer(atoms)) }
+}
+
+#[tokio::test]
+async fn an_idempotency_key_pays_once_for_all_processes_and_a_failure_leaves_it_free() {
+    let cluster = MockCluster::start().await;
+    for _ in 0..2 {
+        let error = execute_payment(&cluster, &create_named_transfer(u64::MAX), &mut None)
+            .await
+            .unwrap_err();
+        assert!(error.to_string().contains("atoms are required"), "{error}");
+    }
+    let payment = create_named_transfer(5);
+    let mut stores =
+        [fail_payment(&cluster, &payment, Fault::RefusesTransactions).await, None, None];
+    pass_time(&cluster, SECOND_US, 1);
+    let calls = stores.iter_mut().rev().map(|store| execute_payment(&cluster, &payment, store));
+    let results = futures_util::future::try_join_all(calls).await.unwrap();
+    assert_eq!(results, [results[0]; 3]);
+    let error = TransactionError::IdempotencyKeyConflict { height: results[0].transaction.height };
+    let expected = ClientError::TransactionFailed { height: None, error };
+    assert_eq!(
+        execute_payment(&cluster, &create_named_transfer(6), &mut None).await,
+        Err(expected)
+    );
+    assert_eq!(get_received_atoms(&cluster), 5);
+}
+
+#[tokio::test]
+async fn a_stored_payment_finds_another_processs_later_use_of_its_key_after_the_retention() {
+    let cluster = MockCluster::start().await;
+    let payment = create_named_transfer(5);
+    let mut store = fail_payment(&cluster, &payment, Fault::RefusesTransactions).await;
+    pass_time(&cluster, HOUR_US, 2);
+    let first = execute_payment(&cluster, &payment, &mut None).await.unwrap();
+    pass_time(&cluster, HOUR_US, 30);
+    assert_eq!(execute_payment(&cluster, &payment, &mut store).await, Ok(first));
+}
+
+#[tokio::test]
+async fn a_pending_deposit_credits_its_account_after_an_owner_key_change() {
+    for version in VERSIONS {
+        let cluster = MockCluster::start_with_rules(version).await;
+        let operation =
+            IssuerOperation::DepositToAccount { account: AccountId(1), amount: Amount(5) };
+        let payment = Payment::new(KeyedOperation::Issuer {
+            asset: AssetId(0),
+            operation,
+            reference: String::new(),
+        });
+        let mut store = fail_payment(&cluster, &payment, Fault::RefusesTransactions).await;
+        let new_owner = NativeCrypto.create_ed25519_signer(&derive_fixture_seed("new", 0));
+        create_trader(&cluster, cluster.connect().await)
+            .replace_owner_key(&*new_owner)
+            .await
+            .unwrap();
+        // A validator has kept the first transaction.
+        let delayed = store.clone().unwrap().transaction;
+        let effect = cluster.update(|state| state.commit_transaction(delayed)).unwrap();
+        let result = execute_payment(&cluster, &payment, &mut store).await;
+        if version == RulesVersion::V3 {
+            assert!(matches!(result, Err(ClientError::PaymentMismatch { .. })), "{result:?}");
+        } else {
+            let expected = TransactionEffect::Deposited { account: AccountId(1) };
+            assert_eq!((effect, result.unwrap().transaction.effect), (expected, expected));
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_revocation_succeeds_only_once_the_matchers_have_it() {
+    for version in VERSIONS {
+        let cluster = MockCluster::start_with_rules(version).await;
+        let trader =
+            create_trader(&cluster, cluster.connect_with(create_short_timeout_options()).await);
+        let new_owner = NativeCrypto.create_ed25519_signer(&derive_fixture_seed("new", 0));
+        let public_key =
+            cluster.read(|state| state.chain.genesis.create_owner(RECIPIENT)).get_public_key();
+        trader.add_trading_key(public_key).await.unwrap();
+        for (replaces_owner, expected_nonce) in [(false, 2), (true, 3)] {
+            let revoke = async || match replaces_owner {
+                true => trader.replace_owner_key(&*new_owner).await,
+                false => {
+                    trader.execute_operation(OwnerOperation::RevokeTradingKey { public_key }).await
+                }
+            };
+            cluster.set_fault([0, 1], Fault::Stale);
+            let result = revoke().await;
+            assert!(matches!(result, Err(ClientError::WaitTimeout { .. })), "{result:?}");
+            cluster.set_fault([1], Fault::None);
+            revoke().await.unwrap();
+            assert_eq!(get_next_nonce(&cluster), expected_nonce);
+        }
+    }
+}
+
+#[tokio::test]
+async fn sets_and_removes_the_cancel_after_a_closure_under_rules_version_4() {
+    let cluster = MockCluster::start_with_rules(RulesVersion::V3).await;
+    let client = cluster.connect().await;
+    let trader = create_trader(&cluster, client.clone());
+    let timeout = Some(Duration::from_secs(5));
+    let error = trader.set_cancel_after_closure(timeout).await.unwrap_err();
+    assert!(error.to_string().contains("needs rules version 4"), "{error}");
+    activate_version_4(&cluster);
+    for timeout in [timeout, None] {
+        trader.set_cancel_after_closure(timeout).await.unwrap();
+        assert_eq!(client.get_cancel_after_closure(AccountId(1)).await, Ok(timeout));
+    }
+}
