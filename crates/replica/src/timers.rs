@@ -21,7 +21,19 @@ impl<T: Ord> TimerTable<T> {
         self.deadlines.insert(timer, deadline);
     }
 
-    /// Returns `None` for a timer that was never started.
+    pub fn stop_timer(&mut self, timer: T) {
+        self.deadlines.remove(&timer);
+    }
+
+    /// Starts `timer`, or stops it if `deadline` is `None`.
+    pub fn set_deadline(&mut self, timer: T, deadline: Option<MonotonicTime>) {
+        match deadline {
+            Some(deadline) => self.start_timer(timer, deadline),
+            None => self.stop_timer(timer),
+        }
+    }
+
+    /// Returns `None` for a timer that is stopped, or was never started.
     pub fn get_deadline(&self, timer: T) -> Option<MonotonicTime> {
         self.deadlines.get(&timer).copied()
     }

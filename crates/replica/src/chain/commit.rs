@@ -8,9 +8,8 @@ use bexley_types::{
 };
 
 use super::{
-    Application, Chain, CommitSource, CompleteBlock, State,
-    state::Lifecycle,
-    sync::{Download, MAX_READY_LAG_US},
+    Application, Chain, CommitSource, CompleteBlock, State, state::Lifecycle,
+    sync::MAX_READY_LAG_US,
 };
 use crate::{
     ProvenBlock,
@@ -22,10 +21,6 @@ impl<A: Application> Chain<A> {
     /// Returns whether blocks may extend the committed one, which no snapshot is about to replace.
     pub(super) fn accepts_blocks(&self) -> bool {
         self.state.is_intact() && !self.synchronizer.is_downloading()
-    }
-
-    pub(super) fn find_restoring_download(&self) -> Option<&Download> {
-        self.synchronizer.get_download().filter(|download| download.is_restoring())
     }
 
     /// Commits at most one block. Returns whether another is ready.
@@ -155,7 +150,7 @@ impl<A: Application> Chain<A> {
         application: &mut A,
         restored: Option<(BlockHeader, State<A>)>,
     ) {
-        let Some(checkpoint) = self.find_restoring_download().map(Download::get_checkpoint) else {
+        let Some(checkpoint) = self.synchronizer.get_restoring_checkpoint() else {
             return;
         };
         let Some((header, state)) = restored else {
@@ -226,7 +221,9 @@ impl<A: Application> Chain<A> {
                 }
                 ExecutorEvent::Halted(reason) => self.mark_diverged(&reason),
                 ExecutorEvent::Captured(header, state) => {
-                    if self.state.is_intact() && self.find_restoring_download().is_none() {
+                    if self.state.is_intact()
+                        && self.synchronizer.get_restoring_checkpoint().is_none()
+                    {
                         self.checkpoints.queue_scan::<A>(context, *header, state);
                     }
                 }

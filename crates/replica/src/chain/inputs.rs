@@ -145,9 +145,7 @@ impl<A: Application> Chain<A> {
                 }
             }
             ChainCompletion::DownloadStored => {
-                if let Some(download) = self.find_restoring_download() {
-                    download.restore_stored_snapshot::<A>(context);
-                }
+                self.synchronizer.restore_stored_snapshot(context);
             }
             ChainCompletion::SnapshotRestored(restored) => {
                 self.install_download(context, application, restored.map(|boxed| *boxed));
@@ -295,11 +293,7 @@ impl<A: Application> Chain<A> {
     }
 
     fn poll_download(&mut self, context: &mut Context<'_>, application: &mut A) {
-        self.synchronizer.discard_obsolete_download(&self.state);
-        let download = self.synchronizer.get_download_mut().filter(|it| !it.is_restoring());
-        let Some(download) = download else { return };
-        download.poll::<A>(context, &self.state);
-        if download.is_restoring() {
+        if self.synchronizer.poll_download(context, &self.state) {
             self.checkpoints.cancel_scans();
             // The new state reuses the memory of the old one. Until now, a replay could need that.
             if self.state.lifecycle != Lifecycle::Discarded && application.discard_state(context) {

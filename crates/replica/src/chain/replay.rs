@@ -102,7 +102,7 @@ impl<A: Application> Chain<A> {
         let height = restored.header.height;
         if height <= self.get_height()
             || !self.state.is_intact()
-            || self.find_restoring_download().is_some()
+            || self.synchronizer.get_restoring_checkpoint().is_some()
         {
             return;
         }

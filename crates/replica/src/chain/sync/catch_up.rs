@@ -16,6 +16,7 @@ use crate::{
         state::{ChainState, Lifecycle},
     },
     context::Context,
+    timers::TimerTable,
 };
 
 const HISTORY_TIMEOUT_US: u64 = SECOND_US;
@@ -34,22 +35,30 @@ const MAX_SLOW_HISTORY_COUNT: u32 = 10;
 /// After this many requests without a commit, half of the next ones go to the fallback peers.
 const FALLBACK_REQUEST_COUNT: u32 = 4;
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum CatchUpTimer {
+    /// No request leaves while it runs.
+    RequestDelay,
+    /// Runs after a history whose peer has more blocks, until a complete one arrives.
+    PartialHistory,
+    /// Runs after a history with blocks that took over `MAX_FAST_HISTORY_US`, until another response.
+    SlowHistory,
+    /// Runs after a response to `TIP_REQUEST_HEIGHT`, until another response.
+    RecentTip,
+}
+
 #[derive(Default)]
 pub(super) struct CatchUp {
+    timers: TimerTable<CatchUpTimer>,
     /// Each has its peer and its `from_height`.
     requests: RequestTracker<(NodeKey, BlockHeight)>,
     verification_count: usize,
-    next_request_at: MonotonicTime,
     /// The last peer's history was useful, so the next request goes to it without delay.
     productive_peer: Option<NodeKey>,
     /// The `from_height` of the last history with blocks.
     last_history_start: Option<BlockHeight>,
     /// The heights of the last history, if its peer has more.
     partial_history: Option<RangeInclusive<BlockHeight>>,
-    /// The arrival time of the last history, if its peer has more.
-    partial_history_at: Option<MonotonicTime>,
-    /// The arrival time of the last history, if it had blocks and took over `MAX_FAST_HISTORY_US`.
-    slow_history_at: Option<MonotonicTime>,
     /// The histories with blocks since the last one that ended below its peer's tip.
     complete_history_count: u32,
     is_urgent: bool,
@@ -58,8 +67,6 @@ pub(super) struct CatchUp {
     has_silent_publisher: bool,
     /// The last request has no response. A member's sync peers may all have been retired too.
     is_unanswered: bool,
-    /// The time of the last response, if it was to `TIP_REQUEST_HEIGHT`.
-    tip_received_at: Option<MonotonicTime>,
     /// The time of the newest request that a peer other than a fallback peer has answered.
     tip_requested_at: Option<MonotonicTime>,
     /// The f + 1 distinct sync peers that answered last, newest first, each with the time of its request.
@@ -84,7 +91,8 @@ impl CatchUp {
     }
 
     pub fn request_promptly(&mut self) {
-        (self.is_urgent, self.next_request_at) = (true, MonotonicTime(0));
+        self.is_urgent = true;
+        self.timers.stop_timer(CatchUpTimer::RequestDelay);
     }
 
     pub fn prefer_archive(&mut self) {
@@ -137,14 +145,13 @@ impl CatchUp {
     }
 
     pub fn is_in_progress(&self, now: MonotonicTime) -> bool {
-        self.partial_history_at.is_some_and(|it| now.get_us_since(it) < PROGRESS_TIMEOUT_US)
+        self.timers.is_running(CatchUpTimer::PartialHistory, now)
     }
 
     /// Returns whether the last history was slow, and the next may be faster. If so,
     /// the next request does not wait for commits to stall.
     pub fn continue_after_slow_history(&mut self, now: MonotonicTime) -> bool {
-        let is_slow =
-            self.slow_history_at.is_some_and(|it| now.get_us_since(it) < PROGRESS_TIMEOUT_US);
+        let is_slow = self.timers.is_running(CatchUpTimer::SlowHistory, now);
         let continues = is_slow && self.complete_history_count < MAX_SLOW_HISTORY_COUNT;
         self.is_urgent |= continues;
         continues
@@ -172,7 +179,7 @@ impl CatchUp {
     }
 
     fn has_recent_tip(&self, now: MonotonicTime) -> bool {
-        self.tip_received_at.is_some_and(|it| now.get_us_since(it) <= MAX_COMMIT_AGE_US)
+        self.timers.is_running(CatchUpTimer::RecentTip, now)
     }
 
     /// Returns the height after the last history, once that history is the next to be committed. The
@@ -195,7 +202,10 @@ impl CatchUp {
             .expire_request(context, HISTORY_TIMEOUT_US + state.config.min_view_timeout_us);
         if self.requests.is_pending()
             || self.verification_count > 0
-            || !context.is_due(self.next_request_at)
+            || self
+                .timers
+                .get_deadline(CatchUpTimer::RequestDelay)
+                .is_some_and(|it| !context.is_due(it))
         {
             return;
         }
@@ -225,8 +235,9 @@ impl CatchUp {
             config.idle_block_interval_us
         };
         self.is_urgent = false;
-        self.next_request_at = context.now.add_us(interval_us.max(MIN_RETRY_DELAY_US));
-        context.schedule_poll(self.next_request_at);
+        let next_request_at = context.now.add_us(interval_us.max(MIN_RETRY_DELAY_US));
+        self.timers.start_timer(CatchUpTimer::RequestDelay, next_request_at);
+        context.schedule_poll(next_request_at);
         let Some(peer) = peer else { return };
         let limit = self.requests.record_request(context.now, (peer, from_height));
         if from_height != TIP_REQUEST_HEIGHT {
@@ -264,18 +275,21 @@ impl CatchUp {
             self.is_unanswered = false;
             let sent_at = self.requests.get_answered_request_time();
             let is_slow = now.get_us_since(sent_at) > MAX_FAST_HISTORY_US;
-            self.slow_history_at = (is_slow && !history.encoded_blocks.is_empty()).then_some(now);
+            let has_slow_blocks = is_slow && !history.encoded_blocks.is_empty();
+            let deadline = has_slow_blocks.then(|| now.add_us(PROGRESS_TIMEOUT_US));
+            self.timers.set_deadline(CatchUpTimer::SlowHistory, deadline);
             if !state.fallback_peers.contains(&sender) {
                 self.tip_requested_at = self.tip_requested_at.max(Some(sent_at));
             }
             if state.sync_peers.contains(&sender) {
                 self.record_responder(sender, sent_at, state);
             }
-            let had_recent_tip = self.has_recent_tip(now);
-            self.tip_received_at = (history.from_height == TIP_REQUEST_HEIGHT).then_some(now);
-            if self.tip_received_at.is_some() && !had_recent_tip {
-                self.next_request_at = MonotonicTime(0);
+            let is_tip_only = history.from_height == TIP_REQUEST_HEIGHT;
+            if is_tip_only && !self.has_recent_tip(now) {
+                self.timers.stop_timer(CatchUpTimer::RequestDelay);
             }
+            let deadline = is_tip_only.then(|| now.add_us(MAX_COMMIT_AGE_US + 1));
+            self.timers.set_deadline(CatchUpTimer::RecentTip, deadline);
         }
         request.is_some()
     }
@@ -299,9 +313,11 @@ impl CatchUp {
         if last_height.is_some()
             && self.last_history_start.replace(from_height) != Some(from_height)
         {
-            (self.productive_peer, self.next_request_at) = (Some(peer), MonotonicTime(0));
+            self.productive_peer = Some(peer);
+            self.timers.stop_timer(CatchUpTimer::RequestDelay);
             self.is_urgent = tip_height > last_height;
-            self.partial_history_at = self.is_urgent.then_some(now);
+            let deadline = self.is_urgent.then(|| now.add_us(PROGRESS_TIMEOUT_US));
+            self.timers.set_deadline(CatchUpTimer::PartialHistory, deadline);
             self.complete_history_count =
                 if self.is_urgent { 0 } else { self.complete_history_count.saturating_add(1) };
             self.partial_history =

@@ -18,10 +18,7 @@ use super::{
 };
 use crate::{
     ChainMessage, JobPriority,
-    chain::{
-        Application, ChainCompletion, checkpoints::restore_snapshot, response_limit::ResponseLimit,
-        state::ChainState,
-    },
+    chain::{Application, ChainCompletion, response_limit::ResponseLimit, state::ChainState},
     context::Context,
 };
 
@@ -40,7 +37,16 @@ struct ChunkRequest {
     is_refused: bool,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum DownloadStage {
+    AwaitingManifest,
+    Receiving,
+    /// Neither the manifest nor a new chunk has arrived within the stall timeout.
+    Stalled,
+}
+
 pub(in crate::chain) struct Download {
+    stage: DownloadStage,
     checkpoint: Checkpoint,
     /// The height of the newest checkpoint that was tried. It exceeds `checkpoint` after a fallback.
     newest_height: BlockHeight,
@@ -58,20 +64,18 @@ pub(in crate::chain) struct Download {
     /// committee stores none, and only a peer that is being read keeps a superseded snapshot.
     productive_peers: BTreeSet<NodeKey>,
     progress_at: MonotonicTime,
-    is_stalled: bool,
     /// Set by the first stall.
     asks_fallback_peers: bool,
     /// Each new chunk adds its share of `MAX_REPLAY_PAUSE_US`, up to `STALL_TIMEOUT_US` from its arrival.
     replay_resumes_at: MonotonicTime,
     is_replay_paused: bool,
-    /// Every chunk is here, and jobs store and load them. The download is no longer abandoned.
-    is_restoring: bool,
 }
 
 impl Download {
     pub fn new<A: Application>(now: MonotonicTime, checkpoint: Checkpoint) -> Self {
         tracing::info!(tier = ?A::TIER, height = %checkpoint.height, "downloading a snapshot");
         Self {
+            stage: DownloadStage::AwaitingManifest,
             checkpoint,
             newest_height: checkpoint.height,
             manifest: Vec::new(),
@@ -83,24 +87,22 @@ impl Download {
             asked_peers: BTreeSet::new(),
             productive_peers: BTreeSet::new(),
             progress_at: now,
-            is_stalled: false,
             asks_fallback_peers: false,
             replay_resumes_at: now,
             is_replay_paused: false,
-            is_restoring: false,
         }
     }
 
     /// Starts again with an earlier `checkpoint`.
-    pub fn fall_back<A: Application>(self, now: MonotonicTime, checkpoint: Checkpoint) -> Self {
-        let Self { newest_height, asks_fallback_peers, .. } = self;
-        Self { newest_height, asks_fallback_peers, ..Self::new::<A>(now, checkpoint) }
+    pub fn fall_back<A: Application>(&mut self, now: MonotonicTime, checkpoint: Checkpoint) {
+        let Self { newest_height, asks_fallback_peers, .. } = *self;
+        *self = Self { newest_height, asks_fallback_peers, ..Self::new::<A>(now, checkpoint) };
     }
 
     /// Returns whether to abandon this download for the `published` checkpoint of a tip.
     pub fn is_replaced_by(&self, now: MonotonicTime, published: &Checkpoint) -> bool {
         let has_fallback_failed = now.get_us_since(self.progress_at) >= 3 * STALL_TIMEOUT_US;
-        !self.is_active()
+        !self.is_receiving()
             && published.height > self.checkpoint.height
             && (published.height > self.newest_height || has_fallback_failed)
     }
@@ -110,16 +112,15 @@ impl Download {
     }
 
     pub fn is_replay_paused(&self) -> bool {
-        self.is_replay_paused || self.is_restoring
+        self.is_replay_paused
     }
 
-    /// Returns whether peers supply the snapshot.
-    pub fn is_active(&self) -> bool {
-        !self.manifest.is_empty() && !self.is_stalled
+    pub fn is_receiving(&self) -> bool {
+        self.stage == DownloadStage::Receiving
     }
 
     pub fn is_stalled(&self) -> bool {
-        self.is_stalled
+        self.stage == DownloadStage::Stalled
     }
 
     pub fn handle_link_loss(&mut self, peer: &NodeKey) {
@@ -127,32 +128,43 @@ impl Download {
         self.requests.entry(*peer).and_modify(|request| request.is_refused = true);
     }
 
-    pub fn is_restoring(&self) -> bool {
-        self.is_restoring
-    }
-
-    /// Writes the chunks that have arrived, and requests more.
-    pub fn poll<A: Application>(&mut self, context: &mut Context<'_>, state: &ChainState) {
-        match self.spool.take_job(self.manifest.len(), state.config.snapshot_slice_bytes) {
-            Some((job, true)) => {
-                (self.is_restoring, self.is_stalled) = (true, false);
-                // Background jobs share one queue, so an older write of this height cannot follow.
-                return context.run_job(JobPriority::Background, |store| {
-                    job.finish_snapshot(store, A::TIER);
-                    ChainCompletion::<A>::DownloadStored
-                });
-            }
-            Some((job, false)) => context.run_job(JobPriority::Read, |store| {
+    /// Writes the chunks that have arrived. Returns whether they were the last ones.
+    pub fn store_chunks<A: Application>(
+        &mut self,
+        context: &mut Context<'_>,
+        state: &ChainState,
+    ) -> bool {
+        let job = self.spool.take_job(self.manifest.len(), state.config.snapshot_slice_bytes);
+        let Some((job, is_last)) = job else { return false };
+        match is_last {
+            // Background jobs share one queue, so an older write of this height cannot follow.
+            true => context.run_job(JobPriority::Background, |store| {
+                job.finish_snapshot(store, A::TIER);
+                ChainCompletion::<A>::DownloadStored
+            }),
+            false => context.run_job(JobPriority::Read, |store| {
                 ChainCompletion::<A>::ChunksWritten(job.append_chunks(store, A::TIER))
             }),
-            None => {}
         }
+        is_last
+    }
+
+    /// Requests the manifest, or else the missing chunks.
+    pub fn request_chunks<A: Application>(
+        &mut self,
+        context: &mut Context<'_>,
+        state: &ChainState,
+    ) {
         self.expire_requests(context);
         let timeout_us = STALL_TIMEOUT_US.max(2 * self.request_timeout_us);
-        self.is_stalled = context.is_due(self.progress_at.add_us(timeout_us));
+        self.stage = match context.is_due(self.progress_at.add_us(timeout_us)) {
+            true => DownloadStage::Stalled,
+            false if self.manifest.is_empty() => DownloadStage::AwaitingManifest,
+            false => DownloadStage::Receiving,
+        };
         self.is_replay_paused = !context.is_due(self.replay_resumes_at);
         let mut peers = [state.sync_peers.clone(), state.list_history_sources()].concat();
-        self.asks_fallback_peers |= self.is_stalled;
+        self.asks_fallback_peers |= self.is_stalled();
         peers.extend(state.fallback_peers.iter().filter(|_| self.asks_fallback_peers));
         while self.requests.len() < MAX_REQUESTS_IN_FLIGHT
             && let Some((indexes, message)) = self.create_request()
@@ -207,7 +219,8 @@ impl Download {
             && MerkleTree::new(digests.clone()).get_root() == self.checkpoint.root
         {
             self.missing_indexes.insert(0..digests.len() as u32);
-            (self.manifest, self.progress_at, self.is_stalled) = (digests, now, false);
+            (self.manifest, self.progress_at, self.stage) =
+                (digests, now, DownloadStage::Receiving);
             self.productive_peers.insert(peer);
         }
     }
@@ -238,7 +251,7 @@ impl Download {
                 self.replay_resumes_at = (self.replay_resumes_at.max(now))
                     .add_us(MAX_REPLAY_PAUSE_US / self.manifest.len() as u64)
                     .min(now.add_us(STALL_TIMEOUT_US));
-                (self.progress_at, self.is_stalled) = (now, false);
+                (self.progress_at, self.stage) = (now, DownloadStage::Receiving);
             }
         }
         let request = (self.requests.get_mut(&peer))
@@ -257,18 +270,6 @@ impl Download {
 
     pub fn handle_written_chunks(&mut self, job: SpoolJob) {
         self.spool.return_job(job);
-    }
-
-    /// The node cannot vote until it ends, so it does not run at the background priority.
-    pub fn restore_stored_snapshot<A: Application>(&self, context: &mut Context<'_>) {
-        let height = self.checkpoint.height;
-        let genesis = context.environment.genesis.clone();
-        let crypto = context.environment.crypto.clone();
-        context.run_job(JobPriority::Read, move |store| {
-            let restored = restore_snapshot::<A>(store, genesis, crypto, height);
-            let restored = restored.filter(|(header, _)| header.height == height);
-            ChainCompletion::<A>::SnapshotRestored(restored.map(Box::new))
-        });
     }
 
     fn create_request<P>(&self) -> Option<(Range<u32>, ChainMessage<P>)> {

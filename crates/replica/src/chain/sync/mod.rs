@@ -6,6 +6,7 @@ mod chunk_spool;
 mod clock_lead;
 mod download;
 mod policy;
+mod stage;
 mod subscription;
 mod verification;
 
@@ -22,18 +23,20 @@ pub(super) use self::chunk_spool::ChunkSpool;
 use self::{
     catch_up::{CatchUp, TIP_REQUEST_HEIGHT},
     clock_lead::ClockLead,
+    download::Download,
     policy::{STALL_TIMEOUT_US, SyncPolicy},
+    stage::SyncStage,
     subscription::Subscription,
     verification::{BlockOrigin, verify_announcement, verify_history},
 };
 pub(super) use self::{
     chunk_spool::SpoolJob,
-    download::Download,
     verification::{Announcement, ReceivedHistory, VerifiedBlocks},
 };
 use super::{
     Application, ChainCompletion,
     backlog::{Backlog, has_bounded_overhead},
+    checkpoints::restore_snapshot,
     server::MAX_HISTORY_BLOCK_COUNT,
     state::{ChainState, Lifecycle},
 };
@@ -61,7 +64,7 @@ pub(super) struct Synchronizer<A> {
     catch_up: CatchUp,
     clock_lead: ClockLead,
     subscription: Subscription,
-    download: Option<Download>,
+    stage: SyncStage,
     /// The highest tip that a peer has shown and that the application trusted.
     peer_tip: Option<Block>,
     announcements_in_flight: Vec<ProvenBlock>,
@@ -79,7 +82,7 @@ impl<A: Application> Synchronizer<A> {
             catch_up: CatchUp::new(),
             clock_lead: ClockLead::default(),
             subscription: Subscription::default(),
-            download: None,
+            stage: SyncStage::default(),
             peer_tip: None,
             announcements_in_flight: Vec::new(),
             invalid_proofs: Budget::new(INVALID_PROOFS_PER_SECOND),
@@ -103,23 +106,41 @@ impl<A: Application> Synchronizer<A> {
         self.policy.get_started_generation()
     }
 
-    pub fn get_download(&self) -> Option<&Download> {
-        self.download.as_ref()
+    pub fn get_download_mut(&mut self) -> Option<&mut Download> {
+        self.stage.get_download_mut()
     }
 
-    pub fn get_download_mut(&mut self) -> Option<&mut Download> {
-        self.download.as_mut()
+    pub fn get_restoring_checkpoint(&self) -> Option<Checkpoint> {
+        match self.stage {
+            SyncStage::Restoring(checkpoint) => Some(checkpoint),
+            SyncStage::Replaying | SyncStage::Downloading(_) => None,
+        }
     }
 
     /// Returns whether a snapshot is arriving. Until then, and while it is slow, the node replays blocks.
     pub fn is_downloading(&self) -> bool {
-        self.download.as_ref().is_some_and(Download::is_replay_paused)
+        self.stage.is_replay_paused()
     }
 
-    /// Ends a download that the replay has overtaken.
-    pub fn discard_obsolete_download(&mut self, state: &ChainState) {
-        (self.download)
-            .take_if(|it| !it.is_restoring() && !Self::is_installable(state, &it.get_checkpoint()));
+    /// Continues a download, unless the replay has overtaken it. Returns whether it has just completed.
+    pub fn poll_download(&mut self, context: &mut Context<'_>, state: &ChainState) -> bool {
+        let checkpoint = self.stage.get_download().map(Download::get_checkpoint);
+        if checkpoint.is_some_and(|it| !Self::is_installable(state, &it)) {
+            self.stage.abandon_download();
+        }
+        self.stage.poll_download::<A>(context, state)
+    }
+
+    /// The node cannot vote until it ends, so it does not run at the background priority.
+    pub fn restore_stored_snapshot(&self, context: &mut Context<'_>) {
+        let Some(Checkpoint { height, .. }) = self.get_restoring_checkpoint() else { return };
+        let genesis = context.environment.genesis.clone();
+        let crypto = context.environment.crypto.clone();
+        context.run_job(JobPriority::Read, move |store| {
+            let restored = restore_snapshot::<A>(store, genesis, crypto, height);
+            let restored = restored.filter(|(header, _)| header.height == height);
+            ChainCompletion::<A>::SnapshotRestored(restored.map(Box::new))
+        });
     }
 
     /// `header` is that of a downloaded snapshot.
@@ -130,14 +151,16 @@ impl<A: Application> Synchronizer<A> {
 
     /// Ends any download, and asks for the blocks after the committed one.
     pub fn restart_from_committed_block(&mut self) {
-        self.download = None;
+        self.stage.resume_replay();
         self.catch_up.request_promptly();
     }
 
     pub fn handle_link_loss(&mut self, peer: &NodeKey) {
         self.catch_up.handle_link_loss(peer);
         self.subscription.handle_link_loss(peer);
-        self.download.iter_mut().for_each(|download| download.handle_link_loss(peer));
+        if let Some(download) = self.stage.get_download_mut() {
+            download.handle_link_loss(peer);
+        }
     }
 
     /// Returns whether histories or a snapshot are bringing a syncing node up to date. Announcements
@@ -149,8 +172,7 @@ impl<A: Application> Synchronizer<A> {
         state: &ChainState,
         is_follower: bool,
     ) -> bool {
-        let is_unfinished = self.catch_up.is_in_progress(now)
-            || self.download.as_ref().is_some_and(Download::is_active);
+        let is_unfinished = self.catch_up.is_in_progress(now) || self.stage.is_snapshot_available();
         self.is_in_bulk_transfer = match is_follower && self.is_in_bulk_transfer {
             true => is_unfinished || self.catch_up.continue_after_slow_history(now),
             false => is_unfinished && state.lifecycle != Lifecycle::Ready,
@@ -257,7 +279,9 @@ impl<A: Application> Synchronizer<A> {
     /// had not seen their seal could otherwise wait forever for a height or a snapshot that they forged.
     pub fn discard_untrusted_tip(&mut self, application: &A) -> bool {
         let is_untrusted = self.peer_tip.take_if(|tip| !application.is_trusted_tip(tip)).is_some();
-        self.download.take_if(|download| is_untrusted && !download.is_restoring());
+        if is_untrusted {
+            self.stage.abandon_download();
+        }
         is_untrusted
     }
 
@@ -448,18 +472,17 @@ impl<A: Application> Synchronizer<A> {
     ) -> bool {
         let is_useful =
             self.policy.prefers_snapshot(now, state, tip, has_next_block) || !state.is_intact();
-        let checkpoint = tip.checkpoints.published.filter(|checkpoint| {
+        tip.checkpoints.published.is_some_and(|checkpoint| {
             is_useful
                 && checkpoint.height <= tip.height
-                && Self::is_installable(state, checkpoint)
-                && self.download.as_ref().is_none_or(|it| it.is_replaced_by(now, checkpoint))
-        });
-        checkpoint.inspect(|it| self.download = Some(Download::new::<A>(now, *it))).is_some()
+                && Self::is_installable(state, &checkpoint)
+                && self.stage.start_download::<A>(now, checkpoint)
+        })
     }
 
     /// Returns the height of a snapshot that no peer supplies.
     fn find_stalled_download_height(&self) -> Option<BlockHeight> {
-        self.download.as_ref().filter(|it| it.is_stalled()).map(|it| it.get_checkpoint().height)
+        self.stage.get_download().filter(|it| it.is_stalled()).map(|it| it.get_checkpoint().height)
     }
 
     /// The block of a checkpoint names the previous one, which the peers that did not store the later
@@ -476,7 +499,7 @@ impl<A: Application> Synchronizer<A> {
             && previous.height < header.height
             && Self::is_installable(state, &previous)
         {
-            self.download = self.download.take().map(|it| it.fall_back::<A>(now, previous));
+            self.stage.fall_back::<A>(now, previous);
         }
     }
 }
