@@ -1,13 +1,15 @@
 """The encodings and signatures against docs/protocol-vectors.json."""
 
+import re
 from dataclasses import replace
 
 import pytest
+from cluster_support import DOCS_DIRECTORY
 
 import bexley
 from bexley import CodecError, SelfTradeMode, Side, SigningKey
-from bexley.actions import Request
-from bexley.codec import decode_borsh, decode_json, decode_postcard, encode_borsh
+from bexley.actions import FenceAccount, Request, ScheduleSessionCancel, SessionHeader, SuspendKey
+from bexley.codec import UnknownVariant, decode_borsh, decode_json, decode_postcard, encode_borsh
 from bexley.executed import AnyTransaction, ExecutedTransaction
 from bexley.hashes import MerklePath
 from bexley.receipts import FeeRates
@@ -125,3 +127,77 @@ def test_each_clock_refuses_the_other():
 def test_trading_key_expires_by_default():
     lifetime_us = bexley.TradingKey(bytes(32)).expires_at - bexley.UnixTime.now()
     assert 89 * bexley.DAY_US < lifetime_us <= 90 * bexley.DAY_US
+
+
+def test_session_request_signature(vectors):
+    vector, now = vectors["session_request"]["request"], 1_800_000_000_000_000
+    public_key, expires_at = bytes.fromhex(vector["public_key"]), now + 10_000_000
+    time_in_force = bexley.GoodTillTime(expires_at)
+    actions = [
+        bexley.CancelAll(0),
+        bexley.Place(7, 0, Side.SELL, time_in_force, SelfTradeMode.CANCEL_BOTH, 100_000, 25),
+        ScheduleSessionCancel(expires_at),
+        FenceAccount(),
+        SuspendKey(public_key, 4),
+        SessionHeader(11, now, now - 1, True),
+    ]
+    request = Request(0, 1, public_key, 9, expires_at, actions)
+    sign_and_compare(vectors, vector, SigningDomain.REQUEST, request)
+    assert decode_borsh(Request, encode_borsh(request)) == request
+
+
+def test_keyed_commands_decode_with_their_outcomes(vectors):
+    keyed, refusals = vectors["keyed_commands"], []
+    for vector in keyed["commands"]:
+        data = bytes.fromhex(vector["transaction"]["borsh"] + vector["outcome"]["borsh"])
+        executed = decode_borsh(ExecutedTransaction, data)
+        assert encode_borsh(executed) == data
+        assert "UnknownVariant" not in repr(executed)
+        assert bexley.compute_transaction_digest(executed.transaction).hex() == vector["digest"]
+        [signature] = vector["signatures"]
+        sign_and_compare(
+            keyed, signature, SigningDomain.KEYED_COMMAND, executed.transaction.command
+        )
+        if not executed.has_consumed_sequence():
+            refusals.append(executed.outcome.get_reason())
+    assert sorted(refusals) == ["already_executed", "idempotency_key_conflict"]
+    data = bytes.fromhex(keyed["lease_proposal"]["transaction"]["borsh"]) + b"\1\0"
+    assert encode_borsh(decode_borsh(ExecutedTransaction, data)) == data
+
+
+UNKNOWN = b"\xc8\3\0\0\0abc"
+OWNER_COMMAND = b"\1" + bytes(4 + 8) + UNKNOWN + bytes(32 + 64)
+
+
+@pytest.mark.parametrize(
+    ("data", "has_consumed_sequence"),
+    [
+        (UNKNOWN + b"\1\0", True),
+        (OWNER_COMMAND + b"\1" + UNKNOWN, True),
+        (b"\2" + bytes(8) + UNKNOWN + bytes(4) + b"\1\0", True),
+        (b"\6" + bytes(2 + 8) + UNKNOWN + bytes(4 + 32 + 64) + b"\1\0", True),
+        (OWNER_COMMAND + b"\0" + UNKNOWN, False),
+        (OWNER_COMMAND + b"\0\x0b" + UNKNOWN, False),
+    ],
+)
+def test_unknown_framed_variant_is_skipped(data, has_consumed_sequence):
+    executed = decode_borsh(ExecutedTransaction, data)
+    assert repr(UnknownVariant(200, b"abc")) in repr(executed)
+    assert encode_borsh(executed) == data
+    assert executed.has_consumed_sequence() == has_consumed_sequence
+
+
+@pytest.mark.parametrize("frame", [b"\x09\1\0\0\0\0", b"\x09\1\0\0\0", b"\x08\0\0\0\0"])
+def test_frame_with_a_wrong_length_is_refused(frame):
+    with pytest.raises(CodecError):
+        decode_borsh(Request, bytes(4 + 4 + 32 + 8 + 8) + b"\1\0\0\0" + frame)
+
+
+def test_error_codes_match_the_protocol():
+    table = (DOCS_DIRECTORY / "protocol.md").read_text().split("enum ErrorCode {")[1].split("}")[0]
+    codes = re.findall(r"(\d+) ([A-Z]\w+)", table)
+    assert len(codes) >= 62
+    for index, name in codes:
+        code = bytes([int(index)]) + bytes(4 if int(index) >= 52 else 0)
+        outcome = decode_borsh(ExecutedTransaction, OWNER_COMMAND + b"\0\x0b" + code).outcome
+        assert type(outcome.error.field_0).__name__ == name

@@ -4,7 +4,7 @@ from dataclasses import dataclass
 from enum import IntEnum
 from typing import ClassVar
 
-from .codec import U16, U32, U64, Bytes32, Bytes64, UnixTime64
+from .codec import U16, U32, U64, Bytes32, Bytes64, Framed, UnixTime64
 from .errors import CodecError
 from .times import NANOSECOND_TIMES
 
@@ -136,7 +136,59 @@ class AmendTotal:
     total_quantity_lots: U64
 
 
-Action = Place | Amend | Cancel | CancelAll | ScheduleCancelAll | Unlock | AmendTotal
+@dataclass(frozen=True)
+class SessionHeader(Framed):
+    """The last element of a request's actions. The client adds it, and it gets no result."""
+
+    VARIANT_INDEX: ClassVar[int] = 7
+    session_id: U64
+    sequence: U64
+    floor: U64
+    requires_switch: bool
+
+
+@dataclass(frozen=True)
+class ScheduleSessionCancel(Framed):
+    """Like `ScheduleCancelAll`, for the orders of this `Client`. It needs rules version 4."""
+
+    VARIANT_INDEX: ClassVar[int] = 8
+    trigger_at: UnixTime64 | None
+
+    def __post_init__(self) -> None:
+        _refuse_nanoseconds("trigger_at", self.trigger_at)
+
+
+@dataclass(frozen=True)
+class FenceAccount(Framed):
+    """A `CancelAll` that also supersedes every session's earlier orders that are still in transit.
+    It needs rules version 4."""
+
+    VARIANT_INDEX: ClassVar[int] = 9
+
+
+@dataclass(frozen=True)
+class SuspendKey(Framed):
+    """Makes the matchers refuse a trading key until a command with a nonce of at least `next_nonce`
+    adds it again. It needs the owner key and rules version 4."""
+
+    VARIANT_INDEX: ClassVar[int] = 10
+    public_key: Bytes32
+    next_nonce: U64
+
+
+Action = (
+    Place
+    | Amend
+    | Cancel
+    | CancelAll
+    | ScheduleCancelAll
+    | Unlock
+    | AmendTotal
+    | SessionHeader
+    | ScheduleSessionCancel
+    | FenceAccount
+    | SuspendKey
+)
 
 
 @dataclass(frozen=True)

@@ -15,7 +15,7 @@ from . import views
 from .actions import Action, Place, Request, SignedRequest
 from .anchor import AnchorFile
 from .chain_clock import ChainClock, is_ahead
-from .codec import decode_json, encode_borsh
+from .codec import UnknownVariant, decode_json, encode_borsh
 from .errors import (
     BexleyError,
     CodecError,
@@ -40,6 +40,7 @@ from .transactions import (
     Deposit,
     DepositOperation,
     IssuerCommand,
+    KeyedOwnerOperation,
     OwnerOperation,
     SignedDeposit,
     SignedIssuerCommand,
@@ -48,6 +49,8 @@ from .transactions import (
     check_operation,
     check_reference,
     compute_transaction_digest,
+    get_sequence,
+    get_terms,
     list_lookup_digests,
 )
 from .unresolved import OrderAttempts, UnresolvedRequests, can_execute
@@ -193,18 +196,14 @@ class Client:
 
     def record_final_transaction(self, transaction: Transaction) -> None:
         """Records that a verified block has used the transaction's nonce or `deposit_sequence`."""
-        if isinstance(transaction, SignedOwnerCommand):
-            command = transaction.command
-            counters, key, sequence = self._next_nonces, command.account, command.nonce
-        else:
-            deposit = (
-                transaction.deposit
-                if isinstance(transaction, SignedDeposit)
-                else transaction.command
-            )
-            counters, key, sequence = self._next_sequences, deposit.asset, deposit.deposit_sequence
-        with self._counter_lock:
-            counters[key] = max(counters.get(key, 0), sequence + 1)
+        terms, sequence = get_terms(transaction), get_sequence(transaction)
+        if sequence is not None and not isinstance(terms, UnknownVariant):
+            if isinstance(terms, KeyedOwnerOperation):
+                counters, key = self._next_nonces, terms.account
+            else:
+                counters, key = self._next_sequences, terms.asset
+            with self._counter_lock:
+                counters[key] = max(counters.get(key, 0), sequence + 1)
         self.pending_digests.discard(compute_transaction_digest(transaction))
 
     def list_markets(self) -> list[views.Market]:

@@ -1,7 +1,8 @@
 """Borsh, Postcard and JSON codecs, driven by the annotations of dataclasses.
 
 A struct is a dataclass. An enum without fields is an `IntEnum`. Any other enum is a union of
-dataclasses that each have a `VARIANT_INDEX`. No decoder allocates more than its input justifies.
+dataclasses that each have a `VARIANT_INDEX`, and that extend `Framed` if a length precedes their
+fields. No decoder allocates more than its input justifies.
 """
 
 import dataclasses
@@ -29,12 +30,26 @@ I32 = Annotated[int, -4]
 UnixTime64 = Annotated[UnixTime, 8]
 LedgerTime64 = Annotated[LedgerTime, 8]
 Bytes8 = Annotated[bytes, 8]
+Bytes16 = Annotated[bytes, 16]
 Bytes32 = Annotated[bytes, 32]
 Bytes48 = Annotated[bytes, 48]
 Bytes64 = Annotated[bytes, 64]
 Bytes96 = Annotated[bytes, 96]
 # A list that adds no byte while it is empty, and otherwise follows the metadata's tag byte.
 TaggedList = Annotated[list[T], 2]
+
+
+class Framed:
+    """A variant whose index is followed by the length of its fields."""
+
+
+@dataclasses.dataclass(frozen=True)
+class UnknownVariant:
+    """A framed variant of a later release. A union that lists it decodes every index."""
+
+    VARIANT_INDEX: typing.ClassVar[None] = None
+    index: U8
+    body: bytes
 
 
 @functools.cache
@@ -57,6 +72,8 @@ def _classify_type(schema: Any) -> tuple[str, Any]:
         return ("integer", arguments) if issubclass(arguments[0], int) else ("array", arguments[1])
     if origin is list:
         return "list", arguments[0]
+    if origin is dict:
+        return "dict", None
     if origin in (typing.Union, types.UnionType):
         if types.NoneType in arguments:
             return "option", arguments[0]
@@ -102,7 +119,7 @@ def _create_encoder(schema: Any) -> Callable[[Any], bytes]:
             return lambda value: (
                 encode_borsh(value.encode()) if isinstance(value, str) else refuse(value)
             )
-        case "enum", _:
+        case "enum" | "bool", _:
             return lambda value: bytes([value]) if isinstance(value, schema) else refuse(value)
         case "list", item_type:
             encode_item = _create_encoder(item_type)
@@ -115,12 +132,8 @@ def _create_encoder(schema: Any) -> Callable[[Any], bytes]:
             encode_item = _create_encoder(item_type)
             return lambda value: b"\0" if value is None else b"\1" + encode_item(value)
         case "union", variants:
-            encoders = {variant: _create_encoder(variant) for variant in variants.values()}
-            return lambda value: (
-                bytes([value.VARIANT_INDEX]) + encoders[type(value)](value)
-                if type(value) in encoders
-                else refuse(value)
-            )
+            encoders = {variant: _create_variant_encoder(variant) for variant in variants.values()}
+            return lambda value: encoders.get(type(value), refuse)(value)
         case "struct", fields:
             parts = [(name, _create_encoder(field_type)) for name, field_type in fields.items()]
             return lambda value: (
@@ -129,6 +142,16 @@ def _create_encoder(schema: Any) -> Callable[[Any], bytes]:
                 else refuse(value)
             )
     return refuse
+
+
+def _create_variant_encoder(variant: Any) -> Callable[[Any], bytes]:
+    encode_fields = _create_encoder(variant)
+    if variant is UnknownVariant:
+        return encode_fields
+    index, encode_frame = bytes([variant.VARIANT_INDEX]), _create_encoder(bytes)
+    if issubclass(variant, Framed):
+        return lambda value: index + encode_frame(encode_fields(value))
+    return lambda value: index + encode_fields(value)
 
 
 class _BorshReader:
@@ -147,6 +170,14 @@ class _BorshReader:
 
     def read_variant_index(self) -> int:
         return self.read_integer(1)
+
+    def read_variant(self, variants: dict[int | None, Any]) -> Any:
+        index = self.read_variant_index()
+        if index not in variants and None in variants:
+            return UnknownVariant(index, self.read_value(bytes))
+        if issubclass(variants[index], Framed):
+            return decode_borsh(variants[index], self.read_value(bytes))
+        return self.read_value(variants[index])
 
     def read_value(self, schema: Any) -> Any:
         match _classify_type(schema):
@@ -167,13 +198,14 @@ class _BorshReader:
                 return self.read_value(bytes).decode()
             case "enum", _:
                 return schema(self.read_variant_index())
+            case "bool", _:
+                return {0: False, 1: True}[self.read_variant_index()]
             case "list", item_type:
                 return [self.read_value(item_type) for _ in range(self.read_integer(4))]
             case "option", item_type:
-                is_present = {0: False, 1: True}[self.read_variant_index()]
-                return self.read_value(item_type) if is_present else None
+                return self.read_value(item_type) if self.read_value(bool) else None
             case "union", variants:
-                return self.read_value(variants[self.read_variant_index()])
+                return self.read_variant(variants)
             case _, fields:
                 return schema(**{name: self.read_value(it) for name, it in fields.items()})
 
@@ -255,6 +287,8 @@ def _create_json_converter(schema: Any) -> Callable[[Any], Any]:
         case "list", item_type:
             convert_item = _create_json_converter(item_type)
             return lambda value: list(map(convert_item, value))
+        case "dict", _:
+            return lambda value: dict(value or {})
         case "option", item_type:
             convert_item = _create_json_converter(item_type)
             return lambda value: None if value is None else convert_item(value)

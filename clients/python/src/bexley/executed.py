@@ -1,36 +1,76 @@
 """A block's transactions with their outcomes, as far as it takes to decode them.
 
-Transactions have no length prefix, so finding one in a block needs the layout of every kind.
+The variants of rules versions 1 to 3 have no length prefix, so finding a transaction in a block
+needs the layout of each. Later ones are framed, and may be unknown.
 """
 
 from dataclasses import dataclass, make_dataclass
 from typing import Any, ClassVar, Union, get_args
 
 from .certificates import AggregateCertificate
-from .codec import U8, U16, U32, U64, Bytes32, Bytes64, to_snake_case
+from .codec import U8, U16, U32, U64, Bytes32, Bytes64, Framed, UnknownVariant, to_snake_case
 from .genesis import MatcherSet
-from .transactions import SignedDeposit, SignedIssuerCommand, SignedOwnerCommand, Transaction
+from .transactions import KeyedIssuerOperation, KeyedOwnerOperation, Transaction, get_terms
 from .validators import HandoverProof, ValidatorChange
 
 
-def _define_struct(name: str, *field_types: Any, **namespace: int) -> Any:
+def _define_struct(name: str, *field_types: Any, is_framed: bool = False, **namespace: int) -> Any:
     fields = [(f"field_{index}", field_type) for index, field_type in enumerate(field_types)]
-    return make_dataclass(name, fields, namespace=namespace, frozen=True)
+    bases = (Framed,) if is_framed else ()
+    return make_dataclass(name, fields, bases=bases, namespace=namespace, frozen=True)
 
 
-def _define_variants(**layouts: list[Any]) -> list[Any]:
+def _define_variants(first_framed_index: int = 0xFF, /, **layouts: list[Any]) -> list[Any]:
     """Takes each variant's field types, in the order of docs/protocol.md."""
     return [
-        _define_struct(name, *field_types, VARIANT_INDEX=index)
+        _define_struct(
+            name, *field_types, is_framed=index >= first_framed_index, VARIANT_INDEX=index
+        )
         for index, (name, field_types) in enumerate(layouts.items())
     ]
 
 
 def _define_union(variants: list[Any]) -> Any:
-    return Union[*variants]
+    return Union[*variants, UnknownVariant]
 
 
-_TRANSACTION_EXPIRED_CODE = 24
+_ERROR_CODE_NAMES = """
+    InvalidPublicKey AccountLimitReached DestinationTooLong UnknownTradingKey TradingKeyLimitReached
+    DrainPeriodTooLong AssetLimitReached InvalidSymbol DuplicateSymbol MarketLimitReached
+    IdenticalAssets ZeroMarketParameter FeeRateTooHigh UnexpectedEpoch ReusedBlsKey EpochNotActive
+    EpochNotSealed ScheduleMismatch SealMismatch InvalidExpectedStatus EpochOfEarlierGeneration
+    RulesNotActive RulesDowngrade UnsupportedRules TransactionExpired EmptyDestination ZeroAmount
+    LockDeadlineTooLate DuplicateMarket MaxSupplyRequired InvalidAssetTerms MaxSupplyExceeded
+    UnprintableDestination MultiplierTooHigh AllowanceLimitReached InvalidValidatorChange
+    InvalidValidatorSet UnexpectedReport UnexpectedHandover InvalidGovernors ZeroLimit
+    MarketDelisted OwnerKeyInUse InvalidArchives InvalidKeyLimits InvalidReferencePrice
+    UnknownFeeTier TieredAccountLimitReached InvalidReference UnknownWithdrawal WithdrawalResolved
+    ResolvedRunLimitReached SequenceRequired InvalidRetention IdempotencyKeyLimitReached
+    RefundMismatch OpenWithdrawalLimitReached EncryptionKeyMismatch InvalidCiphertext InvalidLease
+    ZeroTimeout ClosureCancelLimitReached
+"""
+_ERROR_CODES = _define_variants(52, **{name: [] for name in _ERROR_CODE_NAMES.split()})
+# These errors and codes consume no sequence and no idempotency key.
+_REFUSALS = frozenset(
+    {
+        "already_executed",
+        "idempotency_key_conflict",
+        "idempotency_key_limit_reached",
+        "invalid_retention",
+        "sequence_ahead",
+        "sequence_required",
+        "sequence_used",
+        "transaction_expired",
+        "unauthorized",
+    }
+)
+_DETAIL_NAMES = {
+    "insufficient_funds": ["required", "available"],
+    "invalid_argument": ["reason"],
+    "unknown_account": ["account"],
+    "unknown_asset": ["asset"],
+    "unknown_market": ["market"],
+}
 _ASSET = [str, U8, Bytes32]
 _FEE_RATES = [U32, U32]
 _MARKET = [U16, U16, U64, U64, U64, U64, *_FEE_RATES, U8]
@@ -78,6 +118,7 @@ _EFFECTS = _define_variants(
 )
 _DEPOSITED = _EFFECTS[1]
 _ERRORS = _define_variants(
+    13,
     InvalidSignature=[],
     Unauthorized=[],
     SequenceUsed=[U64],
@@ -89,7 +130,10 @@ _ERRORS = _define_variants(
     SupplyOverflow=[],
     InvalidArgument=[str],
     EpochConflict=[str],
-    Rejected=[U8],
+    Rejected=[_define_union(_ERROR_CODES)],
+    AllowanceExceeded=[U64],
+    AlreadyExecuted=[U64],
+    IdempotencyKeyConflict=[U64],
 )
 
 AnyTransaction: Any = _define_union(
@@ -108,6 +152,13 @@ class Failure:
         """Returns the protocol's name of the error, such as `insufficient_funds`."""
         return to_snake_case(type(self.error).__name__)
 
+    def get_details(self) -> dict[str, str]:
+        """Returns the error's fields as a gateway names them."""
+        if self.get_reason() == "rejected":
+            return {"code": to_snake_case(type(self.error.field_0).__name__)}
+        names = _DETAIL_NAMES.get(self.get_reason(), [])
+        return dict(zip(names, map(str, vars(self.error).values()), strict=False))
+
 
 @dataclass(frozen=True)
 class Success:
@@ -121,17 +172,18 @@ class ExecutedTransaction:
     outcome: Failure | Success
 
     def has_consumed_sequence(self) -> bool:
-        """A leader can include a copy too early or again. Such a copy decides nothing."""
+        """Also covers an idempotency key. A leader can include a copy too early or again. Such a
+        copy decides nothing, and neither does an error of a later release, which may be one."""
         if isinstance(self.outcome, Success):
             return True
-        reason, transaction = self.outcome.get_reason(), self.transaction
-        if reason == "unknown_account" and isinstance(transaction, SignedOwnerCommand):
-            return bool(self.outcome.error.field_0 != transaction.command.account)
-        if reason == "rejected":
-            return bool(self.outcome.error.field_0 != _TRANSACTION_EXPIRED_CODE)
+        reason, error = self.outcome.get_reason(), self.outcome.error
+        terms = get_terms(self.transaction) if isinstance(self.transaction, Transaction) else None
+        if reason == "unknown_account" and isinstance(terms, KeyedOwnerOperation):
+            return bool(error.field_0 != terms.account)
         if reason == "unknown_asset":
-            return not isinstance(transaction, (SignedDeposit, SignedIssuerCommand))
-        return reason not in ("unauthorized", "sequence_used", "sequence_ahead")
+            return not isinstance(terms, KeyedIssuerOperation)
+        name = self.outcome.get_details().get("code", reason)
+        return name not in _REFUSALS and name != to_snake_case(UnknownVariant.__name__)
 
     def get_credited_account(self) -> int | None:
         if isinstance(self.outcome, Success) and isinstance(self.outcome.effect, _DEPOSITED):

@@ -21,6 +21,7 @@ class SigningDomain(IntEnum):
     VOTE = 6
     PROOF_OF_POSSESSION = 9
     ISSUER_COMMAND = 12
+    KEYED_COMMAND = 20
 
 
 def create_message(domain: SigningDomain, chain_id: bytes, payload: bytes) -> bytes:

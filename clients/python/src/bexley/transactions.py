@@ -9,11 +9,14 @@ from .codec import (
     U16,
     U32,
     U64,
+    Bytes16,
     Bytes32,
     Bytes64,
+    Framed,
     LedgerTime64,
     TaggedList,
     UnixTime64,
+    UnknownVariant,
     encode_borsh,
 )
 from .errors import GatewayError
@@ -100,8 +103,37 @@ class SetOwnerKey:
     signature: Bytes64
 
 
+@dataclass(frozen=True)
+class WithdrawEncrypted(Framed):
+    """The signed form of a `Withdraw` if the asset has an `encryption_key`."""
+
+    VARIANT_INDEX: ClassVar[int] = 7
+    asset: U16
+    amount: U64
+    encryption_key: Bytes32
+    ciphertext: bytes
+
+
+@dataclass(frozen=True)
+class SetCancelAfterClosure(Framed):
+    """After a forced closure, the account starts with a cancel-all that is scheduled `timeout_us`
+    ahead. `None` removes the setting. It needs rules version 4."""
+
+    VARIANT_INDEX: ClassVar[int] = 8
+    timeout_us: U64 | None
+
+
 OwnerOperation = (
-    Withdraw | Transfer | Lock | SetLockDeadline | TradingKey | RevokeTradingKey | SetOwnerKey
+    Withdraw
+    | Transfer
+    | Lock
+    | SetLockDeadline
+    | TradingKey
+    | RevokeTradingKey
+    | SetOwnerKey
+    | WithdrawEncrypted
+    | SetCancelAfterClosure
+    | UnknownVariant
 )
 
 
@@ -175,12 +207,37 @@ class RefundOperation:
 
 
 @dataclass(frozen=True)
+class DepositToAccount(Framed):
+    """Credits `account`, whatever its owner key is by then. It needs rules version 4."""
+
+    VARIANT_INDEX: ClassVar[int] = 3
+    account: U32
+    amount: U64
+
+
+@dataclass(frozen=True)
+class SetEncryptionKey(Framed):
+    VARIANT_INDEX: ClassVar[int] = 4
+    encryption_key: Bytes32 | None
+
+
+IssuerOperation = (
+    DepositOperation
+    | MarkPaidOperation
+    | RefundOperation
+    | DepositToAccount
+    | SetEncryptionKey
+    | UnknownVariant
+)
+
+
+@dataclass(frozen=True)
 class IssuerCommand:
     """It needs rules version 2."""
 
     asset: U16
     deposit_sequence: U64
-    operation: DepositOperation | MarkPaidOperation | RefundOperation
+    operation: IssuerOperation
     reference: str
 
 
@@ -192,7 +249,67 @@ class SignedIssuerCommand:
     signature: Bytes64
 
 
-Transaction = SignedDeposit | SignedOwnerCommand | SignedIssuerCommand
+@dataclass(frozen=True)
+class KeyedOwnerOperation(Framed):
+    VARIANT_INDEX: ClassVar[int] = 0
+    account: U32
+    operation: OwnerOperation
+
+
+@dataclass(frozen=True)
+class KeyedIssuerOperation(Framed):
+    VARIANT_INDEX: ClassVar[int] = 1
+    asset: U16
+    operation: IssuerOperation
+    reference: str
+
+
+@dataclass(frozen=True)
+class KeyedCommand:
+    """The ledger executes one command for each sender and `idempotency_key`."""
+
+    idempotency_key: Bytes16
+    expires_at: UnixTime64
+    retain_until: UnixTime64
+    sequence: U64 | None
+    detail_digest: Bytes16
+    operation: KeyedOwnerOperation | KeyedIssuerOperation | UnknownVariant
+
+
+@dataclass(frozen=True)
+class SignedKeyedCommand(Framed):
+    VARIANT_INDEX: ClassVar[int] = 7
+    command: KeyedCommand
+    signer_key: Bytes32
+    signature: Bytes64
+
+
+Transaction = SignedDeposit | SignedOwnerCommand | SignedIssuerCommand | SignedKeyedCommand
+
+
+def get_terms(
+    transaction: Transaction,
+) -> KeyedOwnerOperation | KeyedIssuerOperation | UnknownVariant:
+    """Returns the sender, the operation and the reference, whatever the transaction's form."""
+    match transaction:
+        case SignedOwnerCommand(command):
+            return KeyedOwnerOperation(command.account, command.get_operation())
+        case SignedDeposit(Deposit(asset, _, owner_key, amount)):
+            return KeyedIssuerOperation(asset, DepositOperation(owner_key, amount), "")
+        case SignedIssuerCommand(IssuerCommand(asset, _, operation, reference)):
+            return KeyedIssuerOperation(asset, operation, reference)
+    assert isinstance(transaction, SignedKeyedCommand)
+    return transaction.command.operation
+
+
+def get_sequence(transaction: Transaction) -> int | None:
+    """Returns the nonce or the `deposit_sequence`."""
+    if isinstance(transaction, SignedDeposit):
+        return transaction.deposit.deposit_sequence
+    if isinstance(transaction, SignedIssuerCommand):
+        return transaction.command.deposit_sequence
+    command = transaction.command
+    return command.nonce if isinstance(command, OwnerCommand) else command.sequence
 
 
 def compute_transaction_digest(transaction: Transaction) -> bytes:
