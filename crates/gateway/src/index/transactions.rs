@@ -4,8 +4,8 @@ use std::sync::atomic::Ordering::{Acquire, Release};
 
 use bexley_client::has_consumed_sequence;
 use bexley_types::{
-    BlockHeader, BlockHeight, Digest, HashDomain, KeyedCommand, SettlementBlock, Transaction,
-    TransactionOutcome, hash_value,
+    BlockHeader, BlockHeight, Digest, HashDomain, KeyedCommand, OwnerOperation, SettlementBlock,
+    Transaction, TransactionOutcome, hash_value,
 };
 use fjall::{Keyspace, OwnedWriteBatch};
 use serde::{Deserialize, Serialize};
@@ -37,6 +37,7 @@ pub struct TransactionRecord {
     key_digest: Option<Digest>,
     issuer_digest: Option<Digest>,
     payment_digest: Option<Digest>,
+    sequence_digest: Option<Digest>,
 }
 
 impl TransactionRecord {
@@ -48,6 +49,7 @@ impl TransactionRecord {
             self.key_digest,
             self.issuer_digest,
             self.payment_digest,
+            self.sequence_digest,
         ]
         .into_iter()
         .flatten()
@@ -62,6 +64,18 @@ pub fn compute_payment_digest(command: &KeyedCommand) -> Digest {
         HashDomain::Transaction,
         &(PAYMENT_TAG, command.get_sender(), command.idempotency_key),
     )
+}
+
+/// Identifies the transaction that used a nonce or a `deposit_sequence`, if a client that repeats it
+/// cannot compute another of its digests: a keyed command, or a withdrawal with a random ciphertext.
+fn compute_sequence_digest(transaction: &Transaction) -> Option<Digest> {
+    /// No variant of `Transaction` has this index.
+    const SEQUENCE_TAG: u8 = 0xfc;
+    let operation = transaction.get_owner_operation();
+    let is_encrypted = matches!(operation, Some((_, OwnerOperation::WithdrawEncrypted { .. })));
+    (is_encrypted || transaction.get_keyed_command().is_some()).then_some(())?;
+    let (sender, sequence) = (transaction.get_signer()?.0, transaction.get_sender_sequence()?);
+    Some(hash_value(HashDomain::Transaction, &(SEQUENCE_TAG, sender, sequence)))
 }
 
 /// Omits the outcomes that say nothing about another copy of the same transaction.
@@ -87,6 +101,7 @@ pub fn list_transactions(block: &SettlementBlock) -> Vec<TransactionRecord> {
                     .transaction
                     .get_keyed_command()
                     .map(compute_payment_digest),
+                sequence_digest: compute_sequence_digest(&executed.transaction),
             }
         })
         .collect()
