@@ -8,7 +8,9 @@ use bexley_types::{
     client_protocol::{AccountView, LogPosition, OrderView, TradingAccountView},
 };
 
-use super::{LedgerTime, OrderStatus, SelfTradeMode, Side, TimeInForce, Uint64, json_types};
+use super::{
+    CloseReason, LedgerTime, OrderStatus, SelfTradeMode, Side, TimeInForce, Uint64, json_types,
+};
 use crate::error::{get_variant_name, list_variant_fields};
 
 json_types! {
@@ -84,6 +86,9 @@ json_types! {
         pub filled_lots: Uint64,
         pub resting_lots: Uint64,
         pub status: OrderStatus,
+        /// Set only in an `orders_update`, for an order that has closed.
+        #[serde(default)]
+        pub close_reason: Option<CloseReason>,
     }
 
     /// Orders of one account, as of an order log block.
@@ -102,6 +107,10 @@ json_types! {
         /// Null is definite for a request once `time_us` is past its `expires_at`, and until
         /// `result_retention_us` after that, if `sequence >> 40` is its `book_generation`.
         pub order: Option<Order>,
+        /// The lookup has considered every order that closed after this time. Whether an earlier one
+        /// had this ID is unknown.
+        #[serde(default)]
+        pub absent_after_us: Option<Uint64>,
     }
 
     /// One matcher's claim that the request is final in the order log.
@@ -239,6 +248,7 @@ impl From<OrderView> for Order {
             filled_lots: Uint64(view.filled_lots),
             resting_lots: Uint64(view.resting_lots),
             status: view.status.into(),
+            close_reason: None,
         }
     }
 }

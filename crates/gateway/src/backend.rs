@@ -235,6 +235,8 @@ impl NodeBackend {
                 _ = sender.send(Err(SubmitError::Refused(RefusalReason::AccountQueueFull)));
                 return;
             }
+            // The engine orders a session's requests, so no later request needs to wait for this one.
+            let key_permit = key_permit.filter(|_| signed.request.get_session().is_none());
             client.enqueue_withdrawable_request(signed, source_id, withdrawal, move |outcome| {
                 drop((share_permit, key_permit));
                 _ = sender.send(outcome);

@@ -1,7 +1,7 @@
 //! The gateway: an index, a REST API, WebSocket feeds and a web page on a follower node.
 //!
 //! Nothing trusts a gateway. It holds no trader's key, and its fills and balances have proofs.
-//! Everything on its disk can be recomputed from the archives. See `docs/gateway.md`.
+//! Everything on its disk but the order history can be recomputed from the archives. See `docs/gateway.md`.
 
 mod account_shares;
 mod api;
@@ -14,6 +14,7 @@ pub mod index;
 mod key_queues;
 mod limits;
 mod listener;
+mod order_history;
 mod request_outcome;
 mod server;
 mod signatures;

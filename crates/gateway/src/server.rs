@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `gateway-stage` | Reads and stages settlement blocks |
 //! | `gateway-index` | Writes the index |
+//! | `gateway-history` | Writes the order history |
 //! | `gateway-fills`, `gateway-orders` | Encode and publish the feeds |
 //! | `gateway` | HTTP and WebSocket connections, and submissions |
 //! | `gateway-read` | Every read, at a lower priority |
@@ -20,6 +21,7 @@ use std::{
 use bexley_api::DemoKey;
 use bexley_node::{GatewaySettings, NodeHandle, keys::read_seed_file, restore_time_slice};
 use bexley_replica::Event;
+use futures_util::TryFutureExt;
 use rustix::process::{getpid, getpriority_process, setpriority_process};
 use tokio::{
     runtime::{self, Runtime},
@@ -36,11 +38,13 @@ use crate::{
     index::{Index, IndexError},
     limits::Limits,
     listener::{accept_connections, bind_listener},
+    order_history::{OrderHistory, create_recorder},
     state::{GatewayState, SharedState},
 };
 
 /// A new format gets a new name, and is rebuilt from the archives.
 const INDEX_DIRECTORY: &str = "index-v2";
+const ORDER_HISTORY_DIRECTORY: &str = "order-history-v1";
 const MAX_WORKER_COUNT: usize = 8;
 const MAX_READ_WORKER_COUNT: usize = 4;
 const MAX_READER_THREAD_COUNT: usize = 16;
@@ -55,12 +59,14 @@ pub fn run_gateway(
     settings: &GatewaySettings,
     data_directory: &Path,
 ) -> Result<(), GatewayError> {
-    let directory = data_directory.join(INDEX_DIRECTORY);
-    match serve_until_stopped(node, settings, &directory) {
+    match serve_until_stopped(node, settings, data_directory) {
         Err(GatewayError::Index(error)) if error.is_io_failure() => {
             // Standard error may be a file on the disk that failed.
-            let path = directory.display();
-            let _ = writeln!(io::stderr(), "fatal storage error: cannot write {path}: {error}");
+            let path = data_directory.display();
+            let _ = writeln!(
+                io::stderr(),
+                "fatal storage error: cannot write the gateway's files in {path}: {error}"
+            );
             std::process::exit(bexley_storage::STORAGE_FAILURE_EXIT_CODE)
         }
         result => result,
@@ -103,26 +109,36 @@ pub struct Gateway {
 }
 
 impl Gateway {
-    /// `on_failure` runs if the index cannot be written.
+    /// `on_failure` runs if the index or the order history cannot be written.
     pub fn start(
         backend: Arc<dyn Backend>,
         events: broadcast::Receiver<Event>,
         settings: &GatewaySettings,
-        index_directory: &Path,
-        on_failure: impl FnOnce(IndexError) + Send + 'static,
+        data_directory: &Path,
+        on_failure: impl Fn(IndexError) + Clone + Send + 'static,
     ) -> Result<Self, GatewayError> {
+        let feed_events = events.resubscribe();
         let (runtime, read_runtime) = create_runtimes()?;
         let _runtime_guard = runtime.enter();
         let (listener, address) = bind_listener(settings.http_address)
             .map_err(|source| GatewayError::Bind { address: settings.http_address, source })?;
-        let state = create_state(backend, settings, index_directory, read_runtime.handle())?;
+        let (history, writer) = OrderHistory::open(
+            &data_directory.join(ORDER_HISTORY_DIRECTORY),
+            settings.max_order_history_bytes.get(),
+        )?;
+        let (queue_blocks, write_blocks) = create_recorder(backend.clone(), writer, events);
+        runtime.spawn(queue_blocks);
+        let index_directory = data_directory.join(INDEX_DIRECTORY);
+        let state =
+            create_state(backend, settings, &index_directory, history, read_runtime.handle())?;
         runtime.spawn(remove_idle_addresses(state.clone()));
         runtime.spawn(end_stale_subscriptions(state.clone()));
         read_runtime.spawn(index_earlier_transactions(state.clone()));
         read_runtime.spawn(store_balances_repeatedly(state.clone()));
         let router = create_router(state.clone());
         runtime.spawn(accept_connections(state.clone(), listener, router, settings.clone()));
-        let _feed_threads = FeedThreads::spawn(state.clone(), events, on_failure)?;
+        let mut _feed_threads = FeedThreads::spawn(state.clone(), feed_events, on_failure.clone())?;
+        _feed_threads.spawn_task("gateway-history", write_blocks.unwrap_or_else(on_failure))?;
         tracing::info!(%address, "the gateway is listening");
         Ok(Self { _feed_threads, runtime, _read_runtime: read_runtime, state, address })
     }
@@ -168,6 +184,7 @@ fn create_state(
     backend: Arc<dyn Backend>,
     settings: &GatewaySettings,
     index_directory: &Path,
+    order_history: OrderHistory,
     read_runtime: &runtime::Handle,
 ) -> Result<SharedState, GatewayError> {
     let demo_seed = settings.demo_key_file.as_ref().map(read_seed_file).transpose();
@@ -175,6 +192,7 @@ fn create_state(
         chain_id: backend.get_genesis().compute_chain_id(),
         backend,
         index: Index::open(index_directory, settings.fill_retention_hours)?,
+        order_history,
         feeds: Feeds::default(),
         limits: Limits::new(settings.max_weight_per_second, read_runtime.clone()),
         connection_runtime: runtime::Handle::current(),

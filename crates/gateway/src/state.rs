@@ -24,6 +24,7 @@ use crate::{
     feeds::Feeds,
     index::{Index, IndexError},
     limits::Limits,
+    order_history::OrderHistory,
 };
 
 /// How long a read waits for the follower to reach `min_height` or `min_log_height`.
@@ -38,6 +39,7 @@ pub struct GatewayState {
     pub backend: Arc<dyn Backend>,
     pub chain_id: ChainId,
     pub index: Index,
+    pub order_history: OrderHistory,
     pub feeds: Feeds,
     pub limits: Limits,
     pub connection_runtime: Handle,

@@ -66,8 +66,8 @@ impl NodeHandle {
         self.context.query_replica(query).await
     }
 
-    /// Receives the events after this call. A receiver that lags loses the oldest ones, and can
-    /// read their blocks from the store.
+    /// Receives the events after this call, or for a gateway's first call those since the start. A
+    /// receiver that lags loses the oldest ones, and can read their blocks from the store.
     pub fn subscribe_events(&self) -> broadcast::Receiver<Event> {
         self.context.feeds.subscribe_events()
     }

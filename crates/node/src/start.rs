@@ -148,13 +148,17 @@ fn create_context(
 ) -> Arc<NodeContext> {
     let waker = transport.create_waker();
     let read_limits = Arc::new(ReadLimits::new(&config));
+    let feeds = Feeds::new(runtime.handle().clone(), &setup.store, Arc::clone(&read_limits));
+    if config.gateway.is_some() {
+        feeds.retain_events();
+    }
     Arc::new(NodeContext {
         genesis: Arc::clone(&setup.genesis),
         store: Arc::clone(&setup.store),
         history,
         inbox: Inbox::new(move || waker.wake()),
         router: QueryRouter::default(),
-        feeds: Feeds::new(runtime.handle().clone(), &setup.store, Arc::clone(&read_limits)),
+        feeds,
         read_limits,
         status: SharedStatus::new(&setup.genesis, &config),
         metrics: NodeMetrics::new(),

@@ -159,7 +159,7 @@ pub enum JobPriority {
     Background,
 }
 
-/// Finalized facts, for subscriptions and indexes. Blocks replayed at start are not published.
+/// Finalized facts, for subscriptions and indexes.
 #[derive(Clone, Debug)]
 pub enum Event {
     /// Follows its `AppendBlock`. Heights are consecutive, except after a snapshot is installed.
@@ -168,6 +168,9 @@ pub enum Event {
     BatchCertified(CertifiedBatch),
     /// Follows its `AppendBlock`. It skips the blocks of a retired epoch, which may be forged.
     OrderLogExecuted { height: BlockHeight, position: LogPosition, book_events: Arc<[BookEvent]> },
+    /// A stored order log block that this node executed again at its start, if it publishes book events.
+    /// No other event describes a replayed block.
+    OrderLogReplayed { position: LogPosition, book_events: Arc<[BookEvent]> },
     /// This node has the root of a checkpoint that it does not store.
     CheckpointHashed { tier: Tier, checkpoint: Checkpoint },
 }

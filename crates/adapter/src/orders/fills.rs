@@ -55,7 +55,7 @@ impl FillReader {
         let age_us = state.client.get_log_time().0.saturating_sub(fill.time_us.0);
         if self.remaining_lookup_count > 0 && age_us < MAX_LOOKUP_AGE_US {
             self.remaining_lookup_count -= 1;
-            let OrderLookup { sequence, time_us, order } =
+            let OrderLookup { sequence, time_us, order, .. } =
                 state.look_up_order(OwnFill::new(fill, state.account).native_id, 0).await?;
             if let Some(view) = order.filter(|it| it.market == fill.market && it.filled_lots.0 > 0)
                 && get_generation(sequence.0) == fill.id.0.book_generation

@@ -96,7 +96,12 @@ impl Fixture {
 
     /// The retention is 100.
     fn apply_lookup(&self, order: Option<Order>, log_height: u64, time_us: u64) -> OrderRecord {
-        let lookup = OrderLookup { sequence: Uint64(log_height), time_us: Uint64(time_us), order };
+        let lookup = OrderLookup {
+            sequence: Uint64(log_height),
+            time_us: Uint64(time_us),
+            order,
+            absent_after_us: None,
+        };
         self.update_record(|record| record.apply_lookup(&lookup, 100))
     }
 

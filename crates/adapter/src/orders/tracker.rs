@@ -168,7 +168,12 @@ async fn look_up_orders(state: &AdapterState, status: &Status) -> ApiResult<()> 
         let is_void = record.book_state == BookState::Resting
             && record.get_generation() < get_generation(log_height);
         let lookup = if is_void {
-            OrderLookup { sequence: status.log_height, time_us: status.log_time_us, order: None }
+            OrderLookup {
+                sequence: status.log_height,
+                time_us: status.log_time_us,
+                order: None,
+                absent_after_us: None,
+            }
         } else if is_due {
             state.look_up_order(record.native_id, log_height).await?
         } else {

@@ -4,12 +4,10 @@ use axum::{
     Extension, Json,
     extract::{Path, Query, State},
 };
-use bexley_api::{Account, ApiResult, DemoKey, Encoded, ErrorCode, OrderList, OrderLookup, Uint64};
+use bexley_api::{Account, ApiResult, DemoKey, Encoded, ErrorCode, OrderList, Uint64};
 use bexley_types::{
-    AccountId, BlockHeight, ClientOrderId, Ed25519PublicKey,
-    client_protocol::{
-        AccountSelector, AccountView, LogPosition, OrderStatus, Query as NodeQuery, Response,
-    },
+    AccountId, BlockHeight, Ed25519PublicKey,
+    client_protocol::{AccountSelector, AccountView, LogPosition, Query as NodeQuery, Response},
 };
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -23,14 +21,6 @@ use crate::state::{SharedState, query_follower};
 pub struct AccountParameters {
     /// Waits up to two seconds for this settlement height, such as a transaction's `height`.
     min_height: Option<Uint64>,
-    /// Waits up to two seconds for this order log height, such as an ack's `log_height`.
-    min_log_height: Option<Uint64>,
-}
-
-#[derive(Deserialize, IntoParams)]
-#[serde(deny_unknown_fields)]
-#[into_params(parameter_in = Query)]
-pub struct OrderParameters {
     /// Waits up to two seconds for this order log height, such as an ack's `log_height`.
     min_log_height: Option<Uint64>,
 }
@@ -57,7 +47,7 @@ fn weigh_orders(order_count: usize) -> Extension<ExtraWeight> {
     Extension(ExtraWeight((order_count / COPIED_ORDERS_PER_WEIGHT) as u32))
 }
 
-fn to_height(height: Option<Uint64>) -> BlockHeight {
+pub fn to_height(height: Option<Uint64>) -> BlockHeight {
     BlockHeight(height.unwrap_or_default().0)
 }
 
@@ -74,6 +64,11 @@ async fn read_ledger_account(
         AccountSelector::OwnerKey(key) => state.describe_missing(format!("the account of {key}")),
     })?;
     Ok((height, view))
+}
+
+/// Fails unless the ledger has `account`.
+pub async fn check_account(state: &SharedState, account: AccountId) -> ApiResult<()> {
+    read_ledger_account(state, AccountSelector::Id(account), BlockHeight(0)).await.map(drop)
 }
 
 async fn read_account(
@@ -149,7 +144,7 @@ pub async fn list_open_orders(
     let (position, view) = state.get_trading_account(account, to_height(min_log_height)).await?;
     if view.is_none() {
         // The ledger may have an account that the matchers' copy still lacks.
-        read_ledger_account(&state, AccountSelector::Id(account), BlockHeight(0)).await?;
+        check_account(&state, account).await?;
     }
     let mut orders = view.map_or_else(Vec::new, |view| view.open_orders);
     let weight = weigh_orders(orders.len());
@@ -159,44 +154,6 @@ pub async fn list_open_orders(
         orders.truncate(max_count);
     }
     Ok((weight, Json(OrderList::new(account, &position, orders))))
-}
-
-/// A resting or recently closed order
-#[utoipa::path(
-    get, path = "/v1/accounts/{account}/orders/{client_order_id}", tag = "accounts",
-    params(("account" = u32, Path), ("client_order_id" = Uint64, Path), OrderParameters),
-    responses((status = OK, body = OrderLookup))
-)]
-pub async fn get_order(
-    State(state): State<SharedState>,
-    Path((account, Uint64(id))): Path<(u32, Uint64)>,
-    Query(OrderParameters { min_log_height }): Query<OrderParameters>,
-) -> JsonResult<OrderLookup> {
-    state.check_log_current()?;
-    let (account, client_order_id) = (AccountId(account), ClientOrderId(id));
-    let min_log_height = to_height(min_log_height);
-    let query = NodeQuery::GetOrder { account, client_order_id, min_log_height };
-    let (position, view) =
-        query_follower!(state, query, Response::Order { position, order } => (position, order));
-    // The history retains a closed order for longer than the follower, which then knows only a
-    // later rejection of the same ID.
-    let find_closed_order = || {
-        let change = *state.feeds.orders.lock().find_last_change((account, client_order_id))?;
-        let is_closed = change.order.status != OrderStatus::Resting;
-        (is_closed && change.position.log_height <= position.log_height).then_some(change.order)
-    };
-    let order = match view.map(|view| *view) {
-        Some(view) if view.status != OrderStatus::Rejected => Some(view),
-        rejection => {
-            let closed = find_closed_order();
-            closed.filter(|view| view.status != OrderStatus::Rejected).or(rejection).or(closed)
-        }
-    };
-    Ok(Json(OrderLookup {
-        sequence: Uint64(position.log_height.0),
-        time_us: Uint64(position.log_time.0),
-        order: order.map(Into::into),
-    }))
 }
 
 /// The `BalanceProof` of an account at the last published checkpoint

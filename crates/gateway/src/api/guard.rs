@@ -38,6 +38,7 @@ pub struct LimitRefusal(pub ApiError);
 fn get_read_weight(route: &str) -> u32 {
     let reads_storage = route.ends_with("/proof")
         || route.ends_with("/statement")
+        || route.ends_with("/order-history")
         || route.starts_with("/v1/receipts/")
         || route.starts_with("/v1/transactions/")
         || matches!(route, "/v1/blocks/{height}" | "/v1/genesis");

@@ -8,6 +8,7 @@ mod guard;
 mod headers;
 mod markets;
 mod members;
+mod orders;
 mod paging;
 mod payments;
 mod receipts;
@@ -88,7 +89,10 @@ fn create_api() -> OpenApiRouter<SharedState> {
         .routes(routes!(accounts::get_account))
         .routes(routes!(accounts::get_account_by_owner))
         .routes(routes!(accounts::list_open_orders))
-        .routes(routes!(accounts::get_order))
+        .routes(routes!(orders::get_order))
+        .routes(routes!(orders::list_order_history))
+        .routes(routes!(orders::list_sessions))
+        .routes(routes!(orders::get_request_status))
         .routes(routes!(accounts::get_balance_proof))
         .routes(routes!(accounts::get_demo_key))
         .routes(routes!(settings::get_account_settings))

@@ -37,7 +37,7 @@ pub struct Feeds {
     pub books: Mutex<books::Books>,
     /// The log height of `books`; `None` while they are not readable.
     pub book_height: watch::Sender<Option<BlockHeight>>,
-    pub orders: Mutex<orders::OrderHistory>,
+    orders: Mutex<orders::RecentOrders>,
     pub fills: fills::FillFeed,
     /// The index lacks a block that the follower has had for five seconds.
     pub is_index_stalled: AtomicBool,

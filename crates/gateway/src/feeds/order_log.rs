@@ -18,9 +18,12 @@ use tokio::{
 use super::{
     books::Books,
     hub::Content,
-    orders::{OrderChange, OrderHistory, encode_changes},
+    orders::{OrderChange, RecentOrders, encode_changes},
 };
-use crate::state::{GatewayState, SharedState, query_follower};
+use crate::{
+    order_history::convert_close_reason,
+    state::{GatewayState, SharedState, query_follower},
+};
 
 /// Each update costs one socket write per subscriber: 200,000 a second for 10,000 clients.
 const BOOK_UPDATE_INTERVAL: Duration = Duration::from_millis(50);
@@ -75,7 +78,7 @@ impl Publisher<'_> {
         let feeds = &self.state.feeds;
         feeds.book_height.send_replace(None);
         *feeds.books.lock() = Books::default();
-        *feeds.orders.lock() = OrderHistory::new(start_height);
+        *feeds.orders.lock() = RecentOrders::new(start_height);
         feeds.hub.publish_to_topics(|topic| topic.is_of_order_log().then_some(Content::Reset));
     }
 
@@ -86,7 +89,9 @@ impl Publisher<'_> {
             if let BookEvent::OrderChanged(event @ OrderEvent { account, order, .. }) = *event
                 && !event.is_rejected_repeat()
             {
-                let change = OrderChange { account, position, order };
+                let (height, time) = (position.log_height, position.log_time);
+                let close_reason = event.close_reason.map(convert_close_reason);
+                let change = OrderChange { account, height, time, order, close_reason };
                 entries.extend(
                     history.append_change(change).then_some((Topic::Orders(account), change)),
                 );

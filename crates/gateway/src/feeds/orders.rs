@@ -2,10 +2,10 @@
 
 use std::collections::{HashMap, VecDeque};
 
-use bexley_api::{MessageBody, OrderList, Topic};
+use bexley_api::{CloseReason, MessageBody, Order, OrderList, Topic, Uint64};
 use bexley_types::{
-    AccountId, ClientOrderId, TimeInForce,
-    client_protocol::{LogPosition, OrderStatus, OrderView},
+    AccountId, BlockHeight, ClientOrderId, Timestamp,
+    client_protocol::{OrderStatus, OrderView},
 };
 
 use super::item::Item;
@@ -18,8 +18,10 @@ const MAX_READ_COUNT: usize = 10_000;
 #[derive(Clone, Copy)]
 pub struct OrderChange {
     pub account: AccountId,
-    pub position: LogPosition,
+    pub height: BlockHeight,
+    pub time: Timestamp,
     pub order: OrderView,
+    pub close_reason: Option<CloseReason>,
 }
 
 impl OrderChange {
@@ -29,7 +31,7 @@ impl OrderChange {
 }
 
 #[derive(Default)]
-pub struct OrderHistory {
+pub struct RecentOrders {
     /// Every change after this log height is retained; `None` before the first block.
     start_height: Option<u64>,
     /// Each change with the index of its account's previous one.
@@ -41,7 +43,7 @@ pub struct OrderHistory {
     order_indexes: HashMap<(AccountId, ClientOrderId), u64>,
 }
 
-impl OrderHistory {
+impl RecentOrders {
     pub fn new(start_height: u64) -> Self {
         Self { start_height: Some(start_height), ..Self::default() }
     }
@@ -62,18 +64,12 @@ impl OrderHistory {
             if self.order_indexes.get(&oldest.get_order_key()) == Some(&self.first_index) {
                 self.order_indexes.remove(&oldest.get_order_key());
             }
-            self.start_height = Some(oldest.position.log_height.0);
+            self.start_height = Some(oldest.height.0);
             self.first_index += 1;
         }
         let index = self.first_index + self.changes.len() as u64;
         self.changes.push_back((change, self.last_indexes.insert(change.account, index)));
-        // As in the engine's lookup, an unfilled `ioc` does not replace an order with fills.
-        let OrderView { order, filled_lots, .. } = change.order;
-        let is_unfilled_ioc = order.time_in_force == TimeInForce::Ioc && filled_lots == 0;
-        if !is_unfilled_ioc || self.find_last_change(key).is_none_or(|it| it.order.filled_lots == 0)
-        {
-            self.order_indexes.insert(key, index);
-        }
+        self.order_indexes.insert(key, index);
         true
     }
 
@@ -86,13 +82,13 @@ impl OrderHistory {
         entries.map(|(change, _)| change).take(MAX_READ_COUNT)
     }
 
-    pub fn find_last_change(&self, key: (AccountId, ClientOrderId)) -> Option<&OrderChange> {
+    fn find_last_change(&self, key: (AccountId, ClientOrderId)) -> Option<&OrderChange> {
         Some(&self.changes[(self.order_indexes.get(&key)? - self.first_index) as usize].0)
     }
 
     /// Returns the changes after `sequence`, oldest first, or `None` if some may be missing.
     pub fn list_changes(&self, account: AccountId, sequence: u64) -> Option<Vec<OrderChange>> {
-        let is_new = |change: &&OrderChange| change.position.log_height.0 > sequence;
+        let is_new = |change: &&OrderChange| change.height.0 > sequence;
         let mut changes: Vec<_> = self.iter_changes(account).take_while(is_new).copied().collect();
         changes.reverse();
         (self.start_height? <= sequence && changes.len() < MAX_READ_COUNT).then_some(changes)
@@ -101,10 +97,17 @@ impl OrderHistory {
 
 /// Encodes one account's `changes` as one item per log block.
 pub fn encode_changes(changes: &[OrderChange]) -> impl Iterator<Item = Item> {
-    changes.chunk_by(|left, right| left.position == right.position).map(|block_changes| {
-        let OrderChange { account, position, .. } = block_changes[0];
-        let orders = block_changes.iter().map(|change| change.order);
-        let body = MessageBody::OrdersUpdate(OrderList::new(account, &position, orders));
-        Item::for_height(Topic::Orders(account), position.log_height.0, body)
+    changes.chunk_by(|left, right| left.height == right.height).map(|block_changes| {
+        let OrderChange { account, height, .. } = block_changes[0];
+        let time = block_changes.iter().map(|change| change.time).max().unwrap_or_default();
+        let orders = (block_changes.iter())
+            .map(|change| Order { close_reason: change.close_reason, ..change.order.into() });
+        let body = MessageBody::OrdersUpdate(OrderList {
+            account: account.0,
+            sequence: Uint64(height.0),
+            time_us: Uint64(time.0),
+            orders: orders.collect(),
+        });
+        Item::for_height(Topic::Orders(account), height.0, body)
     })
 }

@@ -4,17 +4,19 @@ use bexley_api::{ApiError, ApiResult, MessageBody, OrderList, Topic};
 use bexley_types::{
     AccountId, BlockHeight, BookGeneration, MarketId, client_protocol::MAX_BOOK_LEVEL_COUNT,
 };
+use tokio::time::timeout;
 
 use super::{
     fill_publisher::encode_block,
     fills::{encode_fill, encode_generation_start},
     item::Item,
-    orders::encode_changes,
+    orders::{OrderChange, encode_changes},
 };
 use crate::{
     api::resolve_fill_cursor,
-    index::{FillScope, PageRange},
-    state::SharedState,
+    index::{FillScope, IndexError, PageRange},
+    order_history::HistoryReader,
+    state::{CATCH_UP_TIMEOUT, GatewayState, SharedState},
 };
 
 const PAGE_SIZE: usize = 500;
@@ -91,6 +93,16 @@ async fn replay_orders(
             let items = encode_changes(&changes).collect();
             return Ok(ReplayPage { start_position, items, next_cursor: None });
         }
+        let after = BlockHeight(start_position);
+        let wait = state.order_history.wait_for_block(|height, _| height > after);
+        let read_page = move |state: &GatewayState| {
+            read_stored_changes(&state.order_history.create_reader(account)?, after)
+        };
+        if timeout(CATCH_UP_TIMEOUT, wait).await.is_ok()
+            && let Some(page) = state.run_blocking(read_page).await??
+        {
+            return Ok(page);
+        }
     }
     let min_log_height = BlockHeight(after.unwrap_or(0));
     let (position, view) = state.get_trading_account(account, min_log_height).await?;
@@ -98,6 +110,30 @@ async fn replay_orders(
     let body = MessageBody::OrdersSnapshot(OrderList::new(account, &position, orders));
     let item = Item::for_height(Topic::Orders(account), position.log_height.0, body);
     Ok(ReplayPage { items: vec![item], ..ReplayPage::default() })
+}
+
+/// Returns each order's last change above `after`, or `None` if the history has a gap there. The page
+/// is never the last, because only the recent changes connect to the published ones.
+fn read_stored_changes(
+    reader: &HistoryReader,
+    after: BlockHeight,
+) -> Result<Option<ReplayPage>, IndexError> {
+    if after < reader.get_complete_position().0 {
+        return Ok(None);
+    }
+    let (page, mut changes) = (reader.list_changed_orders(after, PAGE_SIZE)?, Vec::new());
+    for record in page.items {
+        if let Some(order) = reader.get_known_view(&record)
+            && (record.rejection.is_none() || !reader.is_hiding_order(&record)?)
+        {
+            let (account, height, time) = (record.account, record.height, record.updated_at);
+            let close_reason = record.close_reason;
+            changes.push(OrderChange { account, height, time, order, close_reason });
+        }
+    }
+    let next_height = page.next_cursor.unwrap_or(reader.get_position().0);
+    let (items, next_cursor) = (encode_changes(&changes).collect(), Some(next_height.to_string()));
+    Ok(Some(ReplayPage { start_position: after.0, items, next_cursor }))
 }
 
 async fn replay_fills(

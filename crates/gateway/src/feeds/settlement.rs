@@ -37,7 +37,8 @@ pub async fn follow_settlement(
             Ok(Event::OrderLogExecuted { .. } | Event::CheckpointHashed { .. }) => {
                 indexer.handle_progress().await
             }
-            Ok(Event::BatchCertified(_)) | Err(RecvError::Lagged(_)) => {}
+            Ok(Event::BatchCertified(_) | Event::OrderLogReplayed { .. })
+            | Err(RecvError::Lagged(_)) => {}
             Err(RecvError::Closed) => return,
         }
     }

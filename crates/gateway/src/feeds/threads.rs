@@ -50,7 +50,7 @@ impl FeedThreads {
         Ok(threads)
     }
 
-    fn spawn_task(
+    pub fn spawn_task(
         &mut self,
         name: &str,
         task: impl Future<Output = ()> + Send + 'static,

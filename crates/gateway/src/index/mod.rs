@@ -88,9 +88,16 @@ pub enum IndexError {
     InvalidCheckpoint { height: BlockHeight },
     #[error("withdrawal {sequence} has no record")]
     MissingWithdrawal { sequence: u64 },
+    #[error("a value of the order history does not decode: {0}")]
+    OrderHistory(String),
 }
 
 impl IndexError {
+    /// Returns whether the stored data is wrong, so that opening it again would also fail.
+    pub fn is_damage(&self) -> bool {
+        !self.is_io_failure() && !matches!(self, Self::Storage(fjall::Error::Locked))
+    }
+
     /// Returns whether a system call failed, as on a full disk, so that the index may be intact.
     pub fn is_io_failure(&self) -> bool {
         let mut causes = std::iter::successors(self.source(), |&error| error.source());

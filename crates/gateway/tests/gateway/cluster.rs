@@ -239,6 +239,13 @@ impl ClusterState {
                 position,
                 order: engine.get_order(account, client_order_id).map(Box::new),
             },
+            Query::GetSessions { account, .. } => Response::Sessions {
+                position,
+                sessions: engine.get_sessions(account).map(Box::new),
+            },
+            Query::GetRequestStatus { request } => {
+                Response::RequestStatus { position, status: engine.get_request_status(&request) }
+            }
             Query::GetOrderBook { market, max_level_count, .. } => Response::OrderBook {
                 position,
                 book: engine.get_order_book(market, max_level_count as usize).map(Box::new),

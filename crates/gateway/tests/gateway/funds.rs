@@ -94,7 +94,7 @@ fn an_index_without_transactions_numbers_old_withdrawals_first() {
     // The index writes a checkpoint with the first block of each second.
     std::thread::sleep(std::time::Duration::from_secs(1));
     gateway.settle_fills();
-    let directory = gateway.stop_gateway().join("keys");
+    let directory = gateway.stop_gateway().join("index-v2/keys");
     std::fs::remove_file(directory.join(bexley_database::SYNCED_BATCH_FILE)).unwrap();
     let database = fjall::Database::builder(directory).open().unwrap();
     let open_keyspace = |name| database.keyspace(name, Default::default).unwrap();

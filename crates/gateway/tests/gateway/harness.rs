@@ -86,7 +86,7 @@ impl TestGateway {
         self.settle_fills();
     }
 
-    /// Returns the directory of the index.
+    /// Returns the data directory.
     pub fn stop_gateway(&mut self) -> &Path {
         self.gateway = None;
         self.directory.path()

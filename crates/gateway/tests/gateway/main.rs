@@ -10,6 +10,7 @@ mod harness;
 mod history;
 mod index;
 mod limits;
+mod orders;
 mod payments;
 mod reposts;
 mod schema;

@@ -178,7 +178,7 @@ fn an_index_without_transactions_gets_them_from_the_archives() {
     std::thread::sleep(std::time::Duration::from_secs(1));
     gateway.settle_fills();
     let expected = look_up(&gateway, &transfer, 200);
-    let directory = gateway.stop_gateway().join("keys");
+    let directory = gateway.stop_gateway().join("index-v2/keys");
     std::fs::remove_file(directory.join(bexley_database::SYNCED_BATCH_FILE)).unwrap();
     let database = fjall::Database::builder(directory).open().unwrap();
     let open_keyspace = |name| database.keyspace(name, Default::default).unwrap();

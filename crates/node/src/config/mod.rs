@@ -6,7 +6,7 @@ mod render;
 use std::{
     fs,
     net::SocketAddr,
-    num::{NonZeroU16, NonZeroU32},
+    num::{NonZeroU16, NonZeroU32, NonZeroU64},
     path::{Path, PathBuf},
 };
 
@@ -148,6 +148,8 @@ pub struct GatewaySettings {
     /// 0 retains every fill.
     #[serde(default)]
     pub fill_retention_hours: u32,
+    #[serde(default = "get_default_max_order_history_bytes")]
+    pub max_order_history_bytes: NonZeroU64,
     /// A secret key that the gateway publishes to every visitor.
     pub demo_key_file: Option<PathBuf>,
 }
@@ -161,9 +163,14 @@ impl GatewaySettings {
             max_websocket_connections: get_default_max_connections(),
             max_connections_per_address: get_default_max_connections_per_address(),
             fill_retention_hours: 0,
+            max_order_history_bytes: get_default_max_order_history_bytes(),
             demo_key_file: None,
         }
     }
+}
+
+fn get_default_max_order_history_bytes() -> NonZeroU64 {
+    const { NonZeroU64::new(16 << 30).unwrap() }
 }
 
 fn get_default_max_weight_per_second() -> NonZeroU32 {

@@ -14,6 +14,7 @@ use bexley_types::{
     client_protocol::{CallError, Subscription},
 };
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tokio::{
     runtime::Handle,
     sync::{broadcast, watch},
@@ -45,6 +46,8 @@ pub(crate) struct Feeds {
     certified: CertifiedFeed,
     /// Allocated by the first subscriber within the process.
     local_events: OnceLock<broadcast::Sender<Event>>,
+    /// Holds the events from the node's start on for the first subscriber.
+    first_receiver: Mutex<Option<broadcast::Receiver<Event>>>,
 }
 
 impl Feeds {
@@ -56,7 +59,14 @@ impl Feeds {
             order_log: ChainFeed::new(Tier::OrderLog, Arc::clone(store)),
             certified: CertifiedFeed::default(),
             local_events: OnceLock::new(),
+            first_receiver: Mutex::default(),
         }
+    }
+
+    /// Makes the next subscriber within the process receive every event from now on.
+    pub fn retain_events(&self) {
+        let receiver = self.subscribe_events();
+        *self.first_receiver.lock() = Some(receiver);
     }
 
     pub fn publish_event(&self, event: Event) {
@@ -76,6 +86,7 @@ impl Feeds {
             Event::OrderLogExecuted { height, .. } => {
                 self.order_log.publish_block(&self.runtime, *height, None);
             }
+            Event::OrderLogReplayed { .. } => {}
             Event::CheckpointHashed { .. } => return,
         }
         if let Some(sender) = self.local_events.get() {
@@ -85,7 +96,8 @@ impl Feeds {
     }
 
     pub fn subscribe_events(&self) -> broadcast::Receiver<Event> {
-        self.local_events.get_or_init(|| broadcast::Sender::new(LOCAL_EVENT_CAPACITY)).subscribe()
+        let sender = self.local_events.get_or_init(|| broadcast::Sender::new(LOCAL_EVENT_CAPACITY));
+        self.first_receiver.lock().take().unwrap_or_else(|| sender.subscribe())
     }
 
     /// Sends items until the subscription fails.

@@ -50,7 +50,12 @@ pub(crate) enum EngineOutcome {
         block: Block,
         book_events: Vec<BookEvent>,
     },
-    Replayed(UnresolvedBatches),
+    Replayed {
+        block: Block,
+        batches: UnresolvedBatches,
+        /// `None` unless the engine records events.
+        book_events: Option<Vec<BookEvent>>,
+    },
     Installed(UnresolvedBatches),
     /// With the IDs of the task's requests.
     RequestsInspected(Vec<(u64, Inspection)>),
@@ -198,9 +203,13 @@ impl StateMachine for EngineMachine {
             }
             EngineCommand::Replay(finalized) => {
                 let result = self.engine.execute_block(&finalized.block, &finalized.payloads);
-                result.map_err(|error| error.to_string())?;
+                let events = result.map_err(|error| error.to_string())?.events;
                 self.finish_block(&finalized.block);
-                EngineOutcome::Replayed(self.list_unresolved_batches())
+                EngineOutcome::Replayed {
+                    block: finalized.block.clone(),
+                    batches: self.list_unresolved_batches(),
+                    book_events: self.records_events.then_some(events),
+                }
             }
         })
     }

@@ -285,7 +285,16 @@ impl Application for OrderLogApplication {
             EngineOutcome::SettlementApplied { block, book_events } => {
                 self.finish_block(context, &block, book_events);
             }
-            EngineOutcome::Replayed(batches) => self.replace_batches(batches),
+            EngineOutcome::Replayed { block, batches, book_events } => {
+                self.replace_batches(batches);
+                if let Some(events) = book_events
+                    && !self.is_retired(block.get_header().epoch)
+                {
+                    let (position, book_events) = (self.get_view().position, events.into());
+                    let event = Event::OrderLogReplayed { position, book_events };
+                    context.outputs.push(Output::Publish(event));
+                }
+            }
             EngineOutcome::Installed(batches) => {
                 self.committed_height = self.executor.get_finalized_height();
                 self.events.push_back(OrderLogEvent::EngineReplaced);

@@ -1,0 +1,209 @@
+//! Order lookups, the order history, sessions and request lookups.
+
+use axum::{
+    Json,
+    extract::{Path, Query, State},
+};
+use bexley_api::{
+    ApiError, OrderHistoryPage, OrderId, OrderLookup, RequestLookup, SessionList, Uint64,
+};
+use bexley_types::{
+    AccountId, BlockHeight, BookGeneration, ClientOrderId, RequestIdentity, TimeInForce, Timestamp,
+    client_protocol::{CallError, OrderStatus, OrderView, Query as NodeQuery, Response},
+};
+use serde::Deserialize;
+use tokio::time::timeout;
+use utoipa::IntoParams;
+
+use super::{
+    JsonResult,
+    accounts::{check_account, to_height},
+    paging::{check_limit, check_time_units, select_range},
+};
+use crate::{
+    index::IndexError,
+    state::{CATCH_UP_TIMEOUT, GatewayState, SharedState, query_follower},
+};
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct OrderParameters {
+    /// Waits up to two seconds for this order log height, such as an ack's `log_height`.
+    min_log_height: Option<Uint64>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct HistoryParameters {
+    /// Returns the orders after this `order_id`, or from the `start`.
+    after: Option<String>,
+    /// Returns the orders before this `order_id`.
+    #[param(value_type = Option<String>)]
+    before: Option<OrderId>,
+    /// Returns the orders whose last change is above this order log height, in the order of those
+    /// changes. Such a page holds whole blocks, so it can exceed `limit`.
+    updated_after: Option<Uint64>,
+    /// Returns only the orders with this ID. It excludes `updated_after`.
+    client_order_id: Option<Uint64>,
+    /// 1 to 1000; the default is 100.
+    limit: Option<u32>,
+    /// Waits up to two seconds for this order log height, such as an ack's `log_height`.
+    min_log_height: Option<Uint64>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct RequestParameters {
+    /// As the request was signed.
+    book_generation: u32,
+    /// As the request was signed.
+    expires_at_us: Uint64,
+}
+
+/// A resting or closed order
+#[utoipa::path(
+    get, path = "/v1/accounts/{account}/orders/{client_order_id}", tag = "accounts",
+    params(("account" = u32, Path), ("client_order_id" = Uint64, Path), OrderParameters),
+    responses((status = OK, body = OrderLookup))
+)]
+pub async fn get_order(
+    State(state): State<SharedState>,
+    Path((account, Uint64(id))): Path<(u32, Uint64)>,
+    Query(OrderParameters { min_log_height }): Query<OrderParameters>,
+) -> JsonResult<OrderLookup> {
+    state.check_log_current()?;
+    let (account, client_order_id) = (AccountId(account), ClientOrderId(id));
+    let min_log_height = to_height(min_log_height);
+    let query = NodeQuery::GetOrder { account, client_order_id, min_log_height };
+    let (position, view) =
+        query_follower!(state, query, Response::Order { position, order } => (position, order));
+    let retention_us = state.backend.get_genesis().parameters.result_retention_us;
+    let retained_after = Timestamp(position.log_time.0.saturating_sub(retention_us));
+    let (mut order, mut absent_after) = (view.map(|view| *view), retained_after);
+    // The follower forgets a closed order, and then knows only a later use of its ID.
+    let is_unexecuted = |view: OrderView| {
+        view.status == OrderStatus::Rejected
+            || (view.order.time_in_force == TimeInForce::Ioc && view.filled_lots == 0)
+    };
+    if order.is_none_or(is_unexecuted) {
+        let wait = state.order_history.wait_for_block(|_, time| time >= retained_after);
+        timeout(CATCH_UP_TIMEOUT, wait).await.map_err(|_| describe_history_lag(&state))?;
+        let read_history = move |state: &GatewayState| {
+            let reader = state.order_history.create_reader(account)?;
+            let record = reader.find_closed_order(client_order_id, position.book_generation)?;
+            let record = record.filter(|record| record.height <= position.log_height);
+            let view = record.and_then(|record| reader.get_known_view(&record));
+            Ok::<_, IndexError>((view, reader.get_complete_position().1))
+        };
+        let (closed, complete_after) = state.run_blocking(read_history).await??;
+        let is_preferred = |closed: &OrderView| match order {
+            Some(view) if view.status != OrderStatus::Rejected => closed.filled_lots > 0,
+            Some(_) => closed.status != OrderStatus::Rejected,
+            None => true,
+        };
+        order = closed.filter(is_preferred).or(order);
+        absent_after = absent_after.min(complete_after);
+    }
+    Ok(Json(OrderLookup {
+        sequence: Uint64(position.log_height.0),
+        time_us: Uint64(position.log_time.0),
+        order: order.map(Into::into),
+        absent_after_us: Some(Uint64(absent_after.0)),
+    }))
+}
+
+fn describe_history_lag(state: &GatewayState) -> ApiError {
+    CallError::Behind { height: state.order_history.get_height() }.into()
+}
+
+/// An account's open and closed orders, with their outcomes
+#[utoipa::path(
+    get, path = "/v1/accounts/{account}/order-history", tag = "accounts",
+    params(("account" = u32, Path), HistoryParameters),
+    responses((status = OK, body = OrderHistoryPage))
+)]
+pub async fn list_order_history(
+    State(state): State<SharedState>,
+    Path(account): Path<u32>,
+    Query(parameters): Query<HistoryParameters>,
+) -> JsonResult<OrderHistoryPage> {
+    let HistoryParameters { after, before, updated_after, client_order_id, .. } = parameters;
+    let (account, limit) = (AccountId(account), check_limit(parameters.limit)?);
+    if updated_after.is_some() && (after.is_some() || before.is_some() || client_order_id.is_some())
+    {
+        let message = "updated_after excludes after, before and client_order_id";
+        return Err(ApiError::for_argument(message));
+    }
+    let after = after.map(|id| if id == "start" { Ok(OrderId::default()) } else { id.parse() });
+    let range = select_range(after.transpose().map_err(ApiError::for_argument)?, before)?;
+    state.check_log_current()?;
+    // The page is no older than an earlier answer.
+    let position = state.backend.get_status().log_position.unwrap_or_default();
+    let min_height = (position.log_height.max(to_height(parameters.min_log_height)))
+        .max(to_height(updated_after));
+    let wait = state.order_history.wait_for_block(|height, _| height >= min_height);
+    timeout(CATCH_UP_TIMEOUT, wait).await.map_err(|_| describe_history_lag(&state))?;
+    let read_page = move |state: &GatewayState| {
+        let reader = state.order_history.create_reader(account)?;
+        let id = client_order_id.map(|id| ClientOrderId(id.0));
+        Ok::<_, IndexError>(match updated_after {
+            Some(Uint64(height)) => {
+                reader.describe_page(reader.list_changed_orders(BlockHeight(height), limit)?)
+            }
+            None => reader.describe_page(reader.list_orders(id, range, limit)?),
+        })
+    };
+    let page = state.run_blocking(read_page).await??;
+    if page.orders.is_empty() {
+        check_account(&state, account).await?;
+    }
+    Ok(Json(page))
+}
+
+/// The sessions of an account's resting orders, its armed switches and its suspended keys
+#[utoipa::path(
+    get, path = "/v1/accounts/{account}/sessions", tag = "accounts",
+    params(("account" = u32, Path), OrderParameters), responses((status = OK, body = SessionList))
+)]
+pub async fn list_sessions(
+    State(state): State<SharedState>,
+    Path(account): Path<u32>,
+    Query(OrderParameters { min_log_height }): Query<OrderParameters>,
+) -> JsonResult<SessionList> {
+    state.check_log_current()?;
+    let (account, min_log_height) = (AccountId(account), to_height(min_log_height));
+    let query = NodeQuery::GetSessions { account, min_log_height };
+    let (position, view) = query_follower!(state, query, Response::Sessions { position, sessions } => (position, sessions));
+    if view.is_none() {
+        check_account(&state, account).await?;
+    }
+    Ok(Json(SessionList::new(position, view.map(|view| *view))))
+}
+
+/// Whether a request has executed
+#[utoipa::path(
+    get, path = "/v1/accounts/{account}/requests/{request_id}", tag = "accounts",
+    params(("account" = u32, Path), ("request_id" = Uint64, Path), RequestParameters),
+    responses((status = OK, body = RequestLookup))
+)]
+pub async fn get_request_status(
+    State(state): State<SharedState>,
+    Path((account, Uint64(request_id))): Path<(u32, Uint64)>,
+    Query(RequestParameters { book_generation, expires_at_us }): Query<RequestParameters>,
+) -> JsonResult<RequestLookup> {
+    check_time_units([Some(expires_at_us), None])?;
+    state.check_log_current()?;
+    let request = RequestIdentity {
+        book_generation: BookGeneration(book_generation),
+        account: AccountId(account),
+        request_id,
+        expires_at: Timestamp(expires_at_us.0),
+    };
+    Ok(Json(query_follower!(
+        state, NodeQuery::GetRequestStatus { request },
+        Response::RequestStatus { position, status } => RequestLookup::new(position, status)
+    )))
+}

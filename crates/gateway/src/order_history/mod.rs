@@ -1,0 +1,74 @@
+//! Every order that this gateway has seen, with its outcome, as a function of the order log.
+//!
+//! Open orders are in one keyspace. Closed ones are appended to the newest of a few segments, and the
+//! oldest segment is deleted when the history reaches its size limit. Archives do not keep the order
+//! log's results, so blocks that the gateway missed cannot be recorded later: the history lists them
+//! as gaps.
+
+mod changes;
+mod keys;
+mod reads;
+mod recorder;
+mod records;
+mod writer;
+
+use std::{fs, io, path::Path, sync::Arc};
+
+use bexley_types::{BlockHeight, Timestamp};
+use borsh::BorshDeserialize;
+use fjall::{Database, Keyspace};
+use parking_lot::RwLock;
+pub use reads::HistoryReader;
+pub use recorder::create_recorder;
+pub use records::convert_close_reason;
+use tokio::sync::watch;
+pub use writer::HistoryWriter;
+
+use crate::index::IndexError;
+
+pub struct OrderHistory {
+    database: Database,
+    open_orders: Keyspace,
+    /// Oldest first. A reader holds the lock while it takes its snapshot.
+    segments: Arc<RwLock<Vec<Keyspace>>>,
+    /// Of the last recorded block.
+    position: watch::Receiver<(BlockHeight, Timestamp)>,
+}
+
+impl OrderHistory {
+    /// A damaged history is moved to `directory` with the extension `damaged`, and a new one starts.
+    pub fn open(directory: &Path, max_bytes: u64) -> Result<(Self, HistoryWriter), IndexError> {
+        let writer = match HistoryWriter::open(directory, max_bytes) {
+            Err(error) if error.is_damage() => {
+                let target = directory.with_extension("damaged");
+                tracing::error!(
+                    %error, target = %target.display(),
+                    "the order history is damaged; moving it away and starting a new one"
+                );
+                if target.try_exists()? {
+                    fs::remove_dir_all(&target)?;
+                }
+                fs::rename(directory, target)?;
+                HistoryWriter::open(directory, max_bytes)?
+            }
+            result => result?,
+        };
+        Ok((writer.create_history(), writer))
+    }
+
+    /// Waits until `is_reached` accepts the height and the time of the last recorded block.
+    pub async fn wait_for_block(&self, is_reached: impl Fn(BlockHeight, Timestamp) -> bool) {
+        let mut position = self.position.clone();
+        if position.wait_for(|&(height, time)| is_reached(height, time)).await.is_err() {
+            std::future::pending().await
+        }
+    }
+
+    pub fn get_height(&self) -> BlockHeight {
+        self.position.borrow().0
+    }
+}
+
+fn decode_record<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, IndexError> {
+    T::try_from_slice(bytes).map_err(|error: io::Error| IndexError::OrderHistory(error.to_string()))
+}

@@ -1,0 +1,187 @@
+//! The stored values of the order history.
+
+use bexley_api::{self as api, CloseReason, Int128, OrderId, Uint64, get_variant_name};
+use bexley_matching as matching;
+use bexley_types::{
+    AccountId, ActionError, BlockHeight, BookGeneration, ClientOrderId, OrderSession, TimeInForce,
+    Timestamp,
+    client_protocol::{LogPosition, OrderStatus, OrderView},
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// Beyond it, the two oldest gaps merge.
+const MAX_GAP_COUNT: usize = 64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct OrderRecord {
+    pub account: AccountId,
+    pub order_id: OrderId,
+    /// Its `status` stays `Resting` if the order closed with an unknown outcome.
+    pub view: OrderView,
+    pub session: Option<OrderSession>,
+    /// `None` if the order filled in a gap.
+    pub filled_quote: Option<u128>,
+    /// `None` if the order was placed in a gap.
+    pub created_at: Option<Timestamp>,
+    pub updated_at: Timestamp,
+    /// Of the block that last wrote this record.
+    pub height: BlockHeight,
+    pub close_reason: Option<CloseReason>,
+    pub rejection: Option<ActionError>,
+    pub is_repeat: bool,
+}
+
+/// Which closed order answers a lookup of a reused `client_order_id`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Rank {
+    Executed,
+    /// It does not replace an order with fills.
+    UnfilledIoc,
+    /// It replaces no other rank.
+    Rejected,
+}
+
+impl OrderRecord {
+    pub fn get_client_key(&self) -> (AccountId, ClientOrderId) {
+        (self.account, self.view.order.client_order_id)
+    }
+
+    pub fn get_generation(&self) -> BookGeneration {
+        BookGeneration::from_log_height(BlockHeight(self.order_id.log_height))
+    }
+
+    pub fn get_rank(&self) -> Rank {
+        match self.view {
+            OrderView { status: OrderStatus::Rejected, .. } => Rank::Rejected,
+            OrderView { order, filled_lots: 0, .. } if order.time_in_force == TimeInForce::Ioc => {
+                Rank::UnfilledIoc
+            }
+            _ => Rank::Executed,
+        }
+    }
+
+    /// Returns whether `view`, which follows a gap, can be a later state of this open order.
+    pub fn is_continued_by(&self, view: &OrderView) -> bool {
+        let get_terms = |OrderView { order, .. }: &OrderView| {
+            (order.market, order.side, order.time_in_force, order.self_trade_mode)
+        };
+        get_terms(view) == get_terms(&self.view)
+            && view.filled_lots >= self.view.filled_lots
+            && view.status != OrderStatus::Rejected
+    }
+}
+
+/// The blocks above `after`, up to `to`, each with a bound on its time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Gap {
+    pub after: (BlockHeight, Timestamp),
+    pub to: (BlockHeight, Timestamp),
+}
+
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Checkpoint {
+    /// Of the last recorded block.
+    pub position: (BlockHeight, Timestamp),
+    /// Ascending and disjoint.
+    pub gaps: Vec<Gap>,
+    /// The last block that was missed. An open order that no later one has written may have changed.
+    pub missed_height: BlockHeight,
+    /// The number of each segment, and the position at which it started. Oldest first.
+    pub segments: Vec<(u64, (BlockHeight, Timestamp))>,
+}
+
+impl Checkpoint {
+    /// Returns whether blocks between the last one and `next` were missed.
+    pub fn advance_position(&mut self, next: &LogPosition) -> bool {
+        let after = std::mem::replace(&mut self.position, (next.log_height, next.log_time));
+        let has_gap = after.0.next() != next.log_height;
+        if has_gap {
+            self.add_missed_blocks(Gap {
+                after,
+                to: (BlockHeight(next.log_height.0 - 1), next.log_time),
+            });
+        }
+        has_gap
+    }
+
+    pub fn add_missed_blocks(&mut self, gap: Gap) {
+        self.missed_height = self.missed_height.max(gap.to.0);
+        self.add_gap(gap);
+    }
+
+    pub fn add_gap(&mut self, gap: Gap) {
+        self.gaps.push(gap);
+        self.gaps.sort_by_key(|gap| gap.after.0);
+        let mut excess_count = self.gaps.len().saturating_sub(MAX_GAP_COUNT);
+        self.gaps.dedup_by(|next, previous| {
+            let is_merged = next.after.0 <= previous.to.0 || excess_count > 0;
+            if is_merged {
+                previous.to = previous.to.max(next.to);
+                excess_count = excess_count.saturating_sub(1);
+            }
+            is_merged
+        });
+    }
+
+    /// Returns `None` if the order may have changed in a gap.
+    pub fn get_known_view(&self, record: &OrderRecord) -> Option<OrderView> {
+        let is_known = match record.close_reason {
+            None => record.height > self.missed_height,
+            Some(_) => record.view.status != OrderStatus::Resting,
+        };
+        is_known.then_some(record.view)
+    }
+
+    pub fn describe_order(&self, record: &OrderRecord) -> api::OrderRecord {
+        let order = api::Order::from(record.view);
+        api::OrderRecord {
+            order_id: record.order_id,
+            client_order_id: order.client_order_id,
+            session_id: record.session.map(|session| Uint64(session.session_id.0)),
+            market: order.market,
+            side: order.side,
+            time_in_force: order.time_in_force,
+            expires_at_us: order.expires_at_us,
+            self_trade_mode: order.self_trade_mode,
+            price_ticks: order.price_ticks,
+            quantity_lots: order.quantity_lots,
+            filled_lots: order.filled_lots,
+            resting_lots: order.resting_lots,
+            status: self.get_known_view(record).map(|_| order.status),
+            filled_quote: record.filled_quote.and_then(|it| it.try_into().ok()).map(Int128),
+            created_us: record.created_at.map(|time| Uint64(time.0)),
+            updated_us: Uint64(record.updated_at.0),
+            sequence: Uint64(record.height.0),
+            close_reason: record.close_reason,
+            rejection_reason: record.rejection.as_ref().map(get_variant_name),
+            is_repeat: record.is_repeat,
+        }
+    }
+}
+
+impl From<&Gap> for api::OrderHistoryGap {
+    fn from(Gap { after, to }: &Gap) -> Self {
+        Self {
+            after_sequence: Uint64(after.0.0),
+            after_us: Uint64(after.1.0),
+            to_sequence: Uint64(to.0.0),
+            to_us: Uint64(to.1.0),
+        }
+    }
+}
+
+pub fn convert_close_reason(reason: matching::CloseReason) -> CloseReason {
+    use matching::CloseReason as Source;
+    match reason {
+        Source::Filled => CloseReason::Filled,
+        Source::UserCancel => CloseReason::UserCancel,
+        Source::SelfTrade => CloseReason::SelfTrade,
+        Source::ScheduledCancel => CloseReason::ScheduledCancel,
+        Source::Expired => CloseReason::Expired,
+        Source::LockExpired => CloseReason::LockExpired,
+        Source::Halted => CloseReason::Halted,
+        Source::IocRemainder => CloseReason::IocRemainder,
+        Source::SweepLimit => CloseReason::SweepLimit,
+        Source::Rejected => CloseReason::Rejected,
+    }
+}

@@ -1,0 +1,28 @@
+# The gateway's order history
+
+## The problem
+
+The engine forgets a closed order after `result_retention_us`. A gateway kept the last 524,288 order changes in memory, four seconds at peak load and nothing after a restart.
+So a filled order read as absent, or as "cancelled, 0 filled" once an unfilled `ioc` had reused its ID. The adapter and the page each guessed at outcomes from fills, and each guessed wrongly in some case.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Keep closed orders in the engine | Every matcher would pay memory and snapshot time for a read feature, and it would be a rule. |
+| Rebuild from the archives, like the fill index | Settlement blocks have fills only. Order log blocks would have to be executed again from an old snapshot, at the cost of the matching itself. |
+| Add it to the fill index's database | That index follows the settlement chain and can be deleted and rebuilt. This one follows the order log and cannot. A slow write here would also delay final fills. |
+| Prune by age with a compaction filter | Space returns only when a compaction reaches the key, so the size has no bound. Orders outnumber fills several times. |
+| **An own database, with eight size-bounded segments** | Chosen. Deleting a segment is one call, and a read visits at most nine keyspaces. |
+
+## Decisions
+
+- **Gaps are part of every answer.** A history that cannot be rebuilt will have holes: a state sync, a slow disk, a damaged file, the size limit. Reporting them lets a client tell absent from unknown, and lets the
+  writer drop blocks instead of holding up the follower.
+- **A restart leaves no gap.** The follower executes its stored blocks again at a start, and now publishes their events. The node subscribes before its replica runs.
+- **No write-back cache.** The first design merged a dirty map into every read. Writing one batch for each 20 ms and reading from a snapshot needs none of that code. Its cost is two more keys for an order
+  that lives longer than one batch. The write rate at the peak load is not measured yet.
+- **Open orders are checked after a gap,** against the follower. An answer of height H is applied with the first block from H on, and only if no event has touched the order since the gap.
+- **The identity of an order across a gap is a guess without a session.** Snapshots hold no order ID. An order counts as the same if its market, side, time in force, self-trade mode and session match, and its
+  fills have not decreased. Quantities always come from the engine and are never summed, so a wrong guess misstates only `order_id` and `created_us`.
+- **A forced closure gives a null status,** not "cancelled": the gateway cannot know that it saw the old log's last block.
