@@ -49,7 +49,7 @@ fn create_files() -> Vec<(PathBuf, Vec<u8>)> {
     let root = tempfile::tempdir().unwrap();
     write_snapshot_file(&root.path().join("genesis.snapshot"), &mut (0..1).map(create_entry))
         .unwrap();
-    register_epoch_key(root.path(), Epoch(0)).unwrap();
+    register_epoch_key(root.path(), Epoch(0), &bexley_types::BlsPublicKey([1; 96])).unwrap();
     let (directory, _) = open_directory(root.path()).unwrap();
     directory.get_store().write_snapshot(SNAPSHOT, &mut (0..3).map(create_entry));
     let writer = directory.start_writer(Box::new(drop));

@@ -21,10 +21,14 @@ impl KeySource for FileKeySource {
             tracing::error!(%epoch, %error, "the node cannot sign in this epoch");
             None
         })?;
-        Some(EpochKey {
-            signer: self.crypto.create_bls_signer(&seed),
-            has_complete_vote_log: has_complete_vote_log(&self.data_directory, epoch),
-        })
+        let signer = self.crypto.create_bls_signer(&seed);
+        let has_complete_vote_log =
+            has_complete_vote_log(&self.data_directory, epoch, &signer.get_public_key())
+                .inspect_err(|error| {
+                    tracing::error!(%epoch, %error, "the node cannot sign in this epoch");
+                })
+                .ok()?;
+        Some(EpochKey { signer, has_complete_vote_log })
     }
 
     fn erase_epoch_key(&self, epoch: Epoch) {

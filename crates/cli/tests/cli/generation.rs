@@ -96,7 +96,12 @@ fn moves_an_external_data_directory_once() {
     assert!(data_directory.starts_with(test.get_path("external")));
     let install_and_check = || {
         install_initial_data(&test.cluster.get_config_path(node), &config).unwrap();
-        has_complete_vote_log(&data_directory, Epoch(0))
+        has_complete_vote_log(
+            &data_directory,
+            Epoch(0),
+            &test.cluster.genesis.validators[0].bls_key,
+        )
+        .unwrap()
     };
     assert!(install_and_check());
 
@@ -112,7 +117,12 @@ fn moves_an_external_data_directory_once() {
     fs::remove_dir_all(&data_directory).unwrap();
     assert!(!install_and_check());
 
-    bexley_storage::register_epoch_key(&source, Epoch(0)).unwrap();
+    bexley_storage::register_epoch_key(
+        &source,
+        Epoch(0),
+        &test.cluster.genesis.validators[0].bls_key,
+    )
+    .unwrap();
     assert!(!install_and_check(), "a second copy of the source must not replace a lost disk");
     assert!(!source.exists());
 }

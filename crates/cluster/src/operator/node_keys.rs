@@ -19,7 +19,7 @@ use bexley_node::{
     keys::{KeyDirectory, create_seed_file},
 };
 use bexley_storage::register_epoch_key;
-use bexley_types::{ChainId, Epoch, Member, NodeKey, Tier};
+use bexley_types::{BlsPublicKey, ChainId, Epoch, Member, NodeKey, Tier};
 use rustix::{
     process::{Uid, geteuid},
     thread::set_thread_uid,
@@ -72,15 +72,16 @@ impl NodeKeys {
                 let unregistered_path =
                     path.with_extension(format!("{:016x}.tmp", rand::random::<u64>()));
                 let seed = create_seed_file(&unregistered_path)?;
+                let public_key = NativeCrypto.create_bls_signer(&seed).get_public_key();
                 let unregistered_path = TempPath::try_from_path(unregistered_path)?;
                 // Under `sudo`, the node's user could otherwise not read its key or write its vote log.
                 if geteuid().is_root() {
                     let owner = directory.metadata().with_context(describe_failure)?;
                     chown(&unregistered_path, Some(owner.uid()), None)
                         .with_context(describe_failure)?;
-                    self.register_key_as_user(epoch, Uid::from_raw(owner.uid()));
+                    self.register_key_as_user(epoch, &public_key, Uid::from_raw(owner.uid()));
                 }
-                register_epoch_key(&self.data_directory, epoch)?;
+                register_epoch_key(&self.data_directory, epoch, &public_key)?;
                 unregistered_path.persist_noclobber(&path).with_context(describe_failure)?;
                 seed
             }
@@ -91,11 +92,11 @@ impl NodeKeys {
 
     /// Creates the files of a registration as `user`, which unlike `chown` gives away no file behind
     /// a link. A failure is ignored, because the caller repeats the registration with its own rights.
-    fn register_key_as_user(&self, epoch: Epoch, user: Uid) {
+    fn register_key_as_user(&self, epoch: Epoch, public_key: &BlsPublicKey, user: Uid) {
         thread::scope(|scope| {
             scope.spawn(|| {
                 set_thread_uid(user)
-                    .map(|()| register_epoch_key(&self.data_directory, epoch).is_ok())
+                    .map(|()| register_epoch_key(&self.data_directory, epoch, public_key).is_ok())
             });
         });
     }
@@ -125,6 +126,12 @@ impl NodeKeys {
 mod tests {
     use super::*;
 
+    /// Generates the key of epoch 0 if there is none.
+    fn has_complete_vote_log(keys: &NodeKeys) -> bool {
+        let public_key = keys.ensure_epoch_key(Epoch(0)).unwrap().get_public_key();
+        bexley_storage::has_complete_vote_log(&keys.data_directory, Epoch(0), &public_key).unwrap()
+    }
+
     #[test]
     fn concurrent_runs_return_one_key() {
         let directory = tempfile::TempDir::new().unwrap();
@@ -148,7 +155,9 @@ mod tests {
         keys.ensure_epoch_key(Epoch(1)).unwrap();
         let key_metadata = keys.key_directory.get_epoch_key_path(Epoch(1)).metadata().unwrap();
         assert_eq!(key_metadata.uid(), directory.path().metadata().unwrap().uid());
-        for name in ["", "vote_log.lock", "vote_log", "vote_log/first_segment"] {
+        for name in
+            ["", "vote_log.lock", "vote_log", "vote_log/first_segment", "vote_log/complete-1"]
+        {
             let metadata = keys.data_directory.join(name).metadata().unwrap();
             assert_eq!(metadata.uid(), key_metadata.uid(), "{name}");
         }
@@ -162,12 +171,26 @@ mod tests {
         File::create(&keys.data_directory).unwrap();
         assert!(keys.ensure_epoch_key(Epoch(0)).is_err());
         std::fs::remove_file(&keys.data_directory).unwrap();
-        keys.ensure_epoch_key(Epoch(0)).unwrap();
-        assert!(bexley_storage::has_complete_vote_log(&keys.data_directory, Epoch(0)));
+        assert!(has_complete_vote_log(&keys));
 
         // A published key may have signed, so it never vouches for another log.
         std::fs::remove_dir_all(&keys.data_directory).unwrap();
-        keys.ensure_epoch_key(Epoch(0)).unwrap();
-        assert!(!bexley_storage::has_complete_vote_log(&keys.data_directory, Epoch(0)));
+        assert!(!has_complete_vote_log(&keys));
+    }
+
+    #[test]
+    fn a_restored_key_does_not_trust_the_log_of_a_recreated_key() {
+        let directory = tempfile::TempDir::new().unwrap();
+        let key_directory = KeyDirectory::new(directory.path().join("keys"));
+        let keys = NodeKeys { key_directory, data_directory: directory.path().join("data") };
+        assert!(has_complete_vote_log(&keys));
+        let key_path = keys.key_directory.get_epoch_key_path(Epoch(0));
+        let backup_path = directory.path().join("backup.key");
+        std::fs::rename(&key_path, &backup_path).unwrap();
+        std::fs::remove_dir_all(&keys.data_directory).unwrap();
+        assert!(has_complete_vote_log(&keys));
+
+        std::fs::rename(&backup_path, &key_path).unwrap();
+        assert!(!has_complete_vote_log(&keys));
     }
 }

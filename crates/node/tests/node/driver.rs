@@ -38,7 +38,12 @@ async fn delivers_peer_frames_in_order() {
 #[tokio::test]
 async fn synced_records_and_blocks_survive_a_restart() {
     let files = NodeFiles::create(NodeRole::Validator);
-    register_epoch_key(&files.config.data_directory, Epoch(0)).unwrap();
+    register_epoch_key(
+        &files.config.data_directory,
+        Epoch(0),
+        &bexley_types::BlsPublicKey([1; 96]),
+    )
+    .unwrap();
     let mut node = files.start().await;
     let records = vec![vec![1], vec![2, 2]];
     node.emit_outputs(

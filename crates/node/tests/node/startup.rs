@@ -117,8 +117,12 @@ async fn loads_an_epoch_key_that_appears_later() {
     assert!(key_source.load_epoch_key(Epoch(1)).is_none());
     create_seed_file(KeyDirectory::new(&files.config.key_directory).get_epoch_key_path(Epoch(1)))
         .unwrap();
+    let key = key_source.load_epoch_key(Epoch(1)).unwrap();
+    assert!(!key.has_complete_vote_log);
+    let data_directory = &files.config.data_directory;
+    register_epoch_key(data_directory, Epoch(1), &bexley_types::BlsPublicKey([1; 96])).unwrap();
     assert!(!key_source.load_epoch_key(Epoch(1)).unwrap().has_complete_vote_log);
-    register_epoch_key(&files.config.data_directory, Epoch(1)).unwrap();
+    register_epoch_key(data_directory, Epoch(1), &key.signer.get_public_key()).unwrap();
     assert!(key_source.load_epoch_key(Epoch(1)).unwrap().has_complete_vote_log);
 }
 

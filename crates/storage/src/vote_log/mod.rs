@@ -6,21 +6,19 @@
 
 mod allocator;
 mod committer;
+mod marks;
 mod queue;
 mod recovery;
 mod segment;
 
 use std::path::{Path, PathBuf};
 
-use bexley_types::Epoch;
-
+pub use self::marks::{has_complete_vote_log, register_epoch_key};
 pub(crate) use self::{allocator::AllocatorCommand, queue::VoteQueue};
 use self::{allocator::SegmentAllocator, committer::Committer, segment::VoteSegment};
 use crate::{
     error::Result,
-    files::{
-        DiskFile, FileLock, PAGE_BYTES, create_directory, remove_path, rename_path, sync_directory,
-    },
+    files::{FileLock, PAGE_BYTES, create_directory, remove_path, rename_path},
     record::write_value_file,
 };
 
@@ -42,10 +40,6 @@ fn get_log_directory(data_directory: &Path) -> PathBuf {
     data_directory.join("vote_log")
 }
 
-fn get_mark_path(data_directory: &Path, epoch: Epoch) -> PathBuf {
-    get_log_directory(data_directory).join(format!("complete-{epoch}"))
-}
-
 /// Excludes key generation from recovery, which may replace the log.
 fn lock_log_directory(data_directory: &Path) -> Result<FileLock> {
     FileLock::wait_for_lock(&data_directory.join("vote_log.lock"))
@@ -53,24 +47,6 @@ fn lock_log_directory(data_directory: &Path) -> Result<FileLock> {
 
 fn has_log(data_directory: &Path) -> bool {
     get_log_directory(data_directory).join(FIRST_SEGMENT_FILE).exists()
-}
-
-/// Declares that the key for `epoch` was just generated, and so has signed nothing. Creates the
-/// vote log if there is none. The node may be running.
-pub fn register_epoch_key(data_directory: &Path, epoch: Epoch) -> Result<()> {
-    create_directory(data_directory)?;
-    let _lock = lock_log_directory(data_directory)?;
-    if !has_log(data_directory) {
-        replace_log(data_directory)?;
-    }
-    DiskFile::create_empty(&get_mark_path(data_directory, epoch))?.sync_data()?;
-    sync_directory(&get_log_directory(data_directory))
-}
-
-/// Whether the log has been intact since `register_epoch_key` for `epoch`. It reflects damage only
-/// after [`DataDirectory::open`](crate::DataDirectory::open).
-pub fn has_complete_vote_log(data_directory: &Path, epoch: Epoch) -> bool {
-    has_log(data_directory) && get_mark_path(data_directory, epoch).exists()
 }
 
 /// Creates an empty log with no marks, and keeps the previous one for inspection.

@@ -46,7 +46,10 @@ fn create_child_command(test_name: &str, path: &Path, setup: &str) -> Command {
 
 fn assert_records_survive(path: &Path, durable_count: usize) {
     let records = TestNode::open(path).recovered_records;
-    assert!(records.len() >= durable_count && has_complete_vote_log(path, Epoch(0)));
+    assert!(
+        records.len() >= durable_count
+            && has_complete_vote_log(path, Epoch(0), &PUBLIC_KEY).unwrap()
+    );
     assert!(records.into_iter().zip(0..).all(|(record, index)| record == create_record(index)));
 }
 
@@ -54,7 +57,7 @@ fn assert_records_survive(path: &Path, durable_count: usize) {
 fn excludes_a_second_process_and_survives_its_kill() {
     run_writer_if_child();
     let directory = tempdir().unwrap();
-    register_epoch_key(directory.path(), Epoch(0)).unwrap();
+    register_epoch_key(directory.path(), Epoch(0), &PUBLIC_KEY).unwrap();
     for commit_count in [0, 1, 3, 10, 30, 2] {
         let mut command = create_child_command("excludes_a_second_process", directory.path(), "");
         let mut child = command.stdout(Stdio::piped()).spawn().unwrap();
@@ -73,7 +76,7 @@ fn excludes_a_second_process_and_survives_its_kill() {
 fn stops_the_process_when_a_write_fails() {
     run_writer_if_child();
     let directory = tempdir().unwrap();
-    register_epoch_key(directory.path(), Epoch(0)).unwrap();
+    register_epoch_key(directory.path(), Epoch(0), &PUBLIC_KEY).unwrap();
     // A file size limit fails a write as a full disk does.
     let setup = "trap '' XFSZ; ulimit -f 2048;";
     let output =

@@ -7,7 +7,9 @@ use std::{
 };
 
 use bexley_storage::{DataDirectory, StorageWriter};
-use bexley_types::{ChainId, Store};
+use bexley_types::{BlsPublicKey, ChainId, Store};
+
+pub const PUBLIC_KEY: BlsPublicKey = BlsPublicKey([1; 96]);
 
 pub const CHAIN_ID: ChainId = ChainId([7; 32]);
 const TEST_TIMEOUT: Duration = Duration::from_secs(60);

@@ -6,7 +6,7 @@ use std::{
 };
 
 use bexley_storage::{has_complete_vote_log, register_epoch_key};
-use bexley_types::{BlockHeight, Epoch, Tier};
+use bexley_types::{BlockHeight, BlsPublicKey, Epoch, Tier};
 use tempfile::{TempDir, tempdir};
 
 use crate::fixtures::*;
@@ -23,7 +23,7 @@ fn create_records(count: u64) -> Vec<Vec<u8>> {
 /// Commits six records in three groups. Group `n` is page `n + 1` of the last segment.
 fn create_log() -> TempDir {
     let directory = tempdir().unwrap();
-    register_epoch_key(directory.path(), Epoch(0)).unwrap();
+    register_epoch_key(directory.path(), Epoch(0), &PUBLIC_KEY).unwrap();
     let mut node = TestNode::open(directory.path());
     create_records(6).chunks(2).for_each(|group| node.commit_records(group));
     drop(node);
@@ -42,7 +42,7 @@ fn recover_copy(
     let copy = copy_directory(original.path());
     damage(&copy.path().join("vote_log"), &list_segments(copy.path()));
     let records = TestNode::open(copy.path()).recovered_records;
-    let is_complete = has_complete_vote_log(copy.path(), Epoch(0));
+    let is_complete = has_complete_vote_log(copy.path(), Epoch(0), &PUBLIC_KEY).unwrap();
     assert!(is_complete || records.is_empty());
     is_complete.then_some(records)
 }
@@ -72,11 +72,22 @@ fn marks_only_registered_epochs_as_complete() {
     let directory = tempdir().unwrap();
     let mut node = TestNode::open(directory.path());
     node.commit_records(&create_records(1));
-    register_epoch_key(directory.path(), Epoch(1)).unwrap();
+    register_epoch_key(directory.path(), Epoch(1), &PUBLIC_KEY).unwrap();
     drop(node);
     assert_eq!(TestNode::open(directory.path()).recovered_records, create_records(1));
-    let marks = [0, 1, 2].map(|epoch| has_complete_vote_log(directory.path(), Epoch(epoch)));
+    let marks = [0, 1, 2]
+        .map(|epoch| has_complete_vote_log(directory.path(), Epoch(epoch), &PUBLIC_KEY).unwrap());
     assert_eq!(marks, [false, true, false]);
+}
+
+#[test]
+fn binds_a_mark_without_a_key_to_the_first_key() {
+    let directory = tempdir().unwrap();
+    drop(TestNode::open(directory.path()));
+    fs::File::create(directory.path().join("vote_log/complete-0")).unwrap();
+    let results = [PUBLIC_KEY, BlsPublicKey([2; 96]), PUBLIC_KEY]
+        .map(|key| has_complete_vote_log(directory.path(), Epoch(0), &key).unwrap());
+    assert_eq!(results, [true, false, true]);
 }
 
 #[test]
@@ -150,7 +161,7 @@ fn cuts_a_torn_commit_and_never_revives_its_remainder() {
         node.commit_records(&expected[record_count as usize..]);
         drop(node);
         assert_eq!(TestNode::open(copy.path()).recovered_records, expected);
-        assert!(has_complete_vote_log(copy.path(), Epoch(0)));
+        assert!(has_complete_vote_log(copy.path(), Epoch(0), &PUBLIC_KEY).unwrap());
     }
 }
 
@@ -182,7 +193,7 @@ fn recycles_segments_without_reviving_their_records() {
     assert!((3..record_count as usize).contains(&records.len()));
     let first_index = record_count - records.len() as u64;
     assert!(records.into_iter().eq((first_index..record_count).map(create_record)));
-    assert!(has_complete_vote_log(directory.path(), Epoch(0)));
+    assert!(has_complete_vote_log(directory.path(), Epoch(0), &PUBLIC_KEY).unwrap());
 }
 
 #[test]
