@@ -49,7 +49,7 @@ pub enum Origin {
 }
 
 /// Where a request stands among those of its account.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Position {
     /// It is in a backlog, and has had no attempt.
     Queued,
@@ -57,6 +57,9 @@ pub enum Position {
     InOrder,
     /// Like `InOrder`, and an overdue cancel waits for it.
     BlockingCancel,
+    /// Like `BlockingCancel`, but the cancel has passed it. It needs a result all the same, because
+    /// its successors wait for it.
+    Overtaken,
     /// A cancel whose attempts name no predecessor.
     Ahead,
 }

@@ -169,7 +169,7 @@ impl Sequencer {
             append_predecessors(&mut request_ids, earlier.map(|(key, it)| (key.2, it)))?;
         }
         // An older matcher answers the marker with `PredecessorMissing`, which clears it.
-        if pending.position == Position::BlockingCancel
+        if matches!(pending.position, Position::BlockingCancel | Position::Overtaken)
             && pending.has_waivable_refusal()
             && pending.may_have_executed()
             && request_ids.len() < MAX_PREDECESSOR_COUNT

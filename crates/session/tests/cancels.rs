@@ -261,3 +261,26 @@ fn a_relayed_cancel_is_not_refused_for_a_sessions_order_that_can_become_valid() 
         assert_eq!(fixture.find_outcome(cancel).unwrap().is_ok(), has_session);
     }
 }
+
+#[test]
+fn an_unanswered_order_that_a_cancel_has_passed_gets_its_result_above_the_allowance() {
+    let mut fixture = Fixture::new();
+    let order = fixture.add_request(ORDER, true);
+    fixture.add_request(CANCEL_ALL, true);
+    let marker = compute_open_copy_marker(order);
+    // The order's matcher answers only after the cancel's ack.
+    fixture.run_for_ms(400, |attempt| {
+        (attempt.request_id != order).then(|| match attempt.predecessor_ids[..] {
+            [] => create_ack(),
+            _ => create_refusal(RequestError::PredecessorMissing),
+        })
+    });
+    fixture.run_for_ms(400, |attempt| {
+        Some(match attempt.link_index {
+            0 => create_abandonment(),
+            _ if attempt.predecessor_ids.contains(&marker) => create_ack(),
+            _ => create_refusal(RequestError::AllowanceExceeded { retry_after_us: 60 * SECOND_US }),
+        })
+    });
+    assert!(matches!(fixture.find_outcome(order), Some(Ok(_))));
+}

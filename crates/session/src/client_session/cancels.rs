@@ -22,7 +22,8 @@ impl<D: Driver> ClientSession<D> {
             .filter(|pending| !pending.has_session() && pending.may_have_executed())
             .map(|pending| pending.get_account())
             .collect();
-        for call_id in call_ids {
+        let mut released_call_ids = foldhash::HashMap::default();
+        for &call_id in &call_ids {
             let pending = self.requests.get_mut(&call_id).expect("the request is pending");
             if !pending.has_session() {
                 sessionless_accounts.insert(pending.get_account());
@@ -33,6 +34,15 @@ impl<D: Driver> ClientSession<D> {
                 && !sessionless_accounts.contains(&pending.get_account())
             {
                 self.sequencer.move_ahead(call_id, pending);
+                released_call_ids.insert(pending.get_account(), call_id);
+            }
+        }
+        for call_id in call_ids.iter().filter(|_| !released_call_ids.is_empty()) {
+            let pending = self.requests.get_mut(call_id).expect("the request is pending");
+            if !pending.is_cancel_only()
+                && Some(call_id) < released_call_ids.get(&pending.get_account())
+            {
+                pending.position = Position::Overtaken;
             }
         }
     }
@@ -57,7 +67,7 @@ impl<D: Driver> ClientSession<D> {
                             == Some(&RefusalReason::Request(RequestError::SettlementBacklog))));
             let blocks_cancel = (!passes_backlog && blocked_accounts.contains(&account))
                 || (!has_cancel && requoting_accounts.contains(&account));
-            if !pending.is_ahead() {
+            if matches!(pending.position, Position::InOrder | Position::BlockingCancel) {
                 pending.position =
                     if blocks_cancel { Position::BlockingCancel } else { Position::InOrder };
             }

@@ -99,7 +99,7 @@ impl<D: Driver> ClientSession<D> {
             if is_cancelled && !pending.may_have_executed() {
                 self.complete_request(call_id, Err(SubmitError::Refused(reason.clone())), now);
             } else if is_cancelled && outage.is_none() {
-                pending.position = Position::BlockingCancel;
+                pending.position = pending.position.max(Position::BlockingCancel);
             } else {
                 remaining_sources.insert(source);
             }
