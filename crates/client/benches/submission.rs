@@ -11,7 +11,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use bexley_client::Client;
+use bexley_client::{Client, Delivery, Session, get_wall_time};
+use bexley_types::{
+    Action, ClientOrderId, MarketId, NewOrder, SelfTradeMode, Side, SignedRequest, TimeInForce,
+};
 use tokio::{runtime::Builder, sync::mpsc};
 
 const DURATION: Duration = Duration::from_secs(3);
@@ -29,16 +32,34 @@ fn get_client_cpu_time() -> Duration {
     Duration::from_nanos(times_ns.sum())
 }
 
+/// Half of the requests are orders, and half cancel-alls. No signature is computed.
+fn create_request(session: &mut Session, request_id: u64) -> SignedRequest {
+    let mut signed = mock::create_request((request_id * 7_919 % ACCOUNT_COUNT) as u32, request_id);
+    if request_id.is_multiple_of(2) {
+        signed.request.actions[0] = Action::Place(NewOrder {
+            client_order_id: ClientOrderId(request_id),
+            market: MarketId(0),
+            side: Side::Buy,
+            time_in_force: TimeInForce::Gtc,
+            self_trade_mode: SelfTradeMode::default(),
+            price_ticks: 1,
+            quantity_lots: 1,
+        });
+    }
+    session.add_header(&mut signed.request, false, get_wall_time());
+    signed
+}
+
 async fn measure_rate(client: &Client, rate_per_s: u64) {
+    let mut session = Session::new(client.get_session_id(), Delivery::Presigned);
     let (sender, mut failures) = mpsc::unbounded_channel();
     let (started_at, initial_cpu_time) = (Instant::now(), get_client_cpu_time());
     let mut request_count = 0;
     while started_at.elapsed() < DURATION {
         let due_count = started_at.elapsed().as_micros() as u64 * rate_per_s / 1_000_000;
         for request_id in request_count..due_count {
-            let account = (request_id * 7_919 % ACCOUNT_COUNT) as u32;
             let sender = sender.clone();
-            client.enqueue_request(mock::create_request(account, request_id), move |outcome| {
+            client.enqueue_request(create_request(&mut session, request_id), move |outcome| {
                 outcome.err().into_iter().for_each(|error| sender.send(error).unwrap());
             });
         }
