@@ -198,11 +198,13 @@ impl SettlementApplication {
     }
 
     /// Returns a height from which an active order log may still need every block. Without a lease,
-    /// an idle log gives no evidence of its progress.
+    /// an idle log gives no evidence of its progress. Matchers that have never run get no blocks kept.
     pub fn find_unembedded_height(&self) -> Option<BlockHeight> {
         let rules_version = self.get_view().finalized.get_rules_version();
         let is_active = self.get_last_epoch().status == EpochStatus::Active;
-        (is_active && rules_version.get_config().has_ledger_lease)
+        (is_active
+            && self.get_next_batch_sequence() > 0
+            && rules_version.get_config().has_ledger_lease)
             .then(|| self.embedding.embedded_height.next())
     }
 

@@ -70,7 +70,12 @@ impl Simulation {
     fn is_awaited_by_order_log(&self, height: BlockHeight) -> bool {
         let content = self.checkers.chains.get_tip(Tier::OrderLog).as_order_log();
         self.checkers.get_last_epoch().status == EpochStatus::Active
-            && self.checkers.order_log.lease.get_first_height().is_some_and(|first| first < height)
+            && self
+                .checkers
+                .order_log
+                .lease
+                .first_retained_height
+                .is_some_and(|first| first < height)
             && content.is_some_and(|content| content.settlement_height < height)
     }
 

@@ -17,6 +17,8 @@ pub(crate) struct LeaseChecker {
     log_time: Timestamp,
     /// The `log_time` at which each settlement block became final, from the rules' first block on.
     final_times: BTreeMap<BlockHeight, Timestamp>,
+    /// The first settlement height with those rules at which any batch has settled.
+    pub first_retained_height: Option<BlockHeight>,
 }
 
 /// What an order log block's requests execute on.
@@ -41,12 +43,10 @@ impl LeaseChecker {
                 self.log_time = self.log_time.max(ledger.get_timestamp());
             }
             self.final_times.insert(ledger.get_height(), self.log_time);
+            if ledger.get_replay_position().next_batch_sequence > 0 {
+                self.first_retained_height.get_or_insert(ledger.get_height());
+            }
         }
-    }
-
-    /// Returns the height of the first settlement block whose rules have a lease.
-    pub fn get_first_height(&self) -> Option<BlockHeight> {
-        self.final_times.keys().next().copied()
     }
 
     /// `results` are those of the requests in the block of `header`.
