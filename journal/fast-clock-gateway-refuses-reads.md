@@ -23,12 +23,16 @@ sample once a higher block commits. A follower that is really behind gets sample
 its request. The lead is the greatest that f + 1 members support, so false members can neither cause nor prevent it. A block that looks
 newer than the lead allows shows a corrected clock, and discards all samples.
 
+The first version took the very first block above the tip, and the black-box fault test refuted it. After all matchers had been down, their
+log first finalized a proposal from before the outage. That looked like a fast clock, and a restarted matcher answered from a block that was older than
+the promised 7 s. A sample now uses the block that commits a second later, which understates the lead by that second.
+
 The lead is limited to an hour. Without a limit, f + 1 retired validators could present their last epoch as current to a node that reaches
 nobody else, which otherwise takes a quorum of their keys.
 
 ## Limits
 
-- The lead includes the chain's finality latency, so that much real lag goes uncounted on such a node.
+- The lead includes the chain's finality latency, less that second, so that much real lag goes uncounted on such a node.
 - At five requests a second, 334 of 1,000 validators take over a minute to answer. That was computed, not measured.
 
 ## Tests

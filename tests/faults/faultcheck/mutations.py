@@ -196,7 +196,7 @@ def execute_retry_again(history: History) -> Change:
 
 @expect_violation("freshness")
 def trade_on_old_ledger(history: History) -> Change:
-    event, _ = find_response(history, "Block")
+    event, _ = max(history.list_responses("Block"), key=lambda pair: get_header(pair[1])["height"])
     return event, {"time_us": history.setup["time_us"]}
 
 

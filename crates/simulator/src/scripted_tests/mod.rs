@@ -38,6 +38,13 @@ fn run_versioned_script(rules_version: RulesVersion, script: impl Fn(&mut Simula
     run_configured_script((4, 4), false, |it| it.first_rules_version = rules_version, script);
 }
 
+/// Runs under the seed's rules, or the last ones without a ledger lease if those are older.
+fn run_script_without_lease(counts: (u64, u64), script: impl Fn(&mut Simulation)) {
+    let configure =
+        |it: &mut Scenario| it.first_rules_version = it.first_rules_version.min(RulesVersion::V3);
+    run_configured_script(counts, false, configure, script);
+}
+
 fn run_sized_script(counts: (u64, u64), has_prepared_keys: bool, script: impl Fn(&mut Simulation)) {
     run_configured_script(counts, has_prepared_keys, |_| {}, script);
 }

@@ -6,7 +6,7 @@ use bexley_types::{
     Side, Store, Tier, Timestamp, client_protocol::Query, compute_fault_limit, decode_value,
 };
 
-use super::{ARCHIVE, FIRST_SET, STEP_US, run_script, run_sized_script};
+use super::{ARCHIVE, FIRST_SET, STEP_US, run_script, run_script_without_lease};
 use crate::{cluster::NodeId, faults::Condition, simulation::Simulation};
 
 impl Simulation {
@@ -56,7 +56,7 @@ fn no_order_executes_while_resumed_matchers_reconnect_to_the_validators() {
 
 /// With a `reconnect_delay_us`, the validators are unreachable until that long after the pause.
 fn check_matcher_stall(paused_count: usize, backlog_interval_us: u64, reconnect_delay_us: u64) {
-    run_script(false, |simulation| {
+    run_script_without_lease((4, 4), |simulation| {
         simulation.advance_time(2 * SECOND_US);
         simulation.conditions.backlog_interval_us = backlog_interval_us;
         let paused_at = simulation.get_wall_time();
@@ -83,7 +83,7 @@ fn no_order_executes_after_a_stall_in_which_only_f_of_31_validators_answered() {
 
 /// The matchers stall, cut off together with f validators.
 fn check_isolated_validators(validator_count: usize, stall_us: u64) {
-    run_sized_script((validator_count as u64, 4), false, |simulation| {
+    run_script_without_lease((validator_count as u64, 4), |simulation| {
         simulation.advance_time(2 * SECOND_US);
         // The current view still gets its proposal.
         let paused_at = simulation.get_wall_time().add_us(SECOND_US);
@@ -349,7 +349,7 @@ fn matchers_that_cannot_obtain_the_settlement_blocks_execute_only_cancels() {
 
 /// The validators send nothing in the last `silence_us` of the download.
 fn check_stale_ledger(download_us: u64, silence_us: u64) {
-    run_script(false, |simulation| {
+    run_script_without_lease((4, 4), |simulation| {
         simulation.archives.insert(Tier::Settlement, vec![0]);
         simulation.advance_time(2 * SECOND_US);
         FIRST_SET.iter().for_each(|node| simulation.nodes[*node].partition_side = *node as u8);

@@ -7,7 +7,7 @@ use bexley_types::{
     AccountId, Action, MarketId, SECOND_US, Side, Tier, client_protocol::Query, compute_fault_limit,
 };
 
-use super::{ARCHIVE, STEP_US, run_script, run_sized_script};
+use super::{ARCHIVE, STEP_US, run_script, run_script_without_lease, run_sized_script};
 use crate::{cluster::NodeId, faults::Condition, simulation::Simulation};
 
 const HOUR_US: u64 = 3_600 * SECOND_US;
@@ -196,7 +196,7 @@ fn lost_batches_are_resent_but_those_of_slow_blocks_are_not() {
 
 #[test]
 fn the_leader_pulls_a_withheld_batch_that_has_no_successor() {
-    run_script(false, |simulation| {
+    run_script_without_lease((4, 4), |simulation| {
         simulation.clients.is_stopped = true;
         simulation.nodes.iter_mut().for_each(|node| node.clock_skew_us = 0);
         simulation.advance_time(2 * SECOND_US);
@@ -343,7 +343,7 @@ fn a_follower_that_starts_with_a_fast_clock_becomes_ready() {
             let readiness = simulation.get_process(ARCHIVE).replica.get_readiness();
             assert!(readiness.is_settlement_ready && readiness.is_log_ready, "{readiness:?}");
             for measured_us in [readiness.settlement_clock_lead_us, readiness.log_clock_lead_us] {
-                assert!(measured_us.abs_diff(lead_us) < 2 * SECOND_US, "{readiness:?}");
+                assert!(measured_us.abs_diff(lead_us) < 3 * SECOND_US, "{readiness:?}");
             }
         });
     }

@@ -16,8 +16,8 @@ def list_finality_times(history: History) -> dict[int, int]:
     """Return when the recorder first knew each settlement height to be final."""
     times: dict[int, int] = {}
     for event, block in history.list_responses("Block"):
-        height = get_header(block)["height"]
-        times[height] = min(event["time_us"], times.get(height, event["time_us"]))
+        height, seen_us = get_header(block)["height"], int(event["time_us"])
+        times[height] = min(seen_us, times.get(height, seen_us))
     for height in range(max(times, default=0) - 1, history.setup["ledger"]["height"], -1):
         times[height] = min(times.get(height, times[height + 1]), times[height + 1])
     return times
@@ -39,7 +39,8 @@ def check_freshness(history: History) -> Iterator[str]:
         if event["query"].name == "SubmitRequest":
             request = event["query"].value["request"]
             key = request["account"], request["request_id"]
-            sent_times[key] = min(event["start_us"], sent_times.get(key, event["start_us"]))
+            start_us = int(event["start_us"])
+            sent_times[key] = min(start_us, sent_times.get(key, start_us))
     for event, result in history.list_responses("Request"):
         if result.name != "Ok" or not has_executed_order(result.value):
             continue

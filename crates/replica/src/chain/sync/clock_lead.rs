@@ -2,7 +2,8 @@
 //!
 //! A block above a member's tip was not final on that member when the follower asked for the tip. So
 //! the time of the request minus the block's timestamp is the lead of the follower's clock, however late
-//! the block arrives. A halted chain has no such block. See `journal/fast-clock-gateway-refuses-reads.md`.
+//! the block arrives. A halted chain has no such block, and one that resumes may first finalize old
+//! proposals, so a later block counts instead. See `journal/fast-clock-gateway-refuses-reads.md`.
 
 use std::collections::BTreeMap;
 
@@ -10,11 +11,20 @@ use bexley_types::{BlockHeight, NodeKey, SECOND_US, Timestamp, compute_fault_lim
 
 /// Members that were retired longer ago cannot pass their last blocks off as recent.
 const MAX_LEAD_US: u64 = 3_600 * SECOND_US;
+/// From the first commit above a tip until the commit that gives the sample.
+const SAMPLE_DELAY_US: u64 = SECOND_US;
+
+/// A member's claim. Both times are local.
+struct PendingTip {
+    height: BlockHeight,
+    requested_at: Timestamp,
+    /// When the first block above `height` committed.
+    passed_at: Option<Timestamp>,
+}
 
 #[derive(Default)]
 pub(super) struct ClockLead {
-    /// Each member's last claimed tip, with the local time of its request, until a later block commits.
-    pending_tips: BTreeMap<NodeKey, (BlockHeight, Timestamp)>,
+    pending_tips: BTreeMap<NodeKey, PendingTip>,
     /// The lead that follows from each member's claim.
     samples_us: BTreeMap<NodeKey, u64>,
     /// The greatest lead that f + 1 members support.
@@ -29,7 +39,9 @@ impl ClockLead {
 
     /// `member` is a sync peer. Its claim needs no proof, because one of f + 1 is honest.
     pub fn record_tip(&mut self, member: NodeKey, height: BlockHeight, requested_at: Timestamp) {
-        self.pending_tips.insert(member, (height, requested_at));
+        if self.pending_tips.get(&member).is_none_or(|tip| tip.passed_at.is_none()) {
+            self.pending_tips.insert(member, PendingTip { height, requested_at, passed_at: None });
+        }
     }
 
     /// Records a final block that commits at the local time `wall_time`.
@@ -44,8 +56,13 @@ impl ClockLead {
             // A clock was corrected, so every measurement before that is obsolete.
             *self = Self { lead_us: age_us, ..Self::default() };
         }
-        let samples: Vec<_> = (self.pending_tips.extract_if(.., |_, (tip, _)| *tip < height))
-            .map(|(member, (_, requested_at))| (member, requested_at.get_us_since(timestamp)))
+        let is_due = |_: &NodeKey, tip: &mut PendingTip| {
+            tip.height < height
+                && wall_time.get_us_since(*tip.passed_at.get_or_insert(wall_time))
+                    >= SAMPLE_DELAY_US
+        };
+        let samples: Vec<_> = (self.pending_tips.extract_if(.., is_due))
+            .map(|(member, tip)| (member, tip.requested_at.get_us_since(timestamp)))
             .collect();
         if samples.is_empty() {
             return;
@@ -93,8 +110,8 @@ mod tests {
     #[test]
     fn only_f_plus_1_members_at_the_followers_height_show_a_fast_clock() {
         for (tip_heights, expected_s) in [
-            (&[100, 100][..], 59),
-            (&[u64::MAX, 100, 100], 59),
+            (&[100, 100][..], 58),
+            (&[u64::MAX, 100, 100], 58),
             (&[160, 160], 0),
             (&[100], 0),
             (&[0, 160, 160], 0),
@@ -110,11 +127,21 @@ mod tests {
     }
 
     #[test]
+    fn proposals_from_before_an_outage_show_no_fast_clock() {
+        let mut lead = ClockLead::default();
+        for member in MEMBERS {
+            lead.record_tip(member, BlockHeight(100), Timestamp(160 * SECOND_US));
+        }
+        (101..104).for_each(|height| commit_block(&mut lead, height, 161));
+        assert_eq!(lead.get_lead_us(), 0);
+    }
+
+    #[test]
     fn a_corrected_clock_ends_the_lead() {
         let mut lead = measure_lead(&[100; 4]);
         commit_block(&mut lead, 200, 200);
         lead.record_tip(MEMBERS[0], BlockHeight(230), Timestamp(230 * SECOND_US));
-        commit_block(&mut lead, 231, 261);
+        (231..240).for_each(|height| commit_block(&mut lead, height, height + 30));
         assert_eq!(lead.get_lead_us(), 0);
     }
 }

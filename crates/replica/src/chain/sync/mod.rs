@@ -338,7 +338,10 @@ impl<A: Application> Synchronizer<A> {
             return;
         }
         let ReceivedHistory { from_height, encoded_blocks, tip } = &mut history;
-        if let Some(tip) = tip.as_ref().filter(|_| state.sync_peers.contains(&sender)) {
+        if let Some(tip) = tip
+            && *from_height == TIP_REQUEST_HEIGHT
+            && state.sync_peers.contains(&sender)
+        {
             let elapsed_us = context.now.get_us_since(self.catch_up.get_answered_request_time());
             let requested_at = Timestamp(context.latest_wall_time.0.saturating_sub(elapsed_us));
             self.clock_lead.record_tip(sender, tip.block.get_header().height, requested_at);
