@@ -688,16 +688,94 @@ def test_resend_finds_an_execution_after_many_refused_orders(
     assert client.submit_request(requests[executed_indexes[0]]).log_height == 1
 
 
-def test_resend_asks_no_other_gateway_in_a_validator_outage(
+def test_resend_waits_for_no_hung_gateway_in_a_validator_outage(
     gateway, second_gateway, genesis, monkeypatch
 ):
     client = Client([second_gateway.url, gateway.url], genesis, TIMEOUT_S)
     # The end of the stream moves the client to `gateway`.
     requests, _ = lose_answers(gateway, client, Trader(client, 0, KEY), monkeypatch)
-    second_gateway.calls.clear()
+    second_gateway.routes["/status"] = lambda _: None
+    # A resend that waits for that gateway now takes longer than its lifetime.
+    monkeypatch.setattr("bexley.client.FAILOVER_TIMEOUT_S", TIMEOUT_S)
+    client._gateways.attempt_timeout_s = TIMEOUT_S
     gateway.status = {"is_ready": False, "is_settlement_stale": True}
     client.submit_request(requests[0])
-    assert not second_gateway.calls
+    assert bexley.UnixTime.now() < requests[0].request.expires_at
+
+
+@pytest.mark.parametrize("rules_version", [3, 4])
+@pytest.mark.parametrize("uses_stream", [False, True])
+def test_resend_takes_no_ack_from_a_closed_log(
+    gateway, second_gateway, genesis, monkeypatch, rules_version, uses_stream
+):
+    second_gateway.routes["/rules"] = {"rules_version": rules_version}
+    client = Client([second_gateway.url, gateway.url], genesis, TIMEOUT_S)
+    trader = Trader(client, 0, KEY)
+    requests, log = lose_answers(gateway, client, trader, monkeypatch)
+    log.executed_indexes += [0, 1, 2]
+    # `gateway` is cut off with the old matchers, whose log still grows.
+    gateway.status = {"is_ready": False, "is_settlement_stale": True}
+    second_gateway.status = {"book_generation": 1}
+    second_gateway.routes["/requests"] = create_error("outcome_unknown")
+    with run_mock_stream(monkeypatch, log.send_acks), client.open_order_stream() as stream:
+        for signed in requests:
+            submit = stream.submit_request if uses_stream else client.submit_request
+            with pytest.raises(RequestOutcomeUnknownError):
+                submit(signed).result(TIMEOUT_S)
+    assert trader.sign_actions([PLACE]).request.book_generation == 1
+
+
+def test_resend_waits_for_the_log_of_a_starting_gateway(gateway, client, trader, monkeypatch):
+    requests, log = lose_answers(gateway, client, trader, monkeypatch)
+    status = gateway.create_status()
+    gateway.set_answers("/status", status | {"log_time_us": "0", "is_ready": False}, status)
+    for signed in requests:
+        client.submit_request(signed)
+    assert log.executed_indexes == [0, 1, 2]
+
+
+def test_resend_works_after_the_main_thread_has_returned(gateway, client, trader, monkeypatch):
+    requests, log = lose_answers(gateway, client, trader, monkeypatch)
+    # The interpreter sets it before it joins the program's other threads.
+    monkeypatch.setattr("concurrent.futures.thread._shutdown", True)
+    for signed in requests:
+        client.submit_request(signed)
+    assert log.executed_indexes == [0, 1, 2]
+
+
+def test_errors_keep_their_details(gateway, trader):
+    details = {"required": "5", "spendable": "2"}
+    gateway.routes["/requests"] = ACK | {"results": [{"type": "error", "details": details}]}
+    with pytest.raises(bexley.ActionError) as rejection:
+        trader.submit_action(PLACE)
+    gateway.routes["/requests"] = create_error("request_rejected") | {"details": details}
+    with pytest.raises(GatewayError) as refusal:
+        trader.submit_action(PLACE)
+    assert rejection.value.details == refusal.value.details == details
+
+
+def test_lookup_tells_an_absent_order_from_an_unknown_one(gateway, client, trader):
+    now, path = client.get_log_time(), "/accounts/0/orders/9"
+    gateway.routes[path] = {"sequence": 9, "time_us": now, "absent_after_us": now - 100}
+    assert client.get_order(0, 9).absent_after_us == now - 100
+    assert client.get_order(0, 9, placed_after_us=now - 100).order is None
+    with pytest.raises(RequestOutcomeUnknownError, match="no record"):
+        client.get_order(0, 9, placed_after_us=now - 101)
+    gateway.routes["/requests"] = ACK | {"results": [{"type": "order", "filled_lots": "1"}]}
+    trader.submit_action(PLACE)
+    with pytest.raises(RequestOutcomeUnknownError, match="no record"):
+        client.get_order(0, 9)
+
+
+def test_history_decides_an_unanswered_order_after_its_retention(gateway, client, trader):
+    lose_ack(gateway, client, signed := trader.sign_actions([PLACE]))
+    expires_at, path = signed.request.expires_at, "/accounts/0/orders/9"
+    lookup = {"sequence": 9, "time_us": expires_at + bexley.DAY_US}
+    gateway.routes[path] = lookup | {"absent_after_us": expires_at - 1}
+    with pytest.raises(RequestOutcomeUnknownError):
+        client.get_order(0, 9)
+    gateway.routes[path] = lookup | {"absent_after_us": expires_at - bexley.DAY_US}
+    assert client.get_order(0, 9).order is None
 
 
 def test_resend_gets_its_ack_although_another_lookup_fails(gateway, client, trader, monkeypatch):
@@ -774,25 +852,6 @@ def test_resend_waits_for_a_cancel_that_the_old_gateway_delays(
     gateway.routes["/requests"] = answer_request
     with pytest.raises(RequestOutcomeUnknownError, match="not resent"):
         client.submit_request(requests[0])
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a lookup cannot stop the old gateway"
-)
-def test_resend_keeps_the_order_if_the_old_gateway_relays_after_the_lookup(
-    gateway, client, trader, monkeypatch
-):
-    requests, log = lose_answers(gateway, client, trader, monkeypatch)
-
-    def answer_request(body):
-        if body["borsh"] == encode_borsh(requests[0]).hex():
-            log.executed_indexes.append(2)
-        return log.answer_request(body)
-
-    gateway.routes["/requests"] = answer_request
-    with contextlib.suppress(RequestOutcomeUnknownError):
-        client.submit_request(requests[0])
-    assert log.executed_indexes == sorted(log.executed_indexes)
 
 
 def create_stream_handler(get_messages):

@@ -6,6 +6,7 @@ from .actions import (
     AmendTotal,
     Cancel,
     CancelAll,
+    FenceAccount,
     Fok,
     GoodTillTime,
     Gtc,
@@ -13,8 +14,10 @@ from .actions import (
     Place,
     PostOnly,
     ScheduleCancelAll,
+    ScheduleSessionCancel,
     SelfTradeMode,
     Side,
+    SuspendKey,
     Unlock,
 )
 from .client import Client
@@ -31,6 +34,7 @@ from .errors import (
 from .genesis import GenesisHeader
 from .order_stream import OrderStream
 from .receipts import Fill, FillId
+from .session_switch import SessionSwitch
 from .signing import SigningKey
 from .stream import Message, Subscription
 from .times import DAY_US, LedgerTime, UnixTime
@@ -60,6 +64,7 @@ __all__ = [
     "Client",
     "CodecError",
     "Deposit",
+    "FenceAccount",
     "Fill",
     "FillId",
     "Fok",
@@ -81,11 +86,14 @@ __all__ = [
     "RequestOutcomeUnknownError",
     "RevokeTradingKey",
     "ScheduleCancelAll",
+    "ScheduleSessionCancel",
     "SelfTradeMode",
+    "SessionSwitch",
     "SetLockDeadline",
     "Side",
     "SigningKey",
     "Subscription",
+    "SuspendKey",
     "Trader",
     "TradingKey",
     "TransactionOutcomeUnknownError",

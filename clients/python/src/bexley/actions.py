@@ -2,11 +2,14 @@
 
 from dataclasses import dataclass
 from enum import IntEnum
-from typing import ClassVar
+from typing import TYPE_CHECKING, Any, ClassVar
 
 from .codec import U16, U32, U64, Bytes32, Bytes64, Framed, UnixTime64
 from .errors import CodecError
 from .times import NANOSECOND_TIMES
+
+if TYPE_CHECKING:
+    from .session import Submission
 
 
 def _refuse_nanoseconds(name: str, time: int | None) -> None:
@@ -200,6 +203,18 @@ class Request:
     expires_at: UnixTime64
     actions: list[Action]
 
+    def get_session(self) -> SessionHeader | None:
+        last = self.actions[-1] if self.actions else None
+        return last if isinstance(last, SessionHeader) else None
+
+    def get_actions(self) -> list[Action]:
+        """Returns those that get a result, which excludes the session header."""
+        return self.actions[:-1] if self.get_session() else self.actions
+
+    def has_order(self) -> bool:
+        """Returns whether it places, amends or unlocks. Any other counts as a cancel."""
+        return any(isinstance(it, (Place, Amend, AmendTotal, Unlock)) for it in self.actions)
+
     def list_client_order_ids(self) -> list[int]:
         order_actions = (Place, Amend, AmendTotal, Cancel)
         return [it.client_order_id for it in self.actions if isinstance(it, order_actions)]
@@ -209,3 +224,12 @@ class Request:
 class SignedRequest:
     request: Request
     signature: Bytes64
+
+    if TYPE_CHECKING:
+        submission: ClassVar[Submission | None]
+    # Set by `Session.attach_request`. It is no field, so it is not encoded or compared.
+    submission = None
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """A copy or a pickle holds no key, and is sent as it is."""
+        return SignedRequest, (self.request, self.signature)

@@ -1,12 +1,13 @@
 """A blocking client of one or more gateways. It verifies fills and transaction outcomes."""
 
+import contextlib
 import json
 import secrets
 import threading
 import time
 import urllib.parse
 from collections.abc import Callable, Collection, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor, wait
+from concurrent.futures import Future, wait
 from dataclasses import replace
 from pathlib import Path
 from typing import Any, TypeVar
@@ -31,8 +32,16 @@ from .order_stream import OrderStream
 from .receipts import FillId
 from .resent_orders import ResentOrders
 from .schedules import CancelSchedules
+from .session import (
+    FIRST_RULES_VERSION_WITH_SESSIONS,
+    MAX_REQUEST_LIFETIME_US,
+    Session,
+    get_sent_form,
+    start_submission,
+)
 from .signing import SigningDomain, SigningKey
 from .stream import RETRY_INTERVAL_S, TEMPORARY_ERROR_CODES, Subscription
+from .threads import PeriodicRead, start_call
 from .times import LedgerTime, UnixTime
 from .transactions import (
     FIRST_RULES_VERSION_WITH_EXPIRY,
@@ -68,6 +77,8 @@ _LAST_ATTEMPT_TIMEOUT_S = 10
 _MAX_INDEX_LAG_BLOCKS = 100
 # More lookups than this share a WebSocket.
 _LOOKUP_THREAD_COUNT = 64
+_RULES_READ_INTERVAL_S = 2
+_RESEND_STATUS_INTERVAL_S = 1
 
 _Result = TypeVar("_Result")
 
@@ -83,12 +94,14 @@ class Client:
         anchor_directory: str | Path | None = None,
         *,
         min_rules_version: int = FIRST_RULES_VERSION_WITH_EXPIRY,
+        session_id: int | None = None,
     ) -> None:
         """With a list of URLs, calls and subscriptions move to the next when one fails.
 
         `anchor_directory` defaults to that of the file from which `genesis` was read.
         `min_rules_version` is one that the chain is known to have. No proof shows the version, and
-        a gateway that understates it would obtain transactions without an expiry or a reference.
+        a gateway that understates it would obtain transactions without an expiry or a reference,
+        or requests without a session. `session_id` defaults to a random one.
         """
         self._timeout_s = timeout_s
         self._min_height = self._min_log_height = 0
@@ -111,6 +124,13 @@ class Client:
         self.unresolved_requests = UnresolvedRequests()
         self._resent_orders = ResentOrders()
         self._schedules = CancelSchedules()
+        self.session = Session(session_id, lambda: self._clock.get_log_time())
+        self.session.is_active = min_rules_version >= FIRST_RULES_VERSION_WITH_SESSIONS
+        self._rules_read = PeriodicRead(
+            lambda: self._record_rules(self._call("/rules", None, FAILOVER_TIMEOUT_S)),
+            _RULES_READ_INTERVAL_S,
+        )
+        self._resend_status_due_at = 0.0
         # By public key. They sign only the expired copies that look up a request's ack.
         self.trader_keys: dict[bytes, SigningKey] = {}
         self.chain_id = self._verifier.chain_id
@@ -133,11 +153,13 @@ class Client:
     def get_book_generation(self) -> int:
         """Returns the generation to sign for. It is read again after a request has failed."""
         self._refresh_if_due()
-        return self._book_generation
+        return max(self._book_generation, self._gateways.book_generation)
 
     def select_book_generation(self, account: int, actions: Sequence[Action]) -> int:
         """Like `get_book_generation`, but no order passes a forced closure that has discarded the
         account's scheduled cancel, until one of the account's requests has failed."""
+        if not self.session.is_active:
+            self._rules_read.start_if_due()
         generation, log_time = self.get_book_generation(), self.get_log_time()
         return self._schedules.select_generation(account, actions, generation, log_time)
 
@@ -174,10 +196,25 @@ class Client:
 
     def get_rules_version(self) -> int:
         """Returns the highest version that a gateway has reported, since none is ever undone."""
-        version = int(self.get_json("/rules")["rules_version"])
+        self._record_rules(self.get_json("/rules"))
+        return self._rules_version
+
+    def detect_sessions(self) -> None:
+        """Makes one attempt, since a cancel must be possible while no ledger is current."""
+        if not self.session.is_active:
+            self._rules_read.run_now()
+
+    def require_rules_version(self, version: int, feature: str) -> None:
+        if (reported_version := self.get_rules_version()) < version:
+            message = f"{feature} needs rules version {version}; the chain has {reported_version}"
+            raise GatewayError("invalid_argument", message, "rules_not_active")
+
+    def _record_rules(self, body: Any) -> None:
+        rules = decode_json(views.Rules, body)
         with self._counter_lock:
-            self._rules_version = max(self._rules_version, version)
-            return self._rules_version
+            self._rules_version = max(self._rules_version, rules.rules_version)
+        if rules.rules_version >= FIRST_RULES_VERSION_WITH_SESSIONS:
+            self.session.is_active = True
 
     def has_rules_version(self, version: int) -> bool:
         """Raises `transaction_failed` unless a gateway has reported `min_rules_version`."""
@@ -234,10 +271,34 @@ class Client:
     def list_orders(self, account: int) -> list[views.Order]:
         return decode_json(views.OrderList, self._read(f"/accounts/{account}/orders")).orders
 
-    def get_order(self, account: int, client_order_id: int) -> views.OrderLookup:
+    def get_order_history(self, account: int, **parameters: int | str) -> views.OrderHistoryPage:
+        """`parameters` are the gateway's: `after`, `before`, `updated_after`, `client_order_id`
+        and `limit`. An order that is missing in one of the page's `gaps` is unknown, not absent."""
+        body = self._read(f"/accounts/{account}/order-history", **parameters)
+        return decode_json(views.OrderHistoryPage, body)
+
+    def get_request_status(self, signed: SignedRequest) -> views.RequestLookup:
+        """Sends nothing to the matchers. Only `never_executed` permits signing it again."""
+        request = signed.request
+        body = self._read(
+            f"/accounts/{request.account}/requests/{request.request_id}",
+            book_generation=request.book_generation,
+            expires_at_us=request.expires_at,
+        )
+        lookup = decode_json(views.RequestLookup, body)
+        with self._counter_lock:
+            self._min_log_height = max(self._min_log_height, lookup.sequence)
+        return lookup
+
+    def get_order(
+        self, account: int, client_order_id: int, *, placed_after_us: int | None = None
+    ) -> views.OrderLookup:
         """If this client's request for the order got no ack, this can wait until that has expired,
         and returns no earlier closed order with the same ID. `RequestOutcomeUnknownError` means
-        that the matchers may have forgotten the order, or show an earlier one instead."""
+        that the matchers may have forgotten the order, or show an earlier one instead.
+
+        With `placed_after_us`, it also raises that unless the gateway's records reach back so far.
+        """
         deadline, unresolved = time.monotonic() + self._timeout_s, self.unresolved_requests
         while True:
             attempts = unresolved.find_by_order(account, client_order_id)
@@ -249,6 +310,8 @@ class Client:
                     self._check_retention(signed.request, lookup)
             if not attempts:
                 self._check_generation(account, client_order_id, lookup)
+            if not lookup.order:
+                self._check_absence(account, client_order_id, lookup, placed_after_us)
             resolved = self._resolve_lookup(attempts, lookup) if attempts else lookup
             is_resting = lookup.order and lookup.order.status == "resting"
             excluded = lookup if resolved and lookup.order and not resolved.order else None
@@ -331,9 +394,17 @@ class Client:
 
     def submit_request(self, signed: SignedRequest) -> views.RequestAck:
         """Sends the same bytes until they get an answer or expire, so they execute at most once."""
-        request = signed.request
-        if first_ack := self._check_resend(signed):
+        if first_ack := self._check_resend(get_sent_form(signed)):
             return first_ack
+        # Concurrent HTTP calls may overtake each other, so each is its own channel.
+        sent, finish_submission = start_submission(signed, channel=object())
+        try:
+            return self._retry_request(sent)
+        finally:
+            finish_submission()
+
+    def _retry_request(self, signed: SignedRequest) -> views.RequestAck:
+        request = signed.request
         while True:
             is_last = (
                 self._clock.get_log_time() + FAILOVER_TIMEOUT_S * 1_000_000 > request.expires_at
@@ -342,9 +413,13 @@ class Client:
                 ack = self._post_request(
                     signed, _LAST_ATTEMPT_TIMEOUT_S if is_last else FAILOVER_TIMEOUT_S
                 )
+                self._record_ack(request, ack)
             except GatewayError as error:
                 failure = self._record_request_error(signed, error)
                 is_temporary = error.code in TEMPORARY_ERROR_CODES | _AMBIGUOUS_ERROR_CODES
+                # A matcher can lag behind the activation of sessions.
+                if error.reason == "unsupported_action" and request.get_session():
+                    is_temporary = True
                 # Both a gateway with a stale order log and a forced closure cause this code.
                 if error.code == "outcome_unknown":
                     is_temporary = self.get_book_generation() <= request.book_generation
@@ -356,7 +431,6 @@ class Client:
                     raise failure from error
                 time.sleep(max(RETRY_INTERVAL_S, error.retry_after_s))
             else:
-                self._record_ack(request, ack)
                 return ack
 
     def submit_transaction(
@@ -475,7 +549,7 @@ class Client:
     ) -> views.Status:
         status = self._gateways.select_gateway(timeout_s, needs_ledger)
         acked_generation = self._min_log_height >> views.GENERATION_HEIGHT_BITS
-        self._book_generation = max(status.book_generation, acked_generation)
+        self._book_generation = max(self._gateways.book_generation, acked_generation)
         return status
 
     def _wait_for_status(
@@ -515,12 +589,16 @@ class Client:
             ack = decode_json(views.RequestAck, self._call("/requests", borsh, timeout_s))
         except CodecError as error:
             raise GatewayError("connection_failed", f"the answer is no ack: {error}") from error
-        if len(ack.results) != (action_count := len(signed.request.actions)):
+        if len(ack.results) != (action_count := len(signed.request.get_actions())):
             message = f"the ack has {len(ack.results)} results for {action_count} actions"
             raise GatewayError("connection_failed", message)
         return ack
 
     def _record_ack(self, request: Request, ack: views.RequestAck) -> None:
+        """Refuses the ack of a closed log, whose orders are gone and whose fills may be void."""
+        if request.book_generation < self._gateways.book_generation:
+            message = f"the ack is of book_generation {request.book_generation}, which has ended"
+            raise GatewayError("outcome_unknown", message)
         with self._counter_lock:
             self._min_log_height = max(self._min_log_height, ack.log_height)
             expiries = self._acked_expiries.setdefault(request.account, {})
@@ -538,6 +616,8 @@ class Client:
             self._retry_call(lambda: self._fetch_acks(requests), _AMBIGUOUS_ERROR_CODES, timeout_s)
             return {request.account for request in requests}
 
+        if signed.request in self.unresolved_requests and self._gateways.gateway_count > 1:
+            self._compare_generations()
         try:
             return self._resent_orders.check_resend(
                 signed.request, fetch_acks, lambda: self._clock.get_log_time()
@@ -546,6 +626,13 @@ class Client:
             if ack := self._resent_orders.find_ack(signed.request):
                 return ack
             raise self._record_request_error(signed, error) from None
+
+    def _compare_generations(self) -> None:
+        """The failure that causes a resend may be the partition that caused a forced closure."""
+        if time.monotonic() >= self._resend_status_due_at:
+            with contextlib.suppress(BexleyError):
+                self._read_status(FAILOVER_TIMEOUT_S, needs_ledger=False)
+            self._resend_status_due_at = time.monotonic() + _RESEND_STATUS_INTERVAL_S
 
     def _fetch_acks(self, requests: list[Request]) -> None:
         """Records the acks of those that have executed. It leaves in `requests` only those whose
@@ -579,7 +666,9 @@ class Client:
         """Sends expired copies, which cannot execute, but get the ack of their `request_id`."""
 
         def sign_copy(request: Request) -> SignedRequest:
-            copy = replace(request, expires_at=UnixTime(min(request.expires_at, log_time - 1)))
+            # A session header is invalid with an expiry before its sequence.
+            expires_at = UnixTime(min(request.expires_at, log_time - 1))
+            copy = replace(request, expires_at=expires_at, actions=request.get_actions())
             key = self.trader_keys[request.public_key]
             return SignedRequest(copy, key.sign_value(SigningDomain.REQUEST, self.chain_id, copy))
 
@@ -591,9 +680,9 @@ class Client:
 
         if len(requests) > _LOOKUP_THREAD_COUNT:
             return self._gateways.run_attempt(submit_on_stream)
-        with ThreadPoolExecutor(_LOOKUP_THREAD_COUNT) as pool:
-            copies = map(sign_copy, requests)
-            return [pool.submit(self._post_request, copy, FAILOVER_TIMEOUT_S) for copy in copies]
+        return [
+            start_call(self._post_request, sign_copy(it), FAILOVER_TIMEOUT_S) for it in requests
+        ]
 
     def _record_request_error(self, signed: SignedRequest, error: GatewayError) -> GatewayError:
         """Returns the exception for the caller. A refusal describes only one attempt."""
@@ -615,6 +704,23 @@ class Client:
             if not lookup.order and generation < lookup.book_generation and expires_at > min_expiry:
                 cause = GatewayError("not_found", f"book_generation {generation} has ended")
                 raise RequestOutcomeUnknownError([order_id], cause)
+
+    def _check_absence(
+        self, account: int, order_id: int, lookup: views.OrderLookup, placed_after_us: int | None
+    ) -> None:
+        """Raises if the order may be missing only because the gateway's records start too late."""
+        start_time = lookup.absent_after_us
+        if start_time is None:
+            # A gateway of release 0.3.3 has no history, and its manual defines no order as absent.
+            start_time = lookup.time_us + -self._genesis.parameters.result_retention_us
+            is_forgotten = False
+        else:
+            is_forgotten = self.unresolved_requests.has_acked_order(
+                account, order_id
+            ) and not self.unresolved_requests.find_by_order(account, order_id)
+        if is_forgotten or (placed_after_us is not None and placed_after_us < start_time):
+            message = f"the gateway has no record of an order that closed before {start_time}"
+            raise RequestOutcomeUnknownError([order_id], GatewayError("not_found", message))
 
     def _resolve_lookup(
         self, attempts: OrderAttempts, lookup: views.OrderLookup
@@ -650,6 +756,10 @@ class Client:
         retention_end = request.expires_at + self._genesis.parameters.result_retention_us
         if lookup.book_generation > request.book_generation:
             return f"book_generation {request.book_generation} has ended"
+        earliest_time = request.expires_at - MAX_REQUEST_LIFETIME_US
+        start_time = None if lookup.order else lookup.absent_after_us
+        if start_time is not None and start_time < earliest_time:
+            return None  # The gateway's history would have its order.
         if lookup.time_us >= retention_end:
             return f"result_retention_us ended at {retention_end}"
         return None
@@ -790,7 +900,7 @@ class Client:
         fills = decode_json(views.FillPage, page).fills
         return fills[-1].id if fills else "start"
 
-    def _read(self, path: str, **parameters: int) -> Any:
+    def _read(self, path: str, **parameters: int | str) -> Any:
         return self.get_json(path, min_log_height=self._min_log_height, **parameters)
 
     def _call_with_retries(

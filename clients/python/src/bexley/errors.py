@@ -16,16 +16,23 @@ class ProofError(BexleyError):
 class GatewayError(BexleyError):
     """A call failed. `code` is a gateway error code, or `connection_failed`.
 
-    With the `reason` `allowance_exceeded`, `retry_after_s` is the time to wait.
+    With the `reason` `allowance_exceeded`, `retry_after_s` is the time to wait. `details` has the
+    error's values, such as `required`.
     """
 
     def __init__(
-        self, code: str, message: str, reason: str | None = None, retry_after_s: float = 0
+        self,
+        code: str,
+        message: str,
+        reason: str | None = None,
+        retry_after_s: float = 0,
+        details: dict[str, str] | None = None,
     ) -> None:
         super().__init__(f"{code}: {message}")
         self.code = code
         self.reason = reason
         self.retry_after_s = retry_after_s
+        self.details = details or {}
 
 
 class TransactionOutcomeUnknownError(GatewayError):
@@ -36,9 +43,11 @@ class TransactionOutcomeUnknownError(GatewayError):
     """
 
     def __init__(self, digest: bytes, cause: BexleyError) -> None:
-        reason = cause.reason if isinstance(cause, GatewayError) else None
+        reason, details = (
+            (cause.reason, cause.details) if isinstance(cause, GatewayError) else (None, None)
+        )
         message = f"transaction {digest.hex()} may have executed: {cause}"
-        super().__init__("outcome_unknown", message, reason)
+        super().__init__("outcome_unknown", message, reason, details=details)
         self.digest = digest
 
 
@@ -47,7 +56,7 @@ class RequestOutcomeUnknownError(GatewayError):
 
     def __init__(self, client_order_ids: list[int], cause: GatewayError) -> None:
         message = f"the request for client_order_ids {client_order_ids} may have executed: {cause}"
-        super().__init__("outcome_unknown", message)
+        super().__init__("outcome_unknown", message, details=cause.details)
         self.client_order_ids = client_order_ids
 
 
@@ -65,9 +74,10 @@ class LockDeadlineError(BexleyError):
 class ActionError(BexleyError):
     """The matchers rejected an action. `reason` is stable, such as `insufficient_funds`."""
 
-    def __init__(self, reason: str, message: str) -> None:
+    def __init__(self, reason: str, message: str, details: dict[str, str] | None = None) -> None:
         super().__init__(f"{reason}: {message}")
         self.reason = reason
+        self.details = details or {}
 
 
 class UnknownValidatorEpochError(ProofError):

@@ -6,16 +6,21 @@ import threading
 import urllib.error
 import urllib.request
 from collections.abc import Callable, Sequence
+from concurrent.futures import wait
+from dataclasses import replace
 from typing import Any, TypeVar
 
 from . import views
 from .codec import decode_json
 from .errors import CodecError, GatewayError
+from .threads import start_call
 
 # Above the orders of an account with 1,000,000 of them.
 MAX_RESPONSE_BYTES = 512 << 20
 # Short enough that a request, which expires after 10 s, can still be sent again.
 FAILOVER_TIMEOUT_S = 3
+# A gateway that hangs delays a comparison of the book generations by this much.
+_COMPARISON_TIMEOUT_S = 0.25
 # An order stream samples one log height a second.
 _MAX_UNANSWERED_HEIGHT_COUNT = FAILOVER_TIMEOUT_S + 1
 _FAILOVER_ERROR_CODES = frozenset(
@@ -66,6 +71,9 @@ class Gateways:
         self._chain_id = chain_id
         self._checked_urls: set[str] = set()
         self._lock = threading.Lock()
+        self.gateway_count = len(urls)
+        # The highest that any status has had. A gateway with a lower one follows a closed log.
+        self.book_generation = 0
         self.attempt_timeout_s = min(timeout_s, FAILOVER_TIMEOUT_S) if urls[1:] else timeout_s
 
     def run_attempt(self, attempt: Callable[[str], T], timeout_s: float | None = None) -> T:
@@ -106,7 +114,7 @@ class Gateways:
         errors: list[GatewayError] = []
         for url in self._urls:
             try:
-                statuses[url] = self._read_status(url, timeout_s)
+                statuses[url] = self._read_compared_status(url, timeout_s)
             except GatewayError as error:
                 if error.code == "chain_mismatch" and not (statuses or self._checked_urls):
                     raise
@@ -128,7 +136,7 @@ class Gateways:
         if len(self._urls) == 1:
             return False
         try:
-            status = self._read_status(url, None)
+            status = self._read_compared_status(url, None)
             if unanswered_heights is not None:
                 unanswered_heights.add(status.log_height)
             if len(unanswered_heights or ()) > _MAX_UNANSWERED_HEIGHT_COUNT:
@@ -139,6 +147,18 @@ class Gateways:
         except (CodecError, GatewayError):
             return False
 
+    def _read_compared_status(self, url: str, timeout_s: float | None) -> views.Status:
+        """Only the settlement chain shows a forced closure. A gateway that is cut off from it with
+        the old matchers has an order log that still grows, so the other gateways are asked too."""
+        status = self._read_status(url, timeout_s)
+        if status.is_settlement_stale and not status.is_log_stale:
+            others = [other for other in self._urls if other != url]
+            wait([start_call(self._read_status, it, None) for it in others], _COMPARISON_TIMEOUT_S)
+        # A gateway without an order log yet has the log time 0.
+        if status.book_generation < self.book_generation or not status.log_time_us:
+            return replace(status, is_ready=False, is_log_stale=True)
+        return status
+
     def _read_status(self, url: str, timeout_s: float | None) -> views.Status:
         try:
             status = decode_json(views.Status, self._call_url(url + "/status", None, timeout_s))
@@ -147,7 +167,9 @@ class Gateways:
         if status.chain_id != self._chain_id:
             message = f"{url} has chain ID {status.chain_id.hex()}; expected {self._chain_id.hex()}"
             raise GatewayError("chain_mismatch", message)
-        self._checked_urls.add(url)
+        with self._lock:
+            self._checked_urls.add(url)
+            self.book_generation = max(self.book_generation, status.book_generation)
         return status
 
     def _call_url(self, url: str, body: bytes | None, timeout_s: float | None) -> Any:
@@ -166,7 +188,8 @@ class Gateways:
 
 def _rank_status(status: views.Status) -> tuple[int, ...]:
     current_chain_count = 2 - status.is_log_stale - status.is_settlement_stale
-    return status.is_ready, current_chain_count, status.indexed_height, status.log_height
+    heights = status.indexed_height, status.log_height
+    return status.is_ready, status.book_generation, current_chain_count, *heights
 
 
 def _read_json(response: Any) -> Any:
@@ -188,5 +211,6 @@ def decode_error(body: Any) -> GatewayError:
         code, message = str(body["code"]), str(body.get("message"))
         retry_after_ms = body.get("retry_after_ms")
         retry_after_s = retry_after_ms / 1000 if isinstance(retry_after_ms, int) else 0
-        return GatewayError(code, message, body.get("reason"), retry_after_s)
+        details = body.get("details") if isinstance(body.get("details"), dict) else None
+        return GatewayError(code, message, body.get("reason"), retry_after_s, details)
     return GatewayError("connection_failed", f"unexpected error body {body!r}")

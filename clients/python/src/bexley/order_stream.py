@@ -14,11 +14,12 @@ from typing import Any, Self
 
 from websockets.exceptions import WebSocketException
 
-from .actions import Cancel, CancelAll, Request, ScheduleCancelAll, SignedRequest
+from .actions import Request, SignedRequest
 from .codec import decode_json, encode_borsh
 from .errors import CodecError, GatewayError
 from .gateways import decode_error
 from .resent_orders import SentRequest
+from .session import get_sent_form, start_submission
 from .stream import connect_stream
 from .views import RequestAck
 
@@ -27,7 +28,6 @@ _PING_ID = -1
 _PINGS_PER_TIMEOUT = 3
 _STATUS_INTERVAL_S = 1
 _SEND_CHECK_INTERVAL_S = 0.25
-_CANCEL_TYPES = (Cancel, CancelAll, ScheduleCancelAll)
 
 
 class OrderStream:
@@ -43,7 +43,7 @@ class OrderStream:
         on_end: Callable[[list[SentRequest]], None] = lambda _: None,
         should_fail_over: Callable[[set[int] | None], bool] = lambda _: False,
     ) -> None:
-        """`on_error` returns the exception for the request's future.
+        """`on_error` returns the exception for the request's future, also if `on_ack` raises one.
 
         A request is not sent if `check_resend` returns its ack or raises its exception.
         `on_end` gets the requests from the first unresolved one, before their futures fail.
@@ -66,6 +66,8 @@ class OrderStream:
         self._send_starts: dict[int, float] = {}
         self._has_ended = threading.Event()
         self._lock, self._send_lock = threading.Lock(), threading.Lock()
+        # The requests must be sent in the order of their sequences.
+        self._submit_lock = threading.Lock()
         threading.Thread(target=self._receive_answers, daemon=True).start()
         threading.Thread(target=self._monitor_gateway, args=[should_fail_over], daemon=True).start()
         threading.Thread(target=self._monitor_sends, args=[timeout_s], daemon=True).start()
@@ -73,15 +75,29 @@ class OrderStream:
 
     def submit_request(self, signed: SignedRequest) -> Future[RequestAck]:
         """The future raises `GatewayError`, with `outcome_unknown` if the connection ends first."""
-        borsh, future = encode_borsh(signed).hex(), Future[RequestAck]()
+        future = Future[RequestAck]()
         future.set_running_or_notify_cancel()  # A request that is sent cannot be withdrawn.
         try:
-            if not self._has_ended.is_set() and (ack := self._check_resend(signed)):
+            if not self._has_ended.is_set() and (ack := self._check_resend(get_sent_form(signed))):
                 future.set_result(ack)
         except GatewayError as error:
             future.set_exception(error)
         if future.done():
             return future
+        with self._submit_lock:
+            sent, finish_submission = start_submission(signed, channel=self)
+            future.add_done_callback(lambda _: finish_submission())
+            try:
+                is_sent = self._send_request(sent, future)
+            except (CodecError, GatewayError):
+                finish_submission()
+                raise
+        if not is_sent:
+            self.close()  # The receiving thread then fails every pending future.
+        return future
+
+    def _send_request(self, signed: SignedRequest, future: Future[RequestAck]) -> bool:
+        borsh = encode_borsh(signed).hex()
         with self._lock:
             if self._has_ended.is_set():
                 raise GatewayError("connection_failed", "the order stream is closed")
@@ -89,16 +105,16 @@ class OrderStream:
             self._pending[message_id] = (signed, future)
             self._sent[message_id] = SentRequest(signed.request)
         # The gateway retries other requests while the matchers refuse them.
-        if all(isinstance(action, _CANCEL_TYPES) for action in signed.request.actions):
+        if not signed.request.has_order():
             self._expect_answer()
         self._send_starts[message_id] = time.monotonic()
         try:
             self._send_message(json.dumps({"op": "submit", "id": message_id, "borsh": borsh}))
         except (OSError, WebSocketException):
-            self.close()  # The receiving thread then fails every pending future.
+            return False
         finally:
             del self._send_starts[message_id]
-        return future
+        return True
 
     def close(self) -> None:
         self._connection.close()
@@ -161,34 +177,34 @@ class OrderStream:
                 self._write_selector.close()
 
     def _resolve_future(self, message: dict[str, Any]) -> None:
-        if message["type"] == "ack":
+        sent, (signed, future) = self._sent[message["id"]], self._pending[message["id"]]
+        try:
+            if message["type"] != "ack":
+                raise decode_error(message["data"])
             ack = decode_json(RequestAck, message["data"])
-            self._sent[message["id"]].ack = ack
-            self._unanswered_heights = None
-            signed, future = self._remove_pending(message["id"])
             self._on_ack(signed.request, ack)
-            future.set_result(ack)
-        else:
-            error = decode_error(message["data"])
+        except GatewayError as error:
             if error.code == "request_refused" and error.reason is None:  # No matcher answered.
                 self._expect_answer()
             else:
                 self._unanswered_heights = None
-            signed, future = self._pending[message["id"]]
             failure = self._on_error(signed, error)
-            self._sent[message["id"]].is_unresolved = failure.code == "outcome_unknown"
+            sent.is_unresolved = failure.code == "outcome_unknown"
             self._remove_pending(message["id"])
             future.set_exception(failure)
+        else:
+            sent.ack, self._unanswered_heights = ack, None
+            self._remove_pending(message["id"])
+            future.set_result(ack)
 
-    def _remove_pending(self, message_id: int) -> tuple[SignedRequest, Future[RequestAck]]:
+    def _remove_pending(self, message_id: int) -> None:
         with self._lock:
-            entry = self._pending.pop(message_id)
+            del self._pending[message_id]
             while self._sent:
                 oldest_id, oldest = next(iter(self._sent.items()))
                 if oldest_id in self._pending or oldest.may_be_resent():
                     break
                 del self._sent[oldest_id]
-            return entry
 
     def __enter__(self) -> Self:
         return self

@@ -1,7 +1,8 @@
 """Decides which requests of an ended stream may be sent again.
 
 A gateway may refuse a request and relay a later one. A refusal records nothing, so if the
-connection ends before it arrives, the resent request would execute after the later one.
+connection ends before it arrives, the resent request would execute after the later one. The
+matchers prevent that among the requests of one session, so those are only paced.
 """
 
 import threading
@@ -106,6 +107,8 @@ class _AccountRequests:
     requests: list[SentRequest] = field(default_factory=list)
     # The index of the last request that has executed or was resent.
     min_resend_index: int = 0
+    # Whether all of them have a header of one session.
+    is_one_session: bool = False
 
 
 def _get_key(request: Request) -> tuple[int, bytes, int]:
@@ -141,6 +144,10 @@ class ResentOrders:
                 if sent.ack:
                     group.min_resend_index = index
                 self._entries.setdefault(_get_key(sent.request), []).append((group, index))
+            for group in groups.values():
+                headers = [sent.request.get_session() for sent in group.requests]
+                session_ids = {header and header.session_id for header in headers}
+                group.is_one_session = len(session_ids) == 1 and None not in session_ids
             while len(self._entries) > _MAX_ENTRY_COUNT:
                 self._entries.popitem(last=False)
 
@@ -169,9 +176,11 @@ class ResentOrders:
         with self._lock:
             entries = list(self._entries.get(_get_key(request), []))
         for group, index in entries:
-            if index >= group.min_resend_index and not group.requests[index].ack:
+            is_sent = group.is_one_session or index >= group.min_resend_index
+            if is_sent and not group.requests[index].ack:
                 time.sleep(group.stream.compute_resend_delay(group.requests[index]))
-        for group, index in entries:
+        unordered = [(group, index) for group, index in entries if not group.is_one_session]
+        for group, index in unordered:
             if group.requests[index].ack or index == len(group.requests) - 1:
                 continue
             stream = group.stream
@@ -185,7 +194,7 @@ class ResentOrders:
             for group, index in entries:
                 if ack := group.requests[index].ack:
                     return ack
-            if any(index < group.min_resend_index for group, index in entries):
+            if any(index < group.min_resend_index for group, index in unordered):
                 message = "it was not resent, since it would follow a later request of its stream"
                 raise GatewayError("request_refused", message)
             for group, index in entries:

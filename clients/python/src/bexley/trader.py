@@ -8,12 +8,15 @@ from . import views
 from .actions import (
     Action,
     AmendTotal,
+    FenceAccount,
     Gtc,
     Place,
     Request,
+    ScheduleSessionCancel,
     SelfTradeMode,
     Side,
     SignedRequest,
+    SuspendKey,
     TimeInForce,
 )
 from .client import Client
@@ -25,6 +28,8 @@ from .errors import (
     TransactionOutcomeUnknownError,
 )
 from .receipts import FillId
+from .session import FIRST_RULES_VERSION_WITH_SESSIONS
+from .session_switch import SessionSwitch
 from .signing import SigningDomain, SigningKey
 from .transactions import (
     FIRST_RULES_VERSION_WITH_EXPIRY,
@@ -71,6 +76,7 @@ class Trader:
         self.account = account
         self._client, self._key = client, key
         client.refresh_log_clock(client.get_status())
+        client.detect_sessions()
         self._pending_commands: dict[OwnerOperation, list[SignedOwnerCommand]] = {}
         # The nonces that were passed for a pending operation, and were signed without an expiry.
         self._other_nonces: dict[OwnerOperation, set[int]] = {}
@@ -80,17 +86,38 @@ class Trader:
         client.trader_keys[key.public_key] = key
 
     def sign_actions(self, actions: list[Action]) -> SignedRequest:
-        """Signs 1 to 256 actions, with a random `request_id` and an expiry in 10 s."""
+        """Signs 1 to 256 actions, with a random `request_id` and an expiry in 10 s.
+
+        Its first submission adds the session header, and each later one sends the same bytes.
+        """
+        client, session = self._client, self._client.session
+        if not session.is_active:
+            for action in actions:
+                if isinstance(action, (ScheduleSessionCancel, FenceAccount, SuspendKey)):
+                    feature = type(action).__name__
+                    client.require_rules_version(FIRST_RULES_VERSION_WITH_SESSIONS, feature)
         request = Request(
-            book_generation=self._client.select_book_generation(self.account, actions),
+            book_generation=client.select_book_generation(self.account, actions),
             account=self.account,
             public_key=self._key.public_key,
             request_id=secrets.randbits(64),
-            expires_at=self._client.get_log_time() + _REQUEST_LIFETIME_US,
-            actions=actions,
+            expires_at=session.compute_expiry(client.get_log_time(), _REQUEST_LIFETIME_US),
+            # The caller may reuse its list before the submission signs it again.
+            actions=list(actions),
         )
-        signature = self._key.sign_value(SigningDomain.REQUEST, self._client.chain_id, request)
-        return SignedRequest(request, signature)
+        signed = SignedRequest(request, self._sign_request(request))
+        session.attach_request(signed, self._sign_request)
+        return signed
+
+    def _sign_request(self, request: Request) -> bytes:
+        return self._key.sign_value(SigningDomain.REQUEST, self._client.chain_id, request)
+
+    def start_cancel_on_disconnect(self, timeout_s: float = 10) -> SessionSwitch:
+        """Has this `Client`'s orders in the account cancelled `timeout_s` after its last contact.
+
+        While the switch is not armed, an order that can rest fails with `switch_not_armed`.
+        """
+        return SessionSwitch(self._client, self.account, self.submit_action, timeout_s)
 
     def submit_actions(self, actions: list[Action]) -> list[views.ActionResult]:
         """Returns one result per action. A rejected action has the `type` `error`."""
@@ -103,7 +130,7 @@ class Trader:
     def _submit_single_action(self, signed: SignedRequest) -> views.ActionResult:
         [result] = self._client.submit_request(signed).results
         if result.type == "error":
-            raise ActionError(str(result.reason), str(result.message))
+            raise ActionError(str(result.reason), str(result.message), result.details)
         return result
 
     def place_order(

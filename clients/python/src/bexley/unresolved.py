@@ -5,7 +5,7 @@ from collections import OrderedDict
 from dataclasses import dataclass, field, replace
 from typing import TypeVar
 
-from .actions import Action, CancelAll, Place, Request, SignedRequest
+from .actions import Action, CancelAll, FenceAccount, Place, Request, SignedRequest
 from .views import ActionResult, Order, OrderLookup, RequestAck
 
 _MAX_ENTRY_COUNT = 1 << 16
@@ -84,6 +84,7 @@ class UnresolvedRequests:
         self._order_changes: OrderedDict[_Key, OrderAttempts] = OrderedDict()
         self._cancel_alls: OrderedDict[_Key, OrderAttempts] = OrderedDict()
         self._acked_orders: OrderedDict[_Key, bool] = OrderedDict()
+        self._accepted_orders: OrderedDict[_Key, None] = OrderedDict()
         self._lock = threading.Lock()
 
     def __contains__(self, request: Request) -> bool:
@@ -102,7 +103,8 @@ class UnresolvedRequests:
                 key = (signed.request.account, order_id)
                 changes = self._order_changes.get(key, OrderAttempts())
                 _store_entry(self._order_changes, key, changes.add_request(signed))
-            for market in (it.market for it in actions if isinstance(it, CancelAll)):
+            cancel_alls = [CancelAll() if isinstance(it, FenceAccount) else it for it in actions]
+            for market in (it.market for it in cancel_alls if isinstance(it, CancelAll)):
                 key = (signed.request.account, _ALL_MARKETS if market is None else market)
                 cancels = self._cancel_alls.get(key, OrderAttempts())
                 _store_entry(self._cancel_alls, key, cancels.add_request(signed))
@@ -115,9 +117,15 @@ class UnresolvedRequests:
                     continue
                 key = (request.account, action.client_order_id)
                 _store_entry(self._acked_orders, key, True)
+                if result.filled_lots or result.resting_lots:
+                    _store_entry(self._accepted_orders, key, None)
                 attempts = self._orders.pop(key, None)
                 if attempts and (attempts := attempts.apply_result(request, result)).requests:
                     self._orders[key] = attempts
+
+    def has_acked_order(self, account: int, client_order_id: int) -> bool:
+        """Returns whether the matchers have filled or rested this client's order with this ID."""
+        return (account, client_order_id) in self._accepted_orders
 
     def find_by_order(self, account: int, client_order_id: int) -> OrderAttempts | None:
         with self._lock:

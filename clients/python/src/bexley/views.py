@@ -1,6 +1,6 @@
 """The gateway's answers. Each is an unverified claim."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from .actions import SelfTradeMode, Side
 from .codec import LedgerTime64, UnixTime64
@@ -24,6 +24,12 @@ class Status:
     settlement_time_us: UnixTime64
     is_log_stale: bool
     is_settlement_stale: bool
+
+
+@dataclass(frozen=True)
+class Rules:
+    rules_version: int
+    ledger_lease_us: int | None
 
 
 @dataclass(frozen=True)
@@ -128,6 +134,8 @@ class OrderLookup:
     order: Order | None
     time_us: UnixTime64
     sequence: int
+    # No `order` shows only that none closed after this time. A gateway of release 0.3.3 omits it.
+    absent_after_us: UnixTime64 | None = None
 
     @property
     def book_generation(self) -> int:
@@ -148,12 +156,68 @@ class ActionResult:
     receipt_sequence: int | None
     reason: str | None
     message: str | None
+    details: dict[str, str] = field(default_factory=dict, hash=False)
 
 
 @dataclass(frozen=True)
 class RequestAck:
     log_height: int
     results: list[ActionResult]
+
+
+@dataclass(frozen=True)
+class RequestLookup:
+    """`status` is `executed`, with the `ack`, or `pending`, `never_executed` or `unknown`."""
+
+    status: str
+    ack: RequestAck | None
+    time_us: UnixTime64
+    sequence: int
+
+
+@dataclass(frozen=True)
+class OrderRecord:
+    """`None` means unknown for `status`, `filled_quote` and `created_us`."""
+
+    order_id: str
+    client_order_id: int
+    session_id: int | None
+    market: int
+    side: Side
+    time_in_force: str
+    expires_at_us: UnixTime64 | None
+    self_trade_mode: SelfTradeMode
+    price_ticks: int
+    quantity_lots: int
+    filled_lots: int
+    resting_lots: int
+    status: str | None
+    filled_quote: int | None
+    created_us: UnixTime64 | None
+    updated_us: UnixTime64
+    sequence: int
+    close_reason: str | None
+    rejection_reason: str | None
+    is_repeat: bool
+
+
+@dataclass(frozen=True)
+class OrderHistoryGap:
+    """A period that the gateway has not recorded. An order that closed in it may be missing."""
+
+    after_sequence: int
+    after_us: UnixTime64
+    to_sequence: int
+    to_us: UnixTime64
+
+
+@dataclass(frozen=True)
+class OrderHistoryPage:
+    orders: list[OrderRecord]
+    next_cursor: str | None
+    gaps: list[OrderHistoryGap]
+    time_us: UnixTime64
+    sequence: int
 
 
 @dataclass(frozen=True)
