@@ -91,6 +91,8 @@ pub struct PendingRequest<Caller> {
     pub deadline: MonotonicTime,
     /// The first value of `deadline`, which a rejection can advance.
     pub expiry_deadline: MonotonicTime,
+    /// The least value of `expiry_deadline`, from the local clock.
+    local_deadline: MonotonicTime,
     /// Set once it has waited for a window. It is refused if no matcher has taken it by then.
     send_deadline: MonotonicTime,
     /// When the cancel that it schedules is due.
@@ -143,6 +145,7 @@ impl<Caller> PendingRequest<Caller> {
             started_at: now,
             deadline,
             expiry_deadline: deadline,
+            local_deadline: deadline,
             send_deadline: MonotonicTime::MAX,
             trigger_at: trigger_at.map(|time| now.add_us(time.get_us_since(clocks.log_time))),
             retry_at: now,
@@ -275,16 +278,17 @@ impl<Caller> PendingRequest<Caller> {
         now > self.send_deadline && !self.may_have_executed()
     }
 
-    /// Postpones the deadlines to the expiry in `log_time`. They come from the local clock, and if that
-    /// is ahead, an open attempt could execute after the request's successors.
-    pub fn extend_deadlines(&mut self, log_time: Timestamp, now: MonotonicTime) {
-        let lifetime = Duration::from_micros(self.get_request().expires_at.get_us_since(log_time));
-        if self.may_have_executed() && !lifetime.is_zero() {
-            let end = (now + lifetime.min(MAX_LIFETIME)).min(self.submitted_at + MAX_LIFETIME);
-            let end = self.expiry_deadline.max(end + EXPIRY_GRACE);
-            if self.deadline == self.expiry_deadline {
-                self.deadline = end;
-            }
+    /// Moves the deadlines to the expiry in `log_time`, but not before that by the local clock. If that
+    /// clock is ahead, an open attempt could execute after the request's successors. They move back
+    /// too, because the time of a stalled log jumps forward when it resumes.
+    pub fn follow_log_time(&mut self, log_time: Timestamp, now: MonotonicTime) {
+        if self.may_have_executed() {
+            let grace_end = self.get_request().expires_at.add_us(EXPIRY_GRACE.as_micros() as u64);
+            let end = (now.add_us(grace_end.get_us_since(log_time)))
+                .min(self.submitted_at + MAX_LIFETIME + EXPIRY_GRACE)
+                .max(self.local_deadline);
+            self.deadline =
+                if self.deadline == self.expiry_deadline { end } else { self.deadline.min(end) };
             self.expiry_deadline = end;
         }
     }

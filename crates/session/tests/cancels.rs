@@ -284,3 +284,47 @@ fn an_unanswered_order_that_a_cancel_has_passed_gets_its_result_above_the_allowa
     });
     assert!(matches!(fixture.find_outcome(order), Some(Ok(_))));
 }
+
+/// Matchers that have just restarted report the log time from before their outage. The order would
+/// otherwise hold its caller, and any cancel without a session, for that long.
+#[test]
+fn an_unanswered_order_ends_at_its_expiry_once_a_stalled_log_has_resumed() {
+    let mut fixture = Fixture::new();
+    let order = fixture.add_request(ORDER, true);
+    fixture.run_for_ms(100, |_| None);
+    for lag_s in [60, 0] {
+        let log_time = Timestamp(START.0 + fixture.now.0 - lag_s * SECOND_US);
+        let chain = ChainStatus {
+            height: BlockHeight(1),
+            block_digest: Digest::ZERO,
+            timestamp: log_time,
+            view: View(1),
+            is_voting: true,
+            is_leader: false,
+            is_archive: false,
+        };
+        let status = Response::Status(Box::new(NodeStatus {
+            is_ready: true,
+            matcher_epoch: Epoch(0),
+            book_generation: BookGeneration(0),
+            settlement: chain.clone(),
+            order_log: Some(chain),
+            log_position: Some(LogPosition {
+                log_height: BlockHeight(1),
+                log_time,
+                settlement_height: BlockHeight(1),
+                book_generation: BookGeneration(0),
+            }),
+            accepts_requests: true,
+            unresolved_receipt_count: 0,
+        }));
+        let frame = ServerFrame { call_id: u64::MAX - 1, response: status };
+        let tags = fixture.client.get_driver_mut().tags.clone();
+        let frames = tags.into_iter().map(|tag| (tag, Some(frame.clone())));
+        fixture.client.handle_frames(frames, fixture.now);
+        fixture.run_for_ms(24_000, |_| None);
+        assert_eq!(fixture.find_outcome(order), None);
+    }
+    fixture.run_for_ms(4_000, |_| None);
+    assert_eq!(fixture.find_outcome(order), Some(Err(SubmitError::Timeout)));
+}

@@ -306,7 +306,7 @@ impl<D: Driver> ClientSession<D> {
         let log_time = self.log_times.estimate_log_time(now);
         for (call_id, pending) in &mut self.requests {
             if let Some(log_time) = log_time {
-                pending.extend_deadlines(log_time, now);
+                pending.follow_log_time(log_time, now);
             }
             if now >= pending.deadline || pending.has_waited_too_long(now) {
                 expired_call_ids.push(*call_id);
