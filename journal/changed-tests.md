@@ -39,7 +39,7 @@ An audit found further changes with no recorded check. Another model, which wrot
 |---|---|---|
 | `739c8c8` | Once the archives are being replaced, any honest one may hold a block before it is pruned, instead of the first. | Accepted. The ledger then lists twice as many archives as must confirm, and the guarantee names one honest archive. Seeds without a replacement keep the old check, and every archive must still end with every block. It is looser than needed after the old archives have retired, when it could name the first again. |
 | `7e1a5aa` | A wiped validator needs no floor in an epoch after that of its proof. | Accepted. The exemption applies only if the checker's own record has no lost vote of that epoch, so it cannot hide a double vote. It trusts the proof's record, as it does a readiness nonce: a false proof shows only when the node had voted. |
-| `85198c5`, `338f288` | The fault test's model computes the ledger's age as rules version 3 does. | Needed for an exact comparison of acks, but **not independent**. The algorithm and its constants are copied from `LedgerAge`, and no document specifies them. The model detects a node that diverges, but not a wrong rule. Only the matching tests [of that rule](fills-expire-early-when-settlement-time-is-ahead.md) do. |
+| `85198c5`, `338f288` | The fault test's model computes the ledger's age as rules version 3 does. | Needed for an exact comparison of acks, but **not independent**. The algorithm and its constants are copied from `LedgerAge`, and no document specifies them. The model detects a node that diverges, but not a wrong rule. Only the matching tests [of that rule](fills-expire-early-when-settlement-time-is-ahead.md) do. The copy has since been deleted, and a separate checker judges [the lease](ledger-lease.md). |
 | `fe4a729` | An archive may lack the ancestors of a destroyed block in a sealed epoch. | Accepted [again](lost-sealed-block-stops-refill.md). It needs a forced closure and no honest copy, and ends at the epoch's start or a block that the archive holds. |
 | `fa48c2e` | Two tests of a matcher stall exempt the blocks that were proposed before the pause. | Accepted. Their ledger was current when they were proposed. Voters refuse an old timestamp, so a later block cannot claim the exemption, and some later block must still hold an order. |
 | `1f4ae15` | The ping test's limit is 2 a second instead of 100, and the gateway's tests use `/dev/shm`. | Accepted. A client that awaits each pong could not exceed 100 on a loaded machine. The same closure is asserted, now with a timeout. |

@@ -1,4 +1,4 @@
-# The empty first batch of a late set counts as a backlog (open)
+# The empty first batch of a late set counts as a backlog
 
 - **Found by:** a model's review of [that batch](idle-generation-pauses-pruning.md).
 - **Symptom:** If a set starts over half of `receipt_ttl_us` after its activation, orders get `SettlementBacklog` until its empty batch has
@@ -11,3 +11,5 @@
 - **Cost:** None measurable, because the batch settles while the log embeds the settlement blocks that it missed. On 30 simulated seeds, the first
   trade settled a mean of 229 ms after such a set's start, against 246 ms under rules version 1, which has no such batch.
 - **Test:** `a_set_that_starts_later_than_the_receipt_ttl_trades`, and `the_empty_first_batch_of_a_late_set_causes_no_backlog` as an expected failure.
+- **Resolution:** With [the ledger lease](ledger-lease.md), every set with empty books waits for its first batch, on purpose. The expected failure became
+  `a_set_with_empty_books_takes_orders_once_its_first_batch_has_settled`.

@@ -19,3 +19,4 @@ Tests: `no_order_executes_on_the_ledger_from_before_a_matcher_stall`, `orders_ex
 The first test and its variant with a backlog failed on about one seed in nine, because a block that was proposed before the pause
 became final after it. They now exempt exactly the blocks whose timestamp, less the proposer's clock skew, precedes the pause, and pass
 on 200 of 200 seeds.
+- **Bound:** From rules version 4, [the ledger lease](ledger-lease.md) replaces this estimate.
