@@ -306,29 +306,6 @@ def test_settlement_halt_does_not_fire_the_switch(cluster, adapter):
         wait_for_order(adapter, order, "NEW", "0.000")
 
 
-def test_order_does_not_outlive_the_request_for_its_switch(cluster, adapter):
-    """The first order's request for a switch expires after 10 s, and later orders after that."""
-    query = "side=BUY&type=LIMIT&timeInForce=GTC&quantity=1&price=9"
-    adapter.exchange.create_order(adapter.symbol, "limit", "buy", 1, 9, {"timeInForce": "IOC"})
-    with (
-        ThreadPoolExecutor(25) as executor,
-        cluster.pause_nodes("matcher-2"),
-        cluster.pause_nodes("matcher-3"),
-    ):
-        resume_time = time.monotonic() + 10.3
-        for _ in range(25):
-            executor.submit(adapter.call_signed, "POST", "order", query)
-            time.sleep(0.15)
-        time.sleep(max(0, resume_time - 1.5 - time.monotonic()))
-        adapter.kill()
-        last_expiry_us = time.time_ns() // 1000 + 10_000_000
-        time.sleep(1.5)
-    wait_until(lambda: cluster.client.get_status().log_time_us > last_expiry_us)
-    # In this order, a switch that fires between the reads does not fail the test.
-    trigger_us = cluster.client.get_account(adapter.market).cancel_all_time_us
-    assert trigger_us is not None or cluster.client.get_book(adapter.market).bids == []
-
-
 def test_user_stream_is_closed_without_a_gateway(cluster, adapter):
     def subscribe_events(socket):
         parameters = {"apiKey": adapter.exchange.apiKey, "timestamp": time.time_ns() // 10**6}
@@ -348,22 +325,6 @@ def test_user_stream_is_closed_without_a_gateway(cluster, adapter):
         assert subscribe_events(socket) == 503
         with pytest.raises(ConnectionClosed):
             socket.recv(TIMEOUT_S / 3)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an account has one scheduled cancel")
-def test_switch_leaves_the_order_of_another_client(cluster, adapter):
-    adapter.extra_arguments = "--cancel-after-s 10"
-    adapter.restart()
-    adapter.owner.place_order(adapter.market, Side.BUY, price_ticks=9000, quantity_lots=1000)
-    order_id = int(adapter.exchange.create_order(adapter.symbol, "limit", "buy", 1, 10)["id"])
-    adapter.kill()
-
-    def is_cancelled():
-        order = cluster.client.get_order(adapter.market, order_id).order
-        return order and order.status == "cancelled"
-
-    wait_until(is_cancelled)
-    assert cluster.client.get_book(adapter.market).bids == [[9000, 1000]]
 
 
 def test_failed_write_exits_with_status_74(adapter):

@@ -36,20 +36,6 @@ def test_pending_amend_holds_its_name(cluster, adapter):
         assert response["code"] in (-1007, -1008)
 
 
-def test_countdown_renews_the_switch(cluster, adapter):
-    """Overlapping countdowns leave no time for a separate renewal."""
-
-    def renew_countdown():
-        adapter.exchange.fapiprivate_post_countdowncancelall({"countdownTime": 7_200_000})
-        return cluster.client.get_account(adapter.market).cancel_all_time_us
-
-    adapter.extra_arguments = "--cancel-after-s 3600"
-    adapter.restart()
-    call_json(adapter, "POST", "order", f"{BUY}quote")
-    first_trigger_us = wait_until(renew_countdown)
-    wait_until(lambda: renew_countdown() > first_trigger_us)
-
-
 def test_order_that_was_raised_unobserved_shows_its_quantity(cluster, adapter):
     def find_closed_order():
         order = call_json(adapter, "GET", "order", f"orderId={order_id}")

@@ -162,7 +162,7 @@ def test_equal_decimals_are_the_same_price(adapter):
     for price in ("25.2", "25.20", "025.200000000000000000"):
         response = adapter.call_signed("POST", "order", LIMIT_BUY, f"quantity=1&price={price}")
         assert response.json()["price"] == "25.200"
-    assert adapter.cluster.client.get_book(adapter.market).bids == [[25200, 3000]]
+    wait_until(lambda: adapter.cluster.client.get_book(adapter.market).bids == [[25200, 3000]])
     response = adapter.call_signed("POST", "order", f"{LIMIT_BUY}&quantity=1&price=25.2001")
     assert response.json() == {
         "code": -1013,

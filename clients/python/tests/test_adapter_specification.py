@@ -7,6 +7,7 @@ import resource
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from decimal import Decimal
 from urllib.parse import urlencode
 
@@ -172,10 +173,11 @@ def test_more_connections_than_descriptors(cluster, tmp_path):
     adapter = Adapter(cluster, tmp_path, next(cluster.unused_markets))
     command = adapter.get_command()
     adapter.get_command = lambda: ["prlimit", "--nofile=256", *command]
-    with adapter:
+    with adapter, ExitStack() as stack:
         assert resource.prlimit(adapter.process.pid, resource.RLIMIT_NOFILE) == (256, 256)
-        connections = [send_call(adapter, "POST", BUY) for _ in range(400)]
-        assert [read_response(it).get("status") for it in connections] == ["NEW"] * 400
+        connections = [stack.enter_context(send_call(adapter, "POST", BUY)) for _ in range(400)]
+        # Each duplicate is closed after its response, and the connection stays open.
+        assert [read_response(it.dup()).get("status") for it in connections] == ["NEW"] * 400
 
 
 @pytest.mark.parametrize("path", ["order", "openOrders"])

@@ -24,7 +24,7 @@ impl AdapterState {
     /// Returns every asset's balance, which includes each fill and each ack that was reported.
     pub async fn read_balances(&self) -> ApiResult<(Account, BalanceSheet)> {
         self.check_synced()?;
-        let account = self.get_account(self.get_min_log_height()).await?;
+        let account = self.get_account(self.submitter.get_min_log_height()).await?;
         let mut catalog = self.get_catalog();
         if account.balances.iter().any(|entry| usize::from(entry.asset) >= catalog.assets.len()) {
             catalog = self.refresh_catalog().await?;

@@ -1,7 +1,10 @@
-//! The dead-man's switch: the matchers cancel the account's orders unless the adapter renews it.
+//! The dead-man's switch: the matchers cancel the adapter's orders unless it renews the switch.
 //!
 //! It is set while the adapter has orders that can rest, and counts from the gateway's last answer.
 //! A client's countdown can bring it forward. `schedule` decides, and this module does the I/O.
+//!
+//! An order of the adapter's session is behind the session's switch. Any other, from before rules
+//! version 4, needs the account's schedule, which also cancels the orders of other clients.
 
 mod schedule;
 #[cfg(test)]
@@ -9,10 +12,13 @@ mod tests;
 
 use std::{convert::Infallible, time::Duration};
 
-use bexley_client::ClientError;
-use bexley_types::{Action, ActionError, BookGeneration, Timestamp};
+use bexley_api::Status;
+use bexley_types::{
+    AccountId, Action, ActionError, BlockHeight, ClientOrderId, MAX_ACTIONS_PER_REQUEST, MarketId,
+};
+use futures_util::future::try_join_all;
 use parking_lot::Mutex;
-use schedule::{Renewal, RenewalInput, Schedule};
+use schedule::{Observation, Renewal, RenewalInput, Schedule, Target};
 use tokio::{
     sync::watch,
     time::{sleep, timeout},
@@ -20,8 +26,9 @@ use tokio::{
 
 use crate::{
     error::{ApiError, ApiResult, Code},
-    orders::OrderStore,
+    orders::{OrderRecord, OrderStore},
     state::{AdapterState, SharedState},
+    submitter::Envelope,
     time::get_time_us,
 };
 
@@ -50,7 +57,7 @@ impl CancelSwitch {
         let stored: Option<Schedule> = orders.find_metadata(SCHEDULE_KEY)?;
         Ok(Self {
             timeout,
-            schedule: stored.unwrap_or_default().into(),
+            schedule: Schedule::restore(stored).into(),
             renewal_outcome: watch::Sender::new(Ok(())),
             countdown_lock: Default::default(),
             last_answer_us: get_time_us().into(),
@@ -71,13 +78,13 @@ pub async fn observe_switch(state: &AdapterState) -> ApiResult<Infallible> {
     let interval = switch.timeout.map_or(MAX_POLL_INTERVAL, |it| it / POLLS_PER_TIMEOUT);
     let interval_us = interval.min(MAX_POLL_INTERVAL).as_micros() as u64;
     loop {
-        state.gateway.check_health().await?;
+        let status = state.gateway.check_health().await?;
         let answer_us = get_time_us();
         *switch.last_answer_us.lock() = answer_us;
         if switch.schedule.lock().is_in_use() {
-            let account = state.get_account(0).await?;
+            let observation = read_observation(state, &status).await?;
             let mut schedule = switch.schedule.lock();
-            if schedule.apply_account(&account) {
+            if schedule.apply_observation(&observation) {
                 state.orders.set_metadata(SCHEDULE_KEY, &*schedule);
             }
         }
@@ -92,20 +99,46 @@ pub async fn observe_switch(state: &AdapterState) -> ApiResult<Infallible> {
     }
 }
 
+/// No other client changes the session's switch, so it is read only to resolve a countdown.
+async fn read_observation(state: &AdapterState, status: &Status) -> ApiResult<Observation> {
+    if read_target(state).has_account {
+        let account = state.get_account(0).await?;
+        let held_us = Some(account.cancel_all_time_us.map(|time_us| time_us.0));
+        return Ok(Observation {
+            log_height: account.log_height.0,
+            time_us: account.log_time_us.0,
+            held_us,
+        });
+    }
+    let (log_height, mut held_us) = (status.log_height.0, None);
+    if state.switch.schedule.lock().has_unresolved_countdown() {
+        let (account, session_id) = (AccountId(state.account), state.submitter.session_id);
+        let read = state.client.get_session_state(account, session_id, BlockHeight(log_height));
+        if let Ok(Ok(session)) = timeout(MAX_POLL_INTERVAL, read).await {
+            held_us = Some(session.trigger_at.map(|time| time.0));
+        }
+    }
+    Ok(Observation { log_height, time_us: status.log_time_us.0, held_us })
+}
+
 /// For an order that is stored and about to be submitted. Returns once the matchers of its
-/// `book_generation` have acked a switch, with the earliest time at which that may fire.
+/// `book_generation` have acked a switch, with the earliest time at which that may fire. `None`
+/// means that the order needs no switch.
 pub async fn wait_for_switch(
     state: &SharedState,
-    book_generation: BookGeneration,
-    expires_at_us: u64,
+    Envelope { book_generation, expires_at_us, has_session, .. }: Envelope,
 ) -> ApiResult<Option<u64>> {
     let mut outcomes = state.switch.renewal_outcome.subscribe();
     loop {
         let is_unblocked = renew_switch(state);
-        if state.switch.timeout.is_none() {
-            return Ok(None);
-        }
-        let trigger_us = state.switch.schedule.lock().get_acked_trigger_us(book_generation);
+        let trigger_us = {
+            let schedule = state.switch.schedule.lock();
+            let has_countdown = has_session && schedule.get_countdown_end_us().is_some();
+            if state.switch.timeout.is_none() && !has_countdown {
+                return Ok(None);
+            }
+            schedule.get_acked_trigger_us(book_generation, has_session)
+        };
         let now_us = state.client.get_log_time().0;
         if is_unblocked && trigger_us > Some(now_us) {
             return Ok(trigger_us);
@@ -127,6 +160,12 @@ pub async fn wait_for_switch(
     }
 }
 
+fn read_target(state: &AdapterState) -> Target {
+    let has_session = state.client.has_sessions();
+    let has_account = !has_session || state.orders.has_quotes_without_session();
+    Target { book_generation: state.client.get_book_generation(), has_session, has_account }
+}
+
 fn read_renewal_input(state: &AdapterState) -> RenewalInput {
     let timeout = state.switch.timeout.filter(|_| state.orders.has_own_quotes());
     let timeout_us = timeout.map(|timeout| timeout.as_micros() as u64);
@@ -135,7 +174,7 @@ fn read_renewal_input(state: &AdapterState) -> RenewalInput {
         now_us: state.client.get_log_time().0,
         timeout_us: timeout_us.unwrap_or(0),
         deadline_us: timeout_us.map(|us| state.compute_log_time_us(last_answer_us + us)),
-        book_generation: state.client.get_book_generation(),
+        target: read_target(state),
         is_synced: state.check_synced().is_ok(),
     }
 }
@@ -147,25 +186,27 @@ fn renew_switch(state: &SharedState) -> bool {
     let renewal = schedule.plan_renewal(&input);
     if let Renewal::Submit { trigger_us } = renewal {
         let expires_at_us = state.compute_expiry_us(u64::MAX);
-        let outcome = submit_trigger(state, &mut schedule, trigger_us, expires_at_us);
+        let outcome = submit_trigger(state, &mut schedule, input.target, trigger_us, expires_at_us);
         let sender = state.switch.renewal_outcome.clone();
         tokio::spawn(async move { sender.send_replace(outcome.await) });
     }
     renewal != Renewal::Blocked
 }
 
-/// Returns once the matchers hold the countdown that ends at `end_us`. `None` removes it.
+/// Returns once the matchers hold the countdown `name`, which ends at `end_us`. `None` removes it.
 pub async fn set_countdown(
     state: SharedState,
+    name: String,
     end_us: Option<u64>,
     expires_at_us: u64,
 ) -> ApiResult<()> {
     let _guard = state.switch.countdown_lock.lock().await;
     let (previous, outcome) = {
         let mut schedule = state.switch.schedule.lock();
-        schedule.renew_with_countdown(&read_renewal_input(&state));
-        let (previous, trigger_us) = schedule.start_countdown(end_us, expires_at_us);
-        (previous, submit_trigger(&state, &mut schedule, trigger_us, expires_at_us))
+        let input = read_renewal_input(&state);
+        schedule.renew_with_countdown(&input);
+        let (previous, trigger_us) = schedule.start_countdown(name, end_us, expires_at_us);
+        (previous, submit_trigger(&state, &mut schedule, input.target, trigger_us, expires_at_us))
     };
     let result = outcome.await;
     {
@@ -185,24 +226,53 @@ pub async fn set_countdown(
 fn submit_trigger(
     state: &SharedState,
     schedule: &mut Schedule,
+    target: Target,
     trigger_us: Option<u64>,
     expires_at_us: u64,
 ) -> impl Future<Output = ApiResult<()>> + use<> {
-    let book_generation = state.client.get_book_generation();
-    let index = schedule.start_request(book_generation, trigger_us);
+    let (index, actions) = schedule.start_request(target, trigger_us);
     state.orders.set_metadata(SCHEDULE_KEY, schedule);
-    let action = Action::ScheduleCancelAll { trigger_at: trigger_us.map(Timestamp) };
-    let outcome = state.submit_in_generation(action, expires_at_us, book_generation);
-    let state = state.clone();
+    let Target { book_generation, has_session, .. } = target;
+    let envelope = Envelope { book_generation, expires_at_us, has_session, requires_switch: false };
+    let (outcome, state) = (state.submitter.submit_actions(actions, envelope), state.clone());
     async move {
-        let mut result = outcome.await;
-        if let Err(ClientError::Action(ActionError::TimeInPast)) = result {
-            result = state.submit_action(Action::CancelAll { market: None }, expires_at_us).await;
-        }
+        let result = async {
+            let ack = outcome.await?;
+            match ack.results.iter().find_map(|result| result.err()) {
+                None => Ok(ack.log_height.0),
+                Some(ActionError::TimeInPast) => {
+                    cancel_quotes(&state, target, envelope).await.map(|()| ack.log_height.0)
+                }
+                // A later request for a schedule has executed first.
+                Some(error @ ActionError::Superseded { .. }) => {
+                    Err(ApiError::new(Code::Timeout, error))
+                }
+                Some(error) => Err(error.into()),
+            }
+        };
+        let result: ApiResult<u64> = result.await;
         if let Err(error) = &result {
             tracing::warn!(%error, "cannot change the cancel schedule");
         }
-        state.switch.schedule.lock().finish_request(index, result.as_ref().ok().map(|ack| ack.0));
-        Ok(result.map(drop)?)
+        let mut schedule = state.switch.schedule.lock();
+        schedule.finish_request(index, result.as_ref().ok().copied());
+        state.orders.set_metadata(SCHEDULE_KEY, &*schedule);
+        result.map(drop)
     }
+}
+
+/// Does what the schedules of `target` would, for a trigger that has passed on its way to them.
+async fn cancel_quotes(state: &AdapterState, target: Target, envelope: Envelope) -> ApiResult<()> {
+    let mut actions = vec![Action::CancelAll { market: None }];
+    if !target.has_account {
+        let records =
+            state.orders.list_open_records()?.into_iter().filter(OrderRecord::is_own_quote);
+        actions = Vec::from_iter(records.map(|record| Action::Cancel {
+            client_order_id: ClientOrderId(record.native_id),
+            market: MarketId(record.key.0),
+        }));
+    }
+    let requests = actions.chunks(MAX_ACTIONS_PER_REQUEST);
+    try_join_all(requests.map(|it| state.submitter.submit_actions(it.to_vec(), envelope))).await?;
+    Ok(())
 }

@@ -178,7 +178,9 @@ impl From<ActionError> for ApiError {
                 return Self::for_filter("PERCENT_PRICE_BY_SIDE", error);
             }
             ActionError::KeyLimitExceeded { .. } => return Self::for_filter("LOT_SIZE", error),
-            ActionError::SettlementBacklog => return Self::new(Code::ServerBusy, error),
+            ActionError::SettlementBacklog | ActionError::SwitchNotArmed => {
+                return Self::new(Code::ServerBusy, error);
+            }
             _ => &error.to_string(),
         };
         Self::new(Code::NewOrderRejected, message)

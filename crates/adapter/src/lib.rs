@@ -22,6 +22,7 @@ mod sequencer;
 mod server;
 mod state;
 mod streams;
+mod submitter;
 mod time;
 mod tls;
 mod trade_ids;

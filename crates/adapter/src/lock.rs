@@ -30,7 +30,7 @@ fn get_min_deadline(state: &AdapterState, clock: LedgerTime) -> LedgerTime {
 
 /// Whether the lock deadline and the signing key both allow an order.
 pub fn can_trade(state: &AdapterState, account: &Account, status: &Status) -> bool {
-    let public_key = state.signer.get_public_key().to_string();
+    let public_key = state.submitter.get_public_key().to_string();
     let is_trading_key = account.trading_keys.iter().any(|key| {
         key.public_key == public_key
             && key.expires_at_us.is_none_or(|time| account.log_time_us.0 <= time.0)

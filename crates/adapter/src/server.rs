@@ -15,7 +15,7 @@ use axum::{
 use bexley_api::Account;
 use bexley_client::{Client, Trader};
 use bexley_crypto::Ed25519Signer;
-use bexley_types::AccountId;
+use bexley_types::{AccountId, BlockHeight};
 use tokio::{sync::watch, task::JoinSet};
 
 use crate::{
@@ -26,10 +26,11 @@ use crate::{
     error::{ApiError, ApiResult, Code, StartError},
     gateway::GatewayClient,
     lock::maintain_lock,
-    orders::{OrderStore, follow_account, prune_repeatedly, sync_repeatedly},
+    orders::{OrderStore, Recovery, follow_account, prune_repeatedly, sync_repeatedly},
     rest,
     state::{AdapterState, SharedState},
     streams,
+    submitter::{Submitter, derive_session_id},
 };
 
 const SELECTION_INTERVAL: Duration = Duration::from_millis(500);
@@ -105,6 +106,9 @@ impl Adapter {
             reason: error.to_string(),
         };
         let orders = OrderStore::open(&path, &chain_id, account).map_err(convert_error)?;
+        let new_session_id =
+            derive_session_id(keys.signer.get_public_key(), &options.state_directory);
+        let session_id = orders.load_session_id(new_session_id).await.map_err(convert_error)?;
         let (address, connections) =
             (options.listen_address, ConnectionLimit::from_descriptor_limit());
         let (local_address, listener) = LimitedListener::bind(address, connections.clone())
@@ -119,7 +123,12 @@ impl Adapter {
             is_owner_key: permissions
                 .is_some_and(|it| it.owner_key == keys.signer.get_public_key()),
             gateway,
-            signer: keys.signer.clone(),
+            submitter: Submitter::new(
+                client.clone(),
+                keys.account,
+                keys.signer.clone(),
+                session_id,
+            ),
             sequencer: Default::default(),
             fill_reader: Default::default(),
             period_cache: Default::default(),
@@ -132,7 +141,6 @@ impl Adapter {
             max_slippage_bps: options.max_slippage_bps,
             has_started: watch::Sender::new(false),
             is_synced: watch::Sender::new(false),
-            min_log_height: Default::default(),
             account,
             client,
             credentials,
@@ -148,8 +156,8 @@ impl Adapter {
         *state.catalog.write() = Arc::new(catalog);
         tokio::spawn(follow_account(state.clone()));
         _ = state.is_synced.subscribe().wait_for(|is_synced| *is_synced).await;
-        // An adapter that had a switch has left a schedule.
-        state.orders.finish_recovery(view.cancel_all_time_us.is_some()).map_err(convert_error)?;
+        let recovery = read_recovery(&state, &view).await;
+        state.orders.finish_recovery(&recovery).map_err(convert_error)?;
         tokio::spawn(sync_repeatedly(state.clone()));
         tokio::spawn(maintain_lock(state.clone(), owner));
         tokio::spawn(maintain_switch(state.clone()));
@@ -180,6 +188,18 @@ async fn connect_gateway(
         }
         tokio::time::sleep(SELECTION_INTERVAL).await;
     }
+}
+
+async fn read_recovery(state: &AdapterState, view: &Account) -> Recovery {
+    let (account, session_id) = (AccountId(state.account), state.submitter.session_id);
+    while state.client.has_sessions() {
+        match state.client.get_session_state(account, session_id, BlockHeight(0)).await {
+            Ok(session) => return Recovery::SessionOrders(session.resting_order_ids),
+            Err(error) => tracing::warn!(%error, "cannot read the session's orders"),
+        }
+        tokio::time::sleep(SELECTION_INTERVAL).await;
+    }
+    Recovery::WithoutSessions { has_schedule: view.cancel_all_time_us.is_some() }
 }
 
 async fn serve_routes(listener: LimitedListener, state: SharedState) -> io::Result<()> {

@@ -1,16 +1,10 @@
 //! What the handlers and the background tasks share.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicU64, Ordering},
-};
+use std::sync::Arc;
 
 use bexley_api::{Account, Fill, OrderLookup};
-use bexley_client::{Client, ClientError, sign_request};
-use bexley_crypto::Ed25519Signer;
-use bexley_types::{
-    AccountId, Action, ActionEffect, BookGeneration, MarketId, Request, SECOND_US, Timestamp,
-};
+use bexley_client::{Client, ClientError};
+use bexley_types::{AccountId, Action, ActionEffect, MarketId, SECOND_US};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
 
@@ -26,6 +20,7 @@ use crate::{
     orders::{FillReader, OrderStore},
     parameters::Parameters,
     sequencer::Sequencer,
+    submitter::Submitter,
     time::{convert_to_log_time, get_time_us},
     trade_ids::PeriodCache,
 };
@@ -38,7 +33,7 @@ pub type SharedState = Arc<AdapterState>;
 pub struct AdapterState {
     pub account: u32,
     pub client: Client,
-    pub signer: Arc<dyn Ed25519Signer>,
+    pub submitter: Submitter,
     pub is_owner_key: bool,
     pub switch: CancelSwitch,
     pub listen_key: ListenKey,
@@ -64,8 +59,6 @@ pub struct AdapterState {
     pub has_started: watch::Sender<bool>,
     /// Whether `orders` follows the gateway.
     pub is_synced: watch::Sender<bool>,
-    /// The order log height that includes every reported ack and fill. Reads wait for it.
-    pub min_log_height: Arc<AtomicU64>,
 }
 
 impl AdapterState {
@@ -117,18 +110,10 @@ impl AdapterState {
     pub async fn read_key_limits(&self) -> ApiResult<impl Fn(u16) -> u64 + use<>> {
         let account = self.client.get_trading_permissions(AccountId(self.account)).await?;
         let mut keys = account.into_iter().flat_map(|account| account.trading_keys);
-        let key = keys.find(|key| key.public_key == self.signer.get_public_key());
+        let key = keys.find(|key| key.public_key == self.submitter.get_public_key());
         Ok(move |market| {
             key.as_ref().map_or(u64::MAX, |key| key.get_max_quantity_lots(MarketId(market)))
         })
-    }
-
-    pub fn get_min_log_height(&self) -> u64 {
-        self.min_log_height.load(Ordering::Relaxed)
-    }
-
-    pub fn raise_min_log_height(&self, log_height: u64) {
-        self.min_log_height.fetch_max(log_height, Ordering::Relaxed);
     }
 
     pub fn check_started(&self) -> ApiResult<()> {
@@ -153,35 +138,7 @@ impl AdapterState {
         action: Action,
         expires_at_us: u64,
     ) -> impl Future<Output = Result<(u64, ActionEffect), ClientError>> + use<> {
-        self.submit_in_generation(action, expires_at_us, self.client.get_book_generation())
-    }
-
-    /// Like `submit_action`, but it can execute only in `book_generation`.
-    pub fn submit_in_generation(
-        &self,
-        action: Action,
-        expires_at_us: u64,
-        book_generation: BookGeneration,
-    ) -> impl Future<Output = Result<(u64, ActionEffect), ClientError>> + use<> {
-        let request = Request {
-            book_generation,
-            account: AccountId(self.account),
-            public_key: self.signer.get_public_key(),
-            request_id: rand::random(),
-            expires_at: Timestamp(expires_at_us),
-            actions: vec![action],
-        };
-        let signed = sign_request(&*self.signer, self.client.get_chain_id(), request);
-        let outcome = self.client.submit_request(signed);
-        let min_log_height = self.min_log_height.clone();
-        async move {
-            let ack = outcome.await?;
-            let [result] = ack.results[..] else {
-                return Err(ClientError::UnexpectedResponse { expected: "one result" });
-            };
-            min_log_height.fetch_max(ack.log_height.0, Ordering::Relaxed);
-            Ok((ack.log_height.0, result?))
-        }
+        self.submitter.submit_action(action, self.submitter.create_envelope(expires_at_us))
     }
 
     pub async fn look_up_order(

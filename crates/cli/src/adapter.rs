@@ -27,8 +27,8 @@ pub struct AdapterCommand {
     /// How far past the best price a MARKET order may fill, in basis points
     #[arg(long, default_value_t = 100)]
     max_slippage_bps: u16,
-    /// If the adapter has resting orders when it stops or loses every gateway, the matchers cancel
-    /// all of the account's orders within this time. 0 leaves them
+    /// If the adapter stops or loses every gateway, the matchers cancel its orders within this time
+    /// (before rules version 4, all of the account's). 0 leaves them
     #[arg(long, default_value_t = 30)]
     cancel_after_s: u32,
     /// Delete the oldest closed orders above this count

@@ -2,8 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use bexley_api::Account;
-use bexley_types::BookGeneration;
+use bexley_types::{Action, BookGeneration, Timestamp};
 use serde::{Deserialize, Serialize};
 
 const RENEWALS_PER_TIMEOUT: u64 = 4;
@@ -12,14 +11,20 @@ const RENEWALS_PER_TIMEOUT: u64 = 4;
 pub struct Schedule {
     /// The end of the adapter's own timeout.
     adapter_deadline_us: Option<u64>,
-    /// The end of a client's confirmed countdown.
+    /// The end of a client's confirmed countdown without a name.
     client_deadline_us: Option<u64>,
+    /// The ends of the other confirmed countdowns.
+    #[serde(default)]
+    named_deadlines_us: BTreeMap<String, u64>,
+    /// Whether the account's schedule is known not to be the adapter's. Earlier releases had no other.
+    #[serde(default)]
+    has_released_account: bool,
     /// No renewal is sent meanwhile, because it would have to assume an outcome.
     #[serde(default)]
     pending_countdown: Option<PendingCountdown>,
-    /// The generation in which the trigger was requested, or `None` if the matchers may hold another.
+    /// Where the trigger was requested, or `None` if the matchers may hold another.
     #[serde(skip)]
-    armed_generation: Option<BookGeneration>,
+    armed_target: Option<Target>,
     /// Whether they may hold a trigger that should be removed.
     #[serde(skip)]
     has_failed_request: bool,
@@ -28,22 +33,43 @@ pub struct Schedule {
     unanswered_bounds: BTreeMap<u64, TriggerBound>,
     #[serde(skip)]
     acked_bound: TriggerBound,
+    #[serde(skip)]
+    last_index: u64,
     /// The order log height of the last ack.
     #[serde(skip)]
     acked_height: u64,
 }
 
-/// The matchers of `book_generation` hold a schedule that does not fire before `trigger_us`,
-/// whichever later requests execute. With `None`, they may hold no schedule.
+/// The schedules that hold the trigger. While sessions are activated, both do, until the orders
+/// without a session have left the book.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Target {
+    pub book_generation: BookGeneration,
+    pub has_session: bool,
+    pub has_account: bool,
+}
+
+/// The schedules of `target` do not fire before `trigger_us`, whichever later requests execute.
+/// With `None`, they may be unset.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 struct TriggerBound {
-    book_generation: BookGeneration,
+    target: Target,
     trigger_us: Option<u64>,
 }
 
+/// A state of the order log.
+pub struct Observation {
+    pub log_height: u64,
+    pub time_us: u64,
+    /// The trigger that the matchers hold. The outer `None` means that it was not read.
+    pub held_us: Option<Option<u64>>,
+}
+
 /// A client's change whose outcome is not known yet.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct PendingCountdown {
+    #[serde(default)]
+    name: String,
     deadline_us: Option<u64>,
     trigger_us: Option<u64>,
     expires_at_us: u64,
@@ -54,7 +80,7 @@ pub struct RenewalInput {
     pub timeout_us: u64,
     /// The adapter's deadline as of now. `None` if no order needs one.
     pub deadline_us: Option<u64>,
-    pub book_generation: BookGeneration,
+    pub target: Target,
     pub is_synced: bool,
 }
 
@@ -73,14 +99,41 @@ fn select_earliest(left_us: Option<u64>, right_us: Option<u64>) -> Option<u64> {
 }
 
 impl Schedule {
+    /// A schedule without a trigger has left the account's schedule to other clients.
+    pub fn restore(stored: Option<Self>) -> Self {
+        let mut schedule = stored.unwrap_or_default();
+        schedule.has_released_account |= !schedule.is_in_use();
+        schedule
+    }
+
+    fn iter_countdowns(&self) -> impl Iterator<Item = (&str, u64)> {
+        let named = self.named_deadlines_us.iter().map(|(name, end_us)| (name.as_str(), *end_us));
+        named.chain(self.client_deadline_us.map(|end_us| ("", end_us)))
+    }
+
+    pub fn get_countdown_end_us(&self) -> Option<u64> {
+        self.iter_countdowns().map(|(_, end_us)| end_us).min()
+    }
+
     fn get_trigger_us(&self) -> Option<u64> {
-        select_earliest(self.adapter_deadline_us, self.client_deadline_us)
+        select_earliest(self.adapter_deadline_us, self.get_countdown_end_us())
     }
 
     /// Returns the time up to which an order of `book_generation` executes behind a schedule.
     /// Only an ack proves one, because a request can expire or be refused while later ones execute.
-    pub fn get_acked_trigger_us(&self, book_generation: BookGeneration) -> Option<u64> {
-        self.acked_bound.trigger_us.filter(|_| self.acked_bound.book_generation == book_generation)
+    pub fn get_acked_trigger_us(
+        &self,
+        book_generation: BookGeneration,
+        has_session: bool,
+    ) -> Option<u64> {
+        let TriggerBound { target, trigger_us } = self.acked_bound;
+        let is_covered = if has_session { target.has_session } else { target.has_account };
+        trigger_us.filter(|_| target.book_generation == book_generation && is_covered)
+    }
+
+    /// Returns whether a countdown's request has ended without a known outcome.
+    pub fn has_unresolved_countdown(&self) -> bool {
+        self.pending_countdown.is_some() && self.unanswered_bounds.is_empty()
     }
 
     pub fn is_in_use(&self) -> bool {
@@ -88,7 +141,7 @@ impl Schedule {
     }
 
     pub fn has_countdown_ended(&self, now_us: u64) -> bool {
-        self.client_deadline_us.is_some_and(|deadline_us| deadline_us <= now_us)
+        self.get_countdown_end_us().is_some_and(|end_us| end_us <= now_us)
     }
 
     pub fn plan_renewal(&mut self, input: &RenewalInput) -> Renewal {
@@ -108,7 +161,7 @@ impl Schedule {
         };
         let may_have_fired = self.unanswered_bounds.is_empty()
             && self.acked_bound.trigger_us.is_some_and(|trigger_us| trigger_us <= input.now_us);
-        let is_armed = self.armed_generation == Some(input.book_generation) && !may_have_fired;
+        let is_armed = self.armed_target == Some(input.target) && !may_have_fired;
         let needs_none = self.get_trigger_us().is_none() && !self.has_failed_request;
         if !is_due && (is_armed || needs_none) {
             return Renewal::NotDue;
@@ -120,8 +173,7 @@ impl Schedule {
     }
 
     fn set_adapter_deadline(&mut self, input: &RenewalInput) {
-        (self.adapter_deadline_us, self.armed_generation) =
-            (input.deadline_us, Some(input.book_generation));
+        (self.adapter_deadline_us, self.armed_target) = (input.deadline_us, Some(input.target));
         self.has_failed_request = false;
     }
 
@@ -137,17 +189,25 @@ impl Schedule {
     /// Returns the unresolved change that this one replaces, and the trigger to submit.
     pub fn start_countdown(
         &mut self,
+        name: String,
         deadline_us: Option<u64>,
         expires_at_us: u64,
     ) -> (Option<PendingCountdown>, Option<u64>) {
-        let trigger_us = select_earliest(self.adapter_deadline_us, deadline_us);
-        let countdown = PendingCountdown { deadline_us, trigger_us, expires_at_us };
+        let others = self.iter_countdowns().filter(|(other_name, _)| *other_name != name);
+        let ends_us = others.map(|(_, end_us)| end_us).chain(deadline_us);
+        let trigger_us = ends_us.chain(self.adapter_deadline_us).min();
+        let countdown = PendingCountdown { name, deadline_us, trigger_us, expires_at_us };
         (self.pending_countdown.replace(countdown), trigger_us)
     }
 
     pub fn confirm_countdown(&mut self) {
-        if let Some(countdown) = self.pending_countdown.take() {
-            self.client_deadline_us = countdown.deadline_us;
+        let Some(PendingCountdown { name, deadline_us, .. }) = self.pending_countdown.take() else {
+            return;
+        };
+        match deadline_us {
+            _ if name.is_empty() => self.client_deadline_us = deadline_us,
+            Some(end_us) => _ = self.named_deadlines_us.insert(name, end_us),
+            None => _ = self.named_deadlines_us.remove(&name),
         }
     }
 
@@ -155,18 +215,24 @@ impl Schedule {
         self.pending_countdown = previous;
     }
 
-    /// Returns the index for `finish_request`.
-    pub fn start_request(
-        &mut self,
-        book_generation: BookGeneration,
-        trigger_us: Option<u64>,
-    ) -> u64 {
+    /// Returns the index for `finish_request`, and the request's actions.
+    pub fn start_request(&mut self, target: Target, trigger_us: Option<u64>) -> (u64, Vec<Action>) {
         for bound in self.unanswered_bounds.values_mut().chain([&mut self.acked_bound]) {
             bound.trigger_us = bound.trigger_us.min(trigger_us);
+            bound.target.has_session &= target.has_session;
+            bound.target.has_account &= target.has_account;
         }
-        let index = self.unanswered_bounds.last_key_value().map_or(0, |(last, _)| last + 1);
-        self.unanswered_bounds.insert(index, TriggerBound { book_generation, trigger_us });
-        index
+        self.last_index += 1;
+        let index = self.last_index;
+        self.unanswered_bounds.insert(index, TriggerBound { target, trigger_us });
+        self.has_released_account &= !target.has_account;
+        let trigger_at = trigger_us.map(Timestamp);
+        let session_action =
+            target.has_session.then_some(Action::ScheduleSessionCancel { trigger_at });
+        let account_action = (!self.has_released_account).then_some(Action::ScheduleCancelAll {
+            trigger_at: trigger_at.filter(|_| target.has_account),
+        });
+        (index, session_action.into_iter().chain(account_action).collect())
     }
 
     /// `acked_height` is `None` if the request failed.
@@ -176,32 +242,38 @@ impl Schedule {
             Some(height) => {
                 self.acked_height = self.acked_height.max(height);
                 self.acked_bound = self.acked_bound.max(bound);
+                self.has_released_account |= index == self.last_index
+                    && !(bound.target.has_account && bound.trigger_us.is_some());
             }
-            None => (self.armed_generation, self.has_failed_request) = (None, true),
+            None => (self.armed_target, self.has_failed_request) = (None, true),
         }
     }
 
     /// Compares it with the matchers' schedule. Returns whether a stored field has changed.
-    pub fn apply_account(&mut self, account: &Account) -> bool {
-        if !self.unanswered_bounds.is_empty() || account.log_height.0 < self.acked_height {
+    pub fn apply_observation(&mut self, observation: &Observation) -> bool {
+        let Observation { log_height, time_us, held_us } = *observation;
+        if !self.unanswered_bounds.is_empty() || log_height < self.acked_height {
             return false;
         }
-        let (held_us, time_us) = (account.cancel_all_time_us.map(|it| it.0), account.log_time_us.0);
-        self.acked_bound.trigger_us = self.acked_bound.trigger_us.min(held_us);
-        let pending = self.pending_countdown;
-        if let Some(countdown) = pending {
-            if time_us <= countdown.expires_at_us {
+        held_us.inspect(|us| self.acked_bound.trigger_us = self.acked_bound.trigger_us.min(*us));
+        let was_pending = self.pending_countdown.is_some();
+        if let Some(countdown) = &self.pending_countdown {
+            let Some(held_us) = held_us.filter(|_| time_us > countdown.expires_at_us) else {
                 return false;
-            } else if held_us == countdown.trigger_us.filter(|trigger_us| *trigger_us >= time_us) {
+            };
+            if held_us == countdown.trigger_us.filter(|trigger_us| *trigger_us >= time_us) {
                 self.confirm_countdown();
             }
             self.pending_countdown = None;
         }
-        let has_fired = self.client_deadline_us.take_if(|end_us| *end_us < time_us).is_some();
+        let has_fired = self.get_countdown_end_us().is_some_and(|end_us| end_us < time_us);
+        self.client_deadline_us.take_if(|end_us| *end_us < time_us);
+        self.named_deadlines_us.retain(|_, end_us| *end_us >= time_us);
         // Another client may have removed or postponed it. An earlier time of its own stays.
-        if select_earliest(held_us, self.get_trigger_us()) != held_us {
-            self.armed_generation = None;
+        let is_late = held_us.is_some_and(|us| select_earliest(us, self.get_trigger_us()) != us);
+        if has_fired || is_late {
+            self.armed_target = None;
         }
-        has_fired || pending.is_some()
+        has_fired || was_pending
     }
 }

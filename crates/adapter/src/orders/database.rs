@@ -145,6 +145,18 @@ impl Database {
         read_value(&self.trades, &encode_key((market, trade_id)))
     }
 
+    /// Returns the highest order ID of any market up to `max_id`, or 0. It reads two keys per market.
+    pub fn find_last_order_id(&self, max_id: u64) -> ApiResult<u64> {
+        let (mut last_id, mut end_key) = (0, MARKER_PREFIX);
+        while let Some(entry) = self.records.range(..end_key).next_back() {
+            let market = decode_value::<OrderRecord>(&entry.value()?)?.key.0;
+            let record = self.iter_records(market, 0..=max_id).next_back().transpose()?;
+            last_id = record.map_or(last_id, |record| record.key.1.max(last_id));
+            end_key = encode_key((market, 0));
+        }
+        Ok(last_id)
+    }
+
     pub fn list_open_keys(&self) -> ApiResult<Vec<OrderKey>> {
         iter_entries(&self.open_keys).map(|entry| decode_value(&entry.value()?)).collect()
     }

@@ -142,7 +142,7 @@ pub(super) async fn read_new_fills(state: &AdapterState, min_height: u64) -> Api
                 status.log_settlement_height.0 >= height || Instant::now() >= deadline
             };
             let status = state.gateway.wait_for_status(has_ended).await?;
-            state.raise_min_log_height(status.log_height.0);
+            state.submitter.raise_min_log_height(status.log_height.0);
             for fill in &page.fills {
                 if get_height(fill) > status.log_settlement_height.0
                     || !reader.prepare_order(state, fill).await?

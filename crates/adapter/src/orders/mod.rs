@@ -8,7 +8,7 @@ mod reports;
 mod retention;
 mod store;
 #[cfg(test)]
-pub mod tests;
+mod tests;
 mod tracker;
 
 pub use events::{Execution, OrderEvent};
@@ -16,5 +16,5 @@ pub use fills::{FillReader, wait_for_fills};
 pub use record::*;
 pub use reports::OwnFill;
 pub use retention::{prune_repeatedly, sync_repeatedly};
-pub use store::{OrderStore, Placement};
+pub use store::{OrderStore, Placement, Recovery};
 pub use tracker::follow_account;

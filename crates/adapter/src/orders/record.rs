@@ -118,6 +118,9 @@ pub struct OrderRecord {
     /// Whether an adapter placed it whose state directory was lost.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_recovered: bool,
+    /// Whether it belongs to the adapter's session. Otherwise only the account's schedule cancels it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_session: bool,
     /// A lower bound of its generation; see `get_generation`.
     #[serde(default)]
     pub book_generation: BookGeneration,

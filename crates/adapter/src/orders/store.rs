@@ -6,12 +6,12 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    ops::RangeInclusive,
+    ops::{Range, RangeInclusive},
     path::Path,
 };
 
 use bexley_api::{Fill, FillId, Order, OrderList};
-use bexley_types::BookGeneration;
+use bexley_types::{BookGeneration, ClientOrderId, SessionId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::sync::{broadcast, watch};
@@ -30,6 +30,7 @@ use crate::{
 };
 
 const FILL_CURSOR_KEY: &str = "fill_cursor";
+const SESSION_ID_KEY: &str = "session_id";
 const ORDER_CURSOR_KEY: &str = "order_cursor";
 /// True from the creation of the database until a start has adopted the recovered orders.
 const RECOVERY_PENDING_KEY: &str = "is_recovery_pending";
@@ -50,8 +51,18 @@ pub struct Placement {
     pub terms: OrderTerms,
     pub expires_at_us: u64,
     pub book_generation: BookGeneration,
+    pub has_session: bool,
     /// A cancelled order, whose name is free although its fills may not be final.
     pub replaced_key: Option<OrderKey>,
+}
+
+/// What shows which resting orders are from an adapter whose records are lost.
+pub enum Recovery {
+    SessionOrders(BTreeSet<ClientOrderId>),
+    /// An adapter that had a switch has left a schedule.
+    WithoutSessions {
+        has_schedule: bool,
+    },
 }
 
 /// What is known of the order change in which a fill matched.
@@ -83,7 +94,8 @@ struct Summary {
     order_time: LogTime,
     /// `order_time` at the end of the first synchronization since the start.
     recovery_end: Option<LogTime>,
-    own_quote_keys: BTreeSet<OrderKey>,
+    /// With `has_session` first.
+    own_quote_keys: BTreeSet<(bool, OrderKey)>,
     /// The records created since the start.
     created_count: usize,
     /// Signals the next change of each record that a call waits for.
@@ -92,7 +104,8 @@ struct Summary {
 
 pub struct OrderStore {
     account: u32,
-    opened_us: u64,
+    /// The times between the last stored order ID and the start.
+    unrecorded_ids: Range<u64>,
     pub(super) database: Database,
     /// Its lock serializes every change.
     summary: Mutex<Summary>,
@@ -106,6 +119,10 @@ fn iter_name_entries(record: &OrderRecord) -> impl Iterator<Item = ((u16, String
     record.iter_pending_names().map(|name| ((record.key.0, name.clone()), record.key.1))
 }
 
+fn find_quote_key(record: &OrderRecord) -> Option<(bool, OrderKey)> {
+    record.is_own_quote().then_some((record.has_session, record.key))
+}
+
 impl OrderStore {
     pub fn open(path: &Path, chain_id: &str, account: u32) -> ApiResult<Self> {
         let database = Database::open(path, chain_id, account)?;
@@ -115,25 +132,35 @@ impl OrderStore {
             batch.commit();
         }
         let fill_cursor = database.find_metadata(FILL_CURSOR_KEY)?;
-        let mut summary = Summary { fill_cursor, ..Summary::default() };
+        let opened_us = get_time_us();
+        let last_order_id = database.find_last_order_id(opened_us)?;
+        let mut summary = Summary { fill_cursor, last_order_id, ..Summary::default() };
         let mut pending_names = BTreeMap::new();
         for key in database.list_open_keys()? {
             let record = database.find_record(key)?;
             pending_names.extend(record.iter().flat_map(iter_name_entries));
-            summary
-                .own_quote_keys
-                .extend(record.as_ref().is_some_and(OrderRecord::is_own_quote).then_some(key));
+            summary.own_quote_keys.extend(record.as_ref().and_then(find_quote_key));
             summary.open_ids.extend(record.map(|record| (record.get_native_key(), key.1)));
         }
         Ok(Self {
             account,
-            opened_us: get_time_us(),
+            unrecorded_ids: MIN_MICROSECOND_TIME.max(last_order_id + 1)..opened_us,
             database,
             summary: summary.into(),
             pending_names: pending_names.into(),
             events: broadcast::Sender::new(EVENT_CAPACITY),
             changes: watch::Sender::new(()),
         })
+    }
+
+    /// Returns the stored session. The first call stores `new_session_id`.
+    pub async fn load_session_id(&self, new_session_id: SessionId) -> ApiResult<SessionId> {
+        if let Some(session_id) = self.find_metadata(SESSION_ID_KEY)? {
+            return Ok(SessionId(session_id));
+        }
+        self.set_metadata(SESSION_ID_KEY, &new_session_id.0);
+        self.sync_to_disk().await;
+        Ok(new_session_id)
     }
 
     pub fn get_fill_cursor(&self) -> Option<FillCursor> {
@@ -152,6 +179,10 @@ impl OrderStore {
 
     pub fn has_own_quotes(&self) -> bool {
         !self.summary.lock().own_quote_keys.is_empty()
+    }
+
+    pub fn has_quotes_without_session(&self) -> bool {
+        self.summary.lock().own_quote_keys.first().is_some_and(|(has_session, _)| !has_session)
     }
 
     pub(super) fn get_created_count(&self) -> usize {
@@ -247,7 +278,8 @@ impl OrderStore {
     }
 
     pub fn insert_order(&self, placement: Placement) -> ApiResult<OrderRecord> {
-        let Placement { market, terms, expires_at_us, book_generation, replaced_key } = placement;
+        let Placement { market, terms, expires_at_us, book_generation, has_session, replaced_key } =
+            placement;
         let mut summary = self.summary.lock();
         let namesake = self.find_named_record(market, &terms.name)?;
         if namesake.as_ref().is_some_and(|other| other.is_open() && Some(other.key) != replaced_key)
@@ -258,6 +290,7 @@ impl OrderStore {
         let record = OrderRecord {
             terms: Some(terms),
             is_own: true,
+            has_session,
             book_generation,
             shadowed_order_id: namesake.map(|other| other.key.1),
             lookup_time_us: Some(expires_at_us),
@@ -266,26 +299,26 @@ impl OrderStore {
         self.commit_change(&mut summary, None, &record, None).map(|()| record)
     }
 
-    /// Adopts the recovered orders if the account `has_schedule`, unless an earlier start got this far.
-    pub fn finish_recovery(&self, has_schedule: bool) -> ApiResult<()> {
+    /// Ends the first synchronization, and puts the recovered orders behind the dead-man's switch.
+    pub fn finish_recovery(&self, recovery: &Recovery) -> ApiResult<()> {
         {
             let mut summary = self.summary.lock();
             summary.recovery_end = Some(summary.order_time);
         }
-        if self.find_metadata(RECOVERY_PENDING_KEY)? == Some(true) {
-            if has_schedule {
-                self.adopt_recovered_orders()?;
+        let is_first_recovery = self.find_metadata(RECOVERY_PENDING_KEY)? == Some(true);
+        let has_session = matches!(recovery, Recovery::SessionOrders(_));
+        let is_recovered = |record: &&OrderRecord| match recovery {
+            _ if record.is_own => false,
+            Recovery::SessionOrders(ids) => ids.contains(&ClientOrderId(record.native_id)),
+            Recovery::WithoutSessions { has_schedule } => {
+                *has_schedule && is_first_recovery && record.native_id == record.key.1
             }
-            self.set_metadata(RECOVERY_PENDING_KEY, &false);
+        };
+        for OrderRecord { key, .. } in self.list_open_records()?.iter().filter(is_recovered) {
+            self.update_record(*key, |it| (it.is_recovered, it.has_session) = (true, has_session))?;
         }
+        self.set_metadata(RECOVERY_PENDING_KEY, &false);
         Ok(())
-    }
-
-    /// Puts the open orders that have an adapter's ID behind the dead-man's switch.
-    fn adopt_recovered_orders(&self) -> ApiResult<()> {
-        let mut records = self.list_open_records()?;
-        records.retain(|record| !record.is_own && record.native_id == record.key.1);
-        records.iter().try_for_each(|it| self.update_record(it.key, |it| it.is_recovered = true))
     }
 
     pub async fn sync_to_disk(&self) {
@@ -409,14 +442,14 @@ impl OrderStore {
         Ok(order_id)
     }
 
-    /// An order from an adapter whose state directory was lost keeps its ID.
+    /// An order from an adapter whose state directory was lost keeps its ID, if the IDs still ascend.
     fn create_native_record(
         &self,
         summary: &mut Summary,
         key: NativeKey,
         time: LogTime,
     ) -> ApiResult<OrderRecord> {
-        let is_order_id = (MIN_MICROSECOND_TIME..self.opened_us).contains(&key.1)
+        let is_order_id = self.unrecorded_ids.contains(&key.1)
             && summary.recovery_end.is_none_or(|end| time <= end)
             && self.database.find_record(key)?.is_none();
         let order_id = if is_order_id { key.1 } else { self.allocate_order_id(summary, key.0)? };
@@ -455,11 +488,8 @@ impl OrderStore {
         } else {
             summary.open_ids.remove(&ids)
         };
-        _ = if record.is_own_quote() {
-            summary.own_quote_keys.insert(record.key)
-        } else {
-            summary.own_quote_keys.remove(&record.key)
-        };
+        previous.and_then(find_quote_key).inspect(|key| _ = summary.own_quote_keys.remove(key));
+        summary.own_quote_keys.extend(find_quote_key(record));
         summary.created_count += usize::from(previous.is_none());
         // Dropping the sender wakes its receivers.
         summary.watchers.remove(&record.key);

@@ -26,7 +26,14 @@ fn create_terms() -> OrderTerms {
 
 fn create_placement() -> Placement {
     let (terms, book_generation) = (create_terms(), BookGeneration(0));
-    Placement { market: 0, terms, expires_at_us: 1, book_generation, replaced_key: None }
+    Placement {
+        market: 0,
+        terms,
+        expires_at_us: 1,
+        book_generation,
+        has_session: true,
+        replaced_key: None,
+    }
 }
 
 fn create_fill(native_id: u64, sequence: u64, lots: u64, status: &str) -> Fill {
@@ -49,7 +56,7 @@ fn create_view(native_id: u64, status: &str, filled_lots: u64) -> Order {
     .unwrap()
 }
 
-pub fn create_account(log_height: u64, log_time_us: u64, pending: u64) -> Account {
+fn create_account(log_height: u64, log_time_us: u64, pending: u64) -> Account {
     let balance = json!({
         "asset": 0, "available": "0", "locked": "9", "reserved": "0", "pending": pending.to_string(),
     });
@@ -273,7 +280,7 @@ fn only_an_order_from_before_the_start_keeps_an_id_that_is_a_past_time() {
     let past_id = crate::time::get_time_us() - 1_000_000_000;
     fixture.key.1 = past_id;
     fixture.apply_view("resting", 0, 1);
-    fixture.store.finish_recovery(false).unwrap();
+    fixture.store.finish_recovery(&Recovery::WithoutSessions { has_schedule: false }).unwrap();
     fixture.store.apply_final_fill(&create_fill(past_id - 1, 1, 2, "settled")).unwrap();
     fixture.key.1 = past_id - 2;
     fixture.apply_view("resting", 0, 2);
@@ -282,9 +289,7 @@ fn only_an_order_from_before_the_start_keeps_an_id_that_is_a_past_time() {
     assert_eq!(native_ids, [past_id - 1, past_id, past_id - 2]);
 }
 
-/// A known issue: see `journal/command-order-gets-past-order-id.md`.
 #[test]
-#[should_panic(expected = "the new order precedes the last orderId")]
 fn an_order_from_while_no_adapter_ran_gets_a_new_order_id() {
     let directory = tempfile::tempdir().unwrap();
     let open_store = || OrderStore::open(directory.path(), "chain", ACCOUNT).unwrap();

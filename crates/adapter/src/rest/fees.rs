@@ -32,7 +32,7 @@ pub async fn get_commission(
     state.refresh_catalog().await?;
     let listing = state.take_listing(&mut parameters)?;
     parameters.finish()?;
-    let account = state.get_account(state.get_min_log_height()).await?;
+    let account = state.get_account(state.submitter.get_min_log_height()).await?;
     let zero_rates = format_rates(FeeRates::default());
     Ok(Json(json!({
         "symbol": listing.symbol, "standardCommission": format_rates(get_account_rates(&listing, &account)),
@@ -47,7 +47,7 @@ pub async fn list_trade_fees(
 ) -> JsonResult {
     let listings = select_listings(&*state.refresh_catalog().await?, &mut parameters)?;
     parameters.finish()?;
-    let account = state.get_account(state.get_min_log_height()).await?;
+    let account = state.get_account(state.submitter.get_min_log_height()).await?;
     let fees = listings.iter().map(|listing| {
         let rates = format_rates(get_account_rates(listing, &account));
         json!({ "symbol": listing.symbol, "makerCommission": rates["maker"], "takerCommission": rates["taker"] })

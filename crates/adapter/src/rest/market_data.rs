@@ -185,7 +185,7 @@ pub async fn get_depth(State(state): State<SharedState>, mut parameters: Paramet
     let limit = parameters.take("limit")?.unwrap_or(DEFAULT_DEPTH);
     parameters.finish()?;
     let depth = limit.clamp(1, MAX_BOOK_LEVEL_COUNT);
-    let (market, log_height) = (listing.id, state.get_min_log_height());
+    let (market, log_height) = (listing.id, state.submitter.get_min_log_height());
     let path = format!("/markets/{market}/book?depth={depth}&min_log_height={log_height}");
     let book: BookSnapshot = state.gateway.get_json(&path).await?;
     // A client takes a side that is shorter than `limit` for the whole of it.

@@ -133,31 +133,32 @@ impl OrderRequest {
             };
             timeout(lifetime, resolve).await.map_err(|_| ApiError::for_receive_window())??;
         }
-        let (market, book_generation) = (self.listing.id, state.client.get_book_generation());
+        let mut envelope = state.submitter.create_envelope(expires_at_us);
         let placement = Placement {
-            market,
+            market: self.listing.id,
             terms: terms.clone(),
             expires_at_us,
-            book_generation,
+            book_generation: envelope.book_generation,
+            has_session: envelope.has_session,
             replaced_key,
         };
         let record = state.orders.insert_order(placement)?;
         let key = record.key;
         state.orders.sync_to_disk().await;
         slot.wait_for_predecessors().await;
-        let mut expires_at_us = expires_at_us;
         if !record.is_immediate() {
-            let trigger_us = wait_for_switch(state, book_generation, expires_at_us).await;
+            let trigger_us = wait_for_switch(state, envelope).await;
             let trigger_us = trigger_us.map_err(|error| record_failure(state, key, error))?;
+            envelope.requires_switch = trigger_us.is_some();
             // The order must not execute after its switch has fired.
             if let Some(trigger_us) = trigger_us.filter(|time_us| *time_us < expires_at_us) {
-                expires_at_us = trigger_us;
+                envelope.expires_at_us = trigger_us;
                 state.orders.update_record(key, |it| it.lookup_time_us = Some(trigger_us))?;
             }
         }
         let _guard = state.unanswered_orders.read().await;
         let action = Action::Place(terms.to_new_order(key));
-        let outcome = state.submit_in_generation(action, expires_at_us, book_generation);
+        let outcome = state.submitter.submit_action(action, envelope);
         drop(slot);
         let (book_state, matched_lots, log_height) = match outcome.await {
             Ok((log_height, ActionEffect::Order(effect))) => {

@@ -75,18 +75,23 @@ pub async fn cancel_order(
     report_cancel(&state, key, unit).await.map(Json)
 }
 
-/// Like the call of Binance's futures, but for every symbol.
+/// Like the call of Binance's futures. Each symbol has a countdown, but it cancels in all of them.
 pub async fn set_cancel_countdown(
     State(state): State<SharedState>,
     Signed { mut parameters, deadline_us }: Signed,
 ) -> JsonResult {
     let duration_ms: u32 = parameters.require("countdownTime")?;
+    let symbol = parameters.take::<String>("symbol")?;
+    symbol.as_ref().map(|symbol| state.get_catalog().find_listing(symbol)).transpose()?;
     parameters.finish()?;
     let end_us = get_time_us() + u64::from(duration_ms) * MILLISECOND_US;
     let end_us = (duration_ms > 0).then(|| state.compute_log_time_us(end_us));
     let expires_at_us = state.compute_expiry_us(deadline_us);
-    run_detached(set_countdown(state, end_us, expires_at_us)).await?;
-    Ok(Json(json!({ "countdownTime": duration_ms.to_string() })))
+    run_detached(set_countdown(state, symbol.clone().unwrap_or_default(), end_us, expires_at_us))
+        .await?;
+    let mut response = json!({ "countdownTime": duration_ms.to_string() });
+    symbol.inspect(|symbol| response["symbol"] = json!(symbol));
+    Ok(Json(response))
 }
 
 pub async fn cancel_open_orders(

@@ -1,0 +1,120 @@
+"""The adapter's session under rules version 4, and across their activation."""
+
+import shutil
+import time
+
+import pytest
+from adapter_support import Adapter
+from cluster_support import run_cluster, wait_until
+
+from bexley import ScheduleCancelAll, Side
+
+
+def list_bid_prices(adapter):
+    return [ticks // 1000 for ticks, _ in adapter.cluster.client.get_book(adapter.market).bids]
+
+
+def wait_for_bids(adapter, expected_prices):
+    """Fails at once if an expected bid leaves the book."""
+
+    def has_only_expected():
+        prices = list_bid_prices(adapter)
+        assert set(prices) >= set(expected_prices)
+        return prices == expected_prices
+
+    wait_until(has_only_expected)
+
+
+def place_bid(adapter, price):
+    adapter.exchange.create_order(adapter.symbol, "limit", "buy", 1, price)
+    wait_until(lambda: price in list_bid_prices(adapter))
+
+
+def place_owners_bid(adapter, price):
+    adapter.owner.place_order(adapter.market, Side.BUY, price_ticks=price * 1000, quantity_lots=1)
+    wait_until(lambda: price in list_bid_prices(adapter))
+
+
+def get_account_trigger(adapter):
+    return adapter.cluster.client.get_account(adapter.market).cancel_all_time_us
+
+
+def wait_for_log_time(cluster, duration_s):
+    end_us = cluster.client.get_status().log_time_us + duration_s * 10**6
+    wait_until(lambda: cluster.client.get_status().log_time_us > end_us)
+
+
+def restart_with_timeout(adapter, timeout_s):
+    adapter.extra_arguments = f"--cancel-after-s {timeout_s}"
+    adapter.restart()
+
+
+def test_switch_leaves_the_order_of_another_client(adapter):
+    restart_with_timeout(adapter, 10)
+    place_owners_bid(adapter, 9)
+    place_bid(adapter, 10)
+    adapter.kill()
+    wait_for_bids(adapter, [9])
+
+
+def test_another_client_cannot_disarm_the_switch_and_keeps_its_schedule(adapter):
+    restart_with_timeout(adapter, 10)
+    trigger_us = time.time_ns() // 1000 + 3600 * 10**6
+    adapter.owner.submit_action(ScheduleCancelAll(trigger_us))
+    place_bid(adapter, 10)
+    adapter.kill()
+    assert get_account_trigger(adapter) == trigger_us
+    adapter.owner.submit_action(ScheduleCancelAll(None))
+    wait_for_bids(adapter, [])
+
+
+def test_two_adapters_with_one_key_have_separate_switches(cluster, adapter, tmp_path_factory):
+    other = Adapter(cluster, tmp_path_factory.mktemp("other"), adapter.market)
+    other.key_file, other.extra_arguments = adapter.key_file, "--cancel-after-s 10"
+    with other:
+        place_bid(other, 10)
+        place_bid(adapter, 9)
+    wait_for_bids(adapter, [9])
+
+
+@pytest.mark.parametrize("countdown_ms", [1, 1000])
+def test_countdown_cancels_only_the_adapters_orders(adapter, countdown_ms):
+    """The shorter countdown ends on its way to the matchers."""
+    restart_with_timeout(adapter, 0)
+    place_owners_bid(adapter, 9)
+    place_bid(adapter, 10)
+    parameters = {"symbol": adapter.symbol_id, "countdownTime": countdown_ms}
+    response = adapter.exchange.fapiprivate_post_countdowncancelall(parameters)
+    assert response["symbol"] == adapter.symbol_id
+    wait_for_bids(adapter, [9])
+
+
+def test_session_outlives_its_state_directory(cluster, adapter):
+    restart_with_timeout(adapter, 10)
+    place_bid(adapter, 10)
+    adapter.kill()
+    shutil.rmtree(adapter.state_directory)
+    adapter.restart()
+    wait_for_log_time(cluster, 12)
+    assert list_bid_prices(adapter) == [10]
+    adapter.kill()
+    wait_for_bids(adapter, [])
+
+
+@pytest.mark.parametrize("has_old_order", [True, False])
+def test_orders_keep_a_switch_across_the_activation(tmp_path, has_old_order):
+    with run_cluster(tmp_path, "--rules-version 3") as cluster:
+        adapter = Adapter(cluster, tmp_path, 10)
+        adapter.extra_arguments = "--cancel-after-s 10"
+        with adapter:
+            old_order = adapter.exchange.create_order(adapter.symbol, "limit", "buy", 1, 8)
+            cluster.execute_proposal("activate-rules")
+            wait_until(lambda: cluster.client.get_json("/rules")["rules_version"] == 4)
+            wait_for_log_time(cluster, 12)
+            place_bid(adapter, 10)
+            assert list_bid_prices(adapter) == [10, 8]
+            if not has_old_order:
+                adapter.exchange.cancel_order(old_order["id"], adapter.symbol)
+                wait_until(lambda: get_account_trigger(adapter) is None)
+                place_owners_bid(adapter, 9)
+        wait_for_bids(adapter, [] if has_old_order else [9])
