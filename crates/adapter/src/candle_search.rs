@@ -18,26 +18,17 @@ pub struct CandleSearch<'a> {
 impl CandleSearch<'_> {
     /// Returns the first 1 s candle before `end_us`, which is at most `candles_closed_before_us`.
     pub async fn find_first_candle(&self, end_us: u64) -> ApiResult<Option<Candle>> {
-        self.find_first_in_range(0..end_us / SECOND_US).await
-    }
-
-    /// Like `find_first_candle`, but with a lower bound.
-    pub async fn find_first_in_range(&self, times_s: Range<u64>) -> ApiResult<Option<Candle>> {
-        self.find_candle(times_s, true).await
+        self.find_candle(end_us / SECOND_US, true).await
     }
 
     /// Like `find_first_candle`, but returns the last.
     pub async fn find_last_candle(&self, end_us: u64) -> ApiResult<Option<Candle>> {
-        self.find_candle(0..end_us / SECOND_US, false).await
+        self.find_candle(end_us / SECOND_US, false).await
     }
 
-    /// It reads only intervals within `times_s`, because the gateway may withhold a later one.
-    async fn find_candle(
-        &self,
-        times_s: Range<u64>,
-        is_forward: bool,
-    ) -> ApiResult<Option<Candle>> {
-        let mut segments = split_range(times_s);
+    /// It reads only intervals before `end_s`, because the gateway may withhold a later one.
+    async fn find_candle(&self, end_s: u64, is_forward: bool) -> ApiResult<Option<Candle>> {
+        let mut segments = split_range(end_s);
         if is_forward {
             segments.reverse();
         }
@@ -78,17 +69,12 @@ impl CandleSearch<'_> {
 }
 
 /// Returns runs of whole intervals, newest first, each with its index in `SEARCH_INTERVALS_S`.
-fn split_range(Range { start: start_s, end: mut end_s }: Range<u64>) -> Vec<(usize, Range<u64>)> {
+fn split_range(mut end_s: u64) -> Vec<(usize, Range<u64>)> {
     let mut segments = Vec::new();
-    while let Some(level) = (SEARCH_INTERVALS_S.iter())
-        .rposition(|interval_s| end_s.is_multiple_of(*interval_s) && start_s + interval_s <= end_s)
-    {
-        let boundary_s =
-            SEARCH_INTERVALS_S.get(level + 1).map_or(0, |next_s| end_s - end_s % next_s);
-        let first_s = start_s.next_multiple_of(SEARCH_INTERVALS_S[level]);
-        let segment_start_s = if boundary_s < end_s { first_s.max(boundary_s) } else { first_s };
-        segments.push((level, segment_start_s..end_s));
-        end_s = segment_start_s;
+    for level in 0..SEARCH_INTERVALS_S.len() {
+        let start_s = SEARCH_INTERVALS_S.get(level + 1).map_or(0, |next_s| end_s - end_s % next_s);
+        segments.push((level, start_s..end_s));
+        end_s = start_s;
     }
     segments
 }

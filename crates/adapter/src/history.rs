@@ -23,7 +23,11 @@ const START_CURSOR: &str = "&after=start";
 
 /// Unique and ascending in a market, across book generations.
 pub fn get_trade_id(fill: &Fill) -> u64 {
-    u64::from(fill.id.0.book_generation.0) << FILL_SEQUENCE_BITS | fill.id.0.fill_sequence
+    encode_fill_id(fill.id)
+}
+
+pub fn encode_fill_id(FillId(id): FillId) -> u64 {
+    u64::from(id.book_generation.0) << FILL_SEQUENCE_BITS | id.fill_sequence
 }
 
 fn get_fill_id(market: u16, trade_id: u64) -> FillId {
@@ -60,8 +64,6 @@ pub struct TradeQuery {
     pub limit: usize,
     /// Whether `first_trade_id` is that of a final fill, which then needs no search.
     pub is_first_known: bool,
-    /// Otherwise the query fails if it may need a fill that the gateway has deleted.
-    pub skips_deleted_fills: bool,
     /// The first and the last trade ID of the one segment to search. Callers leave it `None`.
     pub segment: Option<[u64; 2]>,
 }
@@ -86,7 +88,7 @@ impl TradeQuery {
         Some(Self {
             native_id: Some(record.native_id),
             first_trade_id: self.first_trade_id.max(Some(first_id)),
-            last_trade_id: Some(last_id),
+            last_trade_id: Some(last_id.min(self.last_trade_id.unwrap_or(u64::MAX))),
             is_first_known: self.first_trade_id <= Some(first_id),
             ..self
         })
@@ -105,11 +107,14 @@ impl TradeQuery {
         if record.is_some_and(|record| record.terms.is_none()) {
             gateway.check_retention().await?;
         }
-        let periods = state.period_cache.read_periods(gateway, listings, None).await?;
-        let mut trades = Vec::new();
-        for query in periods.split_query(self) {
+        let runs = state.run_cache.read_runs(gateway, listings, None).await?;
+        let ((queries, are_ascending), mut trades) = (runs.split_query(self), Vec::new());
+        for query in queries {
+            if are_ascending && trades.len() >= self.limit {
+                break;
+            }
             let listing = listings.iter().find(|listing| listing.id == query.market);
-            let listing = listing.expect("the periods are those of listings");
+            let listing = listing.expect("the runs are those of listings");
             let query = match record {
                 Some(record) => query.select_order(record).filter(|_| record.key.0 == listing.id),
                 None => Some(query),
@@ -130,7 +135,7 @@ impl TradeQuery {
         self.first_trade_id.or(self.start_time_us).is_some()
     }
 
-    /// Returns settled fills in match order.
+    /// Returns settled fills in match order. Fails if it may need one that the gateway has deleted.
     pub async fn list_fills(&self, gateway: &GatewayClient) -> ApiResult<Vec<Fill>> {
         if self.start_time_us.or(self.end_time_us).is_none() {
             return self.list_segment_fills(gateway).await;
@@ -170,7 +175,7 @@ impl TradeQuery {
         self.read_pages(gateway, cursor, &mut fills).await?;
         // A gateway refuses a deleted fill as a cursor, but omits it silently from the oldest page.
         let may_omit_fills = is_from_start || !self.is_forward() && fills.len() < self.limit;
-        if may_omit_fills && !self.skips_deleted_fills {
+        if may_omit_fills {
             gateway.check_retention().await?;
         }
         fills.truncate(self.limit);

@@ -131,7 +131,7 @@ impl Adapter {
             ),
             sequencer: Default::default(),
             fill_reader: Default::default(),
-            period_cache: Default::default(),
+            run_cache: Default::default(),
             balance_sheet: Default::default(),
             catalog: Arc::new(Catalog::new(&client.get_trading_ledger().await?)).into(),
             symbol_changes: Default::default(),

@@ -22,7 +22,7 @@ use crate::{
     sequencer::Sequencer,
     submitter::Submitter,
     time::{convert_to_log_time, get_time_us},
-    trade_ids::PeriodCache,
+    trade_ids::RunCache,
 };
 
 /// Binance also answers with a timeout after 10 s.
@@ -46,7 +46,7 @@ pub struct AdapterState {
     /// The result of the last read.
     pub balance_sheet: Mutex<BalanceSheet>,
     pub catalog: RwLock<Arc<Catalog>>,
-    pub period_cache: PeriodCache,
+    pub run_cache: RunCache,
     /// Signals that a symbol now names another market.
     pub symbol_changes: watch::Sender<()>,
     /// Each order holds a read lock from its submission to its outcome.
@@ -102,8 +102,8 @@ impl AdapterState {
     /// Returns the trade ID that clients see for the settled `fill`.
     pub async fn resolve_trade_id(&self, listing: &Listing, fill: &Fill) -> ApiResult<u64> {
         let listings = self.get_catalog().find_pair_listings(&listing.symbol)?;
-        let periods = self.period_cache.read_periods(&self.gateway, &listings, Some(fill)).await?;
-        Ok(periods.get_trade_id(fill))
+        let runs = self.run_cache.read_runs(&self.gateway, &listings, Some(fill)).await?;
+        Ok(runs.get_trade_id(fill))
     }
 
     /// Returns the most lots that the adapter's key may order, by market.

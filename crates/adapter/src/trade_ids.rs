@@ -1,239 +1,149 @@
 //! The trade IDs that clients see, which ascend across the markets of a pair.
 //!
-//! A period is a run of the pair's settled fills in one market, and its IDs have a higher offset
-//! than those of the previous one. Only the fills define it, so every adapter derives the same IDs.
+//! A run is a sequence of the pair's settled fills in one market, and its IDs are above those of the
+//! previous one. The gateway records the runs, so every adapter derives the same IDs.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use bexley_api::{Fill, FillPage};
-use bexley_types::{MarketStatus, SECOND_US};
+use bexley_api::{Fill, MarketRuns};
+use bexley_types::MarketStatus;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
 use crate::{
-    candle_search::CandleSearch,
     catalog::Listing,
     error::{ApiError, ApiResult},
-    gateway::{CALL_TIMEOUT, GatewayClient, check_fills_after},
-    history::{TradeQuery, get_trade_id},
+    gateway::{CALL_TIMEOUT, GatewayClient},
+    history::{TradeQuery, encode_fill_id, get_trade_id},
 };
 
-/// It leaves 256 book generations to each period.
+/// It leaves 256 book generations to each run.
 const OFFSET_STEP: u64 = 1 << 48;
-/// It keeps the IDs below 2^53.
-const MAX_PERIOD_COUNT: usize = 32;
+/// More steps would pass 2^53, so each later run continues after the previous one's last ID.
+const MAX_STEP_COUNT: usize = 32;
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Copy)]
-struct Period {
+struct Run {
     market: u16,
-    /// The time of its first fill. That of a deleted fill is rounded down to a second.
-    start_time_us: u64,
+    /// At most the market's trade ID of its first fill, and above those of its earlier retained fills.
+    first_trade_id: u64,
     id_offset: u64,
+    /// The IDs of earlier runs are below it, and its own are not.
+    min_id: u64,
 }
 
-#[derive(Clone, Default)]
-pub struct PairPeriods {
+#[derive(Default)]
+pub struct PairRuns {
     markets: Vec<u16>,
-    periods: Vec<Period>,
-    /// Whether each market has one offset, by its index in `markets`.
-    has_fixed_offsets: bool,
-    /// `periods` covers the fills up to this settlement height.
-    verified_height: u64,
-    /// No period that is missing from `periods` starts before this time.
-    verified_time_us: u64,
+    /// `None` if each market has one offset, by its index in `markets`.
+    runs: Option<Vec<Run>>,
+    /// `runs` covers the fills up to this settlement height.
+    height: u64,
 }
 
 /// By the markets of the pair.
 #[derive(Default)]
-pub struct PeriodCache(Mutex<BTreeMap<Vec<u16>, Arc<tokio::sync::Mutex<PairPeriods>>>>);
+pub struct RunCache(Mutex<BTreeMap<Vec<u16>, Arc<PairRuns>>>);
 
-impl PeriodCache {
-    /// The result covers `last_fill`, or else every fill that is final now.
-    pub async fn read_periods(
+impl RunCache {
+    /// The result covers `last_fill`, or else every fill that the gateway has written.
+    pub async fn read_runs(
         &self,
         gateway: &GatewayClient,
         listings: &[Arc<Listing>],
         last_fill: Option<&Fill>,
-    ) -> ApiResult<PairPeriods> {
+    ) -> ApiResult<Arc<PairRuns>> {
         let markets = Vec::from_iter(listings.iter().map(|listing| listing.id));
-        // Rules version 1 allowed several open markets of a pair, whose fills form no periods.
+        // Rules version 1 allowed several open markets of a pair, whose fills form no runs.
         let open_listings = listings.iter().filter(|it| it.market.status != MarketStatus::Halted);
         if markets.len() == 1 || open_listings.count() > 1 {
-            return Ok(PairPeriods { markets, has_fixed_offsets: true, ..Default::default() });
+            return Ok(Arc::new(PairRuns { markets, ..Default::default() }));
         }
-        let entry = (self.0.lock().entry(markets.clone()))
-            .or_insert_with(|| Arc::new(PairPeriods { markets, ..Default::default() }.into()))
-            .clone();
-        let update = async {
-            let mut periods = entry.lock().await;
-            match last_fill {
-                Some(fill) => periods.extend_to_fill(gateway, fill).await?,
-                None => periods.extend_to_present(gateway).await?,
+        let min_height = last_fill.map(|fill| fill.height.unwrap_or_default().0);
+        let is_current = |pair: &&Arc<PairRuns>| min_height.is_some_and(|it| it <= pair.height);
+        if let Some(pair) = self.0.lock().get(&markets).filter(is_current) {
+            return Ok(pair.clone());
+        }
+        let read = async {
+            loop {
+                let table: MarketRuns =
+                    gateway.get_json(&format!("/markets/{}/runs", markets[0])).await?;
+                if Some(table.indexed_height.0) >= min_height {
+                    return ApiResult::Ok(table);
+                }
+                sleep(RETRY_INTERVAL).await;
             }
-            Ok(periods.clone())
         };
-        timeout(CALL_TIMEOUT, update).await.map_err(ApiError::for_gateway)?
+        let table = timeout(CALL_TIMEOUT, read).await.map_err(ApiError::for_gateway)??;
+        let pair = Arc::new(PairRuns::new(markets.clone(), &table));
+        self.0.lock().insert(markets, pair.clone());
+        Ok(pair)
     }
 }
 
-impl PairPeriods {
-    /// `fill` is a settled fill that the periods cover.
+impl PairRuns {
+    /// Ignores the runs of a market that the adapter omits.
+    fn new(markets: Vec<u16>, table: &MarketRuns) -> Self {
+        let pair = Self { markets, runs: None, height: table.indexed_height.0 };
+        let (mut runs, mut end_id) = (Vec::<Run>::new(), 0u64);
+        for entry in table.runs.iter().filter(|run| pair.markets.contains(&run.market)) {
+            let (market, first_trade_id) =
+                (entry.market, entry.first_fill.map_or(0, encode_fill_id));
+            if runs.last().is_none_or(|last| last.market != market) {
+                let next_offset =
+                    runs.last().map_or(0, |it| it.id_offset.saturating_add(OFFSET_STEP));
+                let stepped_offset = next_offset.max(pair.get_min_offset(market));
+                let (id_offset, min_id) = match runs.len() < MAX_STEP_COUNT {
+                    true => (stepped_offset, stepped_offset),
+                    false => (end_id.saturating_sub(first_trade_id), end_id),
+                };
+                runs.push(Run { market, first_trade_id, id_offset, min_id });
+            }
+            let last_trade_id = entry.last_fill.map_or(first_trade_id, encode_fill_id);
+            end_id = runs[runs.len() - 1].id_offset.saturating_add(last_trade_id).saturating_add(1);
+        }
+        Self { runs: (!table.is_truncated).then_some(runs), ..pair }
+    }
+
+    /// `fill` is a settled fill that the runs cover.
     pub fn get_trade_id(&self, fill: &Fill) -> u64 {
-        let period = (self.periods.iter())
-            .rfind(|it| it.market == fill.market && it.start_time_us <= fill.time_us.0);
-        let id_offset = period.map_or(self.get_min_offset(fill.market), |it| it.id_offset);
-        id_offset.saturating_add(get_trade_id(fill))
+        let (trade_id, mut runs) = (get_trade_id(fill), self.runs.iter().flatten());
+        let run = runs.rfind(|run| run.market == fill.market && run.first_trade_id <= trade_id);
+        trade_id.saturating_add(run.map_or(self.get_min_offset(fill.market), |run| run.id_offset))
     }
 
     /// Returns queries of single markets, whose results are disjoint and include those of `query`.
-    pub fn split_query(&self, query: TradeQuery) -> Vec<TradeQuery> {
-        let select_market = |market, id_offset| TradeQuery {
-            market,
-            first_trade_id: query.first_trade_id.map(|id| id.saturating_sub(id_offset)),
-            ..query
-        };
-        let Some(first_id) = query.first_trade_id.filter(|_| !self.has_fixed_offsets) else {
-            let markets = self.markets.iter();
-            return markets.map(|id| select_market(*id, self.get_min_offset(*id))).collect();
-        };
-        let mut queries = Vec::new();
-        for (index, period) in self.periods.iter().enumerate() {
-            let later_periods = &self.periods[index + 1..];
-            if later_periods.first().is_some_and(|next| next.id_offset <= first_id) {
-                continue;
-            }
-            let reopening = later_periods.iter().find(|later| later.market == period.market);
-            let end_time_us = reopening.map(|later| later.start_time_us - 1);
-            queries.push(TradeQuery {
-                start_time_us: query.start_time_us.max(Some(period.start_time_us)),
-                end_time_us: query.end_time_us.into_iter().chain(end_time_us).min(),
-                ..select_market(period.market, period.id_offset)
+    /// The flag tells whether each one's IDs are above those of the previous ones.
+    pub fn split_query(&self, query: TradeQuery) -> (Vec<TradeQuery>, bool) {
+        let (Some(first_id), Some(runs)) = (query.first_trade_id, &self.runs) else {
+            let queries = self.markets.iter().map(|&market| {
+                let subtract_offset = |id: u64| id.saturating_sub(self.get_min_offset(market));
+                TradeQuery {
+                    market,
+                    first_trade_id: query.first_trade_id.map(subtract_offset),
+                    ..query
+                }
             });
-        }
-        queries
+            return (queries.collect(), false);
+        };
+        let first_index = runs.partition_point(|run| run.min_id <= first_id).saturating_sub(1);
+        let queries = runs.iter().enumerate().skip(first_index).map(|(index, run)| {
+            let reopening = runs[index + 1..].iter().find(|later| later.market == run.market);
+            TradeQuery {
+                market: run.market,
+                first_trade_id: Some(
+                    first_id.saturating_sub(run.id_offset).max(run.first_trade_id),
+                ),
+                last_trade_id: reopening.map(|later| later.first_trade_id.saturating_sub(1)),
+                ..query
+            }
+        });
+        (queries.collect(), true)
     }
 
     fn get_min_offset(&self, market: u16) -> u64 {
         self.markets.partition_point(|id| *id < market) as u64 * OFFSET_STEP
-    }
-
-    async fn extend_to_present(&mut self, gateway: &GatewayClient) -> ApiResult<()> {
-        let mut fills = Vec::new();
-        for market in &self.markets {
-            fills.extend(read_last_page(gateway, *market, 0).await?.fills);
-        }
-        match fills.iter().max_by_key(|fill| get_height(fill)) {
-            Some(fill) => {
-                let end_time_us = fills.iter().map(|fill| fill.time_us.0).max().unwrap_or(0);
-                self.extend_periods(gateway, get_height(fill), end_time_us).await
-            }
-            None => gateway.check_retention().await,
-        }
-    }
-
-    async fn extend_to_fill(&mut self, gateway: &GatewayClient, fill: &Fill) -> ApiResult<()> {
-        self.extend_periods(gateway, get_height(fill), fill.time_us.0).await
-    }
-
-    /// `height` and `end_time_us` are those of a final fill.
-    async fn extend_periods(
-        &mut self,
-        gateway: &GatewayClient,
-        height: u64,
-        mut end_time_us: u64,
-    ) -> ApiResult<()> {
-        while !self.has_fixed_offsets && self.verified_height < height {
-            let last_period = self.periods.last().copied();
-            let (mut starts, mut indexed_height) = (Vec::new(), u64::MAX);
-            for &market in &self.markets {
-                if last_period.is_none_or(|period| period.market != market) {
-                    let page = read_last_page(gateway, market, height).await?;
-                    indexed_height =
-                        indexed_height.min(page.indexed_height.map_or(height, |it| it.0));
-                    let time_us = self.find_next_start(gateway, market, page.fills.last()).await?;
-                    starts.extend(time_us.map(|time_us| (time_us, market)));
-                }
-            }
-            match starts.into_iter().min() {
-                Some((time_us, market)) if time_us <= end_time_us => {
-                    self.append_period(market, time_us)
-                }
-                // A market that was read earlier may have started a period before this one.
-                Some((time_us, _)) => end_time_us = time_us,
-                None => {
-                    (self.verified_height, self.verified_time_us) = (indexed_height, end_time_us)
-                }
-            }
-        }
-        Ok(())
-    }
-
-    fn append_period(&mut self, market: u16, start_time_us: u64) {
-        let next_offset =
-            self.periods.last().map_or(0, |period| period.id_offset.saturating_add(OFFSET_STEP));
-        let id_offset = next_offset.max(self.get_min_offset(market));
-        self.periods.push(Period { market, start_time_us, id_offset });
-        // This bounds the search among markets that were open together.
-        if self.periods.len() > MAX_PERIOD_COUNT {
-            (self.periods, self.has_fixed_offsets) = (Vec::new(), true);
-        }
-    }
-
-    /// Returns the time of the first settled fill of `market` that no period covers.
-    async fn find_next_start(
-        &self,
-        gateway: &GatewayClient,
-        market: u16,
-        last_fill: Option<&Fill>,
-    ) -> ApiResult<Option<u64>> {
-        // A market's period may end in the time unit in which the next period starts.
-        let has_period = self.periods.iter().any(|period| period.market == market);
-        let last_start_us = self.periods.last().map_or(0, |period| period.start_time_us);
-        let [start_us, start_s] = [1, SECOND_US].map(|unit_us| {
-            (last_start_us / unit_us + u64::from(has_period)).max(self.verified_time_us / unit_us)
-        });
-        let retained_time_us = match last_fill {
-            Some(fill) if fill.time_us.0 < start_us => return Ok(None),
-            Some(_) => {
-                let query = TradeQuery {
-                    market,
-                    start_time_us: Some(start_us),
-                    limit: 1,
-                    skips_deleted_fills: true,
-                    ..Default::default()
-                };
-                query.list_fills(gateway).await?.pop().map(|fill| fill.time_us.0)
-            }
-            None => None,
-        };
-        let status = gateway.get_status().await?;
-        if check_fills_after(&status, 0).is_ok() {
-            return Ok(retained_time_us);
-        }
-        let end_us = status.candles_closed_before_us.0.min(retained_time_us.unwrap_or(u64::MAX));
-        let search = CandleSearch { gateway, market };
-        let candle = search.find_first_in_range(start_s..end_us / SECOND_US).await?;
-        Ok(candle.map(|candle| candle.start_time_us.0.max(last_start_us)).or(retained_time_us))
-    }
-}
-
-fn get_height(fill: &Fill) -> u64 {
-    fill.height.unwrap_or_default().0
-}
-
-/// Behind a load balancer, an answer may be older than `min_height`, and is then requested again.
-async fn read_last_page(
-    gateway: &GatewayClient,
-    market: u16,
-    min_height: u64,
-) -> ApiResult<FillPage> {
-    loop {
-        let page: FillPage = gateway.get_json(&format!("/markets/{market}/trades?limit=1")).await?;
-        if page.indexed_height.is_none_or(|height| height.0 >= min_height) {
-            return Ok(page);
-        }
-        sleep(RETRY_INTERVAL).await;
     }
 }
 

@@ -57,6 +57,25 @@ json_types! {
         pub indexed_height: Option<Uint64>,
     }
 
+    /// Consecutive settled fills of a pair that are in one market.
+    #[derive(Copy)]
+    pub struct MarketRun {
+        pub market: u16,
+        /// Null if the gateway had deleted that fill before it began to record runs.
+        pub first_fill: Option<FillId>,
+        /// Null for the same reason.
+        pub last_fill: Option<FillId>,
+    }
+
+    pub struct MarketRuns {
+        /// `runs` reflects every settlement block up to this height.
+        pub indexed_height: Uint64,
+        /// In match order. It is empty for a pair with one market.
+        pub runs: Vec<MarketRun>,
+        /// Whether runs beyond 4,096 are omitted.
+        pub is_truncated: bool,
+    }
+
     /// An aggregate BLS signature.
     pub struct Certificate {
         /// Indexes into the committee's members.

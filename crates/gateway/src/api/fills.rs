@@ -4,7 +4,9 @@ use axum::{
     Json,
     extract::{Path, Query, State},
 };
-use bexley_api::{ApiError, ApiResult, ErrorCode, Fill, FillId, FillPage, Uint64};
+use bexley_api::{
+    ApiError, ApiResult, ErrorCode, Fill, FillId, FillPage, MarketRun, MarketRuns, Uint64,
+};
 use bexley_types::AccountId;
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -14,7 +16,7 @@ use super::{
     paging::{check_limit, select_range},
 };
 use crate::{
-    index::{FillLookup, FillRecord, FillScope, PageRange},
+    index::{FillLookup, FillRecord, FillScope, PageRange, list_relisted_pairs},
     state::SharedState,
 };
 
@@ -124,6 +126,35 @@ pub async fn list_trades(
     Query(parameters): Query<PageParameters>,
 ) -> JsonResult<FillPage> {
     read_page(&state, FillScope::Market(state.check_market(market).await?), parameters).await
+}
+
+/// The order in which settled fills moved between the markets of this market's pair
+#[utoipa::path(
+    get, path = "/v1/markets/{market}/runs", tag = "fills", params(("market" = u16, Path)),
+    responses((status = OK, body = MarketRuns))
+)]
+pub async fn list_market_runs(
+    State(state): State<SharedState>,
+    Path(market): Path<u16>,
+) -> JsonResult<MarketRuns> {
+    let market = state.check_market(market).await?;
+    state.check_ledger_current()?;
+    let height = state.index.get_height();
+    let pairs = list_relisted_pairs(&state.get_ledger().await?.markets);
+    let pair = match pairs.into_iter().find(|markets| markets.contains(&market)) {
+        Some(markets) => state.read_index(move |index| index.read_pair_runs(&markets)).await?,
+        None => Default::default(),
+    };
+    let runs = pair.runs.iter().map(|run| MarketRun {
+        market: run.market.0,
+        first_fill: run.first_fill.map(FillId),
+        last_fill: run.last_fill.map(FillId),
+    });
+    Ok(Json(MarketRuns {
+        indexed_height: Uint64(height.0),
+        runs: runs.collect(),
+        is_truncated: pair.is_truncated,
+    }))
 }
 
 /// A page of an account's fills; the newest without a cursor

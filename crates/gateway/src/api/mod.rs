@@ -81,6 +81,7 @@ fn create_api() -> OpenApiRouter<SharedState> {
         .routes(routes!(markets::get_ticker))
         .routes(routes!(markets::list_tickers))
         .routes(routes!(fills::list_trades))
+        .routes(routes!(fills::list_market_runs))
         .routes(routes!(fills::list_account_fills))
         .routes(routes!(fills::list_account_market_fills))
         .routes(routes!(fills::get_fill))

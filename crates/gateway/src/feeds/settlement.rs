@@ -3,10 +3,13 @@
 //!
 //! A block that no event supplied comes from the follower's disk, or else from an archive.
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
 
 use bexley_replica::Event;
-use bexley_types::{BlockHeight, SettlementBlock};
+use bexley_types::{BlockHeight, SettlementBlock, Transaction};
 use futures_util::StreamExt;
 use tokio::sync::{
     broadcast::{Receiver, error::RecvError},
@@ -15,7 +18,7 @@ use tokio::sync::{
 
 use super::fill_publisher::{IndexedBlock, get_batch_id};
 use crate::{
-    index::BlockEntries,
+    index::{BlockEntries, list_relisted_pairs},
     state::{GatewayState, SharedState},
 };
 
@@ -30,7 +33,7 @@ pub async fn follow_settlement(
     publisher: mpsc::Sender<IndexedBlock>,
     writer: mpsc::Sender<()>,
 ) {
-    let indexer = Indexer { state: &state, publisher, writer };
+    let indexer = Indexer { state: &state, publisher, writer, knows_markets: false.into() };
     loop {
         match events.recv().await {
             Ok(Event::SettlementFinalized(block)) => indexer.handle_block(&block).await,
@@ -48,6 +51,8 @@ struct Indexer<'a> {
     state: &'a GatewayState,
     publisher: mpsc::Sender<IndexedBlock>,
     writer: mpsc::Sender<()>,
+    /// Whether the index has been told of every market that the applied blocks have listed.
+    knows_markets: AtomicBool,
 }
 
 impl Indexer<'_> {
@@ -114,7 +119,22 @@ impl Indexer<'_> {
         }
     }
 
+    /// Makes the index record the runs of each pair with several markets, before it prunes their fills.
+    async fn track_pairs(&self, block: &SettlementBlock) {
+        let has_governance = (block.block.get_transactions().iter())
+            .any(|executed| matches!(executed.transaction, Transaction::Governance { .. }));
+        if has_governance || !self.knows_markets.load(Relaxed) {
+            let ledger = self.state.get_ledger_from(block.block.get_header().height).await;
+            let is_tracked = ledger.is_ok_and(|ledger| {
+                let pairs = list_relisted_pairs(&ledger.markets);
+                pairs.iter().all(|markets| self.state.index.read_pair_runs(markets).is_ok())
+            });
+            self.knows_markets.store(is_tracked, Relaxed);
+        }
+    }
+
     async fn apply_block(&self, block: &SettlementBlock) {
+        self.track_pairs(block).await;
         let entries = self.state.index.stage_block(BlockEntries::new(block));
         let last_batch = block.payloads.last().map(get_batch_id);
         // Either task ends only with the node.

@@ -11,6 +11,7 @@ mod fill_log;
 mod fill_reads;
 mod funds;
 mod json;
+mod market_runs;
 mod pruning;
 mod reads;
 mod records;
@@ -43,6 +44,8 @@ use fjall::{
     config::{FilterPolicy, PartitioningPolicy},
 };
 pub use funds::NumberedWithdrawal;
+use market_runs::RunTables;
+pub use market_runs::list_relisted_pairs;
 use parking_lot::Mutex;
 pub use reads::{Page, PageRange};
 pub use records::*;
@@ -173,6 +176,7 @@ pub struct Index {
 
 struct Writer {
     fills: FillWriter,
+    run_tables: RunTables,
     retention_hours: u32,
     /// The time of a block that the index will reach.
     newest_time: Timestamp,
@@ -201,6 +205,7 @@ impl Index {
         let fill_directory = directory.join("fills");
         written.segments.check_files(&fill_directory, written.height)?;
         let staged_fill_sequences = Mutex::new(written.last_fill_sequences.clone());
+        let run_tables = RunTables::load(&metadata)?;
         let index = Self {
             staged_fill_sequences,
             fill_runs: open_keyspace(FILL_RUNS_KEYSPACE)?,
@@ -225,6 +230,7 @@ impl Index {
             entry_counts: Mutex::default(),
             writer: Mutex::new(Writer {
                 fills: FillWriter::open(fill_directory.clone())?,
+                run_tables,
                 retention_hours,
                 newest_time: Timestamp(0),
                 last_checkpoint_time: Instant::now(),

@@ -170,6 +170,18 @@ impl Index {
         Ok(candles)
     }
 
+    /// Returns the first second from `start_s` on in which `market` has a settled fill.
+    pub(super) fn find_trade_second(
+        &self,
+        market: MarketId,
+        start_s: u64,
+    ) -> Result<Option<u64>, IndexError> {
+        let keys = create_candle_key(market, 1, start_s)..=create_candle_key(market, 1, u64::MAX);
+        let open = self.state.lock().written.open_candles.find_candle(market, 1);
+        let candle = find_first_value(&self.candles, keys)?.or(open);
+        Ok(candle.map(|candle| candle.start_s).filter(|time_s| *time_s >= start_s))
+    }
+
     /// Merges the 24 hours before `now_s`, from a multiple of five minutes.
     pub fn summarize_day(
         &self,

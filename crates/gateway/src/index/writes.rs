@@ -111,6 +111,7 @@ impl Index {
             }
         }
         self.insert_fill_heights(batch, checkpoint, fills);
+        writer.run_tables.insert_fills(batch, &self.metadata, fills);
         for record in fills.iter().filter(|record| record.is_settled()) {
             // A candle in the future would absorb every later fill.
             let is_ahead = record.log_time.get_us_since(block.timestamp) > MAX_BLOCK_AGE_US;
