@@ -12,7 +12,7 @@ from adapter_support import Adapter, run_proxy
 from cluster_support import TIMEOUT_S, run_cluster, wait_until
 
 
-@pytest.fixture(scope="module", params=[3])
+@pytest.fixture(scope="module", params=[3, 4])
 def cluster(tmp_path_factory, request):
     arguments = f"--gateways 2 --rules-version {request.param}"
     with run_cluster(tmp_path_factory.mktemp("cluster"), arguments) as cluster:
@@ -20,7 +20,13 @@ def cluster(tmp_path_factory, request):
 
 
 def get_cancel_time(adapter):
-    return adapter.cluster.client.get_account(adapter.market).cancel_all_time_us
+    """Returns the trigger of the account's schedule, or else of its only session's switch."""
+    client = adapter.cluster.client
+    triggers_us = [client.get_account(adapter.market).cancel_all_time_us]
+    if client.get_json("/rules")["rules_version"] >= 4:
+        switches = client.get_json(f"/accounts/{adapter.market}/sessions")["switches"]
+        triggers_us += [int(switch["trigger_at_us"]) for switch in switches]
+    return next(filter(None, triggers_us), None)
 
 
 def test_switch_is_set_only_while_quotes_rest(adapter):
