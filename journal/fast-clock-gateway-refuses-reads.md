@@ -30,6 +30,10 @@ the promised 7 s. A sample now uses the block that commits a second later, which
 The lead is limited to an hour. Without a limit, f + 1 retired validators could present their last epoch as current to a node that reaches
 nobody else, which otherwise takes a quorum of their keys.
 
+The gateway subtracts the lead wherever it compares its clock with the chains: key expiries, open candles, throughput, `server_time_us`, and the wait
+before a refusal. Without that, a clock 100 s fast turned a rejection into `outcome_unknown`. A first version added a margin of 1 s to that wait,
+in case the lead was too high. The script measured it as 1.02 s too low, since a sample comes from a block a second later, so the margin was removed.
+
 ## Limits
 
 - The lead includes the chain's finality latency, less that second, so that much real lag goes uncounted on such a node.

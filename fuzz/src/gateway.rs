@@ -51,8 +51,8 @@ impl Backend for FixedBackend {
         self.cluster.get_staleness()
     }
 
-    fn get_current_time(&self) -> Timestamp {
-        self.cluster.get_current_time()
+    fn get_max_log_time(&self) -> Timestamp {
+        self.cluster.get_max_log_time()
     }
 
     fn query(&self, query: Query) -> BoxFuture<'_, Response> {

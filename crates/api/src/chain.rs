@@ -9,7 +9,7 @@ json_types! {
     pub struct Status {
         pub chain_id: String,
         pub protocol_version: u16,
-        /// The gateway's wall clock.
+        /// The gateway's wall clock, corrected if the matchers show that it is several seconds fast.
         pub server_time_us: Uint64,
         /// Whether the gateway has caught up, and neither chain is stale.
         pub is_ready: bool,

@@ -37,8 +37,8 @@ use crate::{
 const RECONNECT_DELAY: Duration = Duration::from_secs(1);
 /// Ends the SDK's search for the outcome of an old transaction, which can read the whole chain.
 const TRANSACTION_TIMEOUT: Duration = Duration::from_secs(90);
-/// How long a relayed call waits for the first connection to the cluster.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a relayed call waits for the first connection to the cluster. It is below `CallDeadline`.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
 /// A request that has waited longer in `KeyQueues` is refused, which bounds those queues.
 const MAX_KEY_QUEUE_DELAY: Duration = Duration::from_secs(10);
 /// How long a request with an unlisted key may delay the later ones in `KeyQueues`. A new key may be
@@ -55,9 +55,19 @@ pub trait Backend: Send + Sync {
 
     fn get_staleness(&self) -> Staleness;
 
-    /// The time that the follower's order log is compared with.
+    /// How far the follower has confirmed that the system clock is ahead of the order log.
+    fn get_clock_lead_us(&self) -> u64 {
+        0
+    }
+
+    /// The system clock without its lead, which the follower underestimates by about a second.
     fn get_current_time(&self) -> Timestamp {
-        get_wall_time()
+        Timestamp(get_wall_time().0.saturating_sub(self.get_clock_lead_us()))
+    }
+
+    /// A time that no order log block which is final now exceeds, unless the system clock is slow.
+    fn get_max_log_time(&self) -> Timestamp {
+        self.get_current_time()
     }
 
     fn query(&self, query: Query) -> BoxFuture<'_, Response>;
@@ -276,7 +286,7 @@ impl NodeBackend {
     /// not wait for the order's outcome.
     async fn check_key_change(&self, request: Request, change: KeyChange) {
         let log_time = self.get_status().log_position.map(|position| position.log_time);
-        let now = get_wall_time().max(log_time.unwrap_or_default());
+        let now = self.get_current_time().max(log_time.unwrap_or_default());
         if is_key_unlisted(self, &request, now).await {
             tokio::time::sleep(MAX_UNLISTED_KEY_DELAY).await;
             if is_key_unlisted(self, &request, now).await {
@@ -317,6 +327,10 @@ impl Backend for NodeBackend {
 
     fn get_staleness(&self) -> Staleness {
         self.node.get_staleness()
+    }
+
+    fn get_clock_lead_us(&self) -> u64 {
+        self.node.get_readiness().log_clock_lead_us
     }
 
     fn query(&self, query: Query) -> BoxFuture<'_, Response> {

@@ -7,7 +7,6 @@ use axum::{
     extract::{Path, Query, State},
 };
 use bexley_api::{ApiError, ApiResult, Candle, Uint64};
-use bexley_client::get_wall_time;
 use bexley_types::{MarketId, SECOND_US};
 use serde::Deserialize;
 use tokio::time::timeout;
@@ -80,7 +79,8 @@ pub async fn list_candles(
     Query(parameters): Query<CandleParameters>,
 ) -> JsonResult<Vec<Candle>> {
     let market = state.check_market(market).await?;
-    let (interval_s, now_s) = (parameters.interval_s, get_wall_time().0 / SECOND_US);
+    let (interval_s, now_s) =
+        (parameters.interval_s, state.backend.get_current_time().0 / SECOND_US);
     // The chains' time can be ahead of this clock.
     let times_s = parameters.select_times_s(now_s.max(state.index.get_newest_candle_s(market)))?;
     let get_end_s = |candle: &Candle| candle.start_time_us.0 / SECOND_US + u64::from(interval_s);

@@ -5,7 +5,6 @@ use axum::{
     extract::{Path, Query, State},
 };
 use bexley_api::{Block, BlockPage, Encoded, MatcherEpoch, Member, ReceiptId, Status, Uint64};
-use bexley_client::get_wall_time;
 use bexley_types::{BlockHeight, Epoch, GENESIS_FORMAT_VERSION};
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -23,11 +22,13 @@ use crate::{
 pub async fn get_status(State(state): State<SharedState>) -> Json<Status> {
     let (status, staleness) = (state.backend.get_status(), state.backend.get_staleness());
     let (settlement_time, ledger_clock) = state.index.get_block_clocks();
-    let (fills_per_s, [p50_ms, p99_ms]) = state.feeds.throughput.lock().summarize_window([50, 99]);
+    let now = state.backend.get_current_time();
+    let (fills_per_s, [p50_ms, p99_ms]) =
+        state.feeds.throughput.lock().summarize_window([50, 99], now);
     Json(Status {
         chain_id: state.chain_id.to_string(),
         protocol_version: GENESIS_FORMAT_VERSION,
-        server_time_us: Uint64(get_wall_time().0),
+        server_time_us: Uint64(now.0),
         is_ready: status.is_ready
             && state.check_index_synced().is_ok()
             && !staleness.is_any_stale(),

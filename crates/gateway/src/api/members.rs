@@ -6,7 +6,7 @@ use std::{collections::HashMap, time::Duration};
 
 use axum::{Json, extract::State};
 use bexley_api::{ApiResult, MemberReport, MemberState, MemberStatus, Uint64};
-use bexley_client::{NodeEndpoint, get_wall_time};
+use bexley_client::NodeEndpoint;
 use bexley_types::{
     Epoch, Member,
     client_protocol::{MAX_BLOCK_AGE_US, NodeStatus},
@@ -62,7 +62,7 @@ async fn run_round(state: SharedState) {
 }
 
 async fn probe_members(state: &SharedState) -> ApiResult<MemberReport> {
-    let (backend, time_us) = (&*state.backend, Uint64(get_wall_time().0));
+    let (backend, time_us) = (&*state.backend, Uint64(state.backend.get_current_time().0));
     let mut members = read_validators(backend).await?;
     let validator_count = members.len();
     // A follower that is cut off or syncing serves no ledger.

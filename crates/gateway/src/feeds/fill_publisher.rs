@@ -104,9 +104,6 @@ impl Publisher<'_> {
             });
         }
         feeds.hub.publish_items(Topic::Blocks, [encode_block(&entries.block)].into());
-        if feeds.fills.is_synced() {
-            feeds.throughput.lock().record_block(entries);
-        }
     }
 
     /// Bounds the certified fills during a rebuild, which reaches `block` much later.

@@ -136,6 +136,10 @@ impl Indexer<'_> {
     async fn apply_block(&self, block: &SettlementBlock) {
         self.track_pairs(block).await;
         let entries = self.state.index.stage_block(BlockEntries::new(block));
+        if self.state.feeds.fills.is_synced() {
+            let now = self.state.backend.get_current_time();
+            self.state.feeds.throughput.lock().record_block(&entries, now);
+        }
         let last_batch = block.payloads.last().map(get_batch_id);
         // Either task ends only with the node.
         let _ = self.publisher.send(IndexedBlock { entries, last_batch }).await;

@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 
-use bexley_client::get_wall_time;
 use bexley_types::{SECOND_US, Timestamp};
 
 use crate::index::BlockEntries;
@@ -20,10 +19,10 @@ struct Sample {
 pub struct Throughput(VecDeque<Sample>);
 
 impl Throughput {
-    pub fn record_block(&mut self, entries: &BlockEntries) {
-        let (records, now) = (&entries.fills, get_wall_time());
+    pub fn record_block(&mut self, entries: &BlockEntries, now: Timestamp) {
+        let records = &entries.fills;
         let block_time = entries.block.timestamp.min(now);
-        self.remove_old_samples();
+        self.remove_old_samples(now);
         self.0.extend(records.chunk_by(|left, right| left.log_time == right.log_time).map(
             |batch| {
                 let latency_us = now.get_us_since(batch[0].log_time);
@@ -36,8 +35,9 @@ impl Throughput {
     pub fn summarize_window<const COUNT: usize>(
         &mut self,
         percentiles: [usize; COUNT],
+        now: Timestamp,
     ) -> (f64, [Option<f64>; COUNT]) {
-        self.remove_old_samples();
+        self.remove_old_samples(now);
         let mut samples: Vec<_> = self.0.iter().collect();
         samples.sort_unstable_by_key(|sample| sample.latency_us);
         let total_count: usize = samples.iter().map(|sample| sample.fill_count).sum();
@@ -52,8 +52,7 @@ impl Throughput {
         (total_count as f64 / WINDOW_S as f64, latencies)
     }
 
-    fn remove_old_samples(&mut self) {
-        let now = get_wall_time();
+    fn remove_old_samples(&mut self, now: Timestamp) {
         let is_old =
             |sample: &mut Sample| now.get_us_since(sample.block_time) > WINDOW_S * SECOND_US;
         while self.0.pop_front_if(is_old).is_some() {}

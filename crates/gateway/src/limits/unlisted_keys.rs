@@ -7,7 +7,6 @@
 use std::{collections::HashSet, net::IpAddr, time::Duration};
 
 use bexley_api::{ApiError, ApiResult, ErrorCode};
-use bexley_client::get_wall_time;
 use bexley_types::{
     AccountId, Ed25519PublicKey, Request, Timestamp,
     client_protocol::{AccountSelector, CallError, Query, Response},
@@ -63,7 +62,7 @@ impl UnlistedKeyLimit {
         let key = (request.account, request.public_key);
         if !self.access_cache(|keys| keys.contains(&key)) {
             // A follower that cannot tell must not stop the relay.
-            if is_key_unlisted(backend, request, get_wall_time()).await {
+            if is_key_unlisted(backend, request, backend.get_current_time()).await {
                 let message = "the gateway's ledger does not list public_key for the account, \
                     and this address has too many unanswered requests";
                 return Err(ApiError::new(ErrorCode::RateLimited, message));

@@ -49,8 +49,9 @@ pub struct ClusterState {
     pub delayed_request: Option<SignedRequest>,
     /// The follower commits it after answering that many `GetAccount` queries.
     pub delayed_transaction: Option<(Transaction, usize)>,
-    /// Counts the gateway's calls of `get_current_time`.
+    /// Counts the gateway's calls of `get_max_log_time`.
     pub clock_read_count: usize,
+    pub clock_lead_us: u64,
     pub staleness: Staleness,
     /// The follower has pruned the blocks below this height, and only the archives have them.
     pub first_local_height: BlockHeight,
@@ -86,6 +87,7 @@ impl MockCluster {
             delayed_request: None,
             delayed_transaction: None,
             clock_read_count: 0,
+            clock_lead_us: 0,
             staleness: Staleness::default(),
             first_local_height: BlockHeight(0),
             archive_end_height: BlockHeight(u64::MAX),
@@ -299,7 +301,11 @@ impl Backend for MockCluster {
         self.lock().staleness
     }
 
-    fn get_current_time(&self) -> Timestamp {
+    fn get_clock_lead_us(&self) -> u64 {
+        self.lock().clock_lead_us
+    }
+
+    fn get_max_log_time(&self) -> Timestamp {
         let mut state = self.lock();
         state.clock_read_count += 1;
         let lag_us = if state.delayed_request.is_some() { BLOCK_INTERVAL_US } else { 0 };

@@ -121,6 +121,21 @@ fn candles_are_listed_while_the_chain_is_ahead_of_the_gateways_clock() {
 }
 
 #[test]
+fn a_gateway_whose_clock_is_fast_uses_the_time_of_the_chains() {
+    let gateway = TestGateway::start();
+    let chain_time_us = gateway.cluster.lock().chain.header.timestamp.0;
+    gateway.cluster.lock().clock_lead_us = get_wall_time().0 - chain_time_us;
+    gateway.make_trades(1);
+    gateway.settle_fills();
+    let status = gateway.get_json("/v1/status");
+    let server_time_us: u64 = status["server_time_us"].as_str().unwrap().parse().unwrap();
+    let elapsed_us = get_wall_time().0 - gateway.cluster.lock().clock_lead_us - chain_time_us;
+    assert!((chain_time_us..=chain_time_us + elapsed_us).contains(&server_time_us), "{status}");
+    // The throughput covers the last 10 s.
+    assert!(status["fills_per_s"] == 0.1 || elapsed_us > 10 * SECOND_US, "{status}");
+}
+
+#[test]
 fn a_ticker_has_the_time_of_its_book_and_old_blocks_add_no_throughput() {
     let gateway = start_with_fills();
     let [book, ticker] =
