@@ -12,7 +12,7 @@ use utoipa::ToSchema;
 use super::{JsonResult, guard::LimitRefusal};
 use crate::{
     listener::ClientConnection,
-    request_outcome::{create_source_id, relay_request, resolve_failure},
+    request_outcome::{CallDeadline, create_source_id, relay_request, resolve_failure},
     state::SharedState,
 };
 
@@ -44,6 +44,7 @@ pub async fn submit_request(
     Json(body): Json<SignedBytes>,
 ) -> JsonResult<RequestAck> {
     let (backend, signed) = (&*state.backend, body.decode_value::<SignedRequest>()?);
+    let deadline = CallDeadline::new(backend, &signed.request);
     let admission = async {
         if let Some(Extension(LimitRefusal(error))) = refusal {
             return Err(error);
@@ -52,7 +53,9 @@ pub async fn submit_request(
         client.limits.acquire_relay_permit(backend, &signed.request).await
     };
     match admission.await {
-        Ok(permit) => relay_request(backend, signed, create_source_id(), permit).await.map(Json),
-        Err(error) => resolve_failure(backend, signed.request, error).await.map(Json),
+        Ok(permit) => {
+            relay_request(backend, signed, create_source_id(), permit, deadline).await.map(Json)
+        }
+        Err(error) => resolve_failure(backend, signed.request, error, deadline).await.map(Json),
     }
 }

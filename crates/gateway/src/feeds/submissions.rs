@@ -9,7 +9,7 @@ use crate::{
     Backend,
     api::{SignedBytes, get_submission_weight},
     limits::{AddressLimits, ByteReservation, MAX_UNCOUNTED_BYTES, RateLimit},
-    request_outcome::{create_source_id, relay_request, resolve_failure},
+    request_outcome::{CallDeadline, create_source_id, relay_request, resolve_failure},
 };
 
 const MAX_PENDING_COUNT: usize = 4_096;
@@ -47,13 +47,14 @@ impl<'a> Submissions<'a> {
     /// Returns the answer if `bytes` is malformed, or if there is no memory even for its lookup.
     pub async fn submit_request(&mut self, id: u32, bytes: SignedBytes) -> Option<Message> {
         let signed = bytes.decode_value::<SignedRequest>();
+        let call = signed.map(|signed| (CallDeadline::new(self.backend, &signed.request), signed));
         // An expired copy only looks an ack up, and must leave the budget to the resends after it.
-        let is_expired = (signed.as_ref().ok().zip(self.backend.get_status().log_position))
-            .is_some_and(|(signed, position)| signed.request.expires_at < position.log_time);
+        let is_expired = (call.as_ref().ok().zip(self.backend.get_status().log_position))
+            .is_some_and(|((_, signed), position)| signed.request.expires_at < position.log_time);
         let budget = if is_expired { &self.limits.reads } else { &self.limits.submissions };
         let admission = self.admit_request(budget, get_submission_weight(bytes.borsh.len())).await;
-        let signed = match signed {
-            Ok(signed) => signed,
+        let (deadline, signed) = match call {
+            Ok(call) => call,
             Err(error) => return Some(encode_answer(id, Err(error))),
         };
         let (memory, memory_admission) = match self.reserve_memory(&signed.request) {
@@ -67,8 +68,8 @@ impl<'a> Submissions<'a> {
         // A lookup cannot execute, so it need not wait for the connection's other keys.
         let source_id = if is_expired { create_source_id() } else { self.source_id };
         let outcome = match admission {
-            Ok(permit) => relay_request(self.backend, signed, source_id, permit),
-            Err(error) => resolve_failure(self.backend, signed.request, error).boxed(),
+            Ok(permit) => relay_request(self.backend, signed, source_id, permit, deadline),
+            Err(error) => resolve_failure(self.backend, signed.request, error, deadline).boxed(),
         };
         self.answers.push(outcome.map(move |result| (encode_answer(id, result), memory)).boxed());
         None

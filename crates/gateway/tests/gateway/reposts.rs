@@ -1,6 +1,6 @@
 //! A request that has executed gets its first ack or `outcome_unknown`, whatever refuses a copy.
 
-use std::{num::NonZeroU32, thread};
+use std::{num::NonZeroU32, thread, time::Instant};
 
 use bexley_client::{RefusalReason, SubmitError};
 use bexley_types::*;
@@ -116,8 +116,9 @@ fn post_during_lag(error: SubmitError, end_lag: impl FnOnce(&mut ClusterState)) 
     gateway.cluster.lock().delayed_request = Some(signed);
     thread::scope(|scope| {
         let call = scope.spawn(|| gateway.send_call("/v1/requests", Some(&body)));
+        // The first read is for the call's deadline.
         wait_until("the copy has failed", || {
-            call.is_finished() || gateway.cluster.lock().clock_read_count > 0
+            call.is_finished() || gateway.cluster.lock().clock_read_count > 1
         });
         end_lag(&mut gateway.cluster.lock());
         call.join().unwrap()
@@ -153,4 +154,34 @@ fn a_gateway_that_lags_denies_no_executed_request_to_an_expired_copy() {
         drop(cluster);
         assert_eq!(post_request(&gateway, &copy)["code"], "outcome_unknown");
     }
+}
+
+#[test]
+fn a_call_ends_within_5_s_of_its_expiry_while_the_matchers_and_the_log_are_slow() {
+    let get_answer = |submit_error: Option<SubmitError>, is_executed: bool| {
+        let gateway = TestGateway::start();
+        let mut signed = create_request(&gateway);
+        let mut cluster = gateway.cluster.lock();
+        signed.request.expires_at = cluster.engine.get_position().log_time.add_us(20_000);
+        if is_executed {
+            cluster.execute_request(signed.clone()).unwrap();
+        }
+        // The matchers give `submit_error` or no answer. The log stays behind, and is not stale.
+        (cluster.submit_error, cluster.unanswered_count) = (submit_error, Some(0));
+        cluster.replayed_request_id = Some(signed.request.request_id);
+        cluster.delayed_request = Some(signed.clone());
+        drop(cluster);
+        let start_time = Instant::now();
+        let answer = post_request(&gateway, &signed);
+        let elapsed = start_time.elapsed();
+        assert!(elapsed.as_secs() < 2 * 5, "the two calls took {elapsed:?}");
+        answer
+    };
+    thread::scope(|scope| {
+        for error in [None, Some(SubmitError::Refused(RefusalReason::NoMatcherAvailable))] {
+            let copy = error.clone();
+            scope.spawn(move || assert_eq!(get_answer(copy, false)["code"], "outcome_unknown"));
+            scope.spawn(move || assert_eq!(get_answer(error, true)["results"][0]["type"], "order"));
+        }
+    });
 }
