@@ -22,6 +22,7 @@ fn create_seeds() -> Vec<Vec<u8>> {
         Query::GetBalanceProof { account },
         Query::GetLedgerSettings { min_height: height },
         Query::GetAccountSettings { account, min_height: height },
+        Query::GetNextReceiptSequence { market: bexley_types::MarketId(0), min_height: height },
         Query::GetIdempotencyRecord {
             sender: Sender::Account(account),
             idempotency_key: IdempotencyKey::ZERO,

@@ -65,7 +65,7 @@ pub fn describe_unindexed_transactions(height: BlockHeight) -> ApiError {
     ApiError::new(ErrorCode::Syncing, format!("transactions up to height {height} are not indexed"))
 }
 
-async fn wait_for_height(
+pub async fn wait_for_height(
     min_height: BlockHeight,
     get_height: impl Fn() -> BlockHeight,
 ) -> ApiResult<()> {

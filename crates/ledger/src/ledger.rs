@@ -341,6 +341,11 @@ impl Ledger {
     pub fn get_finalized_replay_position(&self) -> ReplayPosition {
         self.get_finalized_globals().replay_record.get_position()
     }
+
+    /// Like `get_next_receipt_sequence`, without the speculative blocks.
+    pub fn get_finalized_receipt_sequence(&self, market: MarketId) -> u64 {
+        self.get_finalized_globals().replay_record.get_next_sequence(market).unwrap_or(0)
+    }
 }
 
 /// Queries of the newest state, speculative blocks included.

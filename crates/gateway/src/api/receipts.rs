@@ -10,12 +10,13 @@ use bexley_api::{
 use bexley_types::{
     self as types, BatchExtract, BatchRun, BlockExtract, FillProof, MarketId, PROOF_FORMAT_VERSION,
     Payload, ProvenReceipt, ReceiptBody, ReceiptOutcome, SettlementBlock,
+    client_protocol::{Query, Response},
 };
 
 use super::{JsonResult, fills::find_final_fill};
 use crate::{
     index::{BlockEntries, FillState, Index, has_consumed_id},
-    state::SharedState,
+    state::{SharedState, query_follower, wait_for_height},
 };
 
 /// A receipt's location in its block.
@@ -98,6 +99,24 @@ fn describe_receipt(
     })
 }
 
+/// Fails unless the ledger has the receipt, and waits until the index has staged its block. The
+/// index alone cannot tell a pruned receipt from a future one.
+async fn wait_for_final_receipt(
+    state: &SharedState,
+    market: MarketId,
+    sequence: u64,
+) -> ApiResult<()> {
+    // The check precedes the height, which may be old until the follower is current.
+    let freshness = state.check_settlement_current();
+    let min_height = state.backend.get_status().settlement.height;
+    let query = Query::GetNextReceiptSequence { market, min_height };
+    let (height, next_sequence) = query_follower!(state, query, Response::NextReceiptSequence { height, sequence } => (height, sequence));
+    if sequence >= next_sequence {
+        return freshness.and(Err(describe_missing_receipt(market, sequence)));
+    }
+    wait_for_height(height, || state.index.get_staged_height()).await
+}
+
 /// A final receipt with its certificate and signers
 #[utoipa::path(
     get, path = "/v1/receipts/{market}/{sequence}", tag = "fills",
@@ -109,21 +128,22 @@ pub async fn get_receipt(
     Path((market, Uint64(sequence))): Path<(u16, Uint64)>,
 ) -> JsonResult<Receipt> {
     let market = MarketId(market);
-    let find_receipt = move |index: &Index| {
-        let is_written = index.has_written_receipt(market, sequence)?;
-        let height = index.find_receipt_height(market, sequence)?;
-        Ok((is_written || height.is_some()).then_some(height))
-    };
-    let error = match state.find_indexed_item(|| state.read_index(find_receipt)).await? {
+    let find_height =
+        || state.read_index(move |index: &Index| index.find_receipt_height(market, sequence));
+    let mut height = find_height().await?;
+    if height.is_none() {
+        wait_for_final_receipt(&state, market, sequence).await?;
+        height = find_height().await?;
+    }
+    let error = match height {
         // Sequences have no gaps, so a later receipt's block means that this one's key is pruned.
-        Some(Some(height)) => {
+        Some(height) => {
             match describe_receipt(&*state.read_block(height).await?, market, sequence) {
                 Ok(receipt) => return Ok(Json(receipt)),
                 Err(error) => error,
             }
         }
-        Some(None) => describe_missing_receipt(market, sequence),
-        None => return Err(describe_missing_receipt(market, sequence)),
+        None => describe_missing_receipt(market, sequence),
     };
     if state.index.get_first_fill_height().0 <= 1 {
         return Err(error);

@@ -242,26 +242,7 @@ impl Index {
             index.number_withdrawals(&index.writer.lock())?;
         }
         index.restore_closed_time();
-        index.restore_last_receipts()?;
         Ok(index)
-    }
-
-    /// Stores each market's last receipt sequence, which an earlier release has not written. It must
-    /// precede the first pruning.
-    fn restore_last_receipts(&self) -> Result<(), IndexError> {
-        let mut next_market = Some(u16::MAX);
-        while let Some(max_market) = next_market {
-            // No receipt has the maximum sequence, so the range excludes the markers.
-            let end_key = create_receipt_key(MarketId(max_market), u64::MAX);
-            let Some(entry) = self.receipts.range(..end_key).next_back() else { break };
-            let (market, sequence) = parse_receipt_key(&entry.key()?);
-            if !self.has_written_receipt(market, sequence)? {
-                let value = writes::encode_value(&sequence);
-                self.metadata.insert(create_last_receipt_key(market), value)?;
-            }
-            next_market = market.0.checked_sub(1);
-        }
-        Ok(())
     }
 
     /// Returns the height of the last written block.
@@ -364,16 +345,6 @@ fn parse_run_height(key: &[u8]) -> BlockHeight {
 
 fn create_receipt_key(market: MarketId, sequence: u64) -> [u8; 10] {
     create_key(market.0.into(), sequence)
-}
-
-fn parse_receipt_key(key: &[u8]) -> (MarketId, u64) {
-    let (market, sequence) = key.first_chunk().zip(key.last_chunk()).expect("it has 10 bytes");
-    (MarketId(u16::from_be_bytes(*market)), u64::from_be_bytes(*sequence))
-}
-
-/// A key of `metadata`, which is never pruned.
-fn create_last_receipt_key(market: MarketId) -> String {
-    format!("last_receipt_{}", market.0)
 }
 
 fn create_candle_key(market: MarketId, resolution_s: u32, start_s: u64) -> [u8; 14] {

@@ -8,8 +8,8 @@ use fjall::Keyspace;
 use serde::de::DeserializeOwned;
 
 use super::{
-    BlockRecord, CandleRecord, Index, IndexError, create_candle_key, create_last_receipt_key,
-    create_receipt_key, read_value, select_resolution,
+    BlockRecord, CandleRecord, Index, IndexError, create_candle_key, create_receipt_key,
+    read_value, select_resolution,
 };
 
 /// The most fills of one account that a page with a market filter examines.
@@ -106,11 +106,6 @@ impl Index {
         });
         let keys = create_receipt_key(market, sequence)..=create_receipt_key(market, u64::MAX);
         Ok(find_first_value(&self.receipts, keys)?.or(staged.map(|entries| entries.block.height)))
-    }
-
-    /// Returns whether a written block has the receipt, even if that block is pruned.
-    pub fn has_written_receipt(&self, market: MarketId, sequence: u64) -> Result<bool, IndexError> {
-        Ok(read_value(&self.metadata, create_last_receipt_key(market))? >= Some(sequence))
     }
 
     pub fn find_block(&self, height: BlockHeight) -> Result<Option<BlockRecord>, IndexError> {

@@ -116,47 +116,6 @@ fn a_truncated_or_absent_fill_log_is_reported_at_the_start() {
 }
 
 #[test]
-fn a_markets_last_receipt_is_known_after_its_key_is_pruned() {
-    let directory = TempDir::new().unwrap();
-    let (index, market) = (Index::open(directory.path(), 1).unwrap(), MarketId(1));
-    let block = BlockRecord { height: BlockHeight(1), ..BlockRecord::default() };
-    let last_receipt_sequences = [(market, 4)].into();
-    index.stage_block(BlockEntries { block, last_receipt_sequences, ..BlockEntries::default() });
-    index.write_staged_block().unwrap();
-    (0..5).for_each(|_| write_block(&index));
-    index.receipts.rotate_memtable_and_wait().unwrap();
-    index.receipts.major_compact().unwrap();
-    assert_eq!(index.find_receipt_height(market, 4).unwrap(), None);
-    assert_eq!([4, 5].map(|it| index.has_written_receipt(market, it).unwrap()), [true, false]);
-}
-
-#[test]
-fn an_index_of_an_earlier_release_learns_each_markets_last_receipt() {
-    let directory = TempDir::new().unwrap();
-    let index = Index::open(directory.path(), 1).unwrap();
-    let last_sequences = [(MarketId(1), 4), (MarketId(u16::MAX), 7)];
-    let block = BlockRecord { height: BlockHeight(1), ..BlockRecord::default() };
-    let last_receipt_sequences = last_sequences.into();
-    index.stage_block(BlockEntries { block, last_receipt_sequences, ..BlockEntries::default() });
-    index.write_staged_block().unwrap();
-    write_block(&index);
-    // The earlier release wrote no such key. After a rollback, it leaves an outdated one.
-    index.metadata.remove(create_last_receipt_key(MarketId(1))).unwrap();
-    let outdated_sequence = writes::encode_value(&2_u64);
-    index.metadata.insert(create_last_receipt_key(MarketId(u16::MAX)), outdated_sequence).unwrap();
-    drop(index);
-    let index = Index::open(directory.path(), 1).unwrap();
-    (0..5).for_each(|_| write_block(&index));
-    index.receipts.rotate_memtable_and_wait().unwrap();
-    index.receipts.major_compact().unwrap();
-    for (market, last) in last_sequences {
-        assert_eq!(index.find_receipt_height(market, last).unwrap(), None);
-        let is_written = [last, last + 1].map(|it| index.has_written_receipt(market, it).unwrap());
-        assert_eq!(is_written, [true, false], "market {market}");
-    }
-}
-
-#[test]
 fn blocks_that_an_earlier_release_wrote_after_a_rollback_are_indexed_again() {
     let directory = TempDir::new().unwrap();
     let open_index = || Index::open(directory.path(), 0).unwrap();

@@ -12,8 +12,8 @@ use serde::Serialize;
 
 use super::{
     BlockEntries, CHECKPOINT_KEY, Checkpoint, FillRecord, FillRun, Index, IndexError, RunOwner,
-    Writer, create_candle_key, create_fill_key, create_last_receipt_key, create_receipt_key,
-    create_run_key, transactions::LAST_HEIGHT_KEY,
+    Writer, create_candle_key, create_fill_key, create_receipt_key, create_run_key,
+    transactions::LAST_HEIGHT_KEY,
 };
 
 pub(super) const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
@@ -127,7 +127,6 @@ impl Index {
         for (&market, &sequence) in last_receipt_sequences {
             let key = create_receipt_key(market, sequence);
             batch.insert(&self.receipts, key, encode_value(&height));
-            batch.insert(&self.metadata, create_last_receipt_key(market), encode_value(&sequence));
         }
         self.insert_closed_time(batch, block);
         self.insert_transactions(batch, transactions);

@@ -222,6 +222,10 @@ impl ClusterState {
                 height: self.chain.header.height,
                 settings: self.chain.ledger.get_account_settings(account),
             },
+            Query::GetNextReceiptSequence { market, .. } => Response::NextReceiptSequence {
+                height: self.chain.header.height,
+                sequence: self.chain.ledger.get_finalized_receipt_sequence(market),
+            },
             Query::GetIdempotencyRecord { sender, idempotency_key, .. } => {
                 Response::IdempotencyRecord {
                     height: self.chain.header.height,

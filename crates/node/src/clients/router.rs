@@ -254,6 +254,7 @@ fn estimate_cost(query: &Query) -> usize {
         Query::GetRequestAck(request) => 1 + request.actions.len() / 16,
         Query::GetFinalHeader { .. }
         | Query::GetIdempotencyRecord { .. }
+        | Query::GetNextReceiptSequence { .. }
         | Query::GetAccountSettings { .. } => 2,
         Query::SubmitTransaction(transaction) => 1 + count_kibibytes(transaction),
         Query::SubmitBatch(batch) => 16 + count_kibibytes(batch),

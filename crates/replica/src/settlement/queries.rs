@@ -72,6 +72,15 @@ pub(crate) fn answer_ledger_query(
             });
             Ok(None)
         }
+        Query::GetNextReceiptSequence { market, min_height } => {
+            chain.check_readable(ledger, min_height)?;
+            executor.submit_read(context, caller, move |machine| {
+                let ledger = machine.get_ledger();
+                let sequence = ledger.get_finalized_receipt_sequence(market);
+                Response::NextReceiptSequence { height: ledger.get_height(), sequence }
+            });
+            Ok(None)
+        }
         Query::GetBalanceProof { account } => {
             chain.check_readable(ledger, BlockHeight(0))?;
             let tip = chain.get_tip().ok_or(CallError::Syncing)?.clone();

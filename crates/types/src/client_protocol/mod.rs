@@ -112,7 +112,7 @@ pub enum Query {
         account: AccountId,
         min_log_height: BlockHeight,
     },
-    /// Send this and the next two only under rules version 4 or later. Older nodes lack them.
+    /// Send this and the later ones only under rules version 4 or later. Older nodes lack them.
     GetIdempotencyRecord {
         sender: Sender,
         idempotency_key: IdempotencyKey,
@@ -123,6 +123,10 @@ pub enum Query {
     },
     GetAccountSettings {
         account: AccountId,
+        min_height: BlockHeight,
+    },
+    GetNextReceiptSequence {
+        market: MarketId,
         min_height: BlockHeight,
     },
 }
@@ -229,6 +233,11 @@ pub enum Response {
     AccountSettings {
         height: BlockHeight,
         settings: Option<AccountSettingsView>,
+    },
+    /// The market's receipts below `sequence` are final at `height`, and no others.
+    NextReceiptSequence {
+        height: BlockHeight,
+        sequence: u64,
     },
 }
 
