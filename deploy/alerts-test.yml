@@ -57,6 +57,7 @@ tests:
       - { series: 'bexley_newest_rules_version', values: 4x120 }
       - { series: 'up{job="bexley"}', values: 0x120 }
       - { series: 'bexley_ready', values: 0x120 }
+      - { series: 'bexley_unready{cause="order_log_behind"}', values: 1x120 }
       - { series: 'bexley_apply_lag_seconds_bucket{le="0.5"}', values: 0+90x120 }
       - { series: 'bexley_apply_lag_seconds_bucket{le="2"}', values: 0+100x120 }
       - { series: 'bexley_apply_lag_seconds_bucket{le="+Inf"}', values: 0+100x120 }
@@ -75,4 +76,4 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 20m
-        exp_samples: [{ value: 23 }]
+        exp_samples: [{ value: 24 }]

@@ -101,7 +101,16 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} has not caught up for 5 minutes"
-          description: "Check its peer connections and its clock."
+          description: "Read unready_causes in its /health, and check its peer connections and its clock."
+
+      # The range spans the moments in which an overloaded gateway catches up.
+      - alert: BexleyGatewayBehind
+        expr: max_over_time(bexley_unready{cause=~".+_behind"}[30s]) > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "The gateway {{ $labels.instance }} does not keep up: {{ $labels.cause }}"
+          description: "Give it more cores or bandwidth, or for index_behind a faster disk, or move clients to other gateways."
 
       - alert: BexleyNodeLagging
         expr: histogram_quantile(0.99, rate(bexley_apply_lag_seconds_bucket[1m])) > 1

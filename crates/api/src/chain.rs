@@ -11,7 +11,7 @@ json_types! {
         pub protocol_version: u16,
         /// The gateway's wall clock, corrected if the matchers show that it is several seconds fast.
         pub server_time_us: Uint64,
-        /// Whether the gateway has caught up, and neither chain is stale.
+        /// Whether the gateway has caught up and keeps up, and neither chain is stale.
         pub is_ready: bool,
         /// The last order log block is over five seconds old: the gateway is cut off or behind, or
         /// the matchers are halted.

@@ -15,6 +15,7 @@ mod key_queues;
 mod limits;
 mod listener;
 mod order_history;
+mod readiness;
 mod request_outcome;
 mod server;
 mod signatures;

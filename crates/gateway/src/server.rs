@@ -39,6 +39,7 @@ use crate::{
     limits::Limits,
     listener::{accept_connections, bind_listener},
     order_history::{OrderHistory, create_recorder},
+    readiness::{INDEX_SYNCING, report_readiness},
     state::{GatewayState, SharedState},
 };
 
@@ -50,7 +51,6 @@ const MAX_READ_WORKER_COUNT: usize = 4;
 const MAX_READER_THREAD_COUNT: usize = 16;
 /// A third of the share of a busy core.
 const READ_NICE_INCREMENT: i32 = 5;
-const INDEX_STATUS_INTERVAL: Duration = Duration::from_millis(10);
 const ADDRESS_CLEANUP_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Serves until `node` stops. An index error stops the node, and an I/O failure exits the process.
@@ -78,7 +78,7 @@ fn serve_until_stopped(
     settings: &GatewaySettings,
     directory: &Path,
 ) -> Result<(), GatewayError> {
-    node.set_index_synced(false);
+    node.set_unready_causes(vec![INDEX_SYNCING]);
     let backend = Arc::new(NodeBackend::new(node.clone()));
     let failure = Arc::new(OnceLock::new());
     let on_failure = {
@@ -91,7 +91,7 @@ fn serve_until_stopped(
     let gateway =
         Gateway::start(backend.clone(), node.subscribe_events(), settings, directory, on_failure)?;
     gateway.runtime.spawn(backend.connect_client());
-    gateway.runtime.spawn(report_index_status(gateway.state.clone(), node.clone()));
+    gateway.runtime.spawn(report_readiness(gateway.state.clone(), node.clone()));
     node.wait()?;
     drop(gateway);
     Arc::into_inner(failure)
@@ -201,13 +201,6 @@ fn create_state(
         member_probes: Default::default(),
         ledger: Default::default(),
     }))
-}
-
-async fn report_index_status(state: SharedState, node: NodeHandle) {
-    loop {
-        node.set_index_synced(state.check_index_synced().is_ok());
-        tokio::time::sleep(INDEX_STATUS_INTERVAL).await;
-    }
 }
 
 async fn remove_idle_addresses(state: SharedState) {

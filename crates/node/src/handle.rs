@@ -93,9 +93,9 @@ impl NodeHandle {
         self.context.status.get_staleness()
     }
 
-    /// While `is_synced` is false, `/health` and the metrics report that the node is not ready.
-    pub fn set_index_synced(&self, is_synced: bool) {
-        self.context.status.set_index_synced(is_synced);
+    /// `/health` and the metrics report `causes`, and the node is ready only if there is none.
+    pub fn set_unready_causes(&self, causes: Vec<&'static str>) {
+        self.context.status.set_unready_causes(causes);
     }
 
     pub fn get_addresses(&self) -> ListenAddresses {

@@ -10,7 +10,7 @@ use bexley_types::{
 use parking_lot::Mutex;
 use serde::Serialize;
 
-use crate::{ChainSettings, NodeConfig};
+use crate::{ChainSettings, NodeConfig, NodeRole};
 
 /// The replica thread reports at least once a second, unless it is blocked or has stopped.
 const MAX_STATUS_AGE: Duration = Duration::from_secs(10);
@@ -21,7 +21,7 @@ const MAX_SYNC_AGE: Duration = Duration::from_secs(10);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Staleness {
     pub is_settlement_stale: bool,
-    /// Always false on a validator.
+    /// Always false on a validator, and true on another node until it has loaded its order log.
     pub is_log_stale: bool,
     /// Settlement is stale but not halted: its recent blocks came only from matchers.
     #[serde(skip)]
@@ -79,8 +79,10 @@ impl ChainProgress {
 struct StatusReport {
     status: NodeStatus,
     readiness: Readiness,
-    /// Only a gateway clears it.
-    is_index_synced: bool,
+    /// Why the service that runs on this node, such as a gateway, is not ready.
+    service_causes: Vec<&'static str>,
+    /// The node has an order log, and its replica has not reported yet.
+    is_log_loading: bool,
     updated_at: Instant,
     /// When the oldest unfinished sync of the vote log was requested.
     sync_requested_at: Option<Instant>,
@@ -118,7 +120,8 @@ impl SharedStatus {
         Self(Mutex::new(StatusReport {
             status,
             readiness: Readiness::default(),
-            is_index_synced: true,
+            service_causes: Vec::new(),
+            is_log_loading: config.role != NodeRole::Validator,
             updated_at: Instant::now(),
             sync_requested_at: None,
             settlement: ChainProgress::new(&config.settlement),
@@ -138,7 +141,7 @@ impl SharedStatus {
             let chains = [&mut status.settlement].into_iter().chain(&mut status.order_log);
             chains.for_each(|chain| chain.is_voting = false);
         }
-        report.sync_requested_at = sync_requested_at;
+        (report.sync_requested_at, report.is_log_loading) = (sync_requested_at, false);
         let previous = std::mem::replace(&mut report.status, status.clone());
         (report.readiness, report.updated_at) = (readiness, now);
         if previous.settlement.height != status.settlement.height {
@@ -164,12 +167,20 @@ impl SharedStatus {
             .map_or(Duration::ZERO, |requested_at| requested_at.elapsed())
     }
 
-    pub fn set_index_synced(&self, is_synced: bool) {
-        self.0.lock().is_index_synced = is_synced;
+    pub fn set_unready_causes(&self, causes: Vec<&'static str>) {
+        self.0.lock().service_causes = causes;
     }
 
-    pub fn is_index_synced(&self) -> bool {
-        self.0.lock().is_index_synced
+    /// The node is ready if the list is empty.
+    pub fn list_unready_causes(&self) -> Vec<&'static str> {
+        let staleness = self.get_staleness();
+        let causes = [
+            ("syncing", !self.get_status().is_ready),
+            ("settlement_stale", staleness.is_settlement_stale),
+            ("order_log_stale", staleness.is_log_stale),
+        ];
+        let causes = causes.into_iter().filter_map(|(cause, is_true)| is_true.then_some(cause));
+        causes.chain(self.0.lock().service_causes.iter().copied()).collect()
     }
 
     pub fn mark_stopped(&self) {
@@ -217,7 +228,8 @@ impl SharedStatus {
         Staleness {
             is_settlement_stale,
             is_settlement_indirect: is_settlement_stale && !report.settlement.is_stale(block_time),
-            is_log_stale: log_time.is_some_and(|time| report.order_log.is_stale(time)),
+            is_log_stale: log_time
+                .map_or(report.is_log_loading, |time| report.order_log.is_stale(time)),
         }
     }
 }
@@ -228,7 +240,6 @@ mod tests {
     use bexley_ledger::fixtures::{TestConfig, TestGenesis};
 
     use super::*;
-    use crate::NodeRole;
 
     #[test]
     fn a_node_with_a_hung_sync_does_not_vote() {
@@ -244,6 +255,17 @@ mod tests {
             shared.set_status(status.clone(), Readiness::default(), requested_at);
             assert_eq!(shared.get_status().settlement.is_voting, is_expected);
             assert_eq!(shared.get_pending_sync_age() < MAX_SYNC_AGE, is_expected);
+        }
+    }
+
+    #[test]
+    fn an_order_log_that_is_not_loaded_yet_is_stale() {
+        let genesis = TestGenesis::new(NativeCrypto::new_shared(), TestConfig::default());
+        let address = "127.0.0.1:0".parse().unwrap();
+        for (role, is_expected) in [(NodeRole::Gateway, true), (NodeRole::Validator, false)] {
+            let config = NodeConfig::new("node", role, address, address);
+            let shared = SharedStatus::new(&genesis.header, &config);
+            assert_eq!(shared.get_staleness().is_log_stale, is_expected, "{role:?}");
         }
     }
 

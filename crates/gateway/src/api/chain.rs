@@ -30,7 +30,7 @@ pub async fn get_status(State(state): State<SharedState>) -> Json<Status> {
         protocol_version: GENESIS_FORMAT_VERSION,
         server_time_us: Uint64(now.0),
         is_ready: status.is_ready
-            && state.check_index_synced().is_ok()
+            && state.list_unready_causes().is_empty()
             && !staleness.is_any_stale(),
         is_log_stale: staleness.is_log_stale,
         is_settlement_stale: staleness.is_settlement_stale,

@@ -46,5 +46,6 @@ pub struct Feeds {
     /// The order log's settlement height, if it has included none of the follower's later blocks for
     /// five seconds. It describes the last check, so compare it with the current height.
     pub stalled_log_ledger_height: Mutex<Option<BlockHeight>>,
+    pub lag_flags: Mutex<crate::readiness::LagFlags>,
     pub throughput: Mutex<throughput::Throughput>,
 }

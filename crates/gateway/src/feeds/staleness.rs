@@ -15,6 +15,35 @@ use crate::state::{GatewayState, SharedState};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_LAG: Duration = Duration::from_micros(MAX_BLOCK_AGE_US);
+/// A stage that is further behind the follower makes the gateway not ready.
+const MAX_READY_LAG: Duration = Duration::from_secs(2);
+
+/// How long a stage of the gateway takes to reach a height that the follower had.
+#[derive(Default)]
+struct StageLag {
+    target_height: BlockHeight,
+    duration: Duration,
+    /// For the previous `target_height`.
+    last_duration: Duration,
+}
+
+impl StageLag {
+    /// `height` is `None` while the stage is syncing, which has its own errors.
+    fn measure_lag(
+        &mut self,
+        height: Option<BlockHeight>,
+        follower_height: BlockHeight,
+    ) -> Duration {
+        self.duration += CHECK_INTERVAL;
+        if height.is_none_or(|height| height >= self.target_height) {
+            let has_caught_up = height.is_none_or(|height| height >= follower_height);
+            let last_duration = if has_caught_up { Duration::ZERO } else { self.duration };
+            *self =
+                Self { target_height: follower_height, duration: Duration::ZERO, last_duration };
+        }
+        self.duration.max(self.last_duration)
+    }
+}
 
 /// For how long the follower's order log, and the matchers' copy of the ledger, have not advanced.
 #[derive(Default)]
@@ -45,19 +74,21 @@ impl LogStalls {
 
 /// It also detects a stalled order log, and a stalled index, whose own threads are then blocked.
 pub async fn end_stale_subscriptions(state: SharedState) {
-    let (mut target_height, mut index_lag) = (BlockHeight(0), Duration::ZERO);
+    let (mut index_lag, mut book_lag) = (StageLag::default(), StageLag::default());
     let mut log_stalls = LogStalls::default();
     loop {
         tokio::time::sleep(CHECK_INTERVAL).await;
         log_stalls.update_flags(&state);
-        index_lag += CHECK_INTERVAL;
-        if state.index.get_staged_height() >= target_height || !state.feeds.fills.is_synced() {
-            (target_height, index_lag) =
-                (state.backend.get_status().settlement.height, Duration::ZERO);
-        }
-        // A stall ends only once the index has reached the follower.
-        if index_lag > MAX_LAG || state.index.get_staged_height() >= target_height {
-            state.feeds.is_index_stalled.store(index_lag > MAX_LAG, Relaxed);
+        let (feeds, status) = (&state.feeds, state.backend.get_status());
+        let index_height = feeds.fills.is_synced().then(|| state.index.get_staged_height());
+        let index_lag = index_lag.measure_lag(index_height, status.settlement.height);
+        feeds.is_index_stalled.store(index_lag > MAX_LAG, Relaxed);
+        let log_height = status.log_position.unwrap_or_default().log_height;
+        let book_lag = book_lag.measure_lag(*feeds.book_height.borrow(), log_height);
+        {
+            let mut flags = feeds.lag_flags.lock();
+            flags.is_index_behind = index_lag > MAX_READY_LAG;
+            flags.are_books_behind = book_lag > MAX_READY_LAG;
         }
         let history_result = state.check_ledger_current().and(state.check_index_progress());
         let [log_error, ledger_error] = [state.check_log_current(), history_result]

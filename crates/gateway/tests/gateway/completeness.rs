@@ -54,8 +54,19 @@ fn an_index_that_stays_behind_the_follower_is_not_served() {
     gateway.cluster.lock().is_publishing = false;
     gateway.cluster.lock().commit_block(0, &[]);
     wait_until("it is not ready", || gateway.get_json("/v1/status")["is_ready"] == false);
-    assert_eq!(gateway.call("/v1/accounts/1/fills", None, 503)["code"], "syncing");
     assert_eq!(socket.read_typed("error")["data"]["code"], "syncing");
+    assert_eq!(gateway.call("/v1/accounts/1/fills", None, 503)["code"], "syncing");
+    gateway.cluster.lock().is_publishing = true;
+    gateway.settle_fills();
+}
+
+#[test]
+fn a_gateway_whose_books_stay_behind_the_follower_is_not_ready() {
+    let gateway = TestGateway::start();
+    gateway.get_json("/v1/markets/0/book");
+    gateway.cluster.lock().is_publishing = false;
+    gateway.place_order(SELLER, Side::Sell, 100, 1);
+    wait_until("it is not ready", || gateway.get_json("/v1/status")["is_ready"] == false);
     gateway.cluster.lock().is_publishing = true;
     gateway.settle_fills();
 }

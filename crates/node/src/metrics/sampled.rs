@@ -21,9 +21,12 @@ pub(super) fn sample_metrics(context: &NodeContext) -> MetricRegistry {
     let add_gauge = |name: &str, help: &str, value: u64| {
         registry.register(Gauge::new(prefix_name(name), help)).set(value as f64);
     };
-    let is_ready = status.is_ready
-        && !context.status.get_staleness().is_any_stale()
-        && context.status.is_index_synced();
+    let causes = context.status.list_unready_causes();
+    let unready =
+        Opts::new(prefix_name("unready"), "1 for each cause that makes the node not ready");
+    let unready = registry.register(IntGaugeVec::new(unready, &["cause"]));
+    causes.iter().for_each(|cause| unready.with_label_values(&[cause]).set(1));
+    let is_ready = causes.is_empty();
     add_gauge("ready", "Whether the node has caught up, and has recent blocks", is_ready.into());
     add_gauge("accepts_requests", "Whether the node takes orders", status.accepts_requests.into());
     let sync_age_s = context.status.get_pending_sync_age().as_secs();

@@ -91,11 +91,13 @@ struct Health {
     status: NodeStatus,
     #[serde(flatten)]
     staleness: Staleness,
+    unready_causes: Vec<&'static str>,
 }
 
 async fn get_health(State(context): State<Arc<NodeContext>>) -> impl IntoResponse {
     let (mut status, staleness) = (context.status.get_status(), context.status.get_staleness());
-    status.is_ready &= !staleness.is_any_stale() && context.status.is_index_synced();
+    let unready_causes = context.status.list_unready_causes();
+    status.is_ready = unready_causes.is_empty();
     let code = if status.is_ready { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
-    (code, Json(Health { status, staleness }))
+    (code, Json(Health { status, staleness, unready_causes }))
 }
