@@ -8,7 +8,12 @@
 - **Failed attempt:** 0.3.1 evicted those pages. On Linux 7.3, ext4 then fails each read of them with `EIO`, until the next mount.
 - **Fix:** The gateway and the adapter write the recovered journal again and sync it, before they append. That happens under fjall's
   lock, so a second process cannot overwrite a live journal.
-- **Limit:** If the kernel itself has evicted the pages, the start fails until the next mount. To truncate a journal at a read error
+- **Later bug:** If the kernel itself had evicted the pages, each start failed until the next mount. To truncate a journal at any read error
   would destroy it after a transient one.
+- **Failed attempts:** On a loop device, `O_DIRECT` reads of those pages fail too, and `SEEK_HOLE` counts them as data. The batch markers cannot approve a
+  truncation either, because the adapter confirms batches above the number that it has stored.
+- **Later fix:** `FIEMAP` lists those pages as `delalloc`, and as `unwritten` after the next mount, when they read as zeros. So a start truncates
+  the active journal at its first unreadable page only if that page has one of these flags, and thus was never synced. The result is that of a remount.
+  It costs one more read of that journal.
 - **Cost:** A start writes the two newest journals again. fjall starts a new one at the first flush after 64 MB.
-- **Test:** The reproduction `failed-sync-damages-gateway-index`. Each of the two releases failed all of 12 runs.
+- **Test:** The reproduction `failed-sync-damages-gateway-index`. Each of the two releases failed all of 12 runs. Its case with evicted pages failed its one run without the later fix.

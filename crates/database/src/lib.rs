@@ -11,6 +11,9 @@
 //! | More than two | A batch that removed a marker is lost. |
 //! | The last is below the synced number | The last batches are lost. |
 
+#[cfg(target_os = "linux")]
+mod unwritten_pages;
+
 use std::{
     fs::{self, File},
     io::{self, Read, Write},
@@ -38,9 +41,12 @@ pub enum DatabaseError {
     InvalidBatchNumber { path: PathBuf },
 }
 
-/// Creates an empty database unless `directory` exists. fjall's own creation is not atomic.
+/// Makes `directory` hold a database that fjall can open. fjall's own creation is not atomic.
 pub fn ensure_database(directory: &Path) -> Result<(), DatabaseError> {
-    if !directory.try_exists()? {
+    if directory.try_exists()? {
+        #[cfg(target_os = "linux")]
+        unwritten_pages::truncate_journal(directory)?;
+    } else {
         let temporary_directory = directory.with_extension("tmp");
         if temporary_directory.try_exists()? {
             fs::remove_dir_all(&temporary_directory)?;
@@ -52,7 +58,7 @@ pub fn ensure_database(directory: &Path) -> Result<(), DatabaseError> {
 }
 
 /// After a failed sync, the kernel caches the pages that it did not write as clean ones. fjall has
-/// recovered them, and would append after a hole. Evicting them instead makes ext4 fail their reads.
+/// recovered them, and would append after a hole.
 /// The database must be open, which locks `directory`, and must have no writer yet.
 fn rewrite_active_journal(directory: &Path) -> io::Result<()> {
     open_newest_journals(directory)?.into_iter().try_for_each(rewrite_file)

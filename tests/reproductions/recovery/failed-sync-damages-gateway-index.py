@@ -1,11 +1,14 @@
 #!/usr/bin/env python3
 """A gateway that restarts after a failed sync of its index's journal must also start after the next reboot.
 
+It fails two syncs. After the second, the kernel evicts the journal's cached pages, as under memory pressure.
 With --control, no write fails.
 """
 
+import os
 import shutil
 import signal
+from pathlib import Path
 
 from loop_disk import LoopDisk
 from support import Cluster, HarnessError, require_condition, run_script
@@ -24,6 +27,12 @@ def start_gateway(cluster: Cluster) -> bool:
     return process.poll() is None
 
 
+def evict_journals(directory: Path) -> None:
+    for path in directory.glob("*.jnl"):
+        with path.open("rb") as file:
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
 def run_scenario(is_control: bool) -> tuple[bool, str]:
     with Cluster("--matchers", 4, "--validators", 4) as cluster, LoopDisk(cluster.root_directory) as disk:
         cluster.start_nodes()
@@ -34,17 +43,20 @@ def run_scenario(is_control: bool) -> tuple[bool, str]:
         database_directory.symlink_to(shutil.move(database_directory, disk.mount_point))
         if not start_gateway(cluster):
             raise HarnessError(cluster.read_log(NODE_NAME))
-        if not is_control:
-            with disk.inject_write_errors():
-                exit_status = cluster.processes[NODE_NAME].wait(timeout=60)
-            if exit_status != EXIT_IO_ERROR:
-                raise HarnessError(f"exit_status={exit_status}, expected {EXIT_IO_ERROR}")
+        for is_evicted in (False, True):
+            if not is_control:
+                with disk.inject_write_errors():
+                    exit_status = cluster.processes[NODE_NAME].wait(timeout=60)
+                if exit_status != EXIT_IO_ERROR:
+                    raise HarnessError(f"exit_status={exit_status}, expected {EXIT_IO_ERROR}")
+                if is_evicted:
+                    evict_journals(database_directory)
+                if not start_gateway(cluster):
+                    return True, f"after the repair, {is_evicted=}: {cluster.read_log(NODE_NAME).splitlines()[-1]}"
+            cluster.stop_node(NODE_NAME, signal.SIGTERM)
+            disk.remount_image()
             if not start_gateway(cluster):
-                return True, f"after the repair: {cluster.read_log(NODE_NAME).splitlines()[-1]}"
-        cluster.stop_node(NODE_NAME, signal.SIGTERM)
-        disk.remount_image()
-        if not start_gateway(cluster):
-            return True, f"after the remount: {cluster.read_log(NODE_NAME).splitlines()[-1]}"
+                return True, f"after the remount, {is_evicted=}: {cluster.read_log(NODE_NAME).splitlines()[-1]}"
         return False, "the gateway started after the remount"
 
 
