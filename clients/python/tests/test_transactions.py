@@ -98,6 +98,7 @@ def test_failure_comes_from_a_block(client, trader):
         "transaction_failed",
         "insufficient_funds",
     )
+    assert failure.value.details == {"required": "1001", "available": "1000"}
 
 
 def test_unsafe_arguments_are_not_sent(client, trader):
@@ -315,11 +316,48 @@ def test_revocation_reports_its_success_after_two_unknown_outcomes(client, trade
     assert trader.execute_operation(revocation).digest == digest
 
 
-def test_equal_payment_after_a_lookup_pays_again(client, trader):
+@pytest.mark.parametrize("next_call", ["repetition", "other_payment", "forget_payment"])
+def test_lookup_alone_does_not_make_a_repetition_pay_again(client, trader, next_call):
     digest = execute_without_answer(client, trader, is_relayed=True)
     wait_until(lambda: client.find_transaction(digest))
-    trader.execute_operation(WITHDRAWAL)
-    assert get_available(client, trader) == 800
+    if next_call == "other_payment":
+        trader.execute_operation(bexley.Transfer(0, 0, 1))
+    elif next_call == "forget_payment":
+        trader.forget_payment(digest)
+    assert (trader.execute_operation(WITHDRAWAL).digest == digest) == (next_call == "repetition")
+    expected = {"repetition": 900, "other_payment": 799, "forget_payment": 800}
+    assert get_available(client, trader) == expected[next_call]
+
+
+def test_repeated_lock_does_not_undo_a_later_deadline(client, trader):
+    lock = bexley.Lock(0, 100, client.get_ledger_time() + bexley.DAY_US)
+    digest = execute_without_answer(client, trader, is_relayed=True, operation=lock)
+    wait_until(lambda: client.peek_transaction(digest))
+    trader.execute_operation(bexley.SetLockDeadline(0))
+    deadline = client.get_account(trader.account).lock_deadline_us
+    for _ in range(2):
+        with pytest.raises(bexley.LockDeadlineError):
+            trader.execute_operation(
+                replace(lock, lock_deadline=lock.lock_deadline + bexley.DAY_US)
+            )
+    assert client.get_account(trader.account).lock_deadline_us == deadline
+    assert get_available(client, trader) == 900
+
+
+def test_wrong_key_fails_before_anything_is_sent(client, trader):
+    client.intercept = lambda *_: pytest.fail("the transaction was sent")
+    key, sequence = SigningKey.generate(), client.list_assets()[0].next_deposit_sequence
+    stranger = Trader(client, trader.account, key)
+    for call in [
+        lambda: client.submit_deposit(key, bexley.Deposit(0, sequence, key.public_key, 5)),
+        lambda: client.deposit_to_account(key, 0, trader.account, 5, idempotency_key="a"),
+        lambda: stranger.execute_operation(WITHDRAWAL),
+        lambda: stranger.execute_operation(WITHDRAWAL, nonce=0),
+        lambda: stranger.execute_operation(WITHDRAWAL, idempotency_key="a"),
+    ]:
+        with pytest.raises(GatewayError) as failure:
+            call()
+        assert (failure.value.code, failure.value.reason) == ("transaction_failed", "unauthorized")
 
 
 def test_successor_of_a_lost_nonce_does_not_claim_another_payment(cluster, client, trader):

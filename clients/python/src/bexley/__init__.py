@@ -21,6 +21,7 @@ from .actions import (
     Unlock,
 )
 from .client import Client
+from .destinations import decrypt_destination
 from .errors import (
     ActionError,
     BexleyError,
@@ -28,7 +29,9 @@ from .errors import (
     GatewayError,
     LockDeadlineError,
     ProofError,
+    PublicDestinationWarning,
     RequestOutcomeUnknownError,
+    RevocationUnconfirmedError,
     TransactionOutcomeUnknownError,
 )
 from .genesis import GenesisHeader
@@ -44,6 +47,7 @@ from .transactions import (
     KeyLimit,
     Lock,
     RevokeTradingKey,
+    SetCancelAfterClosure,
     SetLockDeadline,
     TradingKey,
     Transfer,
@@ -83,12 +87,15 @@ __all__ = [
     "PlacedOrder",
     "PostOnly",
     "ProofError",
+    "PublicDestinationWarning",
     "RequestOutcomeUnknownError",
+    "RevocationUnconfirmedError",
     "RevokeTradingKey",
     "ScheduleCancelAll",
     "ScheduleSessionCancel",
     "SelfTradeMode",
     "SessionSwitch",
+    "SetCancelAfterClosure",
     "SetLockDeadline",
     "Side",
     "SigningKey",
@@ -105,4 +112,5 @@ __all__ = [
     "Verifier",
     "Withdraw",
     "compute_transaction_digest",
+    "decrypt_destination",
 ]

@@ -23,13 +23,16 @@ from .errors import (
     GatewayError,
     ProofError,
     RequestOutcomeUnknownError,
+    RevocationUnconfirmedError,
     TransactionOutcomeUnknownError,
     UnknownValidatorEpochError,
 )
 from .gateways import FAILOVER_TIMEOUT_S, Gateways
 from .genesis import GenesisHeader
+from .keyed_payments import Terms, execute_keyed_payment
 from .order_stream import OrderStream
 from .receipts import FillId
+from .repetitions import compare_terms
 from .resent_orders import ResentOrders
 from .schedules import CancelSchedules
 from .session import (
@@ -48,18 +51,26 @@ from .transactions import (
     FIRST_RULES_VERSION_WITH_REFERENCE,
     Deposit,
     DepositOperation,
+    DepositToAccount,
     IssuerCommand,
+    KeyedIssuerOperation,
     KeyedOwnerOperation,
     OwnerOperation,
+    RevokeTradingKey,
+    SetOwnerKey,
     SignedDeposit,
     SignedIssuerCommand,
+    SignedKeyedCommand,
     SignedOwnerCommand,
     Transaction,
     check_operation,
     check_reference,
+    compute_sequence_digest,
     compute_transaction_digest,
     get_sequence,
+    get_signer_key,
     get_terms,
+    is_identified_by_sequence,
     list_lookup_digests,
 )
 from .unresolved import OrderAttempts, UnresolvedRequests, can_execute
@@ -78,6 +89,9 @@ _MAX_INDEX_LAG_BLOCKS = 100
 # More lookups than this share a WebSocket.
 _LOOKUP_THREAD_COUNT = 64
 _RULES_READ_INTERVAL_S = 2
+# Twice a node's default `clock_tolerance_us`.
+_LEASE_MARGIN_S = 4
+_MAX_SIGNED_WITHDRAWAL_COUNT = 4096
 _RESEND_STATUS_INTERVAL_S = 1
 
 _Result = TypeVar("_Result")
@@ -103,13 +117,19 @@ class Client:
         a gateway that understates it would obtain transactions without an expiry or a reference,
         or requests without a session. `session_id` defaults to a random one.
         """
-        self._timeout_s = timeout_s
+        self.timeout_s = timeout_s
         self._min_height = self._min_log_height = 0
         self._next_sequences: dict[int, int] = {}
         self._next_nonces: dict[int, int] = {}
         self._rules_version, self._min_rules_version = 1, min_rules_version
         # The validator epoch at each transaction's first submission. Older keys are not trusted.
         self._first_epochs: dict[bytes, int] = {}
+        # By digest, the monotonic time at which an unconfirmed revocation was known to be final.
+        self._revocation_times: dict[bytes, float] = {}
+        # The longest that any gateway has reported, since the matchers may lack a reduction.
+        self._max_lease_us = 0
+        # By digest, the newest withdrawals that were signed with a chosen nonce.
+        self._signed_withdrawals: dict[bytes, SignedOwnerCommand] = {}
         self._counter_lock = threading.Lock()
         # The transactions of this client's traders whose outcome no call has returned.
         self.pending_digests: set[bytes] = set()
@@ -131,7 +151,8 @@ class Client:
             _RULES_READ_INTERVAL_S,
         )
         self._resend_status_due_at = 0.0
-        # By public key. They sign only the expired copies that look up a request's ack.
+        # By public key. They sign only the expired copies that look up a request's ack, and the
+        # commitments that identify an encrypted destination.
         self.trader_keys: dict[bytes, SigningKey] = {}
         self.chain_id = self._verifier.chain_id
         directory = anchor_directory or genesis.directory
@@ -205,14 +226,15 @@ class Client:
             self._rules_read.run_now()
 
     def require_rules_version(self, version: int, feature: str) -> None:
-        if (reported_version := self.get_rules_version()) < version:
-            message = f"{feature} needs rules version {version}; the chain has {reported_version}"
+        if self._rules_version < version and (reported := self.get_rules_version()) < version:
+            message = f"{feature} needs rules version {version}; the chain has {reported}"
             raise GatewayError("invalid_argument", message, "rules_not_active")
 
     def _record_rules(self, body: Any) -> None:
         rules = decode_json(views.Rules, body)
         with self._counter_lock:
             self._rules_version = max(self._rules_version, rules.rules_version)
+            self._max_lease_us = max(self._max_lease_us, rules.ledger_lease_us or 0)
         if rules.rules_version >= FIRST_RULES_VERSION_WITH_SESSIONS:
             self.session.is_active = True
 
@@ -299,7 +321,7 @@ class Client:
 
         With `placed_after_us`, it also raises that unless the gateway's records reach back so far.
         """
-        deadline, unresolved = time.monotonic() + self._timeout_s, self.unresolved_requests
+        deadline, unresolved = time.monotonic() + self.timeout_s, self.unresolved_requests
         while True:
             attempts = unresolved.find_by_order(account, client_order_id)
             body = self._read(f"/accounts/{account}/orders/{client_order_id}")
@@ -340,7 +362,7 @@ class Client:
     def subscribe(self, topic: str, after: str | None = None) -> Subscription:
         """Subscribes to a topic such as `book:0`, after the cursor `after`."""
         cursor = after or self._get_newest_cursor(topic)
-        return Subscription(self._gateways, topic, cursor, self._timeout_s)
+        return Subscription(self._gateways, topic, cursor, self.timeout_s)
 
     def open_order_stream(self) -> OrderStream:
         """Opens a connection that submits requests without waiting for each ack."""
@@ -439,7 +461,7 @@ class Client:
         """Returns once a verified block holds the transaction, which executes at most once.
 
         With `ignore_lock_deadline`, it may be a repetition of a lock with another deadline, or of
-        a `TradingKey` with another `expires_at`.
+        a `TradingKey` with another `expires_at`. A revocation returns once the key cannot trade.
         """
         digest, refusal = compute_transaction_digest(transaction), None
         if isinstance(transaction, SignedOwnerCommand):
@@ -455,6 +477,8 @@ class Client:
                         raise TransactionOutcomeUnknownError(digest, error) from error
                     raise
                 refusal = GatewayError("transaction_failed", str(error), "sequence_used")
+        if digest not in self._first_epochs:
+            self._check_signer(transaction)
         known_epoch = self._first_epochs.setdefault(digest, self._verifier.get_validator_epoch())
         try:
             if not refusal:
@@ -463,11 +487,12 @@ class Client:
                 )
         except GatewayError as error:
             refusal = error
-        timeout_s = min(self._timeout_s, _FAILURE_PROOF_TIMEOUT_S) if refusal else self._timeout_s
+        timeout_s = min(self.timeout_s, _FAILURE_PROOF_TIMEOUT_S) if refusal else self.timeout_s
         try:
-            digests = list_lookup_digests(transaction, ignore_lock_deadline)
             verified = self._retry_call(
-                lambda: self._fetch_outcome(digests), ["not_found"], timeout_s
+                lambda: self._fetch_equal_outcome(transaction, ignore_lock_deadline),
+                ["not_found"],
+                timeout_s,
             )
         except BexleyError as error:
             # Unless the lookup is negative, the transaction itself may have used the sequence.
@@ -477,13 +502,122 @@ class Client:
             raise TransactionOutcomeUnknownError(digest, refusal or error) from error
         if verified.validator_epoch < known_epoch:
             self._confirm_retired_block(digest, verified, known_epoch)
-        self.record_final_transaction(transaction)
+        match get_terms(transaction), verified.failure_reason:
+            case KeyedOwnerOperation(_, RevokeTradingKey() | SetOwnerKey()), None:
+                self._wait_for_revocation(verified)
+        self.record_final_transaction(verified.transaction or transaction)
+        self.pending_digests.discard(digest)
         self._first_epochs.pop(digest, None)
         if reason := verified.failure_reason:
             detail = f" ({refusal})" if refusal else ""
             message = f"{reason} in block {verified.height}{detail}"
-            raise GatewayError("transaction_failed", message, reason)
+            raise GatewayError("transaction_failed", message, reason, 0, verified.failure_details)
         return verified
+
+    def _check_signer(self, transaction: Transaction) -> None:
+        """Validators refuse a wrong key without a block, so after sending it nothing would prove
+        the failure. `Trader.sign_operation` has checked the key of a command that expires."""
+        terms, sequence = get_terms(transaction), get_sequence(transaction)
+        is_checked = isinstance(transaction, SignedOwnerCommand) and not (
+            is_identified_by_sequence(transaction)
+        )
+        if is_checked or isinstance(terms, UnknownVariant):
+            return
+
+        def is_unauthorized() -> bool:
+            """With a used sequence or key, it may repeat a transaction of an earlier signer."""
+            if isinstance(terms, KeyedOwnerOperation):
+                account = decode_json(views.Account, self._call(f"/accounts/{terms.account}"))
+                key: bytes | None = account.owner_key
+                next_sequence = max(account.next_nonce, self.get_min_nonce(terms.account))
+            else:
+                assets = decode_json(list[views.Asset], self._call("/assets"))
+                if terms.asset >= len(assets):
+                    return True
+                key = assets[terms.asset].issuer_key
+                next_sequence = max(
+                    assets[terms.asset].next_deposit_sequence,
+                    self._next_sequences.get(terms.asset, 0),
+                )
+            if key == get_signer_key(transaction):
+                return False
+            if isinstance(transaction, SignedKeyedCommand):
+                idempotency_key = transaction.command.idempotency_key
+                if self.find_keyed_transaction(terms, idempotency_key)[0]:
+                    return False
+            # A later sequence may follow a change of the key that is still in transit.
+            return sequence in (None, next_sequence)
+
+        try:
+            if not is_unauthorized():
+                return
+            # The gateway may lack the block that made it the sender's key.
+            self.wait_for_next_block()
+            if not is_unauthorized():
+                return
+        except BexleyError:
+            return  # The validators decide.
+        sender = (
+            f"owner key of account {terms.account}"
+            if isinstance(terms, KeyedOwnerOperation)
+            else f"issuer key of asset {terms.asset}"
+        )
+        message = f"nothing was sent, because the key is not the {sender}"
+        raise GatewayError("transaction_failed", message, "unauthorized")
+
+    def _wait_for_revocation(self, verified: VerifiedTransaction) -> None:
+        """Waits until the order log has its block, or the lease of any older ledger has ended."""
+        final_at = self._revocation_times.setdefault(verified.digest, time.monotonic())
+
+        def is_effective(status: views.Status) -> bool:
+            if status.log_settlement_height >= verified.height:
+                return True
+            self._rules_read.start_if_due()
+            lease_us = min(self._max_lease_us, self._genesis.parameters.receipt_ttl_us // 2)
+            return lease_us > 0 and time.monotonic() > final_at + lease_us / 1e6 + _LEASE_MARGIN_S
+
+        try:
+            self._wait_for_status(is_effective, "an order log that includes that block")
+        except BexleyError as error:
+            raise RevocationUnconfirmedError(verified.height, error) from error
+        self._revocation_times.pop(verified.digest, None)
+
+    def compare_terms(
+        self, own: Transaction, executed: Transaction, ignore_deadline: bool
+    ) -> bool | None:
+        """Returns whether both make the same payment, or `None` if only their signers can tell."""
+        key = self.trader_keys.get(get_signer_key(own))
+        return compare_terms(own, executed, key, self.chain_id, ignore_deadline)
+
+    def find_keyed_transaction(
+        self, terms: Terms, idempotency_key: bytes
+    ) -> tuple[VerifiedTransaction | None, UnixTime]:
+        """Returns the first transaction of the sender of `terms` with that key, and the time of the
+        ledger that was read. `None` is the gateway's claim."""
+        sender = _get_sender_path(terms)
+        body = self.get_json(f"{sender}/payments/{idempotency_key.hex()}")
+        lookup = decode_json(views.PaymentLookup, body)
+        if not lookup.payment:
+            return None, lookup.time_us
+        digest = lookup.payment.digest
+        verified = self._peek_outcome(digest, lambda: self._fetch_outcome([digest]), ["not_found"])
+        if not (
+            verified
+            and isinstance(first := verified.transaction, SignedKeyedCommand)
+            and first.command.idempotency_key == idempotency_key
+            and not isinstance(first.command.operation, UnknownVariant)
+            and _get_sender_path(first.command.operation) == sender
+        ):
+            message = f"no proof shows that transaction {digest.hex()} has the idempotency key"
+            raise TransactionOutcomeUnknownError(digest, ProofError(message))
+        return verified, lookup.time_us
+
+    def record_signed_withdrawal(self, signed: SignedOwnerCommand) -> None:
+        """Another process signs other bytes for it, which `find_transaction` must find too."""
+        with self._counter_lock:
+            self._signed_withdrawals[compute_transaction_digest(signed)] = signed
+            if len(self._signed_withdrawals) > _MAX_SIGNED_WITHDRAWAL_COUNT:
+                del self._signed_withdrawals[next(iter(self._signed_withdrawals))]
 
     def check_operation(self, operation: OwnerOperation) -> None:
         """Raises the error `transaction_failed` for an operation that must not be sent."""
@@ -509,9 +643,24 @@ class Client:
 
     def peek_transaction(self, digest: bytes) -> VerifiedTransaction | None:
         """Like `find_transaction`, but the transaction stays pending in its `Trader`."""
+        if signed := self._signed_withdrawals.get(digest):
+            return self.peek_equal_transaction(signed)
+        return self._peek_outcome(digest, lambda: self._fetch_outcome([digest]))
+
+    def peek_equal_transaction(self, transaction: Transaction) -> VerifiedTransaction | None:
+        """Also finds another attempt at the same payment, whatever its deadline."""
+        digest = compute_transaction_digest(transaction)
+        return self._peek_outcome(digest, lambda: self._fetch_equal_outcome(transaction, True))
+
+    def _peek_outcome(
+        self,
+        digest: bytes,
+        fetch_outcome: Callable[[], VerifiedTransaction],
+        extra_codes: Collection[str] = (),
+    ) -> VerifiedTransaction | None:
         known_epoch = self._first_epochs.get(digest, self._verifier.get_validator_epoch())
         try:
-            verified = self._retry_call(lambda: self._fetch_outcome([digest]))
+            verified = self._retry_call(fetch_outcome, extra_codes)
         except GatewayError as error:
             if error.code == "not_found":
                 return None
@@ -519,6 +668,28 @@ class Client:
         if verified.validator_epoch < known_epoch:
             self._confirm_retired_block(digest, verified, known_epoch)
         return verified
+
+    def deposit_to_account(
+        self,
+        issuer_key: SigningKey,
+        asset: int,
+        account: int,
+        amount: int,
+        *,
+        idempotency_key: str,
+        reference: str | None = None,
+    ) -> VerifiedTransaction:
+        """Credits `account` once for `idempotency_key`. It needs no `deposit_sequence`, so calls
+        can be concurrent. `reference` is public. It needs rules version 4."""
+        check_reference(reference or "")
+        if amount == 0:
+            raise GatewayError("transaction_failed", "amount is 0", "invalid_argument")
+
+        def create_terms(key: bytes) -> tuple[Terms, None]:
+            operation = DepositToAccount(account, amount)
+            return KeyedIssuerOperation(asset, operation, reference or f"auto-{key.hex()}"), None
+
+        return execute_keyed_payment(self, issuer_key, idempotency_key, create_terms)
 
     def submit_deposit(self, issuer_key: SigningKey, deposit: Deposit) -> VerifiedTransaction:
         """`deposit_sequence` identifies the payment, so every equal call is a repetition."""
@@ -555,7 +726,7 @@ class Client:
     def _wait_for_status(
         self, is_expected: Callable[[views.Status], bool], description: str
     ) -> views.Status:
-        deadline = time.monotonic() + self._timeout_s
+        deadline = time.monotonic() + self.timeout_s
         while not is_expected(status := self.get_status()):
             if time.monotonic() > deadline:
                 raise GatewayError("unavailable", f"no gateway has {description}")
@@ -836,6 +1007,35 @@ class Client:
             if isinstance(action, Place) and action.client_order_id == order_id
         ]
 
+    def _fetch_equal_outcome(
+        self, transaction: Transaction, ignore_deadline: bool
+    ) -> VerifiedTransaction:
+        """Returns the outcome of `transaction`, or of another attempt at the same payment."""
+        try:
+            return self._fetch_outcome(list_lookup_digests(transaction, ignore_deadline))
+        except GatewayError as error:
+            if error.code != "not_found":
+                raise
+            first, terms = None, get_terms(transaction)
+            if isinstance(transaction, SignedKeyedCommand):
+                if not isinstance(terms, UnknownVariant):
+                    key = transaction.command.idempotency_key
+                    first = self.find_keyed_transaction(terms, key)[0]
+                # The failure of another attempt may be from before the key's retention ended.
+                if first and first.failure_reason:
+                    raise
+            elif is_identified_by_sequence(transaction):
+                first = self._fetch_outcome([compute_sequence_digest(transaction) or b""])
+            if not (first and first.transaction):
+                raise
+            is_equal = self.compare_terms(transaction, first.transaction, ignore_deadline)
+            if is_equal is None:
+                message = f"transaction {first.digest.hex()} withdrew this amount, perhaps for it"
+                raise GatewayError("outcome_unknown", message) from None
+            if not is_equal:
+                raise
+            return first
+
     def _fetch_outcome(self, digests: Sequence[bytes]) -> VerifiedTransaction:
         """Returns the verified outcome for the first of `digests` that the gateway has indexed."""
         digest, *other_digests = digests
@@ -918,7 +1118,7 @@ class Client:
         extra_codes: Collection[str] = (),
         timeout_s: float | None = None,
     ) -> _Result:
-        deadline = time.monotonic() + (timeout_s or self._timeout_s)
+        deadline = time.monotonic() + (timeout_s or self.timeout_s)
         while True:
             try:
                 return call()
@@ -931,6 +1131,14 @@ class Client:
     def _call(self, path: str, borsh: bytes | None = None, timeout_s: float | None = None) -> Any:
         body = None if borsh is None else json.dumps({"borsh": borsh.hex()}).encode()
         return self._gateways.call_path(path, body, timeout_s)
+
+
+def _get_sender_path(terms: Terms) -> str:
+    return (
+        f"/accounts/{terms.account}"
+        if isinstance(terms, KeyedOwnerOperation)
+        else f"/assets/{terms.asset}"
+    )
 
 
 def _may_have_placed(result: views.ActionResult, closed: views.Order) -> bool:

@@ -71,6 +71,18 @@ class LockDeadlineError(BexleyError):
         self.height = height
 
 
+class RevocationUnconfirmedError(GatewayError):
+    """The revocation is final in block `height`, but the matchers may still accept the key."""
+
+    def __init__(self, height: int, cause: BexleyError) -> None:
+        message = (
+            f"the revocation is final in block {height}, but the key may still trade; repeat the"
+            f" call: {cause}"
+        )
+        super().__init__("unavailable", message, "revocation_unconfirmed")
+        self.height = height
+
+
 class ActionError(BexleyError):
     """The matchers rejected an action. `reason` is stable, such as `insufficient_funds`."""
 
@@ -78,6 +90,10 @@ class ActionError(BexleyError):
         super().__init__(f"{reason}: {message}")
         self.reason = reason
         self.details = details or {}
+
+
+class PublicDestinationWarning(UserWarning):
+    """A withdrawal is about to be signed with a destination that everyone can read for ever."""
 
 
 class UnknownValidatorEpochError(ProofError):

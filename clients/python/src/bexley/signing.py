@@ -1,5 +1,6 @@
 """Signed messages and Ed25519 keys."""
 
+import hashlib
 import os
 from enum import IntEnum
 from pathlib import Path
@@ -7,6 +8,7 @@ from typing import Self
 
 from blake3 import blake3
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
 from .codec import U16, U32, U64, Bytes32, encode_borsh
 
@@ -22,6 +24,7 @@ class SigningDomain(IntEnum):
     PROOF_OF_POSSESSION = 9
     ISSUER_COMMAND = 12
     KEYED_COMMAND = 20
+    DESTINATION_SECRET = 21
 
 
 def create_message(domain: SigningDomain, chain_id: bytes, payload: bytes) -> bytes:
@@ -61,6 +64,11 @@ class SigningKey:
             file.write(self._private_key.private_bytes_raw().hex() + "\n")
             file.flush()
             os.fsync(file.fileno())
+
+    def derive_x25519_key(self) -> X25519PrivateKey:
+        """Returns the same scalar as a key that decrypts destinations."""
+        digest = hashlib.sha512(self._private_key.private_bytes_raw()).digest()
+        return X25519PrivateKey.from_private_bytes(digest[:32])
 
     def sign_value(self, domain: SigningDomain, chain_id: bytes, value: object) -> bytes:
         return self._private_key.sign(create_message(domain, chain_id, encode_borsh(value)))

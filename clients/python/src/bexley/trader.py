@@ -1,8 +1,10 @@
 """Signs and submits the requests and owner commands of one account."""
 
+import contextlib
 import secrets
 import threading
-from dataclasses import dataclass
+import warnings
+from dataclasses import dataclass, replace
 
 from . import views
 from .actions import (
@@ -20,29 +22,38 @@ from .actions import (
     TimeInForce,
 )
 from .client import Client
+from .destinations import KeySalt, NonceSalt, Salt, encrypt_withdrawal
 from .errors import (
     ActionError,
     BexleyError,
     GatewayError,
     LockDeadlineError,
+    PublicDestinationWarning,
     TransactionOutcomeUnknownError,
 )
+from .keyed_payments import Terms, execute_keyed_payment
 from .receipts import FillId
 from .session import FIRST_RULES_VERSION_WITH_SESSIONS
 from .session_switch import SessionSwitch
 from .signing import SigningDomain, SigningKey
+from .threads import start_call
 from .transactions import (
     FIRST_RULES_VERSION_WITH_EXPIRY,
+    FIRST_RULES_VERSION_WITH_KEYS,
     ExpiringOperation,
+    KeyedOwnerOperation,
     Lock,
     OwnerCommand,
     OwnerOperation,
     RevokeTradingKey,
+    SetCancelAfterClosure,
     SetLockDeadline,
     SignedOwnerCommand,
     TradingKey,
+    Transfer,
+    Withdraw,
     compute_transaction_digest,
-    list_lookup_digests,
+    describe_invalid_destination,
     remove_deadline,
 )
 from .verifier import VerifiedTransaction
@@ -57,6 +68,7 @@ _KEY_LIFETIME_TOLERANCE = 0.01
 _EXPIRY_JITTER_US = 1_000_000
 # How a block reports the revocation of an absent key, under rules version 1 and later ones.
 _UNKNOWN_TRADING_KEY_REASONS = ("invalid_argument", "rejected")
+_STATE_CHANGES = (SetLockDeadline, TradingKey, RevokeTradingKey, SetCancelAfterClosure)
 
 
 @dataclass(frozen=True)
@@ -172,22 +184,40 @@ class Trader:
         return PlacedOrder(action.client_order_id, resting_lots, filled_lots, fill_ids)
 
     def execute_operation(
-        self, operation: OwnerOperation, nonce: int | None = None
+        self,
+        operation: OwnerOperation,
+        nonce: int | None = None,
+        *,
+        idempotency_key: str | None = None,
     ) -> VerifiedTransaction:
         """Needs the owner key. `nonce` defaults to the account's next.
 
         After an unknown outcome, the same operation without `nonce` resends the same transaction.
         One that sets state then executes again, if a later command may have overwritten it.
+        A payment with an `idempotency_key` executes once in 24 hours, whichever process repeats it.
         """
+        if idempotency_key is not None:
+            return self._execute_keyed_operation(operation, nonce, idempotency_key)
+        if isinstance(operation, SetCancelAfterClosure):
+            feature = type(operation).__name__
+            self._client.require_rules_version(FIRST_RULES_VERSION_WITH_KEYS, feature)
+        has_returned = threading.Event()
+        if isinstance(operation, RevokeTradingKey) and self._client.session.is_active:
+            # It needs no validator, so it waits neither for the ledger nor for other operations.
+            start_call(self._suspend_key, operation.public_key, nonce, has_returned)
+        try:
+            return self._execute_with_nonce(operation, nonce)
+        finally:
+            has_returned.set()
+
+    def _execute_with_nonce(
+        self, operation: OwnerOperation, nonce: int | None
+    ) -> VerifiedTransaction:
         # Two threads that read the same nonce could not both pay.
         with self._operation_lock:
+            self._remove_reported_attempts(remove_deadline(operation))
             attempts = self._pending_commands.get(remove_deadline(operation), [])
-            if (
-                nonce is None
-                and isinstance(operation, (SetLockDeadline, TradingKey, RevokeTradingKey))
-                and attempts
-                and self._is_pending(attempts)
-            ):
+            if nonce is None and isinstance(operation, _STATE_CHANGES) and attempts:
                 return self._repeat_state_change(operation, attempts[0].command.nonce)
             self._first_revocations.pop(operation, None)
             verified = self._execute_locked_operation(operation, nonce)
@@ -207,6 +237,78 @@ class Trader:
                 )
                 raise GatewayError("transaction_failed", message, "sequence_used")
             return verified
+
+    def forget_payment(self, digest: bytes) -> None:
+        """Makes the next equal operation a new payment, although that with `digest` may execute."""
+        with self._operation_lock:
+            for key, attempts in list(self._pending_commands.items()):
+                if digest in map(compute_transaction_digest, attempts):
+                    self._remove_attempts(key)
+
+    def _remove_reported_attempts(self, started: OwnerOperation) -> None:
+        """A lookup alone must not turn a repetition into a second payment. But a caller that has
+        seen an outcome, and then starts another operation, has finished with that payment."""
+        for key, attempts in list(self._pending_commands.items()):
+            if key != started and not self._is_pending(attempts):
+                self._remove_attempts(key)
+
+    def _execute_keyed_operation(
+        self, operation: OwnerOperation, nonce: int | None, text: str
+    ) -> VerifiedTransaction:
+        if nonce is not None or not isinstance(operation, (Transfer, Withdraw, Lock)):
+            message = "idempotency_key needs a Transfer, a Withdraw or a Lock, and no nonce"
+            raise GatewayError("invalid_argument", message)
+        self._client.check_operation(operation)
+        # An operation that holds the lock has done this at its own start.
+        if self._operation_lock.acquire(blocking=False):
+            self._remove_reported_attempts(remove_deadline(operation))
+            self._operation_lock.release()
+
+        def create_terms(key: bytes) -> tuple[Terms, int | None]:
+            terms = KeyedOwnerOperation(
+                self.account, self._encrypt_destination(operation, KeySalt(key))
+            )
+            if not isinstance(operation, Lock):
+                return terms, None
+            next_nonce = self._client.get_ledger_account(self.account).next_nonce
+            return terms, max(next_nonce, self._client.get_min_nonce(self.account))
+
+        # Only a lock needs a nonce, so other payments are concurrent.
+        with self._operation_lock if isinstance(operation, Lock) else contextlib.nullcontext():
+            verified = execute_keyed_payment(self._client, self._key, text, create_terms)
+        if isinstance(operation, Lock) and not self._has_lock_duration(operation, verified):
+            raise LockDeadlineError(verified.height, verified.lock_deadline or 0)
+        return verified
+
+    def _suspend_key(
+        self, public_key: bytes, nonce: int | None, has_returned: threading.Event
+    ) -> None:
+        """A failure is harmless, since the revocation itself waits for the matchers."""
+        account = self._client.get_ledger_account(self.account)
+        is_listed = views.ListedKey(public_key) in (account.trading_keys or [])
+        # After a late read, or with a used `nonce`, the key may have been added again since.
+        if is_listed and nonce in (None, account.next_nonce) and not has_returned.is_set():
+            self.submit_action(SuspendKey(public_key, account.next_nonce))
+
+    def _encrypt_destination(self, operation: OwnerOperation, salt: Salt) -> OwnerOperation:
+        """An invalid destination stays as it is, so that `Client.check_operation` refuses it."""
+        if not isinstance(operation, Withdraw) or describe_invalid_destination(
+            operation.destination
+        ):
+            return operation
+        client, keys = self._client, {}
+        if client.get_rules_version() >= FIRST_RULES_VERSION_WITH_KEYS:
+            keys = {asset.asset: asset.encryption_key for asset in client.list_assets()}
+        if key := keys.get(operation.asset):
+            return encrypt_withdrawal(
+                self._key, client.chain_id, self.account, operation, salt, key
+            )
+        message = (
+            f"asset {operation.asset} has no encryption key, so the destination will be public"
+            " for ever"
+        )
+        warnings.warn(message, PublicDestinationWarning, stacklevel=2)
+        return operation
 
     def _has_key_lifetime(self, requested: OwnerOperation, verified: VerifiedTransaction) -> bool:
         """Returns `False` if the key of `verified` has a later expiry or a shorter lifetime."""
@@ -258,6 +360,8 @@ class Trader:
 
     def _has_lock_duration(self, lock: Lock, verified: VerifiedTransaction) -> bool:
         """Compares durations, because a repetition computes its deadline from a later clock."""
+        if lock.lock_deadline <= (verified.lock_deadline or 0) + _LOCK_DEADLINE_TOLERANCE_US:
+            return True
         elapsed_us = max(self._client.get_status().ledger_clock_us - verified.ledger_clock, 0)
         min_deadline = lock.lock_deadline - elapsed_us - _LOCK_DEADLINE_TOLERANCE_US
         if min_deadline <= (verified.lock_deadline or 0):
@@ -267,15 +371,23 @@ class Trader:
     def _extend_resent_lock(
         self, lock: Lock, verified: VerifiedTransaction, attempts: list[SignedOwnerCommand]
     ) -> None:
-        """After a failure, `attempts` are pending again, so that a repetition locks nothing."""
+        """Signs only the nonce after the lock's, so it cannot undo a deadline that was set since.
+        After a failure, `attempts` are pending again, so that a repetition locks nothing."""
+        client, nonce = self._client, attempts[0].command.nonce + 1
         try:
-            # The nonce is read first, so this cannot lower a deadline that is set after the check.
-            extension = self.sign_operation(SetLockDeadline(lock.lock_deadline))
-            if self._client.get_ledger_account(self.account).lock_deadline_us < lock.lock_deadline:
-                self._client.submit_transaction(extension)
+            account = client.get_ledger_account(self.account)
+            if account.lock_deadline_us + _LOCK_DEADLINE_TOLERANCE_US >= lock.lock_deadline:
+                return
+            is_next = max(account.next_nonce, client.get_min_nonce(self.account)) == nonce
+            if not is_next or account.lock_deadline_us < client.get_ledger_time():
+                raise LockDeadlineError(verified.height, verified.lock_deadline or 0)
+            extension = self._add_expiry(SetLockDeadline(lock.lock_deadline))
+            client.submit_transaction(self._sign_command(nonce, extension))
         except BexleyError as error:
             self._pending_commands[remove_deadline(lock)] = attempts
-            self._client.pending_digests.update(map(compute_transaction_digest, attempts))
+            client.pending_digests.update(map(compute_transaction_digest, attempts))
+            if isinstance(error, LockDeadlineError):
+                raise
             cause = BexleyError(f"its lock_deadline is not raised yet: {error}")
             raise TransactionOutcomeUnknownError(verified.digest, cause) from error
 
@@ -284,11 +396,6 @@ class Trader:
     ) -> VerifiedTransaction:
         key = remove_deadline(operation)
         attempts = self._pending_commands.get(key, [])
-        if not self._is_pending(attempts):
-            # Another call has returned the outcome.
-            self._client.record_final_transaction(attempts[0])
-            self._remove_attempts(key)
-            attempts = []
         is_new_payment = not attempts and nonce is None
         if is_new_payment:
             self._client.check_operation(operation)
@@ -337,16 +444,15 @@ class Trader:
 
     def _check_no_equal_command(self, nonce: int, operation: OwnerOperation) -> None:
         """An equal command with a passed `nonce` may be the caller's, from another process."""
-        for digest in list_lookup_digests(self._sign_command(nonce, operation), True):
-            try:
-                verified = self._client.peek_transaction(digest)
-            except BexleyError as error:
-                raise TransactionOutcomeUnknownError(digest, error) from error
-            if verified:
-                cause = BexleyError(
-                    f"it is equal, and used nonce {nonce} in block {verified.height}"
-                )
-                raise TransactionOutcomeUnknownError(verified.digest, cause)
+        signed = self._sign_command(nonce, operation)
+        try:
+            verified = self._client.peek_equal_transaction(signed)
+        except BexleyError as error:
+            digest = compute_transaction_digest(signed)
+            raise TransactionOutcomeUnknownError(digest, error) from error
+        if verified:
+            cause = BexleyError(f"it is equal, and used nonce {nonce} in block {verified.height}")
+            raise TransactionOutcomeUnknownError(verified.digest, cause)
 
     def _is_nonce_lost(self, attempts: list[SignedOwnerCommand]) -> bool:
         """Returns whether the gateway claims that another transaction has used their nonce."""
@@ -379,10 +485,13 @@ class Trader:
     ) -> SignedOwnerCommand:
         """Sends nothing, so a caller can store the result before `Client.submit_transaction`.
 
-        It expires after an hour. With `nonce` it never does, so each call signs equal bytes.
+        It expires after an hour. With `nonce` it never does, and each call signs the same payment.
         """
         if nonce is not None:
-            return self._sign_command(nonce, operation)
+            signed = self._sign_command(nonce, operation)
+            if isinstance(operation, Withdraw):
+                self._client.record_signed_withdrawal(signed)
+            return signed
         account = self._client.get_ledger_account(self.account)
         if account.owner_key != self._key.public_key:
             # The gateway may lack the block that made this key the owner key.
@@ -405,6 +514,11 @@ class Trader:
     def _sign_command(
         self, nonce: int, operation: OwnerOperation | ExpiringOperation
     ) -> SignedOwnerCommand:
+        if isinstance(operation, ExpiringOperation):
+            encrypted = self._encrypt_destination(operation.operation, NonceSalt(nonce))
+            operation = replace(operation, operation=encrypted)
+        else:
+            operation = self._encrypt_destination(operation, NonceSalt(nonce))
         command = OwnerCommand(self.account, nonce, operation)
         signature = self._key.sign_value(
             SigningDomain.OWNER_COMMAND, self._client.chain_id, command

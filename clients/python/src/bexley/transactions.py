@@ -25,9 +25,11 @@ from .hashes import HashDomain, hash_bytes
 from .times import DAY_US, NANOSECOND_TIMES, LedgerTime, UnixTime
 
 FIRST_RULES_VERSION_WITH_EXPIRY = FIRST_RULES_VERSION_WITH_REFERENCE = 2
+FIRST_RULES_VERSION_WITH_KEYS = 4
+COMMITMENT_BYTES = 16
 _KEY_LIFETIME_US = 90 * DAY_US
 _MAX_LOCK_DURATION_US = 20 * 365 * DAY_US
-_MAX_DESTINATION_BYTES = _MAX_REFERENCE_BYTES = 128
+MAX_DESTINATION_BYTES = _MAX_REFERENCE_BYTES = 128
 # The characters that validators refuse.
 _INVISIBLE_CHARACTER = re.compile(
     r"[\x00-\x1f\x7f-\x9f\xad\u034f\u061c\u115f\u1160\u17b4\u17b5\u180b-\u180f\u200b-\u200f"
@@ -112,6 +114,11 @@ class WithdrawEncrypted(Framed):
     amount: U64
     encryption_key: Bytes32
     ciphertext: bytes
+    # Set if this process has encrypted it. It is no field, so it is not encoded or compared.
+    plain: ClassVar[Withdraw | None] = None
+
+    def get_commitment(self) -> bytes:
+        return self.ciphertext[-COMMITMENT_BYTES:]
 
 
 @dataclass(frozen=True)
@@ -312,6 +319,37 @@ def get_sequence(transaction: Transaction) -> int | None:
     return command.nonce if isinstance(command, OwnerCommand) else command.sequence
 
 
+def get_signer_key(transaction: Transaction) -> bytes:
+    if isinstance(transaction, SignedOwnerCommand):
+        return transaction.owner_key
+    if isinstance(transaction, SignedKeyedCommand):
+        return transaction.signer_key
+    return transaction.issuer_key
+
+
+def get_plain_operation(operation: OwnerOperation) -> OwnerOperation:
+    return (operation.plain or operation) if isinstance(operation, WithdrawEncrypted) else operation
+
+
+def compute_sequence_digest(transaction: Transaction) -> bytes | None:
+    """Returns the digest that identifies the sender's nonce or `deposit_sequence`."""
+    match get_terms(transaction), get_sequence(transaction):
+        case KeyedOwnerOperation(account), int(sequence):
+            sender = b"\0" + encode_borsh(account, U32)
+        case KeyedIssuerOperation(asset), int(sequence):
+            sender = b"\1" + encode_borsh(asset, U16)
+        case _:
+            return None
+    return hash_bytes(HashDomain.TRANSACTION, b"\xfc" + sender + encode_borsh(sequence, U64))
+
+
+def is_identified_by_sequence(transaction: Transaction) -> bool:
+    """Returns whether any transaction with its sequence and its terms is a repetition of it."""
+    if isinstance(transaction, SignedOwnerCommand):
+        return not isinstance(transaction.command.operation, ExpiringOperation)
+    return not isinstance(transaction, SignedKeyedCommand)
+
+
 def compute_transaction_digest(transaction: Transaction) -> bytes:
     return hash_bytes(HashDomain.TRANSACTION, encode_borsh(transaction, Transaction))
 
@@ -351,6 +389,10 @@ def list_lookup_digests(
     """A command without an expiry has also executed if one has that differs only in its times."""
     match transaction:
         case SignedOwnerCommand(command) if not isinstance(command.operation, ExpiringOperation):
+            if isinstance(operation := command.operation, WithdrawEncrypted) and operation.plain:
+                # An earlier attempt may precede the asset's encryption key.
+                plain_command = replace(command, operation=operation.plain)
+                return list_intent_digests(command) + list_intent_digests(plain_command)
             digests = list_intent_digests(command)
             return digests if ignore_lock_deadline else digests[-1:]
         case SignedDeposit() | SignedIssuerCommand():
@@ -368,6 +410,18 @@ def check_reference(reference: str) -> None:
         raise GatewayError("transaction_failed", message, "invalid_argument")
 
 
+def describe_invalid_destination(destination: str) -> str | None:
+    if not destination.strip():
+        return "destination is empty, so the issuer could not pay the withdrawal"
+    if _INVISIBLE_CHARACTER.search(destination) or any(
+        unicodedata.category(character) == "Cf" for character in destination
+    ):
+        return "destination has a control character or an invisible one"
+    if len(destination.encode()) > MAX_DESTINATION_BYTES:
+        return f"destination exceeds {MAX_DESTINATION_BYTES} bytes"
+    return None
+
+
 def check_operation(
     operation: OwnerOperation | ExpiringOperation, genesis: GenesisHeader, now: UnixTime
 ) -> None:
@@ -377,15 +431,11 @@ def check_operation(
     match operation:
         case ExpiringOperation(_, inner_operation):
             return check_operation(inner_operation, genesis, now)
-        case Withdraw(_, _, destination) if not destination.strip():
-            message = "destination is empty, so the issuer could not pay the withdrawal"
-        case Withdraw(_, _, destination) if _INVISIBLE_CHARACTER.search(destination) or any(
-            unicodedata.category(character) == "Cf" for character in destination
-        ):
-            message = "destination has a control character or an invisible one"
-        case Withdraw(_, _, destination) if len(destination.encode()) > _MAX_DESTINATION_BYTES:
-            message = f"destination exceeds {_MAX_DESTINATION_BYTES} bytes"
-        case Withdraw(amount=0) | Transfer(amount=0):
+        case Withdraw(_, _, destination) if problem := describe_invalid_destination(destination):
+            message = problem
+        case SetCancelAfterClosure(0):
+            message = "timeout_us is 0; None removes the setting"
+        case Withdraw(amount=0) | WithdrawEncrypted(amount=0) | Transfer(amount=0):
             message = "amount is 0"
         case Lock(_, _, deadline) | SetLockDeadline(deadline) if deadline > max_deadline:
             message = (

@@ -6,7 +6,7 @@ The step numbers are those of "Verifying proofs" in docs/protocol.md.
 import contextlib
 import itertools
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import TypeVar
 
 from .certificates import (
@@ -35,12 +35,15 @@ from .receipts import (
 )
 from .signing import PROTOCOL_VERSION, SigningDomain, create_message
 from .transactions import (
+    KeyedOwnerOperation,
     Lock,
     SignedDeposit,
     SignedIssuerCommand,
     SignedOwnerCommand,
     Transaction,
     compute_issuer_digest,
+    compute_sequence_digest,
+    get_terms,
     list_intent_digests,
 )
 from .validators import ValidatorHandover, ValidatorHistory, create_finalize_message
@@ -85,6 +88,7 @@ class VerifiedTransaction:
     lock_deadline: int | None
     transaction: Transaction | None = None
     timestamp: int = 0
+    failure_details: dict[str, str] = field(default_factory=dict, hash=False)
 
 
 def _require(condition: bool, message: str) -> None:
@@ -236,10 +240,13 @@ class Verifier:
             digests, lock_deadline = [executed_digest], None
             if isinstance(executed.transaction, SignedOwnerCommand):
                 digests += list_intent_digests(executed.transaction.command)
-                if isinstance(operation := executed.transaction.command.get_operation(), Lock):
-                    lock_deadline = operation.lock_deadline
             elif isinstance(executed.transaction, SignedDeposit | SignedIssuerCommand):
                 digests.append(compute_issuer_digest(executed.transaction))
+            if isinstance(executed.transaction, Transaction):
+                digests += filter(None, [compute_sequence_digest(executed.transaction)])
+                terms = get_terms(executed.transaction)
+                if isinstance(terms, KeyedOwnerOperation) and isinstance(terms.operation, Lock):
+                    lock_deadline = terms.operation.lock_deadline
             if digest in digests and executed.has_consumed_sequence():
                 reason = outcome.get_reason() if isinstance(outcome, Failure) else None
                 account = executed.get_credited_account()
@@ -254,6 +261,7 @@ class Verifier:
                     lock_deadline,
                     executed.transaction if isinstance(executed.transaction, Transaction) else None,
                     block.header.timestamp,
+                    outcome.get_details() if isinstance(outcome, Failure) else {},
                 )
         raise ProofError(f"block {block.header.height} did not execute transaction {digest.hex()}")
 

@@ -39,6 +39,8 @@ class Asset:
     decimals: int
     supply: int
     next_deposit_sequence: int
+    issuer_key: bytes | None = None
+    encryption_key: bytes | None = None
 
 
 @dataclass(frozen=True)
@@ -96,6 +98,11 @@ class Balance:
 
 
 @dataclass(frozen=True)
+class ListedKey:
+    public_key: bytes
+
+
+@dataclass(frozen=True)
 class Account:
     account: int
     owner_key: bytes
@@ -106,6 +113,7 @@ class Account:
     fee_tier: FeeTier | None
     # 0 if the gateway has no order log: `reserved`, `pending` and the scheduled cancel are unknown.
     log_height: int | None
+    trading_keys: list[ListedKey] | None = None
 
 
 @dataclass(frozen=True)
@@ -228,6 +236,17 @@ class Encoded:
 @dataclass(frozen=True)
 class TransactionLookup:
     proof: bytes
+
+
+@dataclass(frozen=True)
+class Payment:
+    digest: bytes
+
+
+@dataclass(frozen=True)
+class PaymentLookup:
+    payment: Payment | None
+    time_us: UnixTime64
 
 
 @dataclass(frozen=True)

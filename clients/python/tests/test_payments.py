@@ -1,0 +1,327 @@
+"""Idempotency keys, encrypted destinations and revocations, on a real cluster."""
+
+import json
+import warnings
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
+
+import pytest
+from cluster_support import ACCOUNT_SEED, run_cluster, wait_until
+from test_transactions import WITHDRAWAL, FaultyClient, get_available
+
+import bexley
+from bexley import Client, GatewayError, SigningKey, Trader, TransactionOutcomeUnknownError
+from bexley.codec import encode_borsh
+from bexley.destinations import (
+    KeySalt,
+    NonceSalt,
+    _seal_destination,
+    compute_commitment,
+    encrypt_withdrawal,
+)
+from bexley.keyed_payments import derive_key
+from bexley.transactions import Transaction
+
+TRANSFER = bexley.Transfer(0, 0, 100)
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    arguments = "--allowance-multiplier 100 --ledger-lease-ms 4000"
+    with run_cluster(tmp_path_factory.mktemp("payments"), arguments) as cluster:
+        cluster.issuer_key = SigningKey.read_file(cluster.directory / "keys" / "issuer.key")
+        yield cluster
+
+
+@pytest.fixture
+def client(cluster):
+    return FaultyClient(cluster.gateway_url, cluster.genesis)
+
+
+@pytest.fixture
+def trader(cluster, client):
+    key = SigningKey.generate()
+    deposit = bexley.Deposit(0, client.list_assets()[0].next_deposit_sequence, key.public_key, 1000)
+    return Trader(client, client.submit_deposit(cluster.issuer_key, deposit).account, key)
+
+
+def restart_trader(cluster, trader, **options):
+    _seal_destination.cache_clear()
+    client = Client(cluster.gateway_url, cluster.genesis, **options)
+    return Trader(client, trader.account, trader._key)
+
+
+def run_as_owner(cluster, trader, tmp_path, arguments):
+    if not (path := tmp_path / "owner.key").exists():
+        trader._key.write_file(path)
+    options = f"--account {trader.account} --key {path} --json"
+    return json.loads(cluster.run_command(f"account {arguments} {options}"))
+
+
+def test_keys_and_destinations_match_the_vectors(vectors):
+    keys = vectors["idempotency_keys"]
+    assert [derive_key(keys["text"], index).hex() for index in range(2)] == keys["keys"]
+    vector, chain_id = vectors["encrypted_destination"], bytes.fromhex(vectors["chain_id"])
+    owner, issuer = (SigningKey(bytes.fromhex(vector[it])) for it in ("owner_seed", "issuer_seed"))
+    withdrawal, account = bexley.Withdraw(1, 5, vector["destination"]), vector["account"]
+
+    def decrypt_text(ciphertext, key=issuer, asset=1):
+        text = f"encrypted:{issuer.public_key.hex()}{ciphertext}"
+        return bexley.decrypt_destination(
+            text, key, chain_id=chain_id, account=account, asset=asset
+        )
+
+    for case in vector["cases"]:
+        kind, data = case["salt"][:2], bytes.fromhex(case["salt"][2:])
+        salt = NonceSalt(int.from_bytes(data, "little")) if kind == "00" else KeySalt(data)
+        commitment = compute_commitment(owner, chain_id, account, withdrawal, salt)
+        assert commitment.hex() == case["commitment"]
+        expected = case["operation"]["value"]["withdraw_encrypted"]["encrypted_destination"]
+        own = encrypt_withdrawal(owner, chain_id, account, withdrawal, salt, issuer.public_key)
+        assert len(own.ciphertext.hex()) == len(expected["ciphertext"])
+        for ciphertext in (expected["ciphertext"], own.ciphertext.hex()):
+            assert decrypt_text(ciphertext) == vector["destination"]
+    with pytest.raises(KeyError):
+        decrypt_text(ciphertext, key=owner)
+    with pytest.raises(bexley.CodecError):
+        decrypt_text(ciphertext, asset=2)
+    invisible = replace(withdrawal, destination="a\u200b")
+    forged = encrypt_withdrawal(owner, chain_id, account, invisible, salt, issuer.public_key)
+    with pytest.raises(bexley.CodecError, match="invisible"):
+        decrypt_text(forged.ciphertext.hex())
+    for invalid_key in (bytes(32), (1).to_bytes(32, "little")):
+        with pytest.raises(bexley.CodecError, match="encryption_key"):
+            encrypt_withdrawal(owner, chain_id, account, withdrawal, salt, invalid_key)
+
+
+@pytest.mark.parametrize("options", [{}, {"nonce": 0}, {"idempotency_key": "a"}])
+def test_only_the_issuer_reads_a_destination(cluster, client, trader, options):
+    with warnings.catch_warnings(action="error"):
+        verified = trader.execute_operation(bexley.Withdraw(0, 1, "IBAN-DE02"), **options)
+    assert b"IBAN" not in encode_borsh(verified.transaction, Transaction)
+    text = client.get_json("/withdrawals", limit=1)["withdrawals"][0]["destination"]
+    scope = {"chain_id": client.chain_id, "account": trader.account, "asset": 0}
+    assert bexley.decrypt_destination(text, cluster.issuer_key, **scope) == "IBAN-DE02"
+    key_path = cluster.directory / "keys" / "issuer.key"
+    command = f"withdrawal show {verified.digest.hex()} --decryption-key {key_path}"
+    assert "IBAN-DE02" in cluster.run_command(command)
+
+
+def hide_encryption_key(client, patch):
+    assets = [replace(asset, encryption_key=None) for asset in client.list_assets()]
+    patch.setattr(client, "list_assets", lambda: assets)
+
+
+def test_public_destination_is_announced_before_it_is_signed(client, trader, monkeypatch):
+    hide_encryption_key(client, monkeypatch)
+    monkeypatch.setattr(trader._key, "sign_value", lambda *_: pytest.fail("it was signed"))
+    with warnings.catch_warnings(action="error"), pytest.raises(bexley.PublicDestinationWarning):
+        trader.execute_operation(WITHDRAWAL)
+
+
+@pytest.mark.filterwarnings("ignore::bexley.PublicDestinationWarning")
+@pytest.mark.parametrize("is_first_public", [False, True])
+@pytest.mark.parametrize("is_second_public", [False, True])
+def test_withdrawal_that_another_process_repeats_by_nonce_pays_once(
+    cluster, client, trader, monkeypatch, is_first_public, is_second_public
+):
+    if is_first_public:
+        hide_encryption_key(client, monkeypatch)
+    first, restarted = trader.execute_operation(WITHDRAWAL), restart_trader(cluster, trader)
+    if is_second_public:
+        hide_encryption_key(restarted._client, monkeypatch)
+    signed = restarted.sign_operation(WITHDRAWAL, nonce=0)
+    assert signed == restarted.sign_operation(WITHDRAWAL, nonce=0)
+    assert restarted._client.find_transaction(bexley.compute_transaction_digest(signed)) == first
+    assert restarted._client.submit_transaction(signed) == first
+    assert restarted.execute_operation(WITHDRAWAL, nonce=0) == first
+    other = restarted.sign_operation(replace(WITHDRAWAL, destination="other"), nonce=0)
+    assert restarted._client.find_transaction(bexley.compute_transaction_digest(other)) is None
+    assert get_available(client, trader) == 900
+
+
+def test_payment_of_the_commands_is_found_by_its_nonce_and_its_key(
+    cluster, client, trader, tmp_path
+):
+    arguments = "withdraw --asset 0 --amount 100 --destination bank --idempotency-key wire-1"
+    digest = run_as_owner(cluster, trader, tmp_path, arguments)["digest"]
+    assert trader.execute_operation(WITHDRAWAL, nonce=0).digest.hex() == digest
+    assert trader.execute_operation(WITHDRAWAL, idempotency_key="wire-1").digest.hex() == digest
+    second = trader.execute_operation(WITHDRAWAL, idempotency_key="wire-2")
+    result = run_as_owner(cluster, trader, tmp_path, arguments.replace("wire-1", "wire-2"))
+    assert result["digest"] == second.digest.hex()
+    assert get_available(client, trader) == 800
+
+
+def test_withdrawal_of_a_replaced_owner_key_is_not_reported_as_another_payment(
+    cluster, client, trader, tmp_path
+):
+    trader.execute_operation(WITHDRAWAL, nonce=0)
+    trader.execute_operation(WITHDRAWAL, idempotency_key="a")
+    (key := SigningKey.generate()).write_file(tmp_path / "new.key")
+    run_as_owner(cluster, trader, tmp_path, f"set-owner-key --new-key {tmp_path}/new.key")
+    for options in ({"nonce": 0}, {"idempotency_key": "a"}):
+        with pytest.raises(TransactionOutcomeUnknownError) as failure:
+            Trader(client, trader.account, key).execute_operation(WITHDRAWAL, **options)
+        assert failure.value.reason is None
+
+
+@pytest.mark.parametrize("is_relayed", [False, True])
+@pytest.mark.parametrize("kind", ["transfer", "withdrawal", "lock"])
+def test_key_pays_once_after_a_lost_answer_and_a_restart(cluster, client, trader, kind, is_relayed):
+    def create_operation():
+        lock = bexley.Lock(0, 100, client.get_ledger_time() + bexley.DAY_US)
+        return {"transfer": TRANSFER, "withdrawal": WITHDRAWAL, "lock": lock}[kind]
+
+    def lose_answer(path, body, call):
+        if body:
+            sent.append(body)
+            if is_relayed:
+                call(path, body)
+        raise GatewayError("internal", "the answer was lost")
+
+    client.intercept, sent = lose_answer, []
+    with pytest.raises(TransactionOutcomeUnknownError):
+        trader.execute_operation(create_operation(), idempotency_key="a")
+    client.intercept = None
+    first = restart_trader(cluster, trader).execute_operation(
+        create_operation(), idempotency_key="a"
+    )
+    # The first attempt arrives late, and its bytes get the outcome of the second.
+    late = bexley.codec.decode_borsh(bexley.transactions.SignedKeyedCommand, sent[0][5:])
+    assert client.submit_transaction(late, ignore_lock_deadline=True) == first
+    assert trader.execute_operation(create_operation(), idempotency_key="a") == first
+    assert get_available(client, trader) == 900
+
+
+def test_concurrent_payments_execute_once_for_each_key(cluster, client, trader):
+    traders = [trader, restart_trader(cluster, trader)]
+
+    def pay_transfer(index):
+        payer = traders[index % 2]
+        return payer.execute_operation(replace(TRANSFER, amount=1), idempotency_key=str(index // 2))
+
+    with ThreadPoolExecutor(8) as pool:
+        results = list(pool.map(pay_transfer, range(16)))
+    assert results[::2] == results[1::2]
+    assert get_available(client, trader) == 992
+
+
+def test_key_refuses_other_terms_and_survives_a_failure(cluster, client, trader):
+    withdrawal = replace(WITHDRAWAL, amount=1500)
+    with pytest.raises(GatewayError, match="insufficient_funds"):
+        trader.execute_operation(withdrawal, idempotency_key="a")
+    key = f"credit-{trader.account}"
+    deposits = [
+        client.deposit_to_account(cluster.issuer_key, 0, trader.account, 600, idempotency_key=key)
+        for _ in range(2)
+    ]
+    assert deposits[0] == deposits[1]
+    assert deposits[0].account == trader.account
+    first = trader.execute_operation(withdrawal, idempotency_key="a")
+    assert trader.execute_operation(withdrawal, idempotency_key="a") == first
+    for other in (replace(withdrawal, destination="other"), WITHDRAWAL, TRANSFER):
+        with pytest.raises(GatewayError) as failure:
+            trader.execute_operation(other, idempotency_key="a")
+        assert failure.value.reason == "idempotency_key_conflict"
+    assert get_available(client, trader) == 100
+
+
+def test_false_record_does_not_free_or_confirm_a_key(client, trader, monkeypatch):
+    with pytest.raises(GatewayError, match="insufficient_funds"):
+        trader.execute_operation(replace(TRANSFER, amount=1001), idempotency_key="failed")
+    trader.execute_operation(TRANSFER, idempotency_key="paid")
+    get_json = client.get_json
+    for text in ("failed", "paid"):
+        record = get_json(f"/accounts/{trader.account}/payments/{derive_key(text, 0).hex()}")
+        monkeypatch.setattr(client, "get_json", lambda _, record=record: record)
+        with pytest.raises(TransactionOutcomeUnknownError, match="no proof shows"):
+            trader.execute_operation(TRANSFER, idempotency_key="other")
+
+
+def test_keyed_lock_with_a_longer_duration_fails_every_time(client, trader):
+    lock = bexley.Lock(0, 100, client.get_ledger_time() + bexley.DAY_US)
+    trader.execute_operation(lock, idempotency_key="a")
+    longer = replace(lock, lock_deadline=lock.lock_deadline + bexley.DAY_US)
+    for _ in range(2):
+        with pytest.raises(bexley.LockDeadlineError):
+            trader.execute_operation(longer, idempotency_key="a")
+    assert get_available(client, trader) == 900
+
+
+def test_closure_setting_is_stored(client, trader):
+    trader.execute_operation(bexley.SetCancelAfterClosure(5_000_000))
+    path = f"/accounts/{trader.account}/settings"
+    assert client.get_json(path)["cancel_after_closure_us"] == "5000000"
+
+
+def add_trading_key(client, trader):
+    key = SigningKey.generate()
+    trader.execute_operation(bexley.TradingKey(key.public_key))
+    client.wait_for_matchers()
+    return Trader(client, trader.account, key), bexley.RevokeTradingKey(key.public_key)
+
+
+def is_refused(trader):
+    try:
+        trader.submit_action(bexley.CancelAll())
+    except GatewayError as error:
+        return error.reason == "unauthorized_key"
+    return False
+
+
+def test_revocation_stops_the_key_without_validators(cluster, client, trader):
+    bot, revocation = add_trading_key(client, trader)
+    with ThreadPoolExecutor(1) as pool:
+        with cluster.pause_nodes("validator"):
+            result = pool.submit(trader.execute_operation, revocation)
+            wait_until(lambda: is_refused(bot))
+        result.result()
+    trader.execute_operation(bexley.TradingKey(revocation.public_key))
+    client.wait_for_matchers()
+    assert not is_refused(bot)
+
+
+def test_late_suspension_spares_a_key_that_was_added_again(client, trader, monkeypatch):
+    bot, revocation = add_trading_key(client, trader)
+    suspensions = []
+    monkeypatch.setattr("bexley.trader.start_call", lambda *call: suspensions.append(call))
+    trader.execute_operation(revocation)
+    trader.execute_operation(bexley.TradingKey(revocation.public_key))
+    client.wait_for_matchers()
+    [(suspend_key, *arguments)] = suspensions
+    suspend_key(*arguments)
+    assert not is_refused(bot)
+
+
+def test_revocation_succeeds_only_after_the_lease_of_silent_matchers(cluster, client, trader):
+    _, revocation = add_trading_key(client, trader)
+    with cluster.pause_nodes("matcher"):
+        client.timeout_s = 2
+        with pytest.raises(bexley.RevocationUnconfirmedError) as failure:
+            trader.execute_operation(revocation)
+        client.timeout_s = 30
+        verified = trader.execute_operation(revocation)
+        assert bexley.UnixTime.now() > verified.timestamp + 8_000_000
+    assert verified.height == failure.value.height
+    wait_until(lambda: client.get_status().is_ready)
+
+
+def test_rules_version_3_has_no_keys_no_encryption_and_no_lease(tmp_path):
+    with run_cluster(tmp_path, "--rules-version 3") as cluster:
+        client = Client(cluster.gateway_url, cluster.genesis)
+        trader = Trader(client, 1, SigningKey.derive_test_key(ACCOUNT_SEED, 1))
+        with pytest.raises(GatewayError, match="idempotency_key needs rules version 4"):
+            trader.execute_operation(TRANSFER, idempotency_key="a")
+        bot, revocation = add_trading_key(client, trader)
+        bot.submit_actions([bexley.Unlock(0, 1), bexley.CancelAll()])
+        trader.submit_action(bexley.Unlock(0, 100))
+        wait_until(lambda: get_available(client, trader) >= 100)
+        with pytest.warns(bexley.PublicDestinationWarning):
+            trader.execute_operation(WITHDRAWAL)
+        client.timeout_s = 3
+        with cluster.pause_nodes("matcher"), pytest.raises(bexley.RevocationUnconfirmedError):
+            trader.execute_operation(revocation)
+        client.timeout_s = 30
+        trader.execute_operation(revocation)
+        assert is_refused(bot)
