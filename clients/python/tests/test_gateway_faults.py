@@ -725,6 +725,23 @@ def test_resend_takes_no_ack_from_a_closed_log(
     assert trader.sign_actions([PLACE]).request.book_generation == 1
 
 
+@pytest.mark.parametrize("is_silent", [False, True])
+def test_false_generation_ends_with_its_report(
+    gateway, second_gateway, genesis, monkeypatch, is_silent
+):
+    gateway.status = {"book_generation": 99}
+    client = Client([gateway.url, second_gateway.url], genesis, TIMEOUT_S)
+    assert client.get_book_generation() == 99
+    gateway.status = {}
+    if is_silent:
+        gateway.routes["/status"] = create_error("internal")
+        get_monotonic_time = time.monotonic
+        monkeypatch.setattr(time, "monotonic", lambda: get_monotonic_time() + 61)
+    assert client.get_status().is_ready
+    assert client.get_book_generation() == 0
+    Trader(client, 0, KEY).submit_action(bexley.CancelAll())
+
+
 def test_resend_waits_for_the_log_of_a_starting_gateway(gateway, client, trader, monkeypatch):
     requests, log = lose_answers(gateway, client, trader, monkeypatch)
     status = gateway.create_status()

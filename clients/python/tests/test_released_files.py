@@ -9,7 +9,15 @@ import pytest
 from cluster_support import ACCOUNT_SEED
 from mock_gateway import run_mock_gateway
 
-from bexley import Client, GenesisHeader, SigningKey, compute_transaction_digest
+from bexley import (
+    DAY_US,
+    AnchorExpiredError,
+    Client,
+    GenesisHeader,
+    SigningKey,
+    UnixTime,
+    compute_transaction_digest,
+)
 from bexley.actions import SignedRequest
 from bexley.codec import decode_borsh, encode_borsh
 from bexley.transactions import Transaction
@@ -26,10 +34,15 @@ def test_key_file_opens(directory):
     assert SigningKey.read_file(directory / "owner.key").public_key == expected.public_key
 
 
-def test_anchor_opens(directory):
+def test_anchor_opens_and_then_ages(directory, monkeypatch):
     genesis = GenesisHeader.read_file(directory / "genesis.json")
     with run_mock_gateway(genesis) as gateway:
         assert Client(gateway.url, genesis)._verifier.get_validator_epoch() == 1
+        # The mock has no proof with which to renew it.
+        later = UnixTime.now() + 31 * DAY_US
+        monkeypatch.setattr(UnixTime, "now", lambda: later)
+        with pytest.raises(AnchorExpiredError):
+            Client(gateway.url, genesis)
 
 
 def test_stored_transactions_and_requests_keep_their_bytes(directory):

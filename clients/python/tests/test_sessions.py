@@ -191,6 +191,40 @@ def test_fixed_session_owns_its_orders_after_a_restart(cluster, market):
     wait_until(lambda: not list_order_ids(client, market))
 
 
+def test_request_status_and_history_decide_unanswered_requests(cluster, market, monkeypatch):
+    client, trader = create_trader(cluster, market)
+    monkeypatch.setattr("bexley.trader._REQUEST_LIFETIME_US", 4_000_000)
+    executed, lost = (trader.sign_actions([create_order(market, it)]) for it in (1, 2))
+    held = hold_requests(client, monkeypatch, [executed, lost])
+    assert client.get_request_status(executed).status == "pending"
+    ack = cluster.client.submit_request(held[0])
+    assert wait_until(lambda: client.get_request_status(executed).ack) == ack
+    wait_until(lambda: client.get_request_status(lost).status == "never_executed")
+    old = replace(lost, request=replace(lost.request, expires_at=bexley.UnixTime(1)))
+    assert client.get_request_status(old).status == "unknown"
+    assert client.get_order(market, 2).order is None
+    with pytest.raises(bexley.RequestOutcomeUnknownError):
+        client.get_order(market, 2, placed_after_us=-1)
+    trader.submit_action(CancelAll())
+    [record] = client.get_order_history(market, after="start").orders
+    assert (record.client_order_id, record.close_reason) == (1, "user_cancel")
+    assert record.session_id == client.session.get_id()
+
+
+def test_switch_is_armed_again_after_a_forced_closure(tmp_path):
+    with run_cluster(tmp_path, "--standby-matchers 4") as cluster:
+        client, trader = create_trader(cluster, 0)
+        # Its next regular renewal is after the test's end.
+        with trader.start_cancel_on_disconnect(timeout_s=3600):
+            trader.submit_action(create_order(0, 1))
+            cluster.run_command("admin rotate-matchers --force --drain-period-ms 2000")
+            wait_until(lambda: client.get_status().book_generation == 1)
+            wait_until(lambda: client.get_json("/accounts/0/sessions")["switches"])
+            assert trader.submit_action(create_order(0, 2)).resting_lots == 1
+            with pytest.raises(bexley.RequestOutcomeUnknownError):
+                client.get_order(0, 1)
+
+
 @pytest.fixture
 def gateway(vector_genesis):
     with run_mock_gateway(vector_genesis) as gateway:

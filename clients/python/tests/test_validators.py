@@ -5,9 +5,11 @@ import json
 import shutil
 
 import pytest
-from cluster_support import ACCOUNT_SEED, TIMEOUT_S, run_cluster
+from cluster_support import ACCOUNT_SEED, TIMEOUT_S, run_cluster, wait_until
 
 from bexley import (
+    DAY_US,
+    AnchorExpiredError,
     Client,
     GenesisHeader,
     ProofError,
@@ -15,6 +17,7 @@ from bexley import (
     Trader,
     TransactionOutcomeUnknownError,
     Transfer,
+    UnixTime,
     Verifier,
 )
 from bexley.codec import decode_borsh, decode_json, encode_borsh
@@ -35,10 +38,13 @@ def cluster(tmp_path_factory):
         yield cluster
 
 
-def create_client(cluster, directory):
+def create_client(cluster, directory, **options):
     shutil.copy(cluster.directory / "genesis.json", directory)
     return Client(
-        cluster.gateway_url, GenesisHeader.read_file(directory / "genesis.json"), TIMEOUT_S
+        cluster.gateway_url,
+        GenesisHeader.read_file(directory / "genesis.json"),
+        TIMEOUT_S,
+        **options,
     )
 
 
@@ -75,6 +81,42 @@ def test_client_starts_from_the_anchor_of_the_commands(cluster, tmp_path):
     cluster.run_command("ledger")
     shutil.copy(*cluster.directory.glob("anchor-????????.json"), tmp_path)
     assert create_client(cluster, tmp_path)._verifier.get_validator_epoch() == 2
+
+
+def set_anchor_age(path, age_us):
+    content = json.loads(path.read_text())
+    path.write_text(json.dumps(content | {"verified_at": UnixTime.now() - age_us}))
+
+
+def get_anchor_age(directory):
+    [path] = directory.glob("anchor-*.python.json")
+    return UnixTime.now() - json.loads(path.read_text())["verified_at"]
+
+
+@pytest.mark.parametrize("writer", ["python", "commands"])
+def test_anchor_expires_unless_it_is_used(cluster, tmp_path, writer):
+    if writer == "python":
+        create_client(cluster, tmp_path).find_transaction(cluster.new_transfer.digest)
+    else:
+        cluster.run_command("ledger")
+        shutil.copy(*cluster.directory.glob("anchor-????????.json"), tmp_path)
+    [path] = tmp_path.glob("anchor-*")
+    set_anchor_age(path, 31 * DAY_US)
+    with pytest.raises(AnchorExpiredError, match="31 days old"):
+        create_client(cluster, tmp_path)
+    create_client(cluster, tmp_path, max_anchor_age_days=40)
+    assert get_anchor_age(tmp_path) < DAY_US
+    create_client(cluster, tmp_path)
+
+
+def test_running_client_renews_its_anchor(cluster, tmp_path, monkeypatch):
+    monkeypatch.setattr("bexley.anchor.RENEWAL_INTERVAL_S", 0)
+    monkeypatch.setattr("bexley.client._ANCHOR_CHECK_INTERVAL_S", 0.1)
+    client = create_client(cluster, tmp_path)
+    client.find_transaction(cluster.new_transfer.digest)
+    [path] = tmp_path.glob("anchor-*.python.json")
+    set_anchor_age(path, 29 * DAY_US)
+    wait_until(lambda: client.list_assets() and get_anchor_age(tmp_path) < DAY_US)
 
 
 def test_json_of_a_header_with_batches_decodes(vectors):

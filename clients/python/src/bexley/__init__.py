@@ -24,6 +24,7 @@ from .client import Client
 from .destinations import decrypt_destination
 from .errors import (
     ActionError,
+    AnchorExpiredError,
     BexleyError,
     CodecError,
     GatewayError,
@@ -62,6 +63,7 @@ __all__ = [
     "ActionError",
     "Amend",
     "AmendTotal",
+    "AnchorExpiredError",
     "BexleyError",
     "Cancel",
     "CancelAll",

@@ -14,7 +14,7 @@ from typing import Any, TypeVar
 
 from . import views
 from .actions import Action, Place, Request, SignedRequest
-from .anchor import AnchorFile
+from .anchor import DEFAULT_MAX_ANCHOR_AGE_DAYS, AnchorFile
 from .chain_clock import ChainClock, is_ahead
 from .codec import UnknownVariant, decode_json, encode_borsh
 from .errors import (
@@ -89,6 +89,7 @@ _MAX_INDEX_LAG_BLOCKS = 100
 # More lookups than this share a WebSocket.
 _LOOKUP_THREAD_COUNT = 64
 _RULES_READ_INTERVAL_S = 2
+_ANCHOR_CHECK_INTERVAL_S = 60
 # Twice a node's default `clock_tolerance_us`.
 _LEASE_MARGIN_S = 4
 _MAX_SIGNED_WITHDRAWAL_COUNT = 4096
@@ -109,6 +110,7 @@ class Client:
         *,
         min_rules_version: int = FIRST_RULES_VERSION_WITH_EXPIRY,
         session_id: int | None = None,
+        max_anchor_age_days: float = DEFAULT_MAX_ANCHOR_AGE_DAYS,
     ) -> None:
         """With a list of URLs, calls and subscriptions move to the next when one fails.
 
@@ -156,12 +158,14 @@ class Client:
         self.trader_keys: dict[bytes, SigningKey] = {}
         self.chain_id = self._verifier.chain_id
         directory = anchor_directory or genesis.directory
-        self._anchor = AnchorFile(Path(directory), self.chain_id) if directory else None
-        if self._anchor:
-            self._anchor.load_handovers(self._verifier)
+        self._anchor = (
+            AnchorFile(Path(directory), self._verifier, max_anchor_age_days) if directory else None
+        )
+        self._anchor_renewal = PeriodicRead(self._renew_anchor, _ANCHOR_CHECK_INTERVAL_S)
         urls = [gateway_url] if isinstance(gateway_url, str) else gateway_url
         self._gateways = Gateways(urls, self.chain_id, timeout_s)
         self.get_status()
+        self._anchor_renewal.run_now()
 
     def get_json(self, path: str, **parameters: int | str) -> Any:
         """Returns the JSON of any `GET` under `/v1`, such as `/markets/0/candles`."""
@@ -174,11 +178,12 @@ class Client:
     def get_book_generation(self) -> int:
         """Returns the generation to sign for. It is read again after a request has failed."""
         self._refresh_if_due()
-        return max(self._book_generation, self._gateways.book_generation)
+        return max(self._book_generation, self._gateways.get_book_generation())
 
     def select_book_generation(self, account: int, actions: Sequence[Action]) -> int:
         """Like `get_book_generation`, but no order passes a forced closure that has discarded the
         account's scheduled cancel, until one of the account's requests has failed."""
+        self._anchor_renewal.start_if_due()
         if not self.session.is_active:
             self._rules_read.start_if_due()
         generation, log_time = self.get_book_generation(), self.get_log_time()
@@ -302,7 +307,7 @@ class Client:
     def get_request_status(self, signed: SignedRequest) -> views.RequestLookup:
         """Sends nothing to the matchers. Only `never_executed` permits signing it again."""
         request = signed.request
-        body = self._read(
+        body = self.get_json(
             f"/accounts/{request.account}/requests/{request.request_id}",
             book_generation=request.book_generation,
             expires_at_us=request.expires_at,
@@ -720,7 +725,7 @@ class Client:
     ) -> views.Status:
         status = self._gateways.select_gateway(timeout_s, needs_ledger)
         acked_generation = self._min_log_height >> views.GENERATION_HEIGHT_BITS
-        self._book_generation = max(self._gateways.book_generation, acked_generation)
+        self._book_generation = max(status.book_generation, acked_generation)
         return status
 
     def _wait_for_status(
@@ -767,7 +772,7 @@ class Client:
 
     def _record_ack(self, request: Request, ack: views.RequestAck) -> None:
         """Refuses the ack of a closed log, whose orders are gone and whose fills may be void."""
-        if request.book_generation < self._gateways.book_generation:
+        if request.book_generation < self._gateways.get_book_generation():
             message = f"the ack is of book_generation {request.book_generation}, which has ended"
             raise GatewayError("outcome_unknown", message)
         with self._counter_lock:
@@ -1083,8 +1088,17 @@ class Client:
                     for handover in page:
                         self._verifier.add_handover(handover.borsh)
                 if self._anchor:
-                    self._anchor.store_handovers(self._verifier.list_handovers())
+                    self._anchor.store_anchor()
         return verify()
+
+    def _renew_anchor(self) -> None:
+        """Only a block of the newest validators shows that they have not retired."""
+        if self._anchor and self._anchor.is_renewal_due():
+            body = self._call("/time/proof", None, FAILOVER_TIMEOUT_S)
+            proof = decode_json(views.Encoded, body).borsh
+            _, block_time = self._run_verifier(lambda: self._verifier.verify_time_proof(proof))
+            with self._handover_lock:
+                self._anchor.store_anchor(block_time)
 
     def _get_newest_cursor(self, topic: str) -> str | None:
         """Without a cursor, a disconnection before the first message would leave a gap."""
@@ -1129,6 +1143,7 @@ class Client:
             time.sleep(RETRY_INTERVAL_S)
 
     def _call(self, path: str, borsh: bytes | None = None, timeout_s: float | None = None) -> Any:
+        self._anchor_renewal.start_if_due()
         body = None if borsh is None else json.dumps({"borsh": borsh.hex()}).encode()
         return self._gateways.call_path(path, body, timeout_s)
 

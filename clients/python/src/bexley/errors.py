@@ -13,6 +13,16 @@ class ProofError(BexleyError):
     """A proof does not verify against the genesis header."""
 
 
+class AnchorExpiredError(ProofError):
+    """The stored validators may have retired since, and lost their keys."""
+
+    def __init__(self, directory: object, age_days: float, max_age_days: float) -> None:
+        super().__init__(
+            f"the anchor in {directory} is {age_days:.0f} days old, and max_anchor_age_days is"
+            f" {max_age_days}; get a current anchor file from the operators"
+        )
+
+
 class GatewayError(BexleyError):
     """A call failed. `code` is a gateway error code, or `connection_failed`.
 

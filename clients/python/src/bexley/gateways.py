@@ -3,6 +3,7 @@
 import http.client
 import json
 import threading
+import time
 import urllib.error
 import urllib.request
 from collections.abc import Callable, Sequence
@@ -21,6 +22,8 @@ MAX_RESPONSE_BYTES = 512 << 20
 FAILOVER_TIMEOUT_S = 3
 # A gateway that hangs delays a comparison of the book generations by this much.
 _COMPARISON_TIMEOUT_S = 0.25
+# No proof covers a reported book generation, so a false one must not outlive its gateway for long.
+_GENERATION_LIFETIME_S = 60
 # An order stream samples one log height a second.
 _MAX_UNANSWERED_HEIGHT_COUNT = FAILOVER_TIMEOUT_S + 1
 _FAILOVER_ERROR_CODES = frozenset(
@@ -72,9 +75,14 @@ class Gateways:
         self._checked_urls: set[str] = set()
         self._lock = threading.Lock()
         self.gateway_count = len(urls)
-        # The highest that any status has had. A gateway with a lower one follows a closed log.
-        self.book_generation = 0
+        # By URL, the `book_generation` of its last status, and the monotonic time of that.
+        self._generations: dict[str, tuple[int, float]] = {}
         self.attempt_timeout_s = min(timeout_s, FAILOVER_TIMEOUT_S) if urls[1:] else timeout_s
+
+    def get_book_generation(self) -> int:
+        """Returns the highest that a gateway reports. One with a lower one follows a closed log."""
+        min_time, reports = time.monotonic() - _GENERATION_LIFETIME_S, self._generations.copy()
+        return max((it for it, read_at in reports.values() if read_at > min_time), default=0)
 
     def run_attempt(self, attempt: Callable[[str], T], timeout_s: float | None = None) -> T:
         """Calls `attempt` with the current URL, and moves on if that gateway is at fault."""
@@ -155,7 +163,7 @@ class Gateways:
             others = [other for other in self._urls if other != url]
             wait([start_call(self._read_status, it, None) for it in others], _COMPARISON_TIMEOUT_S)
         # A gateway without an order log yet has the log time 0.
-        if status.book_generation < self.book_generation or not status.log_time_us:
+        if status.book_generation < self.get_book_generation() or not status.log_time_us:
             return replace(status, is_ready=False, is_log_stale=True)
         return status
 
@@ -167,9 +175,8 @@ class Gateways:
         if status.chain_id != self._chain_id:
             message = f"{url} has chain ID {status.chain_id.hex()}; expected {self._chain_id.hex()}"
             raise GatewayError("chain_mismatch", message)
-        with self._lock:
-            self._checked_urls.add(url)
-            self.book_generation = max(self.book_generation, status.book_generation)
+        self._checked_urls.add(url)
+        self._generations[url] = status.book_generation, time.monotonic()
         return status
 
     def _call_url(self, url: str, body: bytes | None, timeout_s: float | None) -> Any:
