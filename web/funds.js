@@ -9,12 +9,18 @@ import {
   sleep,
   waitForJson,
 } from "./api.js";
+import { encryptDestination } from "./destination.js";
 import { createElement, getElement, getField, ignoreRepeatedInput } from "./dom.js";
 import { describeError, describeShortfall, rewordError } from "./messages.js";
 import { createRetryHandler, reportOutcome } from "./outcomes.js";
 import { STALE_AFTER_MS } from "./polling.js";
 import { submitAction } from "./requests.js";
-import { encodeLock, encodeUnlock, encodeWithdrawal } from "./signing.js";
+import {
+  encodeEncryptedWithdrawal,
+  encodeLock,
+  encodeUnlock,
+  encodeWithdrawal,
+} from "./signing.js";
 import {
   findPendingCommand,
   readOwnAccount,
@@ -27,9 +33,11 @@ import { Unit, formatAmount } from "./units.js";
 const DAY_US = 86_400_000_000n;
 const MAX_LOCK_DAYS = 3650n;
 const MAX_DESTINATION_BYTES = 128;
+const PUBLIC_DESTINATION_TEXT =
+  "This asset has no encryption key, so the destination will be public for ever.";
 const UNLOCK_MARKET = 65535;
-/** A validator refuses these without a block, which would leave the outcome unknown for an hour. */
-const INVISIBLE_CHARACTER = /[\p{Cc}\p{Cf}]/u;
+/** The ledger cannot check an encrypted destination, and an issuer does not pay one with these. */
+const INVISIBLE_CHARACTER = /[\p{Cc}\p{Cf}\p{Default_Ignorable_Code_Point}\u2028\u2029\u2800]/u;
 
 /** @typedef {{signer: Signer, asset: Asset, atoms: bigint, onRetry: (refusal?: string) => void}} Payment */
 
@@ -117,7 +125,14 @@ const OPERATIONS = {
       throw new Error(`the destination must have 1 to ${MAX_DESTINATION_BYTES} bytes`);
     if (INVISIBLE_CHARACTER.test(destination))
       throw new Error("the destination has a control character or an invisible one");
-    const createOperation = () => encodeWithdrawal(asset.asset, atoms, destination);
+    const key = asset.encryption_key;
+    /** @param {Status} status */
+    const createOperation = async ({ chain_id: chainId }) => {
+      if (!key) return encodeWithdrawal(asset.asset, atoms, destination);
+      const binding = { chainId, account: signer.account, asset: asset.asset };
+      const ciphertext = await encryptDestination(destination, key, binding);
+      return encodeEncryptedWithdrawal(asset.asset, atoms, key, ciphertext);
+    };
     return async () => {
       const description = `withdraw ${subject} to ${destination}`;
       const { height } = await submitOwnerCommand(signer, createOperation, onRetry, description);
@@ -156,6 +171,7 @@ export class FundsDialog {
       if (target !== getElement("funds-asset")) return;
       this.#readController.abort();
       getField(this.#form.id, "amount").value = "";
+      this.#renderPrivacy();
     };
     this.#form.onsubmit = (event) => {
       event.preventDefault();
@@ -193,8 +209,17 @@ export class FundsDialog {
     this.#readController.abort();
     this.#form.reset();
     this.#showError("");
+    this.#renderPrivacy();
     getElement("funds-title").textContent = getElement("funds-submit").textContent = textContent;
     this.#dialog.showModal();
+  }
+
+  #renderPrivacy() {
+    const isPublic = !this.#getAsset()?.encryption_key;
+    Object.assign(getElement("funds-privacy"), {
+      textContent: isPublic ? PUBLIC_DESTINATION_TEXT : "Only the issuer can read the destination.",
+      className: `for-withdraw${isPublic ? " failure" : ""}`,
+    });
   }
 
   #getAsset() {
@@ -227,6 +252,14 @@ export class FundsDialog {
       "amount",
       getField(this.#form.id, "amount").value,
     );
+    // The issuer may have removed its key since the dialog opened.
+    const privacyText = getElement("funds-privacy").textContent;
+    if (
+      operation === "withdraw" &&
+      !asset.encryption_key &&
+      privacyText !== PUBLIC_DESTINATION_TEXT
+    )
+      return this.#renderPrivacy();
     if (atoms === 0n && operation !== "lock") throw new Error("the amount is zero");
     const subject = formatAmount(atoms, asset);
     /** @type {(refusal?: string) => void} */

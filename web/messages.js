@@ -10,6 +10,8 @@ const GENERAL_TEXTS = {
   unauthorized: "this key no longer owns the account, so no funds moved",
   sequence_used: "another operation of this account executed first, so no funds moved",
   transaction_expired: "it did not reach the validators in time, so no funds moved",
+  encryption_key_mismatch: "the issuer has just changed its encryption key, so no funds moved",
+  open_withdrawal_limit_reached: "the issuer must first pay earlier withdrawals, so no funds moved",
   settlement_backlog: "trading is paused until settlement catches up; cancels still work",
   superseded: "a later cancel or order of this account executed first",
 };

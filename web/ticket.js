@@ -1,12 +1,14 @@
 // The order form, and cancels.
 
-import { sleep } from "./api.js";
+import { getJson, sleep } from "./api.js";
 import { DOUBLE_CLICK_MS, getElement, getField, ignoreRepeatedInput } from "./dom.js";
 import { rewordError } from "./messages.js";
 import { createRetryHandler, reportOutcome } from "./outcomes.js";
 import { submitAction } from "./requests.js";
 import { encodeCancel, encodePlace, generateId } from "./signing.js";
 import { formatAmount } from "./units.js";
+
+const [HISTORY_TIMEOUT_MS, HISTORY_POLL_INTERVAL_MS] = [3000, 50];
 
 /** Sends one order at a time, with the values that the form has when it is submitted. */
 export class Ticket {
@@ -95,6 +97,24 @@ function parseTerms({ tick, lot }) {
   };
 }
 
+/** Returns how many of the account's orders in `market` a self-trade closed in the block of an order.
+ * @param {number} account @param {bigint} clientOrderId @param {number} market */
+async function countSelfTrades(account, clientOrderId, market) {
+  const timeout = AbortSignal.timeout(HISTORY_TIMEOUT_MS);
+  /** @type {(query: string) => Promise<OrderRecord[]>} */
+  const listOrders = async (query) =>
+    (await getJson(`accounts/${account}/order-history?${query}`, timeout)).orders;
+  // A gateway executes a block a little later than the matcher that acked it.
+  let placed;
+  while (!(placed = (await listOrders(`client_order_id=${clientOrderId}`))[0]))
+    await sleep(HISTORY_POLL_INTERVAL_MS);
+  const [height] = placed.order_id.split("-");
+  const changed = await listOrders(`updated_after=${BigInt(height) - 1n}&limit=1`);
+  return changed.filter(
+    (it) => it.sequence === height && it.market === market && it.close_reason === "self_trade",
+  ).length;
+}
+
 /** @param {Signer} signer @param {Market} listing @param {Order[]} restingOrders
  * @param {(text: string) => void} showProgress */
 async function placeOrder(signer, listing, restingOrders, showProgress) {
@@ -131,9 +151,11 @@ async function placeOrder(signer, listing, restingOrders, showProgress) {
     (side === "buy"
       ? BigInt(own.price_ticks) <= priceTicks
       : BigInt(own.price_ticks) >= priceTicks);
-  const note = restingOrders.some(isCrossed)
-    ? ". It cancelled each of your own orders that it reached"
-    : "";
+  // The order's outcome is known, so a failed read only omits the note.
+  const cancelledCount = restingOrders.some(isCrossed)
+    ? await countSelfTrades(signer.account, clientOrderId, market).catch(console.warn)
+    : 0;
+  const note = cancelledCount ? `. It cancelled ${cancelledCount} of your own orders` : "";
   if (order.filled_lots === "0" && order.resting_lots === "0")
     return `Not filled: ${subject} traded nothing, and is not open${note}`;
   return `Accepted: ${filled} filled, ${resting} resting (${subject})${note}`;

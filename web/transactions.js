@@ -1,13 +1,15 @@
 // Sends a ledger transaction until its outcome is known. Its nonce lets it execute at most once.
 
 import { RETRY_DELAY_MS, getErrorCode, getJson, relayBytes, sleep } from "./api.js";
-import { encodeExpiry, signOwnerCommand } from "./signing.js";
+import { encodeExpiry, signKeyedCommand, signOwnerCommand } from "./signing.js";
 
 const RELAY_TIMEOUT_MS = 10_000;
 const SYNC_TIMEOUT_MS = 10_000;
 const BALANCE_TIMEOUT_MS = 3000;
 const COMMAND_LIFETIME_US = 3_600_000_000n;
+const [KEYED_LIFETIME_US, KEY_RETENTION_US] = [60_000_000n, 120_000_000n];
 const FIRST_RULES_VERSION_WITH_EXPIRY = 2;
+const FIRST_RULES_VERSION_WITH_KEYS = 4;
 
 /** The block of this page's last transaction. An older account could have a nonce that is used. */
 let lastHeight = 0n;
@@ -70,8 +72,25 @@ function getSyncedJson(path, deadlineMs = performance.now() + SYNC_TIMEOUT_MS) {
   });
 }
 
+/** @param {Signer} signer @param {Status} status @param {number} rulesVersion @param {Uint64} nonce
+ * @param {number[]} operation */
+function signCommand(signer, status, rulesVersion, nonce, operation) {
+  // A chain whose time is ahead must not block withdrawals.
+  const nowUs = BigInt(Math.max(Number(status.server_time_us), Number(status.settlement_time_us)));
+  if (rulesVersion >= FIRST_RULES_VERSION_WITH_KEYS) {
+    const times = {
+      expiresAtUs: nowUs + KEYED_LIFETIME_US,
+      retainUntilUs: nowUs + KEY_RETENTION_US,
+    };
+    return signKeyedCommand(signer, status, nonce, operation, times);
+  }
+  const hasExpiry = rulesVersion >= FIRST_RULES_VERSION_WITH_EXPIRY;
+  const expiry = hasExpiry ? encodeExpiry(nowUs + COMMAND_LIFETIME_US) : [];
+  return signOwnerCommand(signer, status, nonce, [...expiry, ...operation]);
+}
+
 /** Signs the operation that `createOperation` encodes, with the account's next nonce.
- * @param {Signer} signer @param {(status: Status) => number[]} createOperation
+ * @param {Signer} signer @param {(status: Status) => number[] | Promise<number[]>} createOperation
  * @param {() => void} onRetry @param {string} description Names it after a reload. */
 export async function submitOwnerCommand(signer, createOperation, onRetry, description) {
   const paths = ["status", "rules", `accounts/${signer.account}?min_height=${lastHeight}`];
@@ -80,10 +99,8 @@ export async function submitOwnerCommand(signer, createOperation, onRetry, descr
   ).catch((error) => {
     throw new Error(`Not sent: ${error.message}`);
   });
-  const expiresAtUs = BigInt(status.server_time_us) + COMMAND_LIFETIME_US;
-  const expiry = rules_version < FIRST_RULES_VERSION_WITH_EXPIRY ? [] : encodeExpiry(expiresAtUs);
-  const operation = [...expiry, ...createOperation(status)];
-  const transaction = await signOwnerCommand(signer, status, next_nonce, operation);
+  const operation = await createOperation(status);
+  const transaction = await signCommand(signer, status, rules_version, next_nonce, operation);
   const command = { storageKey: getStorageKey(status, signer.account), transaction, description };
   await navigator.locks.request(command.storageKey, () => {
     if (findPendingCommand(status, signer.account))

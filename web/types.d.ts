@@ -53,6 +53,7 @@ interface MemberReport {
 interface Asset {
   asset: number;
   issuer_key: string;
+  encryption_key: string | null;
   next_deposit_sequence: Uint64;
   symbol: string;
   decimals: number;
@@ -154,6 +155,12 @@ interface Signer extends KeyPair {
   isOwner: boolean;
 }
 
+interface SessionHeader {
+  sessionId: bigint;
+  sequence: bigint;
+  floor: bigint;
+}
+
 /** A signed lock or withdrawal, which the browser stores until it has an outcome. */
 interface PendingCommand {
   storageKey: string;
@@ -178,4 +185,11 @@ interface PanelContext {
   openOrders: import("./orders.js").OpenOrders;
   catalog: Catalog;
   signal: AbortSignal;
+}
+
+interface OrderRecord {
+  order_id: string;
+  market: number;
+  sequence: Uint64;
+  close_reason: string | null;
 }

@@ -78,6 +78,7 @@ test("keeps the dialog open on invalid input, and sends nothing", async (context
     ["Withdraw", { amount: "0.0000001", destination: "bank" }, "not a multiple of 0.000001"],
     ["Withdraw", { amount: "1", destination: " " }, "the destination must have 1 to 128 bytes"],
     ["Withdraw", { amount: "1", destination: "a\u{1d173}" }, "an invisible one"],
+    ["Withdraw", { amount: "1", destination: "a\u{fe0f}" }, "an invisible one"],
     ["Unlock", { amount: "0" }, "the amount is zero"],
     ["Lock", { amount: "1", days: "0" }, "days must be from 1"],
   ]) {
@@ -120,16 +121,43 @@ test("allows no second withdrawal while the outcome of one is unknown", async (c
   assert.equal(getAvailableAtoms(trader), "90000000");
 });
 
-test("a withdrawal expires after an hour", async (context) => {
+test("a withdrawal expires after a minute", async (context) => {
   const { trader, tab, page } = await openOwnerTab(context);
   await page.route(/v1\/status/, async (route) => {
     const json = await (await route.fetch()).json();
-    const server_time_us = String(BigInt(json.server_time_us) - 3_700_000_000n);
-    await route.fulfill({ json: { ...json, server_time_us } });
+    const server_time_us = String(BigInt(json.server_time_us) - 70_000_000n);
+    await route.fulfill({ json: { ...json, server_time_us, settlement_time_us: "0" } });
   });
   await tab.moveFunds("Withdraw", { amount: "10", destination: "bank" });
   await tab.waitForText("#ticket-result.failure", "did not reach the validators in time");
   assert.equal(getAvailableAtoms(trader), "100000000");
+});
+
+test("only the issuer reads a destination, unless the page has said otherwise", async (context) => {
+  const { trader, tab, page } = await openOwnerTab(context);
+  const withdraw = async (amount, destination, expectedText) => {
+    await page.click("button[value=withdraw]");
+    await tab.waitForText("#funds-privacy", expectedText);
+    await page.keyboard.press("Escape");
+    await tab.moveFunds("Withdraw", { amount, destination });
+    await tab.waitForText("#ticket-result", `Withdrew ${amount} USD`);
+    const isOwn = (it) => it.account === trader.account && it.amount === `${amount}000000`;
+    const feed = await cluster.waitForJson("withdrawals?asset=0", (it) =>
+      it.withdrawals?.some(isOwn),
+    );
+    return feed.withdrawals.find(isOwn);
+  };
+  const { digest, destination } = await withdraw("10", "Köln 1203", "Only the issuer");
+  assert.match(destination, /^encrypted:[0-9a-f]+$/);
+  assert.match(JSON.stringify(cluster.runCommand(`withdrawal show ${digest}`)), /"Köln 1203"/);
+
+  await page.route(/v1\/assets/, async (route) => {
+    const assets = await (await route.fetch()).json();
+    await route.fulfill({ json: assets.map((asset) => ({ ...asset, encryption_key: null })) });
+  });
+  await page.reload();
+  await tab.loadKey(trader);
+  assert.equal((await withdraw("20", "bank", "public for ever")).destination, "bank");
 });
 
 test("a trading key moves no funds, and gets the market's limits in units", async (context) => {

@@ -116,6 +116,31 @@ test("does not send an order late after the gateway hung", async (context) => {
   assert.equal(cluster.countOpenOrders(trader), 0);
 });
 
+test("claims no cancellation of an own order that it did not reach", async (context) => {
+  const { trader, tab, page } = await cluster.openTraderTab(context);
+  cluster.placeOrder(trader.account, "sell", 900);
+  cluster.placeOrder((await cluster.createTrader()).account, "sell", 899);
+  await tab.waitForText("#orders", "0.900");
+  await page.selectOption("[name=timeInForce]", "ioc");
+  await page.fill("[name=quantity]", "0.001");
+  await tab.placeOrder("0.9");
+  await tab.waitForText("#ticket-result", "Accepted");
+  assert.doesNotMatch(await page.textContent("#ticket-result"), /own orders/);
+  assert.equal(cluster.countOpenOrders(trader), 1);
+  cluster.runCommand(`order cancel-all --account ${trader.account}`);
+});
+
+test("places a tab's orders in one session", async (context) => {
+  const { trader, tab } = await cluster.openTraderTab(context);
+  for (const price of ["0.011", "0.012"]) {
+    await tab.placeOrder(price);
+    await tab.waitForText("#ticket-result", new RegExp(`Accepted.*${price}`));
+  }
+  const path = `accounts/${trader.account}/sessions`;
+  const { orders } = await cluster.waitForJson(path, (it) => it.orders.length === 2);
+  assert.equal(orders[0].session_id, orders[1].session_id);
+});
+
 test("shows an unfilled order and a cancelled own order, inside the viewport", async (context) => {
   const viewport = { width: 1280, height: 800 };
   const { trader, tab, page } = await cluster.openTraderTab(context, undefined, { viewport });
@@ -123,7 +148,7 @@ test("shows an unfilled order and a cancelled own order, inside the viewport", a
   await tab.waitForText("#orders", "0.900");
   await page.selectOption("[name=timeInForce]", "ioc");
   await tab.placeOrder("0.9");
-  await tab.waitForText("#ticket-result", /Not filled: .* cancelled each of your own orders/);
+  await tab.waitForText("#ticket-result", /Not filled: .* cancelled 1 of your own orders/);
   await page.evaluate(() => scrollTo(0, 480));
   assert.ok((await page.locator("#ticket-result").boundingBox()).y >= 0);
   await tab.placeOrder("");

@@ -23,10 +23,13 @@ const FILES: &[(&str, &str, &str)] = embed_files! {
     "text/css; charset=utf-8": "style.css";
     "image/svg+xml": "icon.svg";
     "text/javascript; charset=utf-8": "account.js", "api.js", "book.js", "catalog.js", "chart.js",
-        "cluster.js", "demo.js", "dom.js", "explorer.js", "fills.js", "funds.js", "health.js",
+        "cluster.js", "demo.js", "destination.js",
+        "dom.js", "explorer.js", "fills.js", "funds.js", "health.js",
         "keys.js", "legs.js", "main.js", "market.js", "messages.js", "orders.js", "outcomes.js",
-        "polling.js", "receipts.js", "records.js", "requests.js", "rows.js", "signing.js",
-        "stream.js", "ticket.js", "transactions.js", "units.js", "vendor/lightweight-charts.js";
+        "polling.js", "receipts.js", "records.js", "requests.js", "rows.js", "session.js",
+        "signing.js",
+        "stream.js", "ticket.js", "transactions.js", "units.js", "vendor/hpke.js",
+        "vendor/lightweight-charts.js";
 };
 
 pub fn create_web_router() -> Router {
