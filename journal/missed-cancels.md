@@ -64,3 +64,5 @@ A cancel that passes the channel needs the index of conflicting orders on the ca
 Atomic counters per account would need no lock, but they help only an account without an order in the channel. That would pass the test below, and leave the
 busy accounts of these runs blocked. Counters per order would need a table for 800,000 entries in each client. Both were analysed, not built.
 `a_cancel_passes_unrelated_orders_in_the_submission_channel` is an expected failure.
+
+Fixed since: a cancel [passes the channel](client-session.md), and that test passes.

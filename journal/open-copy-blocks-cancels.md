@@ -23,3 +23,5 @@ task and a gateway hold no key, and every later lookup of that request would ret
 A restarted matcher could shorten [its wait](revoked-key-trades-beside-isolated-validator.md) if its last log block is 5 s newer than its last settlement block. That was
 not built. Lagging validator clocks give the same timestamps, and so do the blocks of a hold, so one isolated validator could again let a revoked key trade.
 It would also not help an order from the outage's start, whose cancel-all expired with the shorter wait too.
+
+Fixed since for rules version 4: a session's cancel [passes the unanswered order](client-session.md).

@@ -30,3 +30,5 @@ program see the same ledger and the same request in both runs, so they do the sa
 
 A fix must put the schedule on the ledger, which is a new rules version. Until then, the program that places orders can put a
 `schedule_cancel_all` action in the same request, or give each order an expiry.
+
+Fixed since for rules version 4: with the owner key, `--renew` also sets `SetCancelAfterClosure` on the ledger.

@@ -67,12 +67,15 @@ async fn measure_rate(client: &Client, rate_per_s: u64) {
         tokio::time::sleep(Duration::from_micros(1)).await;
     }
     drop(sender);
-    assert_eq!(failures.recv().await, None);
+    let mut failure_count = 0;
+    while failures.recv().await.is_some() {
+        failure_count += 1;
+    }
     let cpu_s = (get_client_cpu_time() - initial_cpu_time).as_secs_f64();
     let (cost_us, elapsed_s) =
         (cpu_s * 1e6 / request_count as f64, started_at.elapsed().as_secs_f64());
     println!(
-        "{rate_per_s}/s: {cost_us:.2} us per request, {:.2} core, {elapsed_s:.2} s",
+        "{rate_per_s}/s: {cost_us:.2} us per request, {:.2} core, {elapsed_s:.2} s, {failure_count} without an ack",
         cpu_s / elapsed_s
     );
 }

@@ -12,6 +12,7 @@ mod ordering;
 mod outcomes;
 mod payments;
 mod protocol_vectors;
+mod sessions;
 mod submission;
 mod transaction_load;
 mod verification;
