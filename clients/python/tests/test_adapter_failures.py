@@ -20,7 +20,7 @@ from cluster_support import TIMEOUT_S, run_cluster, wait_until
 from websockets.exceptions import ConnectionClosed
 from websockets.sync.client import connect
 
-from bexley import Side
+from bexley import Cancel, Side
 
 TWO_VALIDATORS = "--node validator-0 --node validator-1"
 ALL_VALIDATORS = f"{TWO_VALIDATORS} --node validator-2 --node validator-3"
@@ -112,18 +112,61 @@ def test_forced_rotation_expires_orders_and_keeps_history(cluster, adapter):
         assert [int(trade["id"]) for trade in trades] == expected_ids
 
 
-def test_order_that_only_its_fills_show_is_not_reported_as_absent(cluster, adapter):
+def hide_order_history(data):
+    """Makes a gateway answer as a release without an order history does."""
+    return data.replace(b"/order-history?", b"/missing-route?")
+
+
+@pytest.mark.parametrize("has_history", [True, False])
+def test_order_that_closed_unobserved_is_not_reported_as_absent(cluster, adapter, has_history):
     adapter.kill()
     adapter.owner.place_order(adapter.market, Side.BUY, price_ticks=10_000, quantity_lots=2000)
     cluster.client.get_fill_proof(adapter.place_native_order(Side.SELL, 10, 1).fill_ids[0])
     cluster.run_command("admin rotate-matchers --force")
     wait_until(lambda: cluster.client.get_status().log_height >= 2**40)
+    rewrite = bytes if has_history else hide_order_history
+    with run_proxy(cluster.gateway_url, rewrite) as adapter.gateway_url:
+        adapter.restart()
+        [trade] = adapter.call_signed("GET", "myTrades").json()
+        query = f"orderId={trade['orderId']}"
+        if has_history:
+            wait_for_order(adapter, {"id": trade["orderId"]}, "EXPIRED", "1.000")
+        else:
+            assert adapter.call_signed("GET", "order", query).json()["code"] == -2026
+        assert adapter.call_signed("GET", "myTrades", query).json() == [trade]
+        assert adapter.call_signed("GET", "order", "orderId=1").json()["code"] == -2013
+
+
+@pytest.mark.parametrize("has_directory", [True, False])
+def test_orders_with_one_id_from_while_no_adapter_ran_stay_apart(cluster, adapter, has_directory):
+    def list_orders():
+        orders = adapter.call_signed("GET", "allOrders").json()
+        return [(it["status"], it["origQty"], it["executedQty"]) for it in orders]
+
+    own_order = adapter.exchange.create_order(adapter.symbol, "limit", "buy", 1, 9)
+    adapter.exchange.cancel_order(own_order["id"], adapter.symbol)
+    adapter.kill()
+    for lots, sold_amount in [(1000, 1), (3000, 2), (4000, 0), (5000, 3)]:
+        terms = {"price_ticks": 10_000, "quantity_lots": lots, "client_order_id": 7}
+        adapter.owner.place_order(adapter.market, Side.BUY, **terms)
+        if sold_amount:
+            fill_id = adapter.place_native_order(Side.SELL, 10, sold_amount).fill_ids[0]
+            cluster.client.get_fill_proof(fill_id)
+        if lots in (3000, 4000):
+            adapter.owner.submit_action(Cancel(7, adapter.market))
+    cluster.restart_gateway()
+    if not has_directory:
+        shutil.rmtree(adapter.state_directory)
     adapter.restart()
-    [trade] = adapter.call_signed("GET", "myTrades").json()
-    query = f"orderId={trade['orderId']}"
-    assert adapter.call_signed("GET", "order", query).json()["code"] == -2026
-    assert adapter.call_signed("GET", "myTrades", query).json() == [trade]
-    assert adapter.call_signed("GET", "order", "orderId=1").json()["code"] == -2013
+    assert list_orders() == [
+        ("CANCELED", "1.000", "0.000"),
+        ("FILLED", "1.000", "1.000"),
+        ("CANCELED", "3.000", "2.000"),
+        ("CANCELED", "4.000", "0.000"),
+        ("PARTIALLY_FILLED", "5.000", "3.000"),
+    ]
+    assert adapter.fetch_order(own_order)["id"] == own_order["id"]
+    assert len({trade["orderId"] for trade in adapter.call_signed("GET", "myTrades").json()}) == 3
 
 
 def test_fill_page_of_a_lagging_gateway_does_not_close_an_order(cluster, adapter):

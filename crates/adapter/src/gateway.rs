@@ -60,9 +60,8 @@ const MAX_CONCURRENT_CALL_COUNT: usize = 128;
 /// The addresses of a host name share it, so a silent one leaves time for the next.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(5);
-/// A snapshot of a million orders is one frame.
+/// A snapshot of a million orders is one frame, and their cancellation one page of the history.
 const MAX_MESSAGE_BYTES: usize = 512 << 20;
-const MAX_RESPONSE_BYTES: usize = 32 << 20;
 
 type HttpClient = Client<HttpsConnector<HttpConnector>, Empty<Bytes>>;
 
@@ -224,7 +223,7 @@ impl GatewayClient {
         let _permit = self.call_permits.acquire().await?;
         let response = self.client.lock().get(uri);
         let (head, body) = response.await?.into_parts();
-        let body = Limited::new(body, MAX_RESPONSE_BYTES).collect().await?.to_bytes();
+        let body = Limited::new(body, MAX_MESSAGE_BYTES).collect().await?.to_bytes();
         Ok(match head.status.is_success() {
             true => Ok(serde_json::from_slice(&body)?),
             false => match serde_json::from_slice(&body) {

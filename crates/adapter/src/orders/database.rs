@@ -242,8 +242,12 @@ impl Batch<'_> {
             let name = encode_name(record.key.0, &terms.name);
             writes.insert(&tables.names, name, encode_value(&record.key));
         }
-        // A first start reads the fills of earlier generations after the resting orders.
-        let is_older = |last: OrderRecord| last.get_generation() <= record.get_generation();
+        // A start reads the fills of unrecorded earlier orders after the later orders.
+        let is_older = |last: OrderRecord| {
+            let placed_us =
+                last.placement.filter(|_| record.terms.is_none()).map_or(0, |it| it.time_us);
+            (last.get_generation(), placed_us) <= (record.get_generation(), record.created_us)
+        };
         if previous.is_none()
             && record.native_id != record.key.1
             && tables.find_last_native(record.get_native_key())?.is_none_or(is_older)

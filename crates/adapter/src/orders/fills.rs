@@ -89,6 +89,11 @@ fn raise_counted_height(state: &AdapterState, height: u64) -> ApiResult<()> {
     Ok(())
 }
 
+/// Returns whether the gateway has deleted fills that may not have been counted.
+pub(super) fn has_deleted_new_fills(state: &AdapterState, status: &Status) -> ApiResult<bool> {
+    Ok(check_fills_after(status, get_counted_height(state)?).is_err())
+}
+
 /// Lets the reads skip the fills that the gateway had deleted at `status`, if no open order can
 /// have one. The stored orders must be of a snapshot that is later than `status`.
 pub(super) async fn skip_deleted_fills(state: &AdapterState, status: &Status) -> ApiResult<()> {
@@ -98,7 +103,7 @@ pub(super) async fn skip_deleted_fills(state: &AdapterState, status: &Status) ->
             && record.lookup_time_us.is_none()
             && record.totals.final_lots == record.matched_lots
     };
-    if check_fills_after(status, get_counted_height(state)?).is_err()
+    if has_deleted_new_fills(state, status)?
         && state.orders.list_open_records()?.iter().all(has_all_fills)
     {
         // A lookup could add a closed order whose first fills are deleted.

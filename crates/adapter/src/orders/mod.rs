@@ -1,8 +1,10 @@
 //! The account's orders as Binance clients see them.
 
+mod catch_up;
 mod database;
 mod events;
 mod fills;
+mod placements;
 mod record;
 mod reports;
 mod retention;

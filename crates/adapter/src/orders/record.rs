@@ -9,7 +9,7 @@ use bexley_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::store::FillCursor;
+use super::{placements::LogPlacement, store::FillCursor};
 use crate::{
     error::{ApiError, ApiResult, Code},
     history::{get_trade_id, is_settled},
@@ -121,6 +121,9 @@ pub struct OrderRecord {
     /// Whether it belongs to the adapter's session. Otherwise only the account's schedule cancels it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_session: bool,
+    /// Known only from the gateway's order history.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub placement: Option<LogPlacement>,
     /// A lower bound of its generation; see `get_generation`.
     #[serde(default)]
     pub book_generation: BookGeneration,
@@ -251,7 +254,12 @@ impl OrderRecord {
         self.is_own || self.book_state == BookState::Missing || self.has_unresolved_lots()
     }
 
-    fn has_unresolved_lots(&self) -> bool {
+    /// Whether it is known to have executed at or below `log_height`.
+    pub fn has_log_position(&self) -> bool {
+        self.is_accepted && !self.is_undecidable && self.log_height > 0
+    }
+
+    pub fn has_unresolved_lots(&self) -> bool {
         self.totals.final_lots < self.matched_lots
     }
 
@@ -305,7 +313,7 @@ impl OrderRecord {
     }
 
     /// Records a lookup that found no order. A later generation knows no order of an earlier one,
-    /// and none does after the retention, so an order without an ack may then have executed.
+    /// and no lookup covers a time before its retention, so an order without an ack may then have executed.
     pub fn mark_missing(&mut self, log_height: u64, is_past_retention: bool) {
         self.book_generation = self.get_generation();
         self.is_undecidable |= self.book_state == BookState::Unknown
@@ -340,7 +348,11 @@ impl OrderRecord {
     /// Whether `view` shows a later order, for which another client has reused this one's ID.
     pub fn is_superseded_by(&self, view: &api::Order, position: ViewPosition) -> bool {
         if self.is_own {
-            return false;
+            // Its ack precedes the views of its block.
+            return matches!(self.book_state, BookState::Cancelled | BookState::Ended)
+                && self.has_log_position()
+                && position.0 > self.log_height
+                && BookState::from(view.status) != BookState::Rejected;
         } else if get_generation(position.0) > self.get_generation() {
             return true;
         } else if self.terms.is_none() {

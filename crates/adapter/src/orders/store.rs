@@ -5,12 +5,13 @@
 //! before an order is sent.
 
 use std::{
+    cmp::Ordering,
     collections::{BTreeMap, BTreeSet},
     ops::{Range, RangeInclusive},
     path::Path,
 };
 
-use bexley_api::{Fill, FillId, Order, OrderList};
+use bexley_api::{self as api, Fill, FillId, Order, OrderList};
 use bexley_types::{BookGeneration, ClientOrderId, SessionId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -22,6 +23,7 @@ use super::{
     database::{Database, format_upgrade_key},
     events::list_events,
     get_generation,
+    placements::HistoryView,
 };
 use crate::{
     error::{ApiError, ApiResult, Code},
@@ -351,8 +353,73 @@ impl OrderStore {
             self.apply_view(view, (list.sequence.0, index), list.time_us.0)?;
         }
         self.summary.lock().order_time = (get_generation(list.sequence.0), list.time_us.0);
-        self.set_metadata(ORDER_CURSOR_KEY, &list.sequence.0);
+        self.set_order_cursor(list.sequence.0);
         Ok(())
+    }
+
+    pub(super) fn set_order_cursor(&self, log_height: u64) {
+        self.set_metadata(ORDER_CURSOR_KEY, &log_height);
+    }
+
+    /// Entries of one native ID must arrive oldest first, and may repeat. Without `can_create`, it
+    /// only updates a known order.
+    pub(super) fn apply_history_entry(
+        &self,
+        entry: &api::OrderRecord,
+        can_create: bool,
+    ) -> ApiResult<()> {
+        let (view, key) = (HistoryView::new(entry), (entry.market, entry.client_order_id.0));
+        let mut summary = self.summary.lock();
+        let mut previous = self.database.find_last_native(key)?;
+        let is_rejected = BookState::from(view.order.status) == BookState::Rejected;
+        if is_rejected
+            && (entry.is_repeat || previous.as_ref().is_none_or(|it| !it.is_own || it.is_accepted))
+        {
+            return Ok(());
+        }
+        match previous.as_ref().map(|record| view.compare_order(record)) {
+            Some(Ordering::Less) => return Ok(()),
+            Some(Ordering::Greater) => self.close_replaced_order(&mut summary, previous.take())?,
+            Some(Ordering::Equal) | None => {}
+        }
+        let mut record = match previous.clone() {
+            _ if !can_create && previous.as_ref().is_none_or(|it| it.terms.is_none()) => {
+                return Ok(());
+            }
+            Some(record) => record,
+            None => {
+                let time_us = entry.created_us.unwrap_or(entry.updated_us).0;
+                self.create_native_record(
+                    &mut summary,
+                    key,
+                    (get_generation(view.position.0), time_us),
+                )?
+            }
+        };
+        if record.is_open() || !record.is_accepted {
+            record.updated_us = record.updated_us.max(entry.updated_us.0);
+        }
+        record.placement = view.placement.filter(|_| !is_rejected).or(record.placement);
+        record.apply_view(&view.order, view.position);
+        if view.is_missing && !record.is_off_book() {
+            record.matched_lots = record.matched_lots.max(entry.filled_lots.0);
+            record.mark_missing(record.log_height, false);
+        }
+        self.commit_change(&mut summary, previous.as_ref(), &record, None)
+    }
+
+    /// A later order has its native ID, so it has left the book, though no record may show how.
+    fn close_replaced_order(
+        &self,
+        summary: &mut Summary,
+        previous: Option<OrderRecord>,
+    ) -> ApiResult<()> {
+        let Some(previous) = previous.filter(|it| it.book_state == BookState::Resting) else {
+            return Ok(());
+        };
+        let mut record = previous.clone();
+        record.mark_missing(record.log_height, false);
+        self.commit_change(summary, Some(&previous), &record, None)
     }
 
     /// `time_us` is the log time at `position`.
@@ -384,27 +451,37 @@ impl OrderStore {
         self.commit_change(&mut summary, previous.as_ref(), &record, None)
     }
 
-    /// Returns the open records that `fill` may belong to, oldest first.
-    fn list_candidates(&self, summary: &Summary, fill: &Fill) -> ApiResult<Vec<OrderRecord>> {
+    /// Returns the open order of `fill`. Fills become final in match order, so of several with its
+    /// native ID, that is the oldest that expects one.
+    fn find_open_order(&self, summary: &Summary, fill: &Fill) -> ApiResult<Option<OrderRecord>> {
         let key = (fill.market, OwnFill::new(fill, self.account).native_id);
-        let mut records = Vec::new();
+        let mut result: Option<OrderRecord> = None;
         for (_, order_id) in summary.open_ids.range((key, 0)..=(key, u64::MAX)) {
-            records.extend(self.database.find_record((key.0, *order_id))?);
+            let Some(record) = self.database.find_record((key.0, *order_id))? else { continue };
+            if !record.is_own && record.get_generation() != fill.id.0.book_generation {
+                continue;
+            }
+            // An order with an unknown total takes no fill from after the next one's placement.
+            let is_earlier_order = match record.placement {
+                Some(placement) => fill.time_us.0 < placement.time_us,
+                None => result.as_ref().is_some_and(OrderRecord::expects_fill),
+            };
+            if is_earlier_order || result.insert(record).has_unresolved_lots() {
+                break;
+            }
         }
-        let generation = fill.id.0.book_generation;
-        records.retain(|record| record.is_own || record.get_generation() == generation);
-        Ok(records)
+        Ok(result)
     }
 
     /// Tells whether the change that matched `fill` was applied, which must precede the fill.
     pub(super) fn find_fill_origin(&self, fill: &Fill) -> ApiResult<FillOrigin> {
         let key = (fill.market, OwnFill::new(fill, self.account).native_id);
         let summary = self.summary.lock();
-        if self.list_candidates(&summary, fill)?.iter().any(OrderRecord::expects_fill) {
+        if self.find_open_order(&summary, fill)?.is_some_and(|record| record.expects_fill()) {
             return Ok(FillOrigin::Known);
         }
         Ok(match self.database.find_last_native(key)? {
-            Some(record) if record.is_own => FillOrigin::Known,
+            Some(record) if record.is_own && !record.has_log_position() => FillOrigin::Known,
             _ if get_match_time(fill) > summary.order_time => FillOrigin::InTransit,
             Some(_) => FillOrigin::Known,
             None => FillOrigin::Missed,
@@ -415,10 +492,8 @@ impl OrderStore {
     pub fn apply_final_fill(&self, fill: &Fill) -> ApiResult<()> {
         let key = (fill.market, OwnFill::new(fill, self.account).native_id);
         let mut summary = self.summary.lock();
-        // Fills become final in match order, so the oldest order that expects one gets it.
-        let records = self.list_candidates(&summary, fill)?;
-        let previous = match records.iter().find(|it| it.expects_fill()).or(records.last()) {
-            Some(record) => Some(record.clone()),
+        let previous = match self.find_open_order(&summary, fill)? {
+            Some(record) => Some(record),
             None => self.database.find_last_native(key)?.filter(|record| {
                 let is_of_generation = record.get_generation() == fill.id.0.book_generation;
                 record.is_own || record.terms.is_none() && is_of_generation

@@ -5,6 +5,8 @@ use bexley_types::BookGeneration;
 use serde_json::{from_value, json};
 use tokio::sync::broadcast::Receiver;
 
+mod history;
+
 use super::{OrderStatus::*, store::FillOrigin, *};
 
 const ACCOUNT: u32 = 1;

@@ -1,11 +1,12 @@
 //! Keeps the order store equal to the gateway's state, across disconnections and restarts.
 //!
-//! Order changes come from the WebSocket. Fills come only from the REST pages after the stored
+//! Order changes come from the order history, and then from the WebSocket. Fills come only from the REST pages after the stored
 //! cursor; a `fill` message merely triggers that read.
 
 use std::{collections::BTreeSet, convert::Infallible, time::Duration};
 
 use bexley_api::{FillStatus, MessageBody, OrderList, OrderLookup, Status};
+use bexley_types::MAX_REQUEST_LIFETIME_US;
 use tokio::{
     sync::Notify,
     time::{Instant, sleep, sleep_until, timeout_at},
@@ -13,6 +14,7 @@ use tokio::{
 
 use super::{
     BLOCK_END_INDEX, BookState, OrderRecord,
+    catch_up::read_missed_orders,
     fills::{read_new_fills, skip_deleted_fills},
     get_generation,
 };
@@ -47,12 +49,16 @@ pub async fn follow_account(state: SharedState) {
 
 async fn follow_connection(state: &AdapterState) -> ApiResult<Infallible> {
     let status = state.gateway.get_status().await?;
+    let is_resumed = state.orders.get_order_cursor()?.is_some();
+    read_missed_orders(state, &status).await?;
     let mut stream = state.gateway.open_stream().await?;
     // The replay has each missed change with its time, if the gateway retains them. The second
     // subscription's snapshot then marks its end.
     if let Some(cursor) = state.orders.get_order_cursor()? {
         stream.subscribe_topic(&format!("orders:{}", state.account), Some(cursor)).await?;
         while !matches!(stream.receive_message().await?.1, MessageBody::Subscribed) {}
+    }
+    if is_resumed {
         state.fill_reader.lock().await.allow_lookups();
     }
     for topic in ["fills", "orders"] {
@@ -204,8 +210,11 @@ impl OrderRecord {
         // Only the rejection of a later order with its ID remains of an accepted order.
         let is_absent = view.is_none_or(|it| BookState::from(it.status) == BookState::Rejected);
         if is_absent && is_definite && !self.is_off_book() {
-            let retained_until_us = self.lookup_time_us.unwrap_or(0).saturating_add(retention_us);
-            self.mark_missing(log_height, time_us > retained_until_us);
+            let expiry_us = self.lookup_time_us.unwrap_or(0);
+            let first_execution_us = expiry_us.saturating_sub(MAX_REQUEST_LIFETIME_US);
+            let is_covered = time_us <= expiry_us.saturating_add(retention_us)
+                || lookup.absent_after_us.is_some_and(|it| it.0 < first_execution_us);
+            self.mark_missing(log_height, !is_covered);
         }
         self.pending_amends.retain(|amend| amend.expires_at_us >= time_us);
         // The time at which it was cancelled or expired is lost, so this is an upper bound.
