@@ -10,3 +10,5 @@
 - **Cost:** None.
 - **Test:** `deadline_follows_a_log_that_is_ahead`, `stream_accepts_a_large_frame`,
   `pruning_removes_the_oldest_closed_orders_with_their_index_entries`.
+
+From rules version 4, the switch cancels only the adapter's orders; see [adapter-session-switch](adapter-session-switch.md).

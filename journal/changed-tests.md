@@ -43,7 +43,7 @@ An audit found further changes with no recorded check. Another model, which wrot
 | `fe4a729` | An archive may lack the ancestors of a destroyed block in a sealed epoch. | Accepted [again](lost-sealed-block-stops-refill.md). It needs a forced closure and no honest copy, and ends at the epoch's start or a block that the archive holds. |
 | `fa48c2e` | Two tests of a matcher stall exempt the blocks that were proposed before the pause. | Accepted. Their ledger was current when they were proposed. Voters refuse an old timestamp, so a later block cannot claim the exemption, and some later block must still hold an order. |
 | `1f4ae15` | The ping test's limit is 2 a second instead of 100, and the gateway's tests use `/dev/shm`. | Accepted. A client that awaits each pong could not exceed 100 on a loaded machine. The same closure is asserted, now with a timeout. |
-| `7c15af8` | `adapter_calls` reconnects its market stream. | The old target was wrong, but the new one is **looser than needed**. It reconnects after any error, even if no forged response was delivered. A message that closes the stream only after earlier subscriptions thus passes. One that closes every connection still fails. It was not tightened. |
+| `7c15af8` | `adapter_calls` reconnects its market stream. | The old target was wrong, but the new one is **looser than needed**. It reconnects after any error, even if no forged response was delivered. A message that closes the stream only after earlier subscriptions thus passes. One that closes every connection still fails. Since tightened: a closure needs a delivered forgery, and the connection's messages must then succeed without one. |
 | `42b0700` | A mock's book restarts at fill 1 after a forced closure. | Accepted. A real book does, and no assertion changed. |
 | `85198c5` | `no_order_survives_a_short_halt` runs under rules version 2. | It was weaker, and the reader **tightened it**: the test of version 3 did not check that the orders' funds are released. With a planted leak of those reservations, only the new assertion of that test fails. |
 | `0d8a063` | Two tests assert the log height 0 instead of an empty store. | Stricter. A lagging node now commits blocks before it stores them, so an empty store no longer shows a refusal. |

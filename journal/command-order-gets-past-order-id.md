@@ -9,3 +9,4 @@
   adapter's own orders after a restore from a backup, whose IDs its clients hold. That was analysed, not built.
 - **Cost:** None.
 - **Test:** Adapter `only_an_order_from_before_the_start_keeps_an_id_that_is_a_past_time`.
+- **Later:** The limit is removed. An order keeps its ID only above the highest stored one; see [adapter-answers-from-records](adapter-answers-from-records.md).

@@ -22,3 +22,4 @@
   number no trade while the archives are down.
 - **Also checked:** The IDs ascended in one run with a forced closure and two changes of the market, and an expired fill starts no run.
 - **Tests:** `test_trade_ids_ascend_after_a_market_is_reopened`, and those in `crates/adapter/src/trade_ids/tests.rs`.
+- **Later:** The gateway records the runs, which fixes both remaining cases; see [adapter-answers-from-records](adapter-answers-from-records.md).

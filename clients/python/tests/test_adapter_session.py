@@ -89,6 +89,18 @@ def test_countdown_cancels_only_the_adapters_orders(adapter, countdown_ms):
     wait_for_bids(adapter, [9])
 
 
+def test_matchers_refuse_an_order_without_the_switch(cluster, adapter):
+    """A command in the adapter's session removes the switch, as a forced closure does."""
+    restart_with_timeout(adapter, 3600)
+    place_bid(adapter, 9)
+    [switch] = cluster.client.get_json(f"/accounts/{adapter.market}/sessions")["switches"]
+    selector = f"--account {adapter.market} --session-id {switch['session_id']}"
+    cluster.run_command(f"order schedule-session-cancel {selector} --after-s 0")
+    query = "side=BUY&type=LIMIT&timeInForce=GTC&quantity=1&price=10"
+    assert adapter.call_signed("POST", "order", query).json().get("code") == -1008
+    place_bid(adapter, 10)
+
+
 def test_session_outlives_its_state_directory(cluster, adapter):
     restart_with_timeout(adapter, 10)
     place_bid(adapter, 10)

@@ -63,6 +63,10 @@ impl CancelSwitch {
             last_answer_us: get_time_us().into(),
         })
     }
+
+    pub fn record_absent_switch(&self) {
+        self.schedule.lock().record_absent_switch();
+    }
 }
 
 pub async fn maintain_switch(state: SharedState) {

@@ -131,6 +131,11 @@ impl Schedule {
         trigger_us.filter(|_| target.book_generation == book_generation && is_covered)
     }
 
+    /// The matchers have refused an order for lack of a switch, so the next renewal is due.
+    pub fn record_absent_switch(&mut self) {
+        (self.armed_target, self.acked_bound.trigger_us) = (None, None);
+    }
+
     /// Returns whether a countdown's request has ended without a known outcome.
     pub fn has_unresolved_countdown(&self) -> bool {
         self.pending_countdown.is_some() && self.unanswered_bounds.is_empty()

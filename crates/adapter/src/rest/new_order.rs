@@ -167,7 +167,12 @@ impl OrderRequest {
             Ok(_) => return Err(ClientError::UnexpectedResponse { expected: "an order" }.into()),
             // Binance reports this as an expired order.
             Err(ClientError::Action(ActionError::FokNotFillable)) => (BookState::Ended, 0, 0),
-            Err(error) => return Err(record_failure(state, key, error.into())),
+            Err(error) => {
+                if matches!(error, ClientError::Action(ActionError::SwitchNotArmed)) {
+                    state.switch.record_absent_switch();
+                }
+                return Err(record_failure(state, key, error.into()));
+            }
         };
         state.orders.update_record(key, |record| {
             record.advance_state(book_state, matched_lots, log_height)
