@@ -101,7 +101,7 @@ struct TransferSender {
     signer: Arc<dyn Ed25519Signer>,
     account: AccountId,
     recipient: AccountId,
-    /// `None` while a transfer is pending, and after one has failed.
+    /// `None` while a transfer is pending, and after one that was sent has failed.
     next_nonce: Option<u64>,
 }
 
@@ -201,8 +201,13 @@ impl TransferSender {
             OwnerOperation::Transfer { recipient, asset: QUOTE_ASSET, amount: Amount(1) };
         let command = OwnerCommand::new(account, nonce, operation);
         let transaction = sign_owner_command(&*self.signer, client.get_chain_id(), command);
-        client.submit_transaction(transaction).await?;
-        self.next_nonce = Some(nonce + 1);
-        Ok(())
+        let result = client.submit_transaction(transaction).await;
+        self.next_nonce = match result {
+            Ok(_) => Some(nonce + 1),
+            // Nothing was sent.
+            Err(ClientError::Unavailable { .. }) => Some(nonce),
+            Err(_) => None,
+        };
+        result.map(drop)
     }
 }

@@ -93,6 +93,8 @@ impl Client {
         from_height: Option<BlockHeight>,
     ) -> Result<Decision, ClientError> {
         check_frame_size(transaction)?;
+        // A transaction that the window refuses costs no signature check.
+        let permit = self.acquire_window_permit().await?;
         self.check_transaction(transaction).map_err(refuse_transaction)?;
         if let Transaction::Owner { command, .. } = transaction
             && let Err(code) = command.operation.check_arguments(self.get_ledger_time())
@@ -102,7 +104,7 @@ impl Client {
         }
         let next_height = self.get_next_height();
         let SubmissionReport { answer, refusals, has_unanswered_attempt } =
-            self.send_transaction(transaction).await?;
+            self.send_transaction(transaction, permit).await?;
         let search_height = from_height.unwrap_or(next_height);
         let is_unauthorized = refusals.contains(&TransactionError::Unauthorized);
         let is_used = refusals.iter().any(|it| matches!(it, TransactionError::SequenceUsed { .. }));

@@ -51,21 +51,21 @@ struct Submission<'a> {
 }
 
 impl Client {
+    pub(super) async fn acquire_window_permit(&self) -> Result<WindowPermit<'_>, ClientError> {
+        let timeout = self.directory.options.max_burst_duration;
+        self.directory.transaction_window.acquire_permit(timeout).await.ok_or_else(|| {
+            ClientError::Unavailable { timeout, last_error: Box::new(CallError::Overloaded.into()) }
+        })
+    }
+
     /// Fails only if it has sent nothing.
     pub(super) async fn send_transaction(
         &self,
         transaction: &Transaction,
+        permit: WindowPermit<'_>,
     ) -> Result<SubmissionReport, ClientError> {
         let directory = &*self.directory;
-        let (min_height, timeout) =
-            (directory.settlement_height.get(), directory.options.max_burst_duration);
-        let permit =
-            directory.transaction_window.acquire_permit(timeout).await.ok_or_else(|| {
-                ClientError::Unavailable {
-                    timeout,
-                    last_error: Box::new(CallError::Overloaded.into()),
-                }
-            })?;
+        let min_height = directory.settlement_height.get();
         let (sent_count, refusals) = Default::default();
         let submission = Submission { transaction, permit, min_height, sent_count, refusals };
         let attempt = |node| self.attempt_transaction(node, &submission);
