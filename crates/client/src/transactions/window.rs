@@ -12,8 +12,8 @@ use tokio::{
 const MIN_WINDOW_SIZE: usize = 256;
 /// One full block.
 const INITIAL_WINDOW_SIZE: usize = 1_024;
-/// A validator's pool.
-const MAX_WINDOW_SIZE: usize = 8_192;
+/// A leader queues this many forwarded transactions, and gets any others again only after a second.
+const MAX_WINDOW_SIZE: usize = 4_096;
 const OUTCOMES_PER_INCREASE: usize = 8;
 
 /// It halves after a refusal for load, and grows with outcomes while it is full. Transactions enter
