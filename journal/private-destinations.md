@@ -30,6 +30,7 @@ The Rust SDK derives the ephemeral key from the same secret as well, which keeps
 AES key ever seals two different plaintexts.
 
 After the owner key is replaced, nobody but the issuer can compare an old destination. A repetition without its journal then fails with `IncomparableWithdrawal`, which says not to pay again.
+So does one of a withdrawal whose commitment is zeros, which stands for none.
 
 ## Decryption
 

@@ -64,7 +64,7 @@ pub enum ClientError {
     #[error("transaction {} is final, but {mismatch}", payment.digest)]
     PaymentMismatch { payment: crate::FinalPayment, mismatch: crate::PaymentMismatch },
     #[error(
-        "withdrawal {digest} at height {height} has this nonce or idempotency key, asset and amount, but only its owner key, which was replaced, can compare its destination; do not withdraw again before you have checked it"
+        "withdrawal {digest} at height {height} has this nonce or idempotency key, asset and amount, but its destination cannot be compared, because it has no commitment or its owner key was replaced; do not withdraw again before you have checked it"
     )]
     IncomparableWithdrawal { digest: Digest, height: BlockHeight },
     #[error("the store holds a payment of another sender, kind, asset or amount")]

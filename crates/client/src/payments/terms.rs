@@ -1,8 +1,8 @@
 //! Tells whether a transaction that another process has signed is the same payment.
 
 use bexley_types::{
-    Amount, AssetId, Ed25519PublicKey, IssuerOperation, KeyedOperation, LedgerTime, OwnerOperation,
-    Transaction, TransactionEffect, client_protocol::AccountSelector,
+    Amount, AssetId, DetailDigest, Ed25519PublicKey, IssuerOperation, KeyedOperation, LedgerTime,
+    OwnerOperation, Transaction, TransactionEffect, client_protocol::AccountSelector,
 };
 
 use super::{PaymentCall, signing::create_reference};
@@ -83,7 +83,9 @@ impl PaymentCall<'_> {
         else {
             return Ok(requested == executed || matches!(requested, OwnerOperation::Lock { .. }));
         };
-        if transaction.get_signer().is_some_and(|(_, key)| *key != self.signer.get_public_key()) {
+        if transaction.get_signer().is_some_and(|(_, key)| *key != self.signer.get_public_key())
+            || encrypted_destination.ciphertext.ends_with(&DetailDigest::ZERO.0)
+        {
             let digest = transaction.compute_digest();
             let error = ClientError::IncomparableWithdrawal { digest, height: *height };
             return if outcome.is_ok() { Err(error) } else { Ok(false) };

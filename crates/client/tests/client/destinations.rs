@@ -147,3 +147,20 @@ async fn a_public_withdrawal_is_recognized_by_its_nonce_once_the_asset_has_a_key
     let is_encrypted = |withdrawal: &Withdrawal| withdrawal.parse_encrypted_destination().is_some();
     assert_eq!(Vec::from_iter(list_withdrawals(&cluster).iter().map(is_encrypted)), [false, true]);
 }
+
+#[tokio::test]
+async fn a_withdrawal_without_a_commitment_is_not_reported_as_another_payment() {
+    let cluster = MockCluster::start().await;
+    let trader = create_trader(&cluster, cluster.connect().await);
+    let signed = trader.sign_operation(create_withdrawal(DESTINATION), None).await.unwrap();
+    let mut operation = signed.get_owner_operation().unwrap().1.clone();
+    let bexley_types::OwnerOperation::WithdrawEncrypted { encrypted_destination, .. } =
+        &mut operation
+    else {
+        panic!("{operation:?}")
+    };
+    *encrypted_destination.ciphertext.last_chunk_mut().unwrap() = [0; 16];
+    trader.execute_operation(operation).await.unwrap();
+    let result = trader.sign_operation(create_withdrawal(DESTINATION), Some(0)).await;
+    assert!(matches!(result, Err(ClientError::IncomparableWithdrawal { .. })), "{result:?}");
+}
