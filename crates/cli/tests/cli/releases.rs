@@ -160,8 +160,9 @@ fn check_node_alone(test: &TestCluster, node: &NodeEntry, fill_count: u64) {
     test.call(&format!("cluster stop --node {}", node.name));
     // A damaged vote log, or an index of a new format, adds a directory.
     let mut names = list_names(&directory.join("data"));
-    // An archive creates this file at its first check of an object.
-    names.retain(|name| name != "history.scrub" || expected_names.contains(name));
+    // An archive creates the first at its first check of an object. No release has the second.
+    let is_new = |name: &OsString| name == "history.scrub" || name == "order-history-v1";
+    names.retain(|name| !is_new(name) || expected_names.contains(name));
     assert_eq!(names, expected_names, "{}", node.name);
     let log = read_log();
     assert_eq!(log.matches("snapshot_height=").count(), chain_count, "{}", node.name);
