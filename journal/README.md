@@ -219,7 +219,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [damaged-frame-hides-other-copy](damaged-frame-hides-other-copy.md) | One damaged frame disqualified a whole copy in a history store |
 | [damaged-gateway-journal-loses-history](damaged-gateway-journal-loses-history.md) | A damaged journal silently removed history |
 | [damaged-snapshot-discards-unarchived-blocks](damaged-snapshot-discards-unarchived-blocks.md) | A node that lost its snapshot discarded unarchived blocks |
-| [deferred-block-stops-relisting](deferred-block-stops-relisting.md) | A deferred block keeps a matcher from reading its segment again (open) |
+| [deferred-block-stops-relisting](deferred-block-stops-relisting.md) | A deferred block kept a matcher from reading its segment again |
 | [deposit-races-owner-key-change](deposit-races-owner-key-change.md) | A deposit that credited another account reported success |
 | [deposit-repeat-after-issuer-rotation-credits-twice](deposit-repeat-after-issuer-rotation-credits-twice.md) | A deposit that was repeated after an issuer key change was credited twice |
 | [deposit-sequence-repeat-fails-after-owner-key-change](deposit-sequence-repeat-fails-after-owner-key-change.md) | A repeated deposit counted as another after an owner key change |
@@ -513,7 +513,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [validator-stranded-after-missed-change](validator-stranded-after-missed-change.md) | A validator that knew only retired nodes never caught up |
 | [vote-before-handover-is-durable](vote-before-handover-is-durable.md) | A new validator voted before its disk held the previous epoch's last block |
 | [wildcard-listener-announces-nothing](wildcard-listener-announces-nothing.md) | A moved node that listened on 0.0.0.0 announced no address |
-| [wiped-matcher-asks-silent-archives](wiped-matcher-asks-silent-archives.md) | A wiped matcher keeps asking silent archives |
+| [wiped-matcher-asks-silent-archives](wiped-matcher-asks-silent-archives.md) | A wiped matcher kept asking silent archives |
 | [withdrawal-blocked-in-tier-partition](withdrawal-blocked-in-tier-partition.md) | An account read still waited for unreachable matchers |
 | [withdrawal-blocked-without-matchers](withdrawal-blocked-without-matchers.md) | A second withdrawal needed the matchers |
 | [withheld-batch-waits-for-resend](withheld-batch-waits-for-resend.md) | A withheld batch without a successor waited for its resend |

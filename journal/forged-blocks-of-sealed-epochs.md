@@ -13,9 +13,7 @@
   make the archive read a whole epoch.
 - **Cost:** Up to 64 MiB of memory; a node that lags by more fetches those blocks twice. If every copy of a sealed epoch's block is
   destroyed, an archive cannot take that epoch's earlier blocks, which stay on their holders. An epoch without a seal can still be forged.
-- **Still open:** For the same reason, an archive does not repair a damaged block of a sealed epoch if no node has its child. No fix is possible without
-  undoing this one: the block then has only its certificate, which retired keys can forge. A copy from another archive proves no more, because only one need
-  be honest. `an_archive_repairs_a_block_of_a_sealed_epoch_whose_child_is_lost` is an expected failure, and checks that the repair follows the child's return.
+- **Later fix:** [Settled batches are trust anchors too](settled-batches-as-trust-anchors.md), so a lost block strands about a second of its ancestors.
 - **Test:** `stores_no_forged_block_that_it_committed_before_its_ledger_had_the_seal`,
   `serves_and_stores_nothing_from_a_retired_epochs_block_that_the_seal_does_not_name`,
   `accepts_no_block_of_a_closed_generation_that_contradicts_a_seal`.

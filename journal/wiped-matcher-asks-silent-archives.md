@@ -1,9 +1,18 @@
-# A wiped matcher keeps asking silent archives
+# A wiped matcher kept asking silent archives
 
 - **Found by:** a model's rerun of [an unexplained failure](unexplained-failures.md#a-wiped-matcher-that-reaches-no-archive), on real processes.
 - **Symptom:** A wiped matcher that reached no archive was ready after 5 to 26 s, instead of 1 to 2 s. Nothing hung, and no answer was wrong.
 - **Cause, by the code:** `CatchUp::request_history` alternates between an archive and a random peer, and waits 1.25 s for each. It remembers neither a peer that timed out
   nor one that answered with only its tip. If three of four validators are archives, one request in eight reaches the fourth.
-- **Status:** Open, and no fix was tried. [Earlier changes](follower-congests-its-link.md) of the catch-up caused regressions, and no time remained to test another.
-  A node could skip a peer that timed out until it has asked the others.
-- **Test:** Simulator `a_wiped_matcher_avoids_silent_archives`, an expected failure. In eight seeds, the matcher was ready after 6 to 14 s, against at most 1.1 s with the archives.
+- **Fix:** For 10 s after a timeout, the catch-up and the subscription prefer other peers. Once every candidate has timed out, the list is cleared, since the
+  fault is then likely the node's own.
+- **Wrong guess:** That this was the only cause. It passed the test's three seeds, but 4 of 40 seeds still exceeded the 6 s, and one took 40.6 s, until the archives
+  returned. Its trace showed two more:
+  - A server ran one read job for each peer, and dropped a second request without an answer. A download's request often arrives with a request for the tip, and
+    the only reachable peer then counted as silent for 2 s, in which it deleted the snapshot. A peer now has one job for blocks and one for snapshots.
+  - Each timeout of a request for chunks doubled the request timeout, and a download stalls only after twice that timeout. With silent peers the stall thus receded
+    to 64 s, and no newer checkpoint replaced the deleted one. Only a peer that has answered in this download now doubles the timeout.
+- **What remains:** 2 of 40 seeds take 7.2 and 9.6 s. There the only reachable validator had pruned the blocks after the snapshot that the matcher had just installed, and
+  `SyncPolicy` waits 5 s before a second download. The simulator's checkpoints are 1 to 5 s apart, which makes that likely. The wait stays, because it keeps a slow node
+  from downloading without end.
+- **Test:** Simulator `a_wiped_matcher_avoids_silent_archives`. Before the fix, in eight seeds, the matcher was ready after 6 to 14 s, against at most 1.1 s with the archives.

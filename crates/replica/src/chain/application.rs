@@ -140,6 +140,12 @@ pub(crate) trait Application: Sized + 'static {
         Box::new(|_| true)
     }
 
+    /// Returns the digests of this chain's blocks that `payload` proves final without their signers,
+    /// provided that it passes `create_payload_check`.
+    fn list_trust_anchors(_payload: &Self::Payload) -> Vec<Digest> {
+        Vec::new()
+    }
+
     /// Checks, or replaces by a checked copy, what the digest of a final block's `payload` omits.
     fn authenticate_payload(&self, _payload: &mut Self::Payload) -> bool {
         true

@@ -94,6 +94,8 @@ impl<A: Application> Chain<A> {
                     .record_block(header.timestamp.get_us_since(self.state.get_header().timestamp));
             }
             self.state.pace = self.pacer.compute_pace(&self.state.config);
+        } else {
+            self.history.discard_deferred_blocks();
         }
         self.state.committed = finalized.block.clone();
         (self.state.committed_at, self.state.tip) = (context.now, Some(proven));

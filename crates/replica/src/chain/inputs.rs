@@ -194,11 +194,7 @@ impl<A: Application> Chain<A> {
         }
         if is_follower && !is_in_bulk_transfer {
             self.synchronizer.poll_subscription(context, &self.state);
-            self.synchronizer.poll_clock_lead(
-                context,
-                &self.state,
-                self.backlog.get_final_height(),
-            );
+            self.synchronizer.poll_tip_probe(context, &self.state, self.backlog.get_final_height());
         }
         self.checkpoints.poll::<A>(context);
         self.poll_download(context, application);

@@ -32,6 +32,26 @@ const SUBSCRIPTION_LEASE_US: u64 = 3 * SECOND_US;
 /// Registered peers and others each have this many subscriptions, and half of the read jobs.
 const MAX_SUBSCRIBER_COUNT: usize = 32;
 
+/// A peer has one read job of each kind, because it asks for tips while it downloads a snapshot.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum ReadKind {
+    Blocks,
+    Snapshot,
+}
+
+impl ReadKind {
+    /// A request and its response have the same kind.
+    fn from_message<P>(message: &ChainMessage<P>) -> Self {
+        match message {
+            ChainMessage::GetManifest { .. }
+            | ChainMessage::Manifest { .. }
+            | ChainMessage::GetChunks { .. }
+            | ChainMessage::Chunks { .. } => Self::Snapshot,
+            _ => Self::Blocks,
+        }
+    }
+}
+
 struct Subscriber {
     with_payloads: bool,
     requester: Requester,
@@ -61,7 +81,7 @@ impl<A: Application> ServedData<'_, A> {
 pub(super) struct Server<A> {
     response_bytes: Budget<Requester>,
     /// The peers with a read job in progress. The requester is charged even if the link closes.
-    readers: BTreeMap<NodeKey, Requester>,
+    readers: BTreeMap<(NodeKey, ReadKind), Requester>,
     /// Each `LimitResponse` whose request has yet to arrive, oldest first.
     pending_limits: VecDeque<(NodeKey, usize)>,
     subscribers: BTreeMap<NodeKey, Subscriber>,
@@ -196,10 +216,11 @@ impl<A: Application> Server<A> {
         limit_bytes: usize,
     ) {
         let job_limit = MAX_READ_JOB_COUNT >> u32::from(!context.environment.is_registered(&peer));
-        if self.readers.len() >= job_limit || self.readers.contains_key(&peer) {
+        let reader = (peer, ReadKind::from_message(&request));
+        if self.readers.len() >= job_limit || self.readers.contains_key(&reader) {
             return;
         }
-        self.readers.insert(peer, context.environment.get_requester(&peer));
+        self.readers.insert(reader, context.environment.get_requester(&peer));
         let (tip, height) = (state.tip.clone(), state.get_height());
         context.run_job(JobPriority::Read, move |store| {
             let response = Self::read_response(store, request, limit_bytes, tip, height);
@@ -255,7 +276,8 @@ impl<A: Application> Server<A> {
         peer: NodeKey,
         response: ChainMessage<A::Payload>,
     ) {
-        let requester = self.readers.remove(&peer).expect("each read job has a reader");
+        let reader = (peer, ReadKind::from_message(&response));
+        let requester = self.readers.remove(&reader).expect("each read job has a reader");
         self.send_response(context, peer, requester, response);
     }
 

@@ -15,7 +15,7 @@ use bexley_types::{
     *,
 };
 
-/// Holds only settlement blocks and snapshots.
+/// Holds settlement blocks, snapshots, and one segment of the order log.
 #[derive(Default)]
 pub struct MemoryStore {
     pub blocks: Mutex<BTreeMap<BlockHeight, Vec<u8>>>,
@@ -23,20 +23,40 @@ pub struct MemoryStore {
     pub damaged_heights: Mutex<BTreeSet<BlockHeight>>,
     /// The inserted order log blocks, which are not stored.
     pub inserted_log_blocks: Mutex<Vec<Vec<u8>>>,
+    /// Consecutive order log blocks, which `relist_blocks` moves to `listed_log_blocks`.
+    pub unlisted_log_blocks: Mutex<Vec<OrderLogBlock>>,
+    listed_log_blocks: Mutex<BTreeMap<BlockHeight, Vec<u8>>>,
     snapshots: Mutex<BTreeMap<SnapshotId, Vec<Vec<u8>>>>,
 }
 
 impl Store for MemoryStore {
     fn read_block(&self, tier: Tier, height: BlockHeight) -> Option<Vec<u8>> {
+        if tier == Tier::OrderLog {
+            return self.listed_log_blocks.lock().unwrap().get(&height).cloned();
+        }
         let is_damaged = self.damaged_heights.lock().unwrap().contains(&height);
-        let block = self.blocks.lock().unwrap().get(&height).cloned();
-        block.filter(|_| tier == Tier::Settlement && !is_damaged)
+        self.blocks.lock().unwrap().get(&height).cloned().filter(|_| !is_damaged)
     }
 
     fn list_block_ranges(&self, tier: Tier) -> Vec<Range<BlockHeight>> {
+        if tier == Tier::OrderLog {
+            let blocks = self.listed_log_blocks.lock().unwrap();
+            let ends = blocks.keys().next().zip(blocks.keys().next_back());
+            return ends.map(|(first, last)| *first..last.next()).into_iter().collect();
+        }
         let last_height = self.blocks.lock().unwrap().last_key_value().map(|(height, _)| *height);
-        let last_height = last_height.filter(|_| tier == Tier::Settlement);
         last_height.map(|last| BlockHeight(1)..last.next()).into_iter().collect()
+    }
+
+    fn has_unlisted_blocks(&self, tier: Tier) -> bool {
+        tier == Tier::OrderLog && !self.unlisted_log_blocks.lock().unwrap().is_empty()
+    }
+
+    fn relist_blocks(&self, _: Tier) -> bool {
+        let blocks = std::mem::take(&mut *self.unlisted_log_blocks.lock().unwrap());
+        let entries = blocks.iter().map(|it| (it.block.get_header().height, encode_value(it)));
+        self.listed_log_blocks.lock().unwrap().extend(entries);
+        !blocks.is_empty()
     }
 
     fn get_durable_end(&self, tier: Tier) -> BlockHeight {
@@ -129,7 +149,7 @@ pub fn seal_first_epoch(chain: &mut TestChain, node: &mut TestNode, last_block: 
 /// A node that is in no committee.
 pub struct TestNode {
     pub replica: Box<dyn Replica>,
-    store: Arc<MemoryStore>,
+    pub store: Arc<MemoryStore>,
     pub now: Now,
     /// Each sent message, once per recipient.
     pub messages: Vec<(NodeKey, PeerMessage)>,

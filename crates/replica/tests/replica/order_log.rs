@@ -87,6 +87,32 @@ fn stores_no_forged_block_that_it_committed_before_its_ledger_had_the_seal() {
     }
 }
 
+/// Returns a follower that has deferred block 1 of the sealed log, and whose store has then recovered
+/// from a read error of the segment that starts at index `first_index`.
+fn relist_behind_deferred_block(first_index: usize) -> (TestNode, Vec<OrderLogBlock>) {
+    let (mut node, sealed, _) = start_lagging_node();
+    node.send_log_history(&sealed[..1], None);
+    assert_eq!((get_log_height(&node), node.log_blocks.len()), (1, 0));
+    *node.store.unlisted_log_blocks.lock().unwrap() = sealed[first_index..].to_vec();
+    (0..4).for_each(|_| node.advance_time(5 * SECOND_US));
+    assert!(!node.store.has_unlisted_blocks(Tier::OrderLog), "the segment stays unlisted");
+    (node, sealed)
+}
+
+#[test]
+fn replays_a_relisted_segment_behind_a_deferred_block() {
+    let (node, _) = relist_behind_deferred_block(0);
+    assert_eq!((get_log_height(&node), node.log_blocks.len()), (3, 0));
+    assert!(node.get_status().is_ready);
+}
+
+#[test]
+fn appends_no_deferred_block_below_a_relisted_segment() {
+    let (mut node, sealed) = relist_behind_deferred_block(2);
+    node.send_log_history(&sealed[1..], None);
+    assert_eq!((get_log_height(&node), node.log_blocks.len()), (3, 0));
+}
+
 #[test]
 fn ignores_an_announcement_of_a_retired_epoch() {
     let (mut node, _, mut forged) = start_lagging_node();

@@ -493,9 +493,7 @@ fn a_follower_stays_current_if_its_publisher_has_spare_bandwidth() {
     check_follower_with_limited_publisher(1_000);
 }
 
-/// A known issue: see `journal/gateway-stays-on-slow-publisher.md`.
 #[test]
-#[should_panic(expected = "the follower's order log lagged")]
 fn a_follower_replaces_a_slow_publisher() {
     check_follower_with_limited_publisher(70);
 }
@@ -527,9 +525,7 @@ fn a_wiped_matcher_that_reaches_the_archives_is_ready_soon() {
     check_wiped_matcher(0);
 }
 
-/// A known issue: see `journal/wiped-matcher-asks-silent-archives.md`.
 #[test]
-#[should_panic(expected = "the wiped matcher was ready after")]
 fn a_wiped_matcher_avoids_silent_archives() {
     check_wiped_matcher(40 * SECOND_US);
 }

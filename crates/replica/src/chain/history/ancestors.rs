@@ -3,10 +3,10 @@
 //! Invariants:
 //! - An inserted block has a valid finality proof, and is the parent of the block above it.
 //! - Its height is in its epoch, and at a sealed height it is the block that the seal names.
-//! - That child may be absent only in a closed generation, and only for a sealed block or in an epoch
-//!   without a seal, whose last height no chain records.
+//! - That child may be absent if a settled batch names the block. Otherwise it may be absent only in a
+//!   closed generation, for a sealed block or in an epoch without a seal, whose last height no chain records.
 
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range};
 
 use bexley_types::{
     BlockHeader, BlockHeight, BookGeneration, Digest, FinalizedBlock, Payload, Store, Tier,
@@ -20,6 +20,8 @@ use crate::chain::{
 
 pub(super) struct AncestorVerifier<P> {
     pub check_payload: PayloadCheck<P>,
+    /// See `Application::list_trust_anchors`.
+    pub list_trust_anchors: fn(&P) -> Vec<Digest>,
     pub tier: Tier,
     pub find_committee: CommitteeLookup,
     pub epochs: EpochBounds,
@@ -27,16 +29,24 @@ pub(super) struct AncestorVerifier<P> {
 }
 
 impl<P: Payload> AncestorVerifier<P> {
-    /// `encoded_blocks` descend from the last of `heights`. Stores their valid prefix, and returns
-    /// its heights.
+    /// `encoded_blocks` descend from the last of `heights`. Stores the valid ones from the first that
+    /// is trusted, and returns their heights.
     pub fn insert_blocks(
         &self,
         store: &dyn Store,
-        heights: Range<BlockHeight>,
+        mut heights: Range<BlockHeight>,
         mut encoded_blocks: Vec<Vec<u8>>,
     ) -> Range<BlockHeight> {
-        let mut expected_digest = self.find_last_digest(store, heights.end, &encoded_blocks);
-        let descending = (heights.start.0..heights.end.0).rev().take(MAX_HISTORY_BLOCK_COUNT);
+        let max_count = (heights.end.0 - heights.start.0).min(MAX_HISTORY_BLOCK_COUNT as u64);
+        encoded_blocks.truncate(max_count as usize);
+        let trusted =
+            (self.find_last_digest(store, heights.end, &encoded_blocks).map(|it| (0, it)))
+                .or_else(|| self.find_trust_anchor(store, heights.end, &encoded_blocks));
+        let Some((first_index, digest)) = trusted else { return heights.end..heights.end };
+        encoded_blocks.drain(..first_index);
+        heights.end.0 -= first_index as u64;
+        let mut expected_digest = Some(digest);
+        let descending = (heights.start.0..heights.end.0).rev();
         let is_valid = |(bytes, height): &(&Vec<u8>, u64)| {
             let header = self.verify_block(bytes, BlockHeight(*height));
             let header = header.filter(|header| Some(header.compute_digest()) == expected_digest);
@@ -78,6 +88,30 @@ impl<P: Payload> AncestorVerifier<P> {
             parent.is_some_and(|it| it.compute_digest() == last.parent_digest && !it.ends_epoch())
         };
         is_in_log.then(|| last.compute_digest())
+    }
+
+    /// Returns the index and the digest of the first of `encoded_blocks` that a settled batch names.
+    /// The log embeds a batch's settlement block shortly after the block that closed the batch.
+    fn find_trust_anchor(
+        &self,
+        store: &dyn Store,
+        end_height: BlockHeight,
+        encoded_blocks: &[Vec<u8>],
+    ) -> Option<(usize, Digest)> {
+        let decode_block = |bytes: &[u8]| decode_value::<FinalizedBlock<P>>(bytes).ok();
+        let received: Vec<_> = encoded_blocks.iter().map_while(|it| decode_block(it)).collect();
+        let indexes: BTreeMap<_, _> =
+            received.iter().enumerate().map(|(index, it)| (it.block.get_digest(), index)).collect();
+        let stored = (end_height.0..).take(MAX_HISTORY_BLOCK_COUNT);
+        let stored =
+            stored.filter_map(|it| decode_block(&store.read_block(self.tier, BlockHeight(it))?));
+        let candidates = stored.chain(received).flat_map(|it| it.payloads).filter_map(|payload| {
+            let digests = (self.list_trust_anchors)(&payload).into_iter();
+            Some((digests.filter_map(|it| Some((*indexes.get(&it)?, it))).min()?, payload))
+        });
+        // An honest peer sends no invalid proof, so one check decides.
+        let (anchor, payload) = candidates.min_by_key(|(anchor, _)| *anchor)?;
+        (self.check_payload)(&payload).then_some(anchor)
     }
 
     fn verify_block(&self, bytes: &[u8], height: BlockHeight) -> Option<BlockHeader> {

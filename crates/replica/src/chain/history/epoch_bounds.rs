@@ -25,7 +25,7 @@ impl EpochBounds {
     }
 
     /// Returns the end of the verifiable part of a run of blocks that ends before `end_height` and has
-    /// no known child. A sealed epoch's blocks are verifiable only downward from the sealed one.
+    /// no known child. The rest is of a sealed epoch, and needs a settled batch that names one of its blocks.
     pub fn find_verifiable_end(&self, end_height: BlockHeight) -> BlockHeight {
         let anchor_height = end_height.round_down_to_anchor();
         let sealed_ends = self.0.iter().filter_map(|start| match *start {

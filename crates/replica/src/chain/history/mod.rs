@@ -117,13 +117,8 @@ impl<A: Application> History<A> {
         finalized: &FinalizedBlock<A::Payload>,
         is_trusted: bool,
     ) -> bool {
-        let (header, store) = (finalized.block.get_header(), &context.environment.store);
-        let height = header.height;
-        if height < self.stored_end
-            && self.deferred.get_last_header().is_none()
-            && (store.read_block(A::TIER, height))
-                .is_none_or(|bytes| decode_header::<A::Payload>(&bytes).as_ref() == Some(header))
-        {
+        let header = finalized.block.get_header();
+        if self.deferred.get_last_header().is_none() && self.precedes_stored_end(context, header) {
             self.repairer.reset_backoff();
             return false;
         }
@@ -135,6 +130,13 @@ impl<A: Application> History<A> {
         true
     }
 
+    /// Returns whether an append of this block would discard stored blocks that do not contradict it.
+    fn precedes_stored_end(&self, context: &Context<'_>, header: &BlockHeader) -> bool {
+        header.height < self.stored_end
+            && (context.environment.store.read_block(A::TIER, header.height))
+                .is_none_or(|bytes| decode_header::<A::Payload>(&bytes).as_ref() == Some(header))
+    }
+
     /// Appends the committed blocks once the last one is not of a retired epoch, or a seal names it.
     pub fn store_deferred_blocks(&mut self, context: &mut Context<'_>, application: &A) {
         let Some(last) = self.deferred.get_last_header() else { return };
@@ -143,14 +145,18 @@ impl<A: Application> History<A> {
         }
     }
 
-    /// An installation replaces the state that they led to.
+    /// An installation replaces the state that they led to. After the replay of their stored child,
+    /// the repairer fetches those that the store lacks.
     pub fn discard_deferred_blocks(&mut self) {
         self.deferred.take_blocks();
     }
 
     fn append_deferred_blocks(&mut self, context: &mut Context<'_>) {
         let blocks = self.deferred.take_blocks();
-        if blocks.iter().all(|(header, _)| self.repairer.epochs.is_within_epoch(header)) {
+        if blocks.iter().all(|(header, _)| self.precedes_stored_end(context, header)) {
+            // A relisting has found later blocks since these were deferred.
+            self.repairer.reset_backoff();
+        } else if blocks.iter().all(|(header, _)| self.repairer.epochs.is_within_epoch(header)) {
             self.stored_end = BlockHeight(0);
             for (BlockHeader { height, .. }, encoded_block) in blocks {
                 self.scrubber.mark_readable(height..height.next());
@@ -218,10 +224,7 @@ impl<A: Application> History<A> {
             self.pruner.run_round::<A>(context, state, height);
         }
         self.scrubber.poll::<A>(context, state);
-        // The append of a deferred block would discard the relisted blocks above it.
-        if self.deferred.get_last_header().is_none() {
-            self.relister.poll::<A>(context, state);
-        }
+        self.relister.poll::<A>(context, state);
     }
 
     pub fn handle_relisted_blocks(

@@ -61,7 +61,7 @@ pub(super) struct RepairInputs<'a> {
 
 pub(crate) struct BlocksInserted {
     peer: NodeKey,
-    /// Empty if the peer's first block is invalid.
+    /// Empty if none of the peer's blocks is trusted, or the first such block is invalid.
     heights: Range<BlockHeight>,
 }
 
@@ -160,7 +160,7 @@ impl Repairer {
     }
 
     /// Returns whether a peer claims blocks of `gaps` that this node can verify. Blocks whose
-    /// child is known go first.
+    /// child is known go first, and those that need a settled batch last.
     fn request_blocks<A: Application>(
         &mut self,
         context: &mut Context<'_>,
@@ -168,7 +168,7 @@ impl Repairer {
         gaps: &[Range<BlockHeight>],
     ) -> bool {
         let closed_end = state.get_height().round_down_to_anchor();
-        let (mut linked, mut unlinked) = (Vec::new(), Vec::new());
+        let (mut linked, mut unlinked, mut sealed) = (Vec::new(), Vec::new(), Vec::new());
         let mut skipped_peers = vec![context.environment.node_key];
         if !state.config.is_archive {
             skipped_peers.extend(state.list_archive_keys());
@@ -177,15 +177,22 @@ impl Repairer {
         for (peer, runs) in answers.filter(|(peer, _)| !skipped_peers.contains(peer)) {
             for (gap, run) in gaps.iter().flat_map(|gap| runs.iter().map(move |run| (gap, run))) {
                 let heights = gap.start.max(run.start)..gap.end.min(run.end);
-                if !heights.is_empty() && heights.end == gap.end {
+                if heights.is_empty() {
+                    continue;
+                } else if heights.end == gap.end {
                     linked.push((*peer, heights));
-                } else if !heights.is_empty() && heights.end <= closed_end {
-                    let heights = heights.start..self.epochs.find_verifiable_end(heights.end);
-                    unlinked.extend((!heights.is_empty()).then_some((*peer, heights)));
+                    continue;
+                }
+                let verifiable_end = self.epochs.find_verifiable_end(heights.end);
+                if heights.end <= closed_end && heights.start < verifiable_end {
+                    unlinked.push((*peer, heights.start..verifiable_end));
+                } else if state.config.is_archive && verifiable_end < heights.end {
+                    sealed.push((*peer, heights));
                 }
             }
         }
-        let candidates = if linked.is_empty() { unlinked } else { linked };
+        let candidates = [linked, unlinked, sealed].into_iter().find(|it| !it.is_empty());
+        let candidates = candidates.unwrap_or_default();
         let Some((peer, heights)) = candidates.choose(&mut context.environment.rng).cloned() else {
             return false;
         };
@@ -218,6 +225,7 @@ impl Repairer {
         };
         let verifier = AncestorVerifier {
             check_payload: application.create_payload_check(),
+            list_trust_anchors: A::list_trust_anchors,
             tier: A::TIER,
             find_committee: application.create_committee_lookup(),
             epochs: self.epochs.clone(),

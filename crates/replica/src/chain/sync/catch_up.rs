@@ -1,6 +1,9 @@
 //! Decides when a node that is behind asks for history, and whom.
 
-use std::{collections::VecDeque, ops::RangeInclusive};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::RangeInclusive,
+};
 
 use bexley_types::{
     BlockHeight, MILLISECOND_US, MonotonicTime, NodeKey, SECOND_US, compute_fault_limit,
@@ -32,6 +35,8 @@ const PROGRESS_TIMEOUT_US: u64 = 10 * SECOND_US;
 const MAX_FAST_HISTORY_US: u64 = 500 * MILLISECOND_US;
 /// Over a long round trip, no history is fast.
 const MAX_SLOW_HISTORY_COUNT: u32 = 10;
+/// A peer whose request has timed out is asked last for this long, unless it answers.
+const SILENT_PEER_TIMEOUT_US: u64 = 10 * SECOND_US;
 /// After this many requests without a commit, half of the next ones go to the fallback peers.
 const FALLBACK_REQUEST_COUNT: u32 = 4;
 
@@ -53,6 +58,8 @@ pub(super) struct CatchUp {
     /// Each has its peer and its `from_height`.
     requests: RequestTracker<(NodeKey, BlockHeight)>,
     verification_count: usize,
+    /// The peers that have not answered since a timeout, each with the time of that timeout.
+    silent_peers: BTreeMap<NodeKey, MonotonicTime>,
     /// The last peer's history was useful, so the next request goes to it without delay.
     productive_peer: Option<NodeKey>,
     /// The `from_height` of the last history with blocks.
@@ -178,6 +185,12 @@ impl CatchUp {
         self.requests.get_answered_request_time()
     }
 
+    /// Returns whether the last response was a tip that arrived without a queue on this node's link.
+    pub fn has_prompt_tip(&self, now: MonotonicTime) -> bool {
+        self.has_recent_tip(now)
+            && now.get_us_since(self.get_answered_request_time()) <= MAX_FAST_HISTORY_US
+    }
+
     fn has_recent_tip(&self, now: MonotonicTime) -> bool {
         self.timers.is_running(CatchUpTimer::RecentTip, now)
     }
@@ -198,8 +211,10 @@ impl CatchUp {
         from_height: BlockHeight,
         expects_blocks: bool,
     ) {
-        self.requests
-            .expire_request(context, HISTORY_TIMEOUT_US + state.config.min_view_timeout_us);
+        let timeout_us = HISTORY_TIMEOUT_US + state.config.min_view_timeout_us;
+        if let Some((peer, _)) = self.requests.expire_request(context, timeout_us) {
+            self.silent_peers.insert(peer, context.now);
+        }
         if self.requests.is_pending()
             || self.verification_count > 0
             || self
@@ -209,19 +224,22 @@ impl CatchUp {
         {
             return;
         }
+        self.silent_peers.retain(|_, at| context.now.get_us_since(*at) < SILENT_PEER_TIMEOUT_US);
         let asks_successor = self.is_unanswered
             && !state.successors.is_empty()
             && context.environment.rng.random_ratio(1, 2);
         let archive = match asks_successor {
-            true => context.environment.choose_peer(&state.successors),
-            false => context.environment.choose_peer(&state.list_history_sources()),
+            true => self.choose_responsive_peer(context, &state.successors),
+            false => self.choose_responsive_peer(context, &state.list_history_sources()),
         };
         // A productive peer may be Byzantine and supply one block at a time, so it is not kept for long.
         let keeps_peer = context.environment.rng.random_ratio(3, 4);
         let peer = (self.productive_peer.take().filter(|_| keeps_peer))
             .or_else(|| self.choose_fallback_peer(context, state))
             .or(archive.filter(|_| self.prefers_archive))
-            .or_else(|| context.environment.choose_peer(&state.sync_peers));
+            .or_else(|| self.choose_responsive_peer(context, &state.sync_peers))
+            .or(archive)
+            .or_else(|| self.choose_silent_peer(context, state));
         // Alternating reaches the archives even if every sync peer is gone.
         let may_lack_peers = std::mem::take(&mut self.has_silent_publisher)
             || self.is_unanswered
@@ -244,6 +262,27 @@ impl CatchUp {
             limit.send_limit::<A>(context, peer);
         }
         A::send_message(context, [peer], ChainMessage::GetHistory { from_height });
+    }
+
+    /// Returns a random one of `peers` that has not timed out recently.
+    pub fn choose_responsive_peer(
+        &self,
+        context: &mut Context<'_>,
+        peers: &[NodeKey],
+    ) -> Option<NodeKey> {
+        let mut peers = peers.to_vec();
+        peers.retain(|peer| !self.silent_peers.contains_key(peer));
+        context.environment.choose_peer(&peers)
+    }
+
+    /// Every candidate has timed out, so the fault may be this node's own, and all count as equal again.
+    fn choose_silent_peer(
+        &mut self,
+        context: &mut Context<'_>,
+        state: &ChainState,
+    ) -> Option<NodeKey> {
+        self.silent_peers.clear();
+        context.environment.choose_peer(&state.sync_peers)
     }
 
     /// Counts one request.
@@ -273,6 +312,7 @@ impl CatchUp {
             .take_request(now, &history.encoded_blocks, |it| *it == (sender, history.from_height));
         if request.is_some() {
             self.is_unanswered = false;
+            self.silent_peers.remove(&sender);
             let sent_at = self.requests.get_answered_request_time();
             let is_slow = now.get_us_since(sent_at) > MAX_FAST_HISTORY_US;
             let has_slow_blocks = is_slow && !history.encoded_blocks.is_empty();

@@ -55,11 +55,13 @@ pub(in crate::chain) struct Download {
     spool: ChunkSpool,
     missing_indexes: RangeSet<u32>,
     requests: BTreeMap<NodeKey, ChunkRequest>,
-    /// Follows the latency of the responses, and doubles when a request for chunks times out.
+    /// Follows the latency of the responses, and doubles when a responsive peer's chunks time out.
     request_timeout_us: u64,
     limit: ResponseLimit,
     /// Their responses count however late they arrive.
     asked_peers: BTreeSet<NodeKey>,
+    /// Only their timeouts suggest a slow link. A silent peer's would put off the stall without end.
+    responsive_peers: BTreeSet<NodeKey>,
     /// The peers whose last response brought a chunk. They are asked first, because most of a large
     /// committee stores none, and only a peer that is being read keeps a superseded snapshot.
     productive_peers: BTreeSet<NodeKey>,
@@ -85,6 +87,7 @@ impl Download {
             request_timeout_us: MIN_REQUEST_TIMEOUT_US,
             limit: ResponseLimit::default(),
             asked_peers: BTreeSet::new(),
+            responsive_peers: BTreeSet::new(),
             productive_peers: BTreeSet::new(),
             progress_at: now,
             asks_fallback_peers: false,
@@ -191,11 +194,13 @@ impl Download {
 
     fn expire_requests(&mut self, context: &mut Context<'_>) {
         let timeout_us = self.request_timeout_us;
-        self.requests.retain(|_, request| {
+        self.requests.retain(|peer, request| {
             let delay_us = if request.is_refused { REFUSAL_DELAY_US } else { timeout_us };
             let has_expired = context.is_due(request.sent_at.add_us(delay_us));
             if has_expired && !request.is_refused && !request.indexes.is_empty() {
-                self.request_timeout_us = MAX_REQUEST_TIMEOUT_US.min(2 * timeout_us);
+                if self.responsive_peers.contains(peer) {
+                    self.request_timeout_us = MAX_REQUEST_TIMEOUT_US.min(2 * timeout_us);
+                }
                 self.limit.record_timeout();
             }
             !has_expired
@@ -212,6 +217,7 @@ impl Download {
         if self.checkpoint.height != height || !self.asked_peers.contains(&peer) {
             return;
         }
+        self.responsive_peers.insert(peer);
         let request = self.requests.get_mut(&peer).filter(|it| it.indexes.is_empty());
         request.into_iter().for_each(|request| request.is_refused = true);
         if self.manifest.is_empty()
@@ -236,6 +242,7 @@ impl Download {
         if self.checkpoint.height != height || !self.asked_peers.contains(&peer) {
             return;
         }
+        self.responsive_peers.insert(peer);
         let byte_count = chunks.iter().map(Vec::len).sum();
         let mut has_valid_chunk = false;
         for (index, chunk) in (first_index..self.manifest.len() as u32).zip(chunks) {

@@ -26,7 +26,7 @@ use self::{
     download::Download,
     policy::{STALL_TIMEOUT_US, SyncPolicy},
     stage::SyncStage,
-    subscription::Subscription,
+    subscription::{MAX_PUBLISHER_LAG_US, Subscription},
     verification::{BlockOrigin, verify_announcement, verify_history},
 };
 pub(super) use self::{
@@ -44,8 +44,6 @@ use crate::{JobPriority, ProvenBlock, Role, budget::Budget, context::Context};
 
 /// A node whose newest block is this much older than a final block, or than its clock, is syncing.
 pub(super) const MAX_READY_LAG_US: u64 = 5 * SECOND_US;
-/// A follower whose new blocks look this old measures its clock, before they count as stale.
-const MAX_UNEXPLAINED_AGE_US: u64 = MAX_READY_LAG_US - SECOND_US;
 const MAX_ANNOUNCEMENTS_IN_FLIGHT: usize = 64;
 /// Announcements further ahead than this are left to history requests.
 const MAX_ANNOUNCEMENT_DISTANCE: u64 = 128;
@@ -182,7 +180,11 @@ impl<A: Application> Synchronizer<A> {
 
     /// Only a node that is in no committee subscribes.
     pub fn poll_subscription(&mut self, context: &mut Context<'_>, state: &ChainState) {
-        if self.subscription.poll::<A>(context, &state.sync_peers, self.subscribes_to_payloads) {
+        let choose_publisher = |context: &mut Context<'_>| {
+            (self.catch_up.choose_responsive_peer(context, &state.sync_peers))
+                .or_else(|| context.environment.choose_peer(&state.sync_peers))
+        };
+        if self.subscription.poll::<A>(context, choose_publisher, self.subscribes_to_payloads) {
             self.catch_up.record_silent_publisher();
         }
     }
@@ -204,14 +206,15 @@ impl<A: Application> Synchronizer<A> {
         self.clock_lead.record_commit(&state.sync_peers, block, context.latest_wall_time);
     }
 
-    /// Asks the members for their tips while a follower's commits continue and look old.
-    pub fn poll_clock_lead(
+    /// Asks the members for their tips while a follower's commits continue and look old. The answers
+    /// tell a fast clock from a slow publisher.
+    pub fn poll_tip_probe(
         &mut self,
         context: &mut Context<'_>,
         state: &ChainState,
         final_height: BlockHeight,
     ) {
-        if self.compute_block_age_us(context, state) > MAX_UNEXPLAINED_AGE_US
+        if self.compute_block_age_us(context, state) > MAX_PUBLISHER_LAG_US
             && !self.catch_up.is_stalled(context, state, final_height)
         {
             self.catch_up.request_history::<A>(context, state, TIP_REQUEST_HEIGHT, false);
@@ -297,7 +300,7 @@ impl<A: Application> Synchronizer<A> {
         let Announcement { block, payloads, .. } = &mut announcement;
         let (header, committed_height) = (block.block.get_header(), state.get_height());
         if header.height.0.saturating_add(MAX_ANNOUNCEMENT_DISTANCE) > committed_height.0 {
-            self.subscription.record_announcement(sender);
+            self.subscription.record_announcement(sender, header.timestamp);
         }
         if header.height <= committed_height || !context.environment.is_registered(&sender) {
             return;
@@ -425,6 +428,13 @@ impl<A: Application> Synchronizer<A> {
                     self.download_previous_snapshot(context.now, state, &first.block);
                 }
                 if let Some(tip) = tip.filter(|tip| application.is_trusted_tip(&tip.block)) {
+                    let timestamp = tip.block.get_header().timestamp;
+                    if self.catch_up.has_prompt_tip(context.now)
+                        && state.sync_peers.contains(&sender)
+                        && self.subscription.replace_slow_publisher(sender, timestamp)
+                    {
+                        self.catch_up.request_promptly();
+                    }
                     let has_next_block =
                         last_height.is_some() || from_height > state.get_height().next();
                     events = self.handle_trusted_tip(context.now, state, tip.block, has_next_block);

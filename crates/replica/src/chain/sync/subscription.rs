@@ -1,8 +1,8 @@
-//! Keeps a follower subscribed to one member's announcements, and moves on from a silent one.
+//! Keeps a follower subscribed to one member's announcements, and moves on from a silent or slow one.
 
 use std::collections::VecDeque;
 
-use bexley_types::{MonotonicTime, NodeKey, SECOND_US};
+use bexley_types::{MonotonicTime, NodeKey, SECOND_US, Timestamp};
 
 use crate::{ChainMessage, chain::Application, context::Context};
 
@@ -10,13 +10,17 @@ const RENEWAL_INTERVAL_US: u64 = SECOND_US;
 /// On a congested link, a publisher's announcements queue behind those of the previous ones. Each
 /// replacement adds a lease that sends every block again, so it is put off while any arrive.
 const MAX_SILENT_RENEWAL_COUNT: u32 = 10;
+/// A publisher is slow if its newest block is this much older than another member's tip.
+pub(super) const MAX_PUBLISHER_LAG_US: u64 = 2 * SECOND_US;
 const MAX_FORMER_PUBLISHER_COUNT: usize = 32;
 
 #[derive(Default)]
 pub(super) struct Subscription {
     publisher: Option<NodeKey>,
-    /// The last `MAX_FORMER_PUBLISHER_COUNT` that were silent, newest first.
+    /// The last `MAX_FORMER_PUBLISHER_COUNT` that were replaced, newest first.
     former_publishers: VecDeque<NodeKey>,
+    /// The timestamp of the last block that `publisher` announced.
+    announced_timestamp: Option<Timestamp>,
     next_renewal_at: MonotonicTime,
     has_announcement_since_renewal: bool,
     has_other_announcement: bool,
@@ -25,9 +29,33 @@ pub(super) struct Subscription {
 
 impl Subscription {
     /// `sender` announced a block that is not far behind the committed one.
-    pub fn record_announcement(&mut self, sender: NodeKey) {
-        self.has_announcement_since_renewal |= self.publisher == Some(sender);
+    pub fn record_announcement(&mut self, sender: NodeKey, timestamp: Timestamp) {
+        if self.publisher == Some(sender) {
+            (self.has_announcement_since_renewal, self.announced_timestamp) =
+                (true, Some(timestamp));
+        }
         self.has_other_announcement |= self.former_publishers.contains(&sender);
+    }
+
+    /// `member` has just delivered a final block of `timestamp` without delay, so this node's own link
+    /// is not the slow one. Returns whether `member` replaces the publisher.
+    pub fn replace_slow_publisher(&mut self, member: NodeKey, timestamp: Timestamp) -> bool {
+        let is_slow = self.publisher.is_some_and(|publisher| publisher != member)
+            && (self.announced_timestamp)
+                .is_some_and(|announced| timestamp.get_us_since(announced) > MAX_PUBLISHER_LAG_US);
+        if is_slow {
+            self.replace_publisher(Some(member));
+            // The next poll subscribes, and must not find the new publisher silent.
+            (self.next_renewal_at, self.has_announcement_since_renewal) = (MonotonicTime(0), true);
+        }
+        is_slow
+    }
+
+    fn replace_publisher(&mut self, publisher: Option<NodeKey>) {
+        self.former_publishers.truncate(MAX_FORMER_PUBLISHER_COUNT - 1);
+        self.publisher.inspect(|publisher| self.former_publishers.push_front(*publisher));
+        (self.publisher, self.announced_timestamp, self.silent_renewal_count) =
+            (publisher, None, 0);
     }
 
     pub fn handle_link_loss(&mut self, peer: &NodeKey) {
@@ -40,7 +68,7 @@ impl Subscription {
     pub fn poll<A: Application>(
         &mut self,
         context: &mut Context<'_>,
-        members: &[NodeKey],
+        choose_publisher: impl FnOnce(&mut Context<'_>) -> Option<NodeKey>,
         with_payloads: bool,
     ) -> bool {
         if !context.take_interval(&mut self.next_renewal_at, RENEWAL_INTERVAL_US) {
@@ -53,10 +81,7 @@ impl Subscription {
             && self.publisher.is_some()
             && self.silent_renewal_count < MAX_SILENT_RENEWAL_COUNT;
         if is_silent && !may_be_queued {
-            self.former_publishers.truncate(MAX_FORMER_PUBLISHER_COUNT - 1);
-            self.publisher.inspect(|publisher| self.former_publishers.push_front(*publisher));
-            self.silent_renewal_count = 0;
-            self.publisher = context.environment.choose_peer(members);
+            self.replace_publisher(choose_publisher(context));
         }
         A::send_message(context, self.publisher, ChainMessage::Subscribe { with_payloads });
         is_silent
@@ -78,7 +103,7 @@ mod tests {
             fixture.now = fixture.now.add_us(RENEWAL_INTERVAL_US);
             subscription.poll::<SettlementApplication>(
                 &mut fixture.create_context(),
-                &[candidate],
+                |_| Some(candidate),
                 true,
             );
             subscription.publisher.unwrap()
@@ -87,7 +112,7 @@ mod tests {
             assert_eq!(renew_subscription(&mut subscription, candidate), candidate);
         }
         for renewal_count in 1..=MAX_SILENT_RENEWAL_COUNT {
-            subscription.record_announcement(first);
+            subscription.record_announcement(first, Timestamp(0));
             let expected = if renewal_count < MAX_SILENT_RENEWAL_COUNT { second } else { third };
             assert_eq!(renew_subscription(&mut subscription, third), expected);
         }

@@ -330,6 +330,12 @@ impl Application for OrderLogApplication {
         })
     }
 
+    /// The validators settle a batch only while its signers are trusted, or their seal lists it.
+    fn list_trust_anchors(payload: &LogPayload) -> Vec<Digest> {
+        let LogPayload::Settlement(embedded) = payload else { return Vec::new() };
+        embedded.payloads.iter().map(|batch| batch.get_header().log_block_digest).collect()
+    }
+
     /// A voter has its own copy of each settlement block, so only a lagging node needs a pairing.
     fn authenticate_payload(&self, payload: &mut LogPayload) -> bool {
         let LogPayload::Settlement(embedded) = payload else { return true };
