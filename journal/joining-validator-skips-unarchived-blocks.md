@@ -17,8 +17,9 @@
   down, that copy still happens.
 - **Cost:** A member that starts from a snapshot during an archive outage copies the unpruned blocks. Its report can wait up to 5
   s for a dead peer.
-- **Still open:** A block that only silent peers hold is not copied. It takes an archive outage, and the loss of that block on every member that answers.
+- **Limit:** A block that only silent peers hold is not copied. It takes an archive outage, and the loss of that block on every member that answers.
   No fix is possible: a silent peer cannot be told from a dead one, and a wait for it would block the change that replaces it. The block stays on that peer's
-  disk. `a_rotation_keeps_a_block_that_only_a_stopped_member_holds` is an expected failure, and checks that the archive gets the block once the peer returns.
+  disk. `an_archive_obtains_a_block_from_a_member_that_was_stopped_during_a_rotation` checks that the archive gets the block once the peer returns.
+  The commands now [name the disks to keep](dispensable-disks.md).
 - **Test:** Simulator `replacing_one_validator_at_a_time_keeps_the_blocks_that_a_stopped_archive_lacks`; replica
   `a_successor_fetches_the_blocks_below_those_that_the_archives_confirm`.

@@ -26,7 +26,7 @@ test("lists a void fill with its amounts, also after a reload", async (context) 
   await cluster.runWhilePaused("gateway", async () => {
     cluster.startWithoutWaiting(standbys);
     await cluster.waitForAnswers([4, 5, 6, 7].map((index) => `matcher-${index}`));
-    cluster.runCommand("admin rotate-matchers --force");
+    cluster.runCommand("admin rotate-matchers --force --drain-period-ms 2000");
   });
   await page.locator("#fills .void").waitFor();
   await page.reload();

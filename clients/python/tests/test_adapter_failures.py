@@ -93,7 +93,7 @@ def test_forced_rotation_expires_orders_and_keeps_history(cluster, adapter):
     query = "side=BUY&type=LIMIT&timeInForce=GTC&quantity=1&price=9&newClientOrderId=stalled"
     error_code = adapter.call_signed("POST", "order", query).json()["code"]
     assert error_code in (-1001, -1007, -1008)
-    cluster.run_command("admin rotate-matchers --force")
+    cluster.run_command("admin rotate-matchers --force --drain-period-ms 2000")
     wait_for_order(adapter, order, "EXPIRED", "1.000")
 
     def get_stalled_order():
@@ -122,7 +122,7 @@ def test_order_that_closed_unobserved_is_not_reported_as_absent(cluster, adapter
     adapter.kill()
     adapter.owner.place_order(adapter.market, Side.BUY, price_ticks=10_000, quantity_lots=2000)
     cluster.client.get_fill_proof(adapter.place_native_order(Side.SELL, 10, 1).fill_ids[0])
-    cluster.run_command("admin rotate-matchers --force")
+    cluster.run_command("admin rotate-matchers --force --drain-period-ms 2000")
     wait_until(lambda: cluster.client.get_status().log_height >= 2**40)
     rewrite = bytes if has_history else hide_order_history
     with run_proxy(cluster.gateway_url, rewrite) as adapter.gateway_url:
@@ -176,7 +176,7 @@ def test_fill_page_of_a_lagging_gateway_does_not_close_an_order(cluster, adapter
     url = f"{cluster.gateway_url}/v1/accounts/{adapter.market}/fills?after=start"
     stale_page, is_current = requests.get(url, timeout=TIMEOUT_S).content, threading.Event()
     cluster.client.get_fill_proof(adapter.place_native_order(Side.SELL, 10, 1).fill_ids[0])
-    cluster.run_command("admin rotate-matchers --force")
+    cluster.run_command("admin rotate-matchers --force --drain-period-ms 2000")
     wait_until(lambda: cluster.client.get_status().log_height >= 2**40)
 
     def replace_pages(data):

@@ -17,9 +17,9 @@ use tokio::sync::Semaphore;
 
 use super::{Cluster, NodeEntry, process::NodeProcess};
 
-const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 /// Bounds the TLS handshakes in flight, so that their own CPU time does not cause timeouts.
-const MAX_CONCURRENT_QUERIES: usize = 256;
+pub(crate) const MAX_CONCURRENT_QUERIES: usize = 256;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct ClusterStatus {

@@ -41,7 +41,7 @@ def partition_nodes(cluster):
 def check_cluster(cluster):
     processes = partition_nodes(cluster)
     wait_until(lambda: cluster.read_gateway("/status")["is_settlement_stale"])
-    cluster.run_command("admin rotate-matchers --force")
+    cluster.run_command("admin rotate-matchers --force --drain-period-ms 2000")
     cluster.wait_for_gateway(1)
     assert cluster.read_gateway("/status")["book_generation"] == 0, "gateway 0 has learned of the closure"
     adapter = Adapter(cluster, 2, "--cancel-after-s 0", cluster.gateway_urls).start_process()

@@ -17,7 +17,7 @@ def run_scenario(is_control):
     ) as cluster:
         cluster.start_nodes()
         cluster.wait_for_voters(list(cluster.nodes))
-        cluster.run_command("admin", "rotate-matchers", "--force")
+        cluster.run_command("admin", "rotate-matchers", "--force", "--drain-period-ms=2000")
         if is_control and not (cluster.place_order(0, "sell")[0] and cluster.place_order(1, "buy")[0]):
             raise HarnessError("the new set does not trade")
         closure_height = cluster.get_height(NODE_NAME)

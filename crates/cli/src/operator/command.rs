@@ -24,8 +24,8 @@ use serde_json::json;
 
 use bexley_cluster::operator::{
     GenesisDraft, MemberRecord, NodeKeys, ParameterOptions, RotationOptions, UpgradeOptions,
-    ValidatorRotationOptions, get_tier, read_members, rotate_matchers, rotate_validators,
-    upgrade_rules, verify_genesis_files,
+    ValidatorRotationOptions, check_disks, get_tier, read_members, rotate_matchers,
+    rotate_validators, upgrade_rules, verify_genesis_files,
 };
 
 #[derive(Subcommand)]
@@ -54,6 +54,14 @@ pub enum AdminCommand {
         directory: ClusterDirectory,
         #[command(flatten)]
         options: ValidatorRotationOptions,
+    },
+    /// On a generated cluster: fail unless the other archives hold every block that these nodes may hold
+    CheckDisks {
+        #[command(flatten)]
+        directory: ClusterDirectory,
+        /// The matchers, or the validators, whose disks are to be erased
+        #[arg(long, value_name = "NAME", value_delimiter = ',', required = true)]
+        nodes: Vec<String>,
     },
     /// On a generated cluster: activate this binary's newest rules. Return when they are in force
     Upgrade {
@@ -159,6 +167,9 @@ impl AdminCommand {
                 .print_report(&block_on(rotate_matchers(&directory.open_cluster()?, &options))?),
             Self::RotateValidators { directory, options } => output
                 .print_report(&block_on(rotate_validators(&directory.open_cluster()?, &options))?),
+            Self::CheckDisks { directory, nodes } => {
+                output.print_report(&block_on(check_disks(&directory.open_cluster()?, &nodes))?)
+            }
             Self::Upgrade { directory, options } => {
                 output.print_report(&block_on(upgrade_rules(&directory.open_cluster()?, &options))?)
             }

@@ -236,7 +236,7 @@ fn exports_the_blocks_that_a_stopped_archive_lacks() {
 #[test]
 fn names_each_generation_and_omits_none() {
     let test = TestCluster::start("");
-    for step in ["admin rotate-matchers --force", "audit --rematch"] {
+    for step in ["admin rotate-matchers --force --drain-period-ms 2000", "audit --rematch"] {
         test.place_order(0, "sell", 1);
         test.buy_and_prove();
         wait_until(step, || test.is_call_successful(step));
@@ -258,7 +258,7 @@ fn refuses_to_export_actions_without_a_closed_generation() {
         fs::remove_dir_all(get_data_path(&test, name, "")).unwrap();
     }
     names.iter().for_each(|name| test.start_nodes(Some(name)));
-    test.call("admin rotate-matchers --force");
+    test.call("admin rotate-matchers --force --drain-period-ms 2000");
     test.place_order(0, "sell", 1);
     test.buy_and_prove();
     test.assert_call_failure("export actions --output rows.csv", "no archive");
@@ -280,7 +280,7 @@ fn exports_the_actions_that_only_stopped_members_hold() {
 fn reads_past_a_closed_generation_after_an_archive_has_stopped() {
     let test = TestCluster::start("");
     test.place_order(0, "sell", 1);
-    test.call("admin rotate-matchers --force");
+    test.call("admin rotate-matchers --force --drain-period-ms 2000");
     test.place_order(0, "sell", 1);
     let mut archives = Vec::new();
     wait_until("every archive is in the new generation", || {

@@ -93,7 +93,9 @@ fn upgrade_ignores_one_false_ledger_or_status() {
 #[test]
 fn rotations_ignore_one_false_ledger() {
     let cluster = ProxiedCluster::start("--standby-validators 1");
-    let report = cluster.set_forgery(forge_ledger).call("admin rotate-matchers --force");
+    let report = cluster
+        .set_forgery(forge_ledger)
+        .call("admin rotate-matchers --force --drain-period-ms 2000");
     assert_eq!([&report["matcher_epoch"], &report["book_generation"]], [1, 1]);
     let report = cluster.set_forgery(forge_ledger).call("admin rotate-validators");
     assert_eq!(report["validator_epoch"], 1);

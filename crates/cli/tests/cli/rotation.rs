@@ -44,6 +44,41 @@ fn rotates_back_and_forth_with_the_same_book() {
 }
 
 #[test]
+fn a_disk_is_dispensable_only_once_an_archive_holds_its_blocks() {
+    let test = TestCluster::start("--matchers 5 --standby-matchers 4 --archive-matchers 1");
+    test.call("cluster stop --node matcher-0,matcher-5");
+    test.place_order(0, "sell", 5);
+    test.call("cluster stop --node matcher-1 --kill");
+    test.assert_call_failure("admin check-disks --nodes matcher-1", "has not listed its blocks");
+    test.start_nodes(Some("matcher-1"));
+    let report =
+        test.call("admin rotate-matchers --members matcher-4,matcher-6,matcher-7,matcher-8");
+    assert_eq!(report["dispensable_disks"], json!([]));
+    let disks = report["required_disks"].as_array().unwrap();
+    let answers: Vec<_> = disks.iter().map(|it| it["has_answered"].as_bool().unwrap()).collect();
+    assert_eq!((&disks[1]["name"], answers), (&json!("matcher-1"), vec![false, true, true, true]));
+    assert_eq!(disks[0]["unarchived_heights"][0][0], 1);
+
+    test.call("cluster stop --node matcher-1");
+    let arguments = "admin check-disks --nodes matcher-1,matcher-2";
+    test.assert_call_failure(arguments, "Keep the disk of matcher-2: no other running archive");
+    test.start_nodes(Some("matcher-0"));
+    wait_until("the archive holds every block", || test.is_call_successful(arguments));
+    assert_eq!(test.call(arguments)["dispensable_disks"], json!(["matcher-1", "matcher-2"]));
+    test.assert_call_failure("admin check-disks --nodes matcher-0", "Keep the disk of matcher-0");
+    test.assert_call_failure("admin check-disks --nodes matcher-1,validator-0", "only matchers");
+    assert_eq!(test.call("admin check-disks --nodes validator-3")["required_disks"], json!([]));
+}
+
+#[test]
+fn a_forced_rotation_lets_receipts_settle_for_a_minute_by_default() {
+    let test = TestCluster::start("--standby-matchers 4");
+    test.assert_call_failure("admin rotate-matchers --force --timeout-s 10", "is scheduled");
+    assert_eq!(test.call("ledger")["epochs"][0]["status"], "draining");
+    assert_eq!(test.call("admin rotate-matchers --force")["book_generation"], 1);
+}
+
+#[test]
 fn forces_a_rotation_after_the_quorum_is_lost() {
     let test = TestCluster::start("--standby-matchers 4");
     test.place_order(0, "sell", 5);

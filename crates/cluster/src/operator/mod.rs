@@ -1,6 +1,7 @@
 //! What an operator does to a network: genesis, node keys, governance proposals, rotations and
 //! upgrades.
 
+mod disk_check;
 mod genesis;
 mod member_record;
 mod node_keys;
@@ -10,6 +11,7 @@ mod rotation;
 mod upgrade;
 mod validator_rotation;
 
+pub use disk_check::{DiskReport, RequiredDisk, check_disks};
 pub use genesis::{GenesisDraft, verify_genesis_files};
 pub use member_record::{MemberRecord, check_replacements, read_members};
 pub use node_keys::{NodeKeys, get_tier};

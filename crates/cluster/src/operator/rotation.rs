@@ -24,7 +24,7 @@ use bexley_types::{
 use clap::Parser;
 use serde::{Deserialize, Serialize};
 
-use super::{NodeKeys, POLL_INTERVAL};
+use super::{DiskReport, NodeKeys, POLL_INTERVAL, disk_check::inspect_disks};
 use crate::{
     Cluster, NodeEntry,
     hosts::is_local_host,
@@ -49,8 +49,9 @@ pub struct RotationOptions {
     /// Close the current epoch first, for a set that cannot hand over. This discards the books
     #[arg(long)]
     pub force: bool,
-    /// With --force: how long the closed epoch's receipts can still settle, up to the receipt TTL
-    #[arg(long, default_value_t = 2_000, requires = "force")]
+    /// With --force: how long the closed epoch's receipts can still settle, up to the receipt TTL.
+    /// The fills of the others become void. Use 0 for compromised keys
+    #[arg(long, default_value_t = 60_000, requires = "force")]
     pub drain_period_ms: u32,
     /// Fail if the new epoch does not trade after this time
     #[arg(long, default_value_t = 120)]
@@ -68,6 +69,9 @@ pub struct RotationReport {
     pub matcher_epoch: Epoch,
     pub book_generation: BookGeneration,
     pub members: Vec<String>,
+    /// Of the previous members that are not in `members`.
+    #[serde(flatten)]
+    pub disks: DiskReport,
 }
 
 /// A rotation whose outcome no command has reported yet.
@@ -199,20 +203,25 @@ async fn wait_for_rotation(
     let nodes = list_member_nodes(cluster, set);
     let timeout = Duration::from_secs(options.timeout_s);
     wait_for_epoch(cluster, set.epoch, &nodes, timeout).await?;
-    let book_generation = tokio::time::timeout(timeout, compare_matcher_set(client, set))
+    let ledger = tokio::time::timeout(timeout, compare_matcher_set(client, set))
         .await
         .with_context(|| format!("no validator reports epoch {}", set.epoch))??;
     cluster.open_anchor().store_anchor(client);
+    let previous = ledger.epochs[..set.epoch.0 as usize].last();
+    let mut retired_nodes =
+        previous.map_or(Vec::new(), |it| list_member_nodes(cluster, &it.matcher_set));
+    retired_nodes.retain(|node| set.find_member(&node.node_key).is_none());
     Ok(RotationReport {
         matcher_epoch: set.epoch,
-        book_generation,
+        book_generation: ledger.book_generation,
+        disks: inspect_disks(cluster, NodeRole::Matcher, &retired_nodes).await,
         members: nodes.iter().map(|node| node.name.clone()).collect(),
     })
 }
 
 /// Waits until the ledger has activated the epoch of `expected`, and fails if it has another set.
-/// Returns the ledger's book generation.
-async fn compare_matcher_set(client: &Client, expected: &MatcherSet) -> Result<BookGeneration> {
+/// Returns that ledger.
+async fn compare_matcher_set(client: &Client, expected: &MatcherSet) -> Result<LedgerView> {
     let epoch = expected.epoch;
     loop {
         let ledger = client.get_governance_ledger().await?;
@@ -221,7 +230,7 @@ async fn compare_matcher_set(client: &Client, expected: &MatcherSet) -> Result<B
                 view.matcher_set == *expected,
                 "another proposal has replaced the change: epoch {epoch} has other members"
             );
-            return Ok(ledger.book_generation);
+            return Ok(ledger);
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }
@@ -326,10 +335,10 @@ pub async fn wait_for_epoch(
 
 impl fmt::Display for RotationReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { matcher_epoch, book_generation, members } = self;
+        let Self { matcher_epoch, book_generation, members, disks } = self;
         write!(
             formatter,
-            "Epoch {matcher_epoch} trades in book generation {book_generation} on {}",
+            "Epoch {matcher_epoch} trades in book generation {book_generation} on {}\n{disks}",
             members.join(", ")
         )
     }

@@ -18,7 +18,9 @@ use clap::Parser;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    NodeKeys, POLL_INTERVAL, execute_governance,
+    DiskReport, NodeKeys, POLL_INTERVAL,
+    disk_check::inspect_disks,
+    execute_governance,
     rotation::{is_record_expired, remove_record},
 };
 use crate::{
@@ -53,6 +55,9 @@ pub struct ValidatorRotationReport {
     pub validator_epoch: Epoch,
     pub added: Vec<String>,
     pub removed: Vec<String>,
+    /// Of the `removed` nodes.
+    #[serde(flatten)]
+    pub disks: DiskReport,
 }
 
 /// A change whose outcome no command has reported yet.
@@ -81,12 +86,25 @@ pub async fn rotate_validators(
     cluster: &Cluster,
     options: &ValidatorRotationOptions,
 ) -> Result<ValidatorRotationReport> {
+    let mut report = change_validators(cluster, options).await?;
+    let retired_nodes: Vec<_> = (cluster.list_nodes(NodeRole::Validator))
+        .filter(|node| report.removed.contains(&node.name) && !report.added.contains(&node.name))
+        .collect();
+    report.disks = inspect_disks(cluster, NodeRole::Validator, &retired_nodes).await;
+    remove_record(&cluster.directory.join(PENDING_ROTATION_FILE))?;
+    Ok(report)
+}
+
+/// Leaves the record of the change, and returns its report without `disks`.
+async fn change_validators(
+    cluster: &Cluster,
+    options: &ValidatorRotationOptions,
+) -> Result<ValidatorRotationReport> {
     let client = cluster.connect_client().await?;
     let current = client.get_verifier().get_validators();
     let path = cluster.directory.join(PENDING_ROTATION_FILE);
     let pending = path.exists().then(|| read_json::<PendingRotation>(&path)).transpose()?;
     if let Some(pending) = pending.filter(|pending| pending.is_completed(options, &current)) {
-        remove_record(&path)?;
         return Ok(pending.report);
     }
     let (added, removed) = select_nodes(cluster, &current, options)?;
@@ -111,6 +129,7 @@ pub async fn rotate_validators(
             validator_epoch: epoch,
             added: list_names(&added),
             removed: list_names(&removed),
+            disks: DiskReport::default(),
         },
         recorded_at_us: get_wall_time().0,
     };
@@ -124,7 +143,6 @@ pub async fn rotate_validators(
         return Err(error);
     }
     tokio::time::timeout(JOIN_TIMEOUT, wait_for_votes(cluster, added)).await.ok();
-    remove_record(&path)?;
     Ok(pending.report)
 }
 
@@ -239,10 +257,10 @@ async fn wait_for_votes(cluster: &Cluster, mut nodes: Vec<&NodeEntry>) {
 
 impl fmt::Display for ValidatorRotationReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { validator_epoch, added, removed } = self;
+        let Self { validator_epoch, added, removed, disks } = self;
         write!(
             formatter,
-            "Validator epoch {validator_epoch} has begun: added {added:?}, removed {removed:?}"
+            "Validator epoch {validator_epoch} has begun: added {added:?}, removed {removed:?}\n{disks}"
         )
     }
 }

@@ -255,6 +255,7 @@ fn estimate_cost(query: &Query) -> usize {
         Query::GetFinalHeader { .. }
         | Query::GetIdempotencyRecord { .. }
         | Query::GetNextReceiptSequence { .. }
+        | Query::GetStoredHeights { .. }
         | Query::GetAccountSettings { .. } => 2,
         Query::SubmitTransaction(transaction) => 1 + count_kibibytes(transaction),
         Query::SubmitBatch(batch) => 16 + count_kibibytes(batch),

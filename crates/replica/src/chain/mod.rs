@@ -88,6 +88,8 @@ pub(crate) enum ChainCompletion<A: Application> {
     },
 }
 
+/// The limit on `runs` in `Response::StoredHeights`.
+const MAX_REPORTED_RUN_COUNT: usize = 4_096;
 /// The limit on committed blocks that await execution. Voting pauses while another is final.
 const MAX_QUEUED_BLOCK_COUNT: u64 = 4;
 
@@ -256,6 +258,21 @@ impl<A: Application> Chain<A> {
         let tip = self.get_tip().ok_or(CallError::Syncing)?;
         let (header, proof) = (tip.block.get_header().clone(), tip.proof.clone());
         Ok(Response::FinalHeader(Box::new(FinalHeader { header, proof })))
+    }
+
+    /// A partial list would make a disk look dispensable, so the query fails instead.
+    pub fn answer_heights_query(&self, context: &Context<'_>) -> Result<Response, CallError> {
+        let (held, store) = (self.history.list_held_heights(context), &context.environment.store);
+        if held.len() > MAX_REPORTED_RUN_COUNT {
+            let reason = format!("the stored blocks form over {MAX_REPORTED_RUN_COUNT} runs");
+            return Err(CallError::Unavailable { reason });
+        }
+        if store.has_unlisted_blocks(A::TIER) {
+            let reason = "a read error has left stored blocks unlisted".into();
+            return Err(CallError::Unavailable { reason });
+        }
+        let runs = held.into_iter().map(|run| (run.start, run.end)).collect();
+        Ok(Response::StoredHeights { runs, durable_end: store.get_durable_end(A::TIER) })
     }
 
     pub fn get_status(&self) -> ChainStatus {

@@ -70,6 +70,9 @@ pub(super) fn answer_matcher_query(
         Query::GetFinalHeader { tier: Tier::OrderLog } => {
             chains.order_log.answer_header_query().map(Some)
         }
+        Query::GetStoredHeights { tier: Tier::OrderLog } => {
+            chains.order_log.answer_heights_query(context).map(Some)
+        }
         query => answer_ledger_query(context, &chains.settlement, &chains.ledger, caller, query),
     }
 }

@@ -102,6 +102,9 @@ pub(crate) fn answer_ledger_query(
             Ok(None)
         }
         Query::GetFinalHeader { tier: Tier::Settlement } => chain.answer_header_query().map(Some),
+        Query::GetStoredHeights { tier: Tier::Settlement } => {
+            chain.answer_heights_query(context).map(Some)
+        }
         Query::GetHandovers { first_epoch } => {
             let page = ledger.get_tracker().get_history().get_handover_page(first_epoch);
             Ok(Some(Response::Handovers(page)))

@@ -129,6 +129,10 @@ pub enum Query {
         market: MarketId,
         min_height: BlockHeight,
     },
+    /// Answered even while the node is syncing. `Tier::OrderLog` needs an order log node.
+    GetStoredHeights {
+        tier: Tier,
+    },
 }
 
 /// As the last of a request's `predecessor_ids`, this says that an earlier copy has no answer and
@@ -238,6 +242,12 @@ pub enum Response {
     NextReceiptSequence {
         height: BlockHeight,
         sequence: u64,
+    },
+    /// Each run is its first height and the height after its last. They ascend, and omit the blocks
+    /// that the node knows to be unreadable. Those below `durable_end` survive a power loss.
+    StoredHeights {
+        runs: Vec<(BlockHeight, BlockHeight)>,
+        durable_end: BlockHeight,
     },
 }
 

@@ -32,5 +32,5 @@ bexley cluster stop --kill
 bexley cluster start
 cp net/genesis.* .
 # include operations.md: bexley audit
-bexley admin rotate-matchers --force
+bexley admin rotate-matchers --force --drain-period-ms 2000
 check_json '.epochs[1].status == "active"' ledger
