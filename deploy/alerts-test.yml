@@ -21,6 +21,8 @@ tests:
       - { series: 'bexley_newest_rules_version{instance="upgraded"}', values: 5x120 }
       - { series: 'up{job="bexley"}', values: 1x120 }
       - { series: 'bexley_ready', values: 1x120 }
+      - { series: 'bexley_voting_obstacle{cause="awaiting_quorum"}', values: _x50 1x3 stale }
+      - { series: 'process_start_time_seconds{job="bexley"}', values: 1x110 2x10 }
       - { series: 'bexley_apply_lag_seconds_bucket{le="0.5"}', values: 0+100x120 }
       - { series: 'bexley_apply_lag_seconds_bucket{le="2"}', values: 0+100x120 }
       - { series: 'bexley_apply_lag_seconds_bucket{le="+Inf"}', values: 0+100x120 }
@@ -57,6 +59,8 @@ tests:
       - { series: 'bexley_newest_rules_version', values: 4x120 }
       - { series: 'up{job="bexley"}', values: 0x120 }
       - { series: 'bexley_ready', values: 0x120 }
+      - { series: 'bexley_voting_obstacle{cause="missing_key"}', values: 1x120 }
+      - { series: 'process_start_time_seconds{job="bexley"}', values: 0+1x120 }
       - { series: 'bexley_unready{cause="order_log_behind"}', values: 1x120 }
       - { series: 'bexley_apply_lag_seconds_bucket{le="0.5"}', values: 0+90x120 }
       - { series: 'bexley_apply_lag_seconds_bucket{le="2"}', values: 0+100x120 }
@@ -76,4 +80,4 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 20m
-        exp_samples: [{ value: 24 }]
+        exp_samples: [{ value: 26 }]

@@ -49,6 +49,22 @@ groups:
           summary: "A peer holds a vote of {{ $labels.instance }} that its vote log lacks"
           description: "Its disk was restored from a copy or lost synced writes, or its key runs twice. Find which. Until it votes again, it counts as a faulty member."
 
+      # `for` restarts when the cause changes, which a member that is recovering does.
+      - alert: BexleyMemberNotVoting
+        expr: bexley_voting_obstacle > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} is a member and does not vote: {{ $labels.cause }}"
+          description: "It counts as a faulty member, so stop no other. Read voting_obstacle in its /health, and follow 'A member does not vote' in docs/operations.md."
+
+      - alert: BexleyNodeRestarting
+        expr: changes(process_start_time_seconds{job="bexley"}[15m]) > 2
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has started three times or more in 15 minutes"
+          description: "Read the end of its log before each start."
+
       - alert: BexleyVoteLogHung
         expr: bexley_vote_log_pending_sync_seconds > 10
         labels: { severity: critical }

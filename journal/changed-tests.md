@@ -47,3 +47,12 @@ An audit found further changes with no recorded check. Another model, which wrot
 | `42b0700` | A mock's book restarts at fill 1 after a forced closure. | Accepted. A real book does, and no assertion changed. |
 | `85198c5` | `no_order_survives_a_short_halt` runs under rules version 2. | It was weaker, and the reader **tightened it**: the test of version 3 did not check that the orders' funds are released. With a planted leak of those reservations, only the new assertion of that test fails. |
 | `0d8a063` | Two tests assert the log height 0 instead of an empty store. | Stricter. A lagging node now commits blocks before it stores them, so an empty store no longer shows a refusal. |
+
+## Tests of lost blocks
+
+A model that wrote neither change read and accepted both.
+
+| Test | Change |
+|---|---|
+| `an_archive_repairs_the_ancestors_of_a_lost_block_of_a_sealed_epoch` | It replaces an expected failure that demanded the lost block's parent, which [no rule can verify](settled-batches-as-trust-anchors.md). It damages 5 s of ancestors, and demands all that are older than 2 s. |
+| `an_archive_obtains_a_block_from_a_member_that_was_stopped_during_a_rotation` | It no longer demands a copy from a stopped node. A test of [`admin check-disks`](dispensable-disks.md) checks that such a disk is reported. |

@@ -133,6 +133,11 @@ impl Consensus {
         self.simplex.get_rules().is_voting()
     }
 
+    /// Returns `false` while only a quorum of voting members can tell this node where it may sign.
+    pub fn is_vote_log_trusted(&self) -> bool {
+        self.simplex.get_rules().is_log_trusted()
+    }
+
     /// Returns the members to which this node keeps a link. The relation is symmetric.
     pub fn list_neighbors(&self) -> Vec<MemberIndex> {
         self.context.neighbors.clone()

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant, SystemTime};
 
-use bexley_replica::Readiness;
+use bexley_replica::{Readiness, VotingObstacle};
 use bexley_types::{
     BlockHeader, BookGeneration, Epoch, GenesisHeader, SECOND_US, Timestamp,
     client_protocol::{ChainStatus, MAX_BLOCK_AGE_US, NodeStatus},
@@ -16,6 +16,9 @@ use crate::{ChainSettings, NodeConfig, NodeRole};
 const MAX_STATUS_AGE: Duration = Duration::from_secs(10);
 /// Every vote waits for a sync of the vote log, so a node whose sync takes longer does not vote.
 const MAX_SYNC_AGE: Duration = Duration::from_secs(10);
+/// Every start and every change of epoch passes through an obstacle for a moment.
+const FIRST_OBSTACLE_LOG_DELAY: Duration = Duration::from_secs(5);
+const OBSTACLE_LOG_INTERVAL: Duration = Duration::from_secs(30);
 
 /// The chains of which the node has no recent block: it is cut off or behind, or they are halted.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
@@ -83,13 +86,31 @@ struct StatusReport {
     service_causes: Vec<&'static str>,
     /// The node has an order log, and its replica has not reported yet.
     is_log_loading: bool,
+    started_at: SystemTime,
     updated_at: Instant,
     /// When the oldest unfinished sync of the vote log was requested.
     sync_requested_at: Option<Instant>,
+    /// `None` without a `Readiness::voting_obstacle`.
+    next_obstacle_log_at: Option<Instant>,
     settlement: ChainProgress,
     /// Like `settlement`, but without the blocks that came from matchers.
     direct_settlement: ChainProgress,
     order_log: ChainProgress,
+}
+
+impl StatusReport {
+    /// Returns `obstacle` if a log line about it is due.
+    fn take_due_obstacle(
+        &mut self,
+        now: Instant,
+        obstacle: Option<VotingObstacle>,
+    ) -> Option<VotingObstacle> {
+        let log_at = self.next_obstacle_log_at.unwrap_or(now + FIRST_OBSTACLE_LOG_DELAY);
+        let is_due = now >= log_at;
+        self.next_obstacle_log_at =
+            obstacle.map(|_| if is_due { now + OBSTACLE_LOG_INTERVAL } else { log_at });
+        obstacle.filter(|_| is_due)
+    }
 }
 
 pub(crate) struct SharedStatus(Mutex<StatusReport>);
@@ -122,8 +143,10 @@ impl SharedStatus {
             readiness: Readiness::default(),
             service_causes: Vec::new(),
             is_log_loading: config.role != NodeRole::Validator,
+            started_at: SystemTime::now(),
             updated_at: Instant::now(),
             sync_requested_at: None,
+            next_obstacle_log_at: None,
             settlement: ChainProgress::new(&config.settlement),
             direct_settlement: ChainProgress::new(&config.settlement),
             order_log: ChainProgress::new(&config.order_log),
@@ -133,14 +156,18 @@ impl SharedStatus {
     pub fn set_status(
         &self,
         mut status: NodeStatus,
-        readiness: Readiness,
+        mut readiness: Readiness,
         sync_requested_at: Option<Instant>,
     ) {
         let (now, mut report) = (Instant::now(), self.0.lock());
         if sync_requested_at.is_some_and(|requested_at| now - requested_at > MAX_SYNC_AGE) {
             let chains = [&mut status.settlement].into_iter().chain(&mut status.order_log);
-            chains.for_each(|chain| chain.is_voting = false);
+            for chain in chains.filter(|chain| chain.is_voting) {
+                chain.is_voting = false;
+                readiness.voting_obstacle = Some(VotingObstacle::VoteLogHung);
+            }
         }
+        let logged_obstacle = report.take_due_obstacle(now, readiness.voting_obstacle);
         (report.sync_requested_at, report.is_log_loading) = (sync_requested_at, false);
         let previous = std::mem::replace(&mut report.status, status.clone());
         (report.readiness, report.updated_at) = (readiness, now);
@@ -154,10 +181,18 @@ impl SharedStatus {
             report.order_log.record_change(now);
         }
         drop(report);
+        if let Some(obstacle) = logged_obstacle {
+            let cause = obstacle.get_cause();
+            tracing::warn!(cause, "this member cannot vote: {}", obstacle.get_description());
+        }
         if (previous.is_ready, previous.matcher_epoch) != (status.is_ready, status.matcher_epoch) {
             let (height, matcher_epoch) = (status.settlement.height.0, status.matcher_epoch.0);
             tracing::info!(is_ready = status.is_ready, height, matcher_epoch, "status changed");
         }
+    }
+
+    pub fn get_start_time(&self) -> SystemTime {
+        self.0.lock().started_at
     }
 
     pub fn get_pending_sync_age(&self) -> Duration {

@@ -10,7 +10,7 @@ use bexley_types::{
 };
 use bytes::Bytes;
 
-use crate::completion::Completion;
+use crate::{VotingObstacle, completion::Completion};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Now {
@@ -195,6 +195,8 @@ pub struct Readiness {
     pub settlement_clock_lead_us: u64,
     /// The same for the order log and the matchers.
     pub log_clock_lead_us: u64,
+    /// `None` while the node votes, or is no member of an active committee.
+    pub voting_obstacle: Option<VotingObstacle>,
 }
 
 impl From<NodeStatus> for Readiness {

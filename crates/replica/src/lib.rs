@@ -24,6 +24,7 @@ mod tests;
 mod timers;
 mod validator;
 mod vote_log_proof;
+mod voting_obstacle;
 
 pub use addresses::OwnAddress;
 pub use config::*;
@@ -31,3 +32,4 @@ pub use interface::*;
 pub use message::*;
 pub use record::*;
 pub use role::{StartError, create_replica};
+pub use voting_obstacle::VotingObstacle;

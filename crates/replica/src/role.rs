@@ -80,9 +80,7 @@ pub(crate) trait RoleLogic {
 
     fn get_status(&self) -> NodeStatus;
 
-    fn get_readiness(&self) -> Readiness {
-        self.get_status().into()
-    }
+    fn get_readiness(&self) -> Readiness;
 }
 
 /// Returns the status of a node without an order log.

@@ -28,3 +28,4 @@ mod support;
 mod trading;
 mod upgrade;
 mod validator_rotation;
+mod voting_obstacles;

@@ -45,23 +45,21 @@ fn rotates_back_and_forth_with_the_same_book() {
 
 #[test]
 fn a_disk_is_dispensable_only_once_an_archive_holds_its_blocks() {
-    let test = TestCluster::start("--matchers 5 --standby-matchers 4 --archive-matchers 1");
-    test.call("cluster stop --node matcher-0,matcher-5");
+    let test = TestCluster::start("--standby-matchers 4 --archive-matchers 1");
+    test.call("cluster stop --node matcher-0,matcher-4");
     test.place_order(0, "sell", 5);
-    test.call("cluster stop --node matcher-1 --kill");
-    test.assert_call_failure("admin check-disks --nodes matcher-1", "has not listed its blocks");
-    test.start_nodes(Some("matcher-1"));
     let report =
-        test.call("admin rotate-matchers --members matcher-4,matcher-6,matcher-7,matcher-8");
+        test.call("admin rotate-matchers --members matcher-3,matcher-5,matcher-6,matcher-7");
     assert_eq!(report["dispensable_disks"], json!([]));
     let disks = report["required_disks"].as_array().unwrap();
     let answers: Vec<_> = disks.iter().map(|it| it["has_answered"].as_bool().unwrap()).collect();
-    assert_eq!((&disks[1]["name"], answers), (&json!("matcher-1"), vec![false, true, true, true]));
+    assert_eq!((&disks[1]["name"], answers), (&json!("matcher-1"), vec![false, true, true]));
     assert_eq!(disks[0]["unarchived_heights"][0][0], 1);
 
     test.call("cluster stop --node matcher-1");
     let arguments = "admin check-disks --nodes matcher-1,matcher-2";
     test.assert_call_failure(arguments, "Keep the disk of matcher-2: no other running archive");
+    test.assert_call_failure(arguments, "matcher-1: it has not listed its blocks");
     test.start_nodes(Some("matcher-0"));
     wait_until("the archive holds every block", || test.is_call_successful(arguments));
     assert_eq!(test.call(arguments)["dispensable_disks"], json!(["matcher-1", "matcher-2"]));

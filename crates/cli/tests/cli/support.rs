@@ -122,6 +122,12 @@ impl TestCluster {
         test
     }
 
+    /// Unlike `start_nodes`, it does not wait for the node to become ready.
+    pub fn spawn_node(&self, name: &str) {
+        let directory = self.cluster.get_node_directory(self.cluster.find_node(name).unwrap());
+        self.launcher.spawn_node(&directory, false).unwrap();
+    }
+
     /// Starts every node, or only the one named `name`.
     pub fn start_nodes(&self, name: Option<&str>) {
         let filter =

@@ -230,7 +230,7 @@ impl VotingRules {
     }
 
     /// Returns whether the log is assumed to hold every vote above `binding_floor`.
-    fn is_log_trusted(&self) -> bool {
+    pub fn is_log_trusted(&self) -> bool {
         (self.has_complete_log || self.binding_floor > View(0))
             && self.missing_vote_view <= self.binding_floor
     }

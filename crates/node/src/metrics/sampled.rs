@@ -1,6 +1,6 @@
 //! The metrics that are read at each scrape, so that they cost nothing between scrapes.
 
-use std::{fs, sync::atomic::Ordering::Relaxed};
+use std::{fs, sync::atomic::Ordering::Relaxed, time::UNIX_EPOCH};
 
 use bexley_history::MoverStatistics;
 use bexley_types::client_protocol::ChainStatus;
@@ -26,6 +26,17 @@ pub(super) fn sample_metrics(context: &NodeContext) -> MetricRegistry {
         Opts::new(prefix_name("unready"), "1 for each cause that makes the node not ready");
     let unready = registry.register(IntGaugeVec::new(unready, &["cause"]));
     causes.iter().for_each(|cause| unready.with_label_values(&[cause]).set(1));
+    let obstacles = Opts::new(
+        prefix_name("voting_obstacle"),
+        "1 for the cause for which a member does not vote",
+    );
+    let obstacles = registry.register(IntGaugeVec::new(obstacles, &["cause"]));
+    if let Some(obstacle) = context.status.get_readiness().voting_obstacle {
+        obstacles.with_label_values(&[obstacle.get_cause()]).set(1);
+    }
+    let start_time = context.status.get_start_time().duration_since(UNIX_EPOCH).unwrap_or_default();
+    (registry.register(Gauge::new("process_start_time_seconds", "The Unix time of the start")))
+        .set(start_time.as_secs_f64());
     let is_ready = causes.is_empty();
     add_gauge("ready", "Whether the node has caught up, and has recent blocks", is_ready.into());
     add_gauge("accepts_requests", "Whether the node takes orders", status.accepts_requests.into());

@@ -92,6 +92,14 @@ struct Health {
     #[serde(flatten)]
     staleness: Staleness,
     unready_causes: Vec<&'static str>,
+    /// It does not change the status code, because such a member still serves clients.
+    voting_obstacle: Option<ObstacleView>,
+}
+
+#[derive(Serialize)]
+struct ObstacleView {
+    cause: &'static str,
+    description: &'static str,
 }
 
 async fn get_health(State(context): State<Arc<NodeContext>>) -> impl IntoResponse {
@@ -99,5 +107,7 @@ async fn get_health(State(context): State<Arc<NodeContext>>) -> impl IntoRespons
     let unready_causes = context.status.list_unready_causes();
     status.is_ready = unready_causes.is_empty();
     let code = if status.is_ready { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
-    (code, Json(Health { status, staleness, unready_causes }))
+    let voting_obstacle = (context.status.get_readiness().voting_obstacle)
+        .map(|it| ObstacleView { cause: it.get_cause(), description: it.get_description() });
+    (code, Json(Health { status, staleness, unready_causes, voting_obstacle }))
 }

@@ -51,7 +51,9 @@ use self::{
     sync::{SpoolJob, Synchronizer, VerifiedBlocks},
     voter::Voter,
 };
-use crate::{ChainConfig, ChainMessage, ChainRecord, EpochKey, ProvenBlock, context::Context};
+use crate::{
+    ChainConfig, ChainMessage, ChainRecord, EpochKey, ProvenBlock, VotingObstacle, context::Context,
+};
 
 pub(crate) fn get_book_generation(header: &BlockHeader) -> BookGeneration {
     let log_generation = BookGeneration::from_log_height(header.height);
@@ -317,6 +319,22 @@ impl<A: Application> Chain<A> {
 
     pub fn get_voting_committee(&self) -> Option<&Arc<Committee>> {
         self.voter.get_committee()
+    }
+
+    /// Returns why this node does not vote in the committee that it has joined, if any.
+    pub fn find_voting_obstacle(&self) -> Option<VotingObstacle> {
+        self.voter.get_committee()?;
+        if !self.state.is_intact() {
+            Some(VotingObstacle::CatchingUp)
+        } else if self.voter.is_voting() {
+            None
+        } else if self.count_missing_blocks() > MAX_QUEUED_BLOCK_COUNT {
+            Some(VotingObstacle::CatchingUp)
+        } else if self.voter.is_vote_log_trusted() {
+            Some(VotingObstacle::AwaitingQuorum)
+        } else {
+            Some(VotingObstacle::IncompleteVoteLog)
+        }
     }
 
     /// Returns `false` for an epoch that this node has seen end.

@@ -19,7 +19,7 @@ use super::{
     handover::{Handover, HandoverInputs},
 };
 use crate::{
-    MatcherMessage,
+    MatcherMessage, VotingObstacle,
     chain::Holders,
     context::Context,
     role::create_status,
@@ -46,6 +46,8 @@ pub(super) struct Membership {
     /// The members of the newest epoch that has been active.
     last_set_keys: Vec<NodeKey>,
     voting_started_at: MonotonicTime,
+    /// Why this member has not joined the consensus of the active epoch.
+    pub joining_obstacle: Option<VotingObstacle>,
     vote_log_proof: VoteLogProof,
     handover: Handover,
 }
@@ -59,6 +61,7 @@ impl Membership {
             matchers: BTreeSet::new(),
             last_set_keys: Vec::new(),
             voting_started_at: now,
+            joining_obstacle: None,
             vote_log_proof: VoteLogProof::new(proof),
             handover: Handover::default(),
         }
@@ -265,6 +268,9 @@ impl Membership {
         }
         has_reached_start &= chains.order_log.has_replay_base();
         let member = self.epochs.get(&epoch).filter(|epoch| epoch.signer.is_some());
+        let is_member = view.matcher_set.find_member(&context.environment.node_key).is_some();
+        self.joining_obstacle = (is_active && is_member)
+            .then(|| member.map_or(VotingObstacle::MissingKey, |_| VotingObstacle::CatchingUp));
         if let Some(EpochCommittee { committee, .. }) =
             member.filter(|_| is_active && has_reached_start && chains.order_log.can_vote_in(epoch))
             && let Some(mut key) = context.load_epoch_key(committee)
@@ -272,7 +278,7 @@ impl Membership {
             key.has_complete_vote_log |= self.vote_log_proof.covers_epoch(context, epoch);
             let topology = Topology::new(committee.clone());
             chains.order_log.start_voting(context, &chains.books, &topology, key, false);
-            self.voting_started_at = context.now;
+            (self.voting_started_at, self.joining_obstacle) = (context.now, None);
         }
     }
 

@@ -317,6 +317,7 @@ impl RoleLogic for Matcher {
             is_settlement_indirect: settlement.is_tip_from_fallback(),
             settlement_clock_lead_us: settlement.get_clock_lead_us(),
             log_clock_lead_us: order_log.get_clock_lead_us(),
+            voting_obstacle: order_log.find_voting_obstacle().or(self.membership.joining_obstacle),
         }
     }
 

@@ -11,7 +11,7 @@ use bexley_types::{
 use rand::Rng;
 
 use crate::{
-    ChainMessage, EpochKey, JobPriority, Output, PeerMessage, Record,
+    ChainMessage, EpochKey, JobPriority, Output, PeerMessage, Record, VotingObstacle,
     chain::Holders,
     completion::ValidatorCompletion,
     context::Context,
@@ -26,7 +26,6 @@ const DURABILITY_POLL_US: u64 = 2 * MILLISECOND_US;
 const MIN_REPORT_INTERVAL_US: u64 = 500 * MILLISECOND_US;
 /// Spreads the reports of a large set over several blocks.
 const REPORT_INTERVAL_US_PER_MEMBER: u64 = 4 * MILLISECOND_US;
-const MISSING_KEY_LOG_INTERVAL_US: u64 = 30_000 * MILLISECOND_US;
 
 /// This node's progress toward its report for one schedule.
 struct Candidacy {
@@ -53,7 +52,8 @@ pub(super) struct Membership {
     process_nonce: Option<ProcessNonce>,
     candidacy: Option<Candidacy>,
     next_key_retry_at: MonotonicTime,
-    next_missing_key_log_at: MonotonicTime,
+    /// Why this member has not joined the consensus of the newest epoch.
+    pub joining_obstacle: Option<VotingObstacle>,
     /// The last epoch at whose start this process requested a sync of the blocks.
     synced_epoch: Epoch,
     pub vote_log_proof: VoteLogProof,
@@ -100,7 +100,9 @@ impl Membership {
             Some(_) => self.leave_epoch(context, chain),
             None => {}
         }
-        let Some(member) = committee.find_member(&node_key) else { return };
+        let member = committee.find_member(&node_key);
+        self.joining_obstacle = member.map(|_| VotingObstacle::CatchingUp);
+        let Some(member) = member else { return };
         let view = ledger.get_view();
         if !ledger.get_tracker().is_current(view.finalized_block.get_header())
             || !chain.can_vote_in(epoch)
@@ -108,11 +110,7 @@ impl Membership {
             return;
         }
         let Some(mut key) = self.retry_loading_key(context, committee) else {
-            // An old ledger may list a key that has since retired and been erased.
-            if context.take_interval(&mut self.next_missing_key_log_at, MISSING_KEY_LOG_INTERVAL_US)
-            {
-                tracing::warn!(%epoch, "this validator cannot vote: the key directory lacks its BLS key of this epoch");
-            }
+            self.joining_obstacle = Some(VotingObstacle::MissingKey);
             return;
         };
         if !self.sync_previous_epoch(context, chain, epoch) {
@@ -127,6 +125,7 @@ impl Membership {
         let topology = Topology::new(committee.clone());
         let row = topology.grid.get_row(member);
         self.row = row.iter().map(|peer| committee.get_node_key(*peer)).collect();
+        self.joining_obstacle = None;
         chain.start_voting(context, ledger, &topology, key, is_first_start);
     }
 

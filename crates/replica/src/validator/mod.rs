@@ -21,7 +21,8 @@ use self::{
     submissions::{INVALID_SUBMISSIONS_PER_SECOND, TOTAL_INVALID_SUBMISSIONS_PER_SECOND},
 };
 use crate::{
-    BatchDelivery, Caller, ChainMessage, ChainRecord, JobPriority, PeerMessage, StartError,
+    BatchDelivery, Caller, ChainMessage, ChainRecord, JobPriority, PeerMessage, Readiness,
+    StartError,
     budget::Budget,
     chain::Application,
     completion::{Completion, ValidatorCompletion},
@@ -377,6 +378,12 @@ impl RoleLogic for Validator {
 
     fn is_pruning_blocked(&self) -> bool {
         self.chain.is_pruning_blocked()
+    }
+
+    fn get_readiness(&self) -> Readiness {
+        let voting_obstacle =
+            self.chain.find_voting_obstacle().or(self.membership.joining_obstacle);
+        Readiness { voting_obstacle, ..self.get_status().into() }
     }
 
     fn get_status(&self) -> NodeStatus {

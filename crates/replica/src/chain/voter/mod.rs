@@ -97,6 +97,10 @@ impl<A: Application> Voter<A> {
         self.session.as_ref().is_some_and(|session| session.consensus.is_voting())
     }
 
+    pub fn is_vote_log_trusted(&self) -> bool {
+        self.session.as_ref().is_some_and(|session| session.consensus.is_vote_log_trusted())
+    }
+
     pub fn get_leader(&self) -> Option<NodeKey> {
         let session = self.session.as_ref()?;
         session.committee.find_node_key(session.consensus.get_leader())
