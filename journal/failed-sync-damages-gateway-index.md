@@ -17,3 +17,5 @@
   It costs one more read of that journal.
 - **Cost:** A start writes the two newest journals again. fjall starts a new one at the first flush after 64 MB.
 - **Test:** The reproduction `failed-sync-damages-gateway-index`. Each of the two releases failed all of 12 runs. Its case with evicted pages failed its one run without the later fix.
+  By hand, two gateways with both databases and the fill log on the failing disk each survived three such faults while fills settled, and kept every fill. An `EIO`
+  that `strace` injected into a read of synced pages ended the start with status 74, and left the journal's length unchanged.

@@ -64,6 +64,17 @@ ones' timeout. The others got 429 or 503, except up to 88 that had no answer yet
 Most of the first step is [mapping ahead](../docs/clusters.md#sizing): when its peak first passes 128 MiB, a gateway maps twice that peak, up to 640 MiB. Three responses
 triggered it on the second gateway, and the 1,000 then added 54 MiB. The limits count only the bodies, so allow about 2 GiB for a gateway that many addresses flood.
 
+A control later confirmed that. It ran `5586fc5` beside a build in which a gateway maps nothing ahead, three times each, in the development profile at load averages near 200. Each connection
+came from one address and left one list of 10,000 orders unread for 9 s. In every round 27 got status 200, and the rest 429.
+
+| Resident MiB | Before | 1,000 connections | 1,000 again | 4,000 |
+|---|--:|--:|--:|--:|
+| Mapping ahead | 508, 508, 513 | 604, 632, 597 | 636, 632, 635 | 668, 698, 671 |
+| No mapping ahead | 150, 144, 143 | 380, 388, 393 | 406, 394, 403 | 460, 452, 475 |
+
+So the responses cost 230 to 250 MiB once, and not 800. The 64 MiB of retained bodies are part of that; the rest is probably the working memory of an address's 16 concurrent reads, which the
+heap keeps. A repetition adds under 40 MiB, and a further connection about 20 KiB. Nothing was changed.
+
 ## A wiped validator on a saturated machine
 
 [Two runs ended](checkpoint-pacing.md#state-sync) before a wiped validator voted, after 44 and 53 s. On `332a956`, one of six validators was wiped six times, with 2 million
