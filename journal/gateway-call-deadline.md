@@ -9,3 +9,5 @@
 - **Fix:** one `CallDeadline`, 4.4 s after the expiry, ends every wait. One lookup of at most 0.4 s follows. It returns the ack if the follower has it,
   and otherwise `outcome_unknown`, because a log that is behind proves nothing.
 - **Test:** `a_call_ends_within_5_s_of_its_expiry_while_the_matchers_and_the_log_are_slow`.
+- **Result:** the same checker ran `5586fc5` once for 240 s under rules version 3, with those faults. Of 6,546 HTTP calls to gateways that were not themselves stopped,
+  117 ended over 4.3 s after their expiry, and the latest 4.47 s after it.
