@@ -12,7 +12,7 @@ from collections.abc import Collection
 from contextlib import closing
 from pathlib import Path
 
-from .checks import CHECKERS, GOVERNANCE_CHECKERS
+from .checks import CHECKERS, GOVERNANCE_CHECKERS, PROGRAM_CHECKERS, SESSION_CHECKERS
 from .cluster import Cluster
 from .governance_injector import Injector
 from .history import HistoryWriter
@@ -21,8 +21,15 @@ from .report import check_history
 from .session import Session
 from .sizes import FAULTS, SIZES, SMALL_FAULTS, init_cluster
 from .testbed import Testbed, create_network
+from .upgrade import REPOSITORY, Upgrade
 
-REPOSITORY = Path(__file__).resolve().parents[3]
+# The mutations need a history with their kinds of events.
+SCHEDULE_CHECKERS = CHECKERS.keys() - PROGRAM_CHECKERS
+CHECKERS_BY_SIZE = {
+    "governance": GOVERNANCE_CHECKERS,
+    "sessions": SESSION_CHECKERS,
+    "upgrade": PROGRAM_CHECKERS,
+}
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -36,6 +43,10 @@ def parse_arguments() -> argparse.Namespace:
     add("--no-faults", action="store_true", help="inject nothing, and record for --seconds")
     add("--seconds", type=float, default=60, help="the duration with --no-faults")
     add("--rotate-at-seconds", type=float, help="with --no-faults: rotate the matchers then")
+    add("--old-binary", type=Path, help="with --size upgrade: the release to start from")
+    add("--old-source", type=Path, help="with --size upgrade: a checkout of that release")
+    add("--resent-orders", type=int, default=20_000, help="with --size sessions: when to stop")
+    add("--no-session-headers", action="store_true", help="a control: session_order must fail")
     add("--check", type=Path, metavar="HISTORY", help="only check this recorded history")
     add("--mutations", action="store_true", help="with --check: run the mutations too")
     add("--in-namespace", action="store_true", help=argparse.SUPPRESS)
@@ -44,13 +55,17 @@ def parse_arguments() -> argparse.Namespace:
         parser.error("--directory needs --no-faults")
     if arguments.directory and "BEXLEY" not in os.environ:
         parser.error("--directory needs $BEXLEY, the path of the binary")
+    if {bool(arguments.old_binary), bool(arguments.old_source)} != {arguments.size == "upgrade"}:
+        parser.error("--size upgrade, --old-binary and --old-source need each other")
     return arguments
 
 
 def enter_namespaces() -> None:
     """Build the binary if $BEXLEY is unset, and run this command again in private namespaces."""
     if "BEXLEY" not in os.environ:
-        subprocess.run(["cargo", "build", "--release", "-p", "bexley"], cwd=REPOSITORY, check=True)
+        subprocess.run(
+            ["cargo", "build", "--release", "--workspace", "--bins"], cwd=REPOSITORY, check=True
+        )
         target = REPOSITORY / os.environ.get("CARGO_TARGET_DIR", "target")
         os.environ["BEXLEY"] = str(target / "release" / "bexley")
     os.environ["PATH"] += ":/usr/sbin:/sbin"
@@ -74,60 +89,79 @@ async def record_existing_cluster(
 ) -> None:
     recorder = Recorder(Cluster(arguments.directory), writer, arguments.seed)
     binary = Path(os.environ["BEXLEY"]).resolve()
-    session = Session(recorder, SIZES[arguments.size].request_rate, binary, output)
+    session = Session(recorder, SIZES[arguments.size], binary, output)
     await session.record_history(lambda: wait_without_faults(arguments, session))
 
 
 async def record_new_cluster(
     arguments: argparse.Namespace, writer: HistoryWriter, output: Path
-) -> None:
+) -> bool:
+    """Return False if the audit of an upgrade fails."""
     size, binary = SIZES[arguments.size], Path(os.environ["BEXLEY"]).resolve()
-    cluster = init_cluster(binary, size, output, arguments.seed)
+    first_binary = (arguments.old_binary or binary).resolve()
+    cluster = init_cluster(first_binary, size, output, arguments.seed)
     create_network(cluster)
     recorder = Recorder(cluster, writer, arguments.seed)
-    session = Session(recorder, size.request_rate, binary, output)
+    session = Session(recorder, size, binary, output)
     session.reads_from_genesis = True
-    testbed = Testbed(recorder, binary)
+    session.adapter_client.binary = first_binary
+    session.resending_client.has_headers = not arguments.no_session_headers
+    testbed = Testbed(recorder, first_binary)
+    injector = Injector(session, testbed, arguments.seed, size.max_hold_s)
+    upgrade = arguments.old_source and Upgrade(
+        injector, first_binary, arguments.old_source.resolve(), output
+    )
+    if arguments.size == "sessions":
+        testbed.make_matchers_reorder(binary.with_name("bexley-scenario"))
 
     async def inject_faults() -> None:
-        await session.start_background_load(output / "trace.csv", output / "bench.log")
+        await session.start_background_load(output / "trace.csv", sorted({first_binary, binary}))
         if arguments.no_faults:
             await wait_without_faults(arguments, session)
+        elif upgrade:
+            await upgrade.run_upgrade()
+        elif arguments.size == "sessions":
+            await injector.run_stalls(arguments.resent_orders)
         else:
-            injector = Injector(session, testbed, arguments.seed, size.max_hold_s)
             if arguments.size == "governance":  # The validators can change only afterwards.
                 await injector.run_fault("upgrade_and_kill_all")
             await injector.run_schedule(tuple(arguments.fault or size.faults))
 
     await testbed.start_nodes(cluster.nodes)
     await session.record_history(inject_faults)
-    if session.background_load:
-        session.background_load.kill()
+    for process in session.background_loads:
+        process.kill()
+    has_passed = not upgrade or await upgrade.audit_chain()
     await testbed.kill_remaining_nodes()
     print(f"state syncs: {testbed.count_state_syncs()}")
+    return has_passed
 
 
 def main() -> int:
     arguments = parse_arguments()
     logging.getLogger("asyncio").setLevel(logging.ERROR)  # It warns of writes to killed nodes.
     if arguments.check:
-        return 0 if check_history(arguments.check, CHECKERS if arguments.mutations else ()) else 1
+        return (
+            0
+            if check_history(arguments.check, SCHEDULE_CHECKERS if arguments.mutations else ())
+            else 1
+        )
     if not arguments.directory and not arguments.in_namespace:
         enter_namespaces()
     output = (
         arguments.output_directory or Path(tempfile.mkdtemp(prefix="bexley-faults-"))
     ).resolve()
+    has_passed = True
     with closing(HistoryWriter(output / "history")) as writer:
         if arguments.directory:
             asyncio.run(record_existing_cluster(arguments, writer, output))
         else:
-            asyncio.run(record_new_cluster(arguments, writer, output))
-    # The mutations need a history with every kind of event.
+            has_passed = asyncio.run(record_new_cluster(arguments, writer, output))
     has_every_fault = not arguments.fault and {*SMALL_FAULTS} <= {*SIZES[arguments.size].faults}
-    mutated_checkers: Collection[str] = CHECKERS.keys() if has_every_fault else ()
-    if arguments.size == "governance":
-        mutated_checkers = GOVERNANCE_CHECKERS
-    has_passed = check_history(output / "history", () if arguments.no_faults else mutated_checkers)
+    mutated_checkers: Collection[str] = (
+        SCHEDULE_CHECKERS if has_every_fault else CHECKERS_BY_SIZE.get(arguments.size, ())
+    )
+    has_passed &= check_history(output / "history", () if arguments.no_faults else mutated_checkers)
     if has_passed and not arguments.output_directory:
         shutil.rmtree(output)
     else:

@@ -33,9 +33,7 @@ class AllowanceClient:
         workload.start_loop(partial(self.submit_unlocks, excessive), 0.5)
 
     async def open_account(self) -> Account:
-        account = await self.workload.open_account()
-        self.workload.accounts.append(account)
-        await self.workload.lock_trader_funds(account)
+        account = await self.workload.add_trader()
         nonce = (await self.client.read_ledger())["next_governance_nonce"]
         setting = {"account": account.account_id, "multiplier": 1}
         await self.client.submit_proposal(nonce, "SetAllowance", setting)

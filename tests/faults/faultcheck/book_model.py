@@ -9,7 +9,7 @@ from .protocol import Fill
 
 @dataclass(eq=False)
 class Order:
-    """quantity_lots is the remaining quantity."""
+    """quantity_lots is the remaining quantity. session is the header of the placing request."""
 
     account: int
     client_order_id: int
@@ -18,6 +18,17 @@ class Order:
     self_trade_mode: str
     price_ticks: int
     quantity_lots: int
+    session: Struct | None = None
+
+    def is_in_session(self, session_id: int) -> bool:
+        return self.session is not None and self.session["session_id"] == session_id
+
+    def is_spared_by(self, cancel_header: Struct | None) -> bool:
+        """Return whether a later request of the cancel's session placed this order."""
+        if not self.session or not cancel_header:
+            return False
+        is_later: bool = self.session["sequence"] > cancel_header["sequence"]
+        return is_later and self.is_in_session(cancel_header["session_id"])
 
 
 def create_error(name: str, fields: Struct | None = None) -> Variant:
@@ -103,10 +114,19 @@ class BookModel:
         amended = replace(order, price_ticks=price_ticks, quantity_lots=quantity_lots)
         return self.place_order(amended, replaced=order)
 
-    def cancel_all_orders(self, account: int) -> int:
+    def cancel_all_orders(self, account: int, header: Struct | None = None) -> int:
         old_count = len(self.orders)
-        self.orders = [order for order in self.orders if order.account != account]
+        self.orders = [
+            row for row in self.orders if row.account != account or row.is_spared_by(header)
+        ]
         return old_count - len(self.orders)
+
+    def cancel_session_orders(self, account: int, session_id: int) -> None:
+        self.orders = [
+            row
+            for row in self.orders
+            if row.account != account or not row.is_in_session(session_id)
+        ]
 
     def list_levels(self, *, is_sell: bool) -> list[Struct]:
         levels: Counter[int] = Counter()

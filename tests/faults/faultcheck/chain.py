@@ -4,7 +4,7 @@ from collections.abc import Iterable, Iterator
 from itertools import count, takewhile
 from typing import NamedTuple
 
-from .codec import Struct
+from .codec import Struct, Variant
 from .history import History, cache_in_history
 from .protocol import GENERATION_SIZE, Fill, decode_receipt, select_receipts, split_receipts
 from .validators import apply_change
@@ -128,6 +128,31 @@ def list_proposals(block: Struct, operation_name: str) -> list[Struct]:
     """Return the fields of the block's successful governance operations of one variant."""
     operations = [row["proposal"]["operation"] for row in iterate_effects(block, "Governance")]
     return [value for name, value in operations if name == operation_name]
+
+
+def get_owner_command(transaction: Variant) -> Struct | None:
+    """Return the account, nonce and operation of an owner's transaction in either form."""
+    if transaction.name == "Owner":
+        command: Struct = transaction.value["command"]
+        return command
+    if transaction.name == "Keyed" and transaction.value["command"]["operation"].name == "Owner":
+        keyed: Struct = transaction.value["command"]
+        return {**keyed, **keyed["operation"].value, "nonce": keyed["sequence"]}
+    return None
+
+
+@cache_in_history
+def collect_rules_versions(history: History) -> dict[int, int]:
+    """Return each rules version by its first settlement height."""
+    versions = {0: history.setup["ledger"]["rules_version"]}
+    for block in list_chain(history, "Settlement"):
+        for row in list_proposals(block, "ActivateRules"):
+            versions[max(row["height"], get_header(block)["height"] + 1)] = row["version"]
+    return versions
+
+
+def get_rules_version(history: History, height: int) -> int:
+    return max(value for first, value in collect_rules_versions(history).items() if first <= height)
 
 
 def collect_validator_sets(history: History) -> dict[int, list[Struct]]:

@@ -66,14 +66,15 @@ class ExchangeClient:
         responses = await asyncio.gather(*calls)
         return [response.value for response in responses if response.name == "Request"]
 
-    def sign_request(self, account: Account, actions: list[Variant]) -> Struct:
+    def sign_request(self, account: Account, actions: list[Variant], expires_at: int = 0) -> Struct:
         self.book_generation = max(self.book_generation, self.recorder.get_book_generation())
         request = {
             "book_generation": self.book_generation,
             "account": account.account_id,
             "public_key": bytes(account.key.verify_key),
             "request_id": next(account.request_ids),
-            "expires_at": get_time_us() + self.random.choice(REQUEST_LIFETIMES_S) * SECOND_US,
+            "expires_at": expires_at
+            or get_time_us() + self.random.choice(REQUEST_LIFETIMES_S) * SECOND_US,
             "actions": actions,
         }
         return {"request": request, "signature": self.sign_value(account.key, "Request", request)}

@@ -12,6 +12,9 @@ which holds each distinct Borsh value once. Order log blocks are stored as `LogF
 | item | node, stream_id, response |
 | http | node, start_us, name, context, status, body: status is null if there was no response |
 | message | node, stream_id, topic, body |
+| session request | account, request_id, session_id, sequence, is_order, copy_count, answer |
+| session answer | node, account, body: one WebSocket message |
+| program | client, account, call, result: one call of a shipped client |
 | archive | node, name, first_height, last_height: the recorder starts to read this range back |
 | fault | name, nodes |
 | start, exit | node; an exit also has status and expected_status |

@@ -21,7 +21,9 @@ class HttpRecorder:
 
     def __init__(self, recorder: Recorder) -> None:
         self.recorder = recorder
-        self.session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(force_close=True))
+        self.session = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(force_close=True, limit=0)
+        )
 
     async def send_call(
         self, node: str, name: str, context: Struct, method: str, url: str, **options: Any

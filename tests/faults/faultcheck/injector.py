@@ -7,6 +7,7 @@ fault that leaves a quorum lasts until the clients have made progress.
 import asyncio
 import random
 import signal
+from itertools import cycle
 
 from .cluster import Node
 from .protocol import SECOND_US, get_fault_limit
@@ -15,6 +16,13 @@ from .session import Session
 from .testbed import STORAGE_ERROR_STATUS, Testbed
 
 OUTAGE_S = 25
+STALL_FAULTS = (
+    "pause_gateway",
+    "pause_minority",
+    "pause_gateway",
+    "pause_majority",
+    "kill_leaders",
+)
 
 
 class NodeInjector:
@@ -31,6 +39,13 @@ class NodeInjector:
             await self.testbed.back_up_data(node, "oldest-data")
         for name in [*self.random.sample(names, len(names)), "wipe_without_archives"]:
             await self.run_fault(name)
+
+    async def run_stalls(self, resent_order_count: int) -> None:
+        """Repeat STALL_FAULTS until the sessions have resent that many orders."""
+        client, names = self.session.resending_client, cycle(STALL_FAULTS)
+        while client.resent_order_count < resent_order_count:
+            await self.run_fault(next(names))
+            log_progress(f"  {client.resent_order_count} orders were resent")
 
     async def run_fault(self, name: str) -> None:
         log_progress(name)
@@ -133,6 +148,12 @@ class NodeInjector:
 
     async def pause_majority(self) -> None:
         nodes = self.record_fault("pause", self.list_others(self.choose_minority()))
+        self.testbed.signal_nodes(nodes, signal.SIGSTOP)
+        await self.hold_fault()
+        self.testbed.signal_nodes(nodes, signal.SIGCONT)
+
+    async def pause_gateway(self) -> None:
+        nodes = self.record_fault("pause", [self.random.choice(self.cluster.gateways)])
         self.testbed.signal_nodes(nodes, signal.SIGSTOP)
         await self.hold_fault()
         self.testbed.signal_nodes(nodes, signal.SIGCONT)

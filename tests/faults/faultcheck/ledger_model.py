@@ -4,7 +4,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
-from .chain import get_content, get_header, iterate_receipts, list_chain
+from .chain import get_content, get_header, get_owner_command, iterate_receipts, list_chain
 from .codec import Struct, Variant
 from .history import History
 from .protocol import UNLOCK_MARKET, Fill
@@ -18,6 +18,7 @@ class AccountModel:
     lock_deadline: int = 0
     available: Counter[int] = field(default_factory=Counter)
     locked: Counter[int] = field(default_factory=Counter)
+    idempotency_keys: set[bytes] = field(default_factory=set)
 
 
 class LedgerModel:
@@ -66,8 +67,8 @@ class LedgerModel:
         name, fields = transaction
         if name == "Deposit" and fields["deposit"]["asset"] in self.setup["assets"]:
             return self.apply_deposit(fields["deposit"], outcome)
-        if name == "Owner" and fields["command"]["account"] in self.accounts:
-            return self.apply_command(fields["command"])
+        if (command := get_owner_command(transaction)) and command["account"] in self.accounts:
+            return self.apply_command(command)
         market = (outcome.value.value or {}).get("market") if outcome.name == "Ok" else None
         if market is not None and market in self.setup["markets"]:
             self.markets[market] = fields["proposal"]["operation"].value
@@ -89,14 +90,20 @@ class LedgerModel:
 
     def apply_command(self, command: Struct) -> str:
         account, (name, fields) = self.accounts[command["account"]], command["operation"]
-        if command["nonce"] != account.next_nonce:
+        if command.get("idempotency_key") in account.idempotency_keys:
+            return "AlreadyExecuted"
+        if command.get("expires_at", self.timestamp) < self.timestamp:
+            return "Rejected"
+        if command["nonce"] not in (None, account.next_nonce):
             return "SequenceUsed" if command["nonce"] < account.next_nonce else "SequenceAhead"
-        account.next_nonce += 1
+        account.next_nonce += command["nonce"] is not None
+        if "idempotency_key" in command:
+            account.idempotency_keys.add(command["idempotency_key"])
         asset, amount = fields["asset"], fields["amount"]
         if account.available[asset] < amount:
             return "InsufficientFunds"
         account.available[asset] -= amount
-        if name == "Withdraw":
+        if name in ("Withdraw", "WithdrawEncrypted"):
             self.supplies[asset] -= amount
         elif name == "Transfer":
             self.accounts[fields["recipient"]].available[asset] += amount

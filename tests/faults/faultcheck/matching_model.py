@@ -1,19 +1,20 @@
 """Replays the workload's requests in the order of the recorded log, by docs/trading-rules.md."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 
 from .book_model import BookModel, Order, create_cancel_effect, create_error
-from .chain import get_content, get_header, list_chain
+from .chain import get_content, get_header, get_rules_version, list_chain
 from .codec import Struct, Variant
 from .history import History, cache_in_history
 from .ledger_model import replay_ledger
 from .log_filter import decode_requests
 from .protocol import GENERATION_SIZE, SECOND_US, UNLOCK_MARKET, compute_digest
+from .session_model import SCHEDULE_ACTIONS, SessionModel, split_header
 
 MAX_REQUEST_LIFETIME_US = 60 * SECOND_US
-CANCEL_ACTIONS = ("Cancel", "CancelAll", "ScheduleCancelAll")
-FIRST_RULES_VERSION_WITH_LEASE = 4
+CANCEL_ACTIONS = ("Cancel", "CancelAll", "FenceAccount", *SCHEDULE_ACTIONS)
+FIRST_RULES_VERSION_WITH_LEASE = FIRST_RULES_VERSION_WITH_SESSIONS = 4
 DEFAULT_LEASE_US = 10 * SECOND_US
 
 
@@ -25,17 +26,20 @@ class MatchingModel:
     """The state after log block `height`.
 
     `acks` is by (account, request_id). `receipt_contents` holds the fills or unlocks of each
-    (book_generation, market), and `log_ends` each generation's last applied height.
+    (book_generation, market), and `log_ends` each generation's last applied height. `placements`
+    holds the account, order and result of each place action.
     """
 
     def __init__(self, history: History) -> None:
         self.parameters = history.genesis["parameters"]
-        self.rules_version = history.setup["ledger"]["rules_version"]
         self.books = {market: BookModel() for market in history.setup["markets"]}
         self.acks: dict[tuple[int, int], Struct] = {}
         self.unlocks: list[tuple[int, int, int]] = []
         self.order_retention_ends: dict[tuple[int, int], int] = {}
         self.cancel_triggers: dict[int, int] = {}
+        self.sessions: dict[tuple[int, int], SessionModel] = defaultdict(SessionModel)
+        self.fences: Counter[int] = Counter()
+        self.placements: list[tuple[int, Struct, Variant]] = []
         self.height = self.log_time = self.settlement_height = 0
         self.ledger_states: dict[int, Struct] = {}
         self.receipt_contents: dict[tuple[int, int], Sequence[object]] = {}
@@ -47,6 +51,7 @@ class MatchingModel:
         self.renewed_at: int | None = None
         for ledger in replay_ledger(history):
             self.ledger_states[ledger.height] = {
+                "rules_version": get_rules_version(history, ledger.height),
                 "clock": ledger.clock,
                 "timestamp": ledger.timestamp,
                 "deadlines": {key: row.lock_deadline for key, row in ledger.accounts.items()},
@@ -86,6 +91,17 @@ class MatchingModel:
                 del self.cancel_triggers[account]
                 for book in self.books.values():
                     book.cancel_all_orders(account)
+        for key, session in self.sessions.items():
+            if session.trigger_at is not None and session.trigger_at < self.log_time:
+                session.fire_switch()
+                for book in self.books.values():
+                    book.cancel_session_orders(*key)
+
+    def schedule_session_cancel(self, session: SessionModel, trigger_at: int | None) -> Variant:
+        if trigger_at is not None and trigger_at <= self.log_time:
+            return create_error("TimeInPast")
+        session.trigger_at = trigger_at
+        return Variant("Ok", Variant("CancelScheduled"))
 
     def schedule_cancel(self, account: int, trigger_at: int | None) -> Variant:
         if trigger_at is None:
@@ -102,6 +118,8 @@ class MatchingModel:
     def start_generation(self, book_generation: int) -> None:
         self.book_generation, self.unresolved_batches = book_generation, []
         self.renewed_at = None
+        self.sessions.clear()
+        self.fences.clear()
         self.books = {market: BookModel() for market in self.books}
         self.unlocks, self.order_retention_ends, self.cancel_triggers = [], {}, {}
         self.receipt_contents[book_generation, UNLOCK_MARKET] = self.unlocks
@@ -116,7 +134,7 @@ class MatchingModel:
 
     def is_ledger_too_old(self) -> bool:
         """This predicts acks from the manual's rule. `check_freshness` judges that rule."""
-        if self.rules_version < FIRST_RULES_VERSION_WITH_LEASE:
+        if self.get_ledger_state()["rules_version"] < FIRST_RULES_VERSION_WITH_LEASE:
             age_us = self.log_time - self.get_ledger_state()["timestamp"]
             return bool(age_us > self.parameters["receipt_ttl_us"] // 2)
         if self.renewed_at is None:  # The first generation's last renewal precedes the record.
@@ -127,31 +145,59 @@ class MatchingModel:
         return self.ledger_states[self.settlement_height]
 
     def apply_request(self, request: Struct) -> None:
-        key, actions = (request["account"], request["request_id"]), request["actions"]
+        account, (actions, header) = request["account"], split_header(request)
+        key = account, request["request_id"]
         lifetime_us = request["expires_at"] - self.log_time
         if key in self.acks or not 0 <= lifetime_us <= MAX_REQUEST_LIFETIME_US:
             return
         if request["book_generation"] != self.book_generation:
             return
+        rules_version = self.get_ledger_state()["rules_version"]
+        if header and rules_version < FIRST_RULES_VERSION_WITH_SESSIONS:
+            return
         is_behind = self.is_settlement_behind()
         has_cancel = any(action.name in CANCEL_ACTIONS for action in actions)
-        if is_behind and not has_cancel and self.rules_version < 2:
+        if is_behind and not has_cancel and rules_version < 2:
             return
         results = []
+        if header:
+            self.sessions[account, header["session_id"]].apply_header(header)
         for action in actions:
             is_refused = is_behind and action.name not in CANCEL_ACTIONS
             if action.name == "Place":
                 retention_end = request["expires_at"] + self.parameters["result_retention_us"]
                 order_key = request["account"], action.value["client_order_id"]
                 self.order_retention_ends[order_key] = 0 if is_refused else retention_end
-            if is_refused:
+            if header and (error := self.find_session_error(account, header, action)):
+                results.append(error)
+            elif is_refused:
                 results.append(create_error("SettlementBacklog"))
             else:
-                results.append(self.apply_action(request["account"], action))
+                results.append(self.apply_action(account, action, header))
+            if action.name == "Place":
+                self.placements.append((account, action.value, results[-1]))
         self.acks[key] = {"log_height": self.height, "results": results}
 
-    def apply_action(self, account: int, action: Variant) -> Variant:
+    def find_session_error(self, account: int, header: Struct, action: Variant) -> Variant | None:
+        session = self.sessions[account, header["session_id"]]
+        if not session.admit_action(header["sequence"], action, self.fences[account]):
+            return create_error("Superseded", {"floor": session.floor})
+        can_rest = action.name == "Place" and action.value["time_in_force"].name not in (
+            "Ioc",
+            "Fok",
+        )
+        if can_rest and header["requires_switch"] and session.trigger_at is None:
+            return create_error("SwitchNotArmed")
+        return None
+
+    def apply_action(self, account: int, action: Variant, header: Struct | None) -> Variant:
         name, fields = action
+        if header and name == "ScheduleSessionCancel":
+            session = self.sessions[account, header["session_id"]]
+            return self.schedule_session_cancel(session, fields["trigger_at"])
+        if header and name == "FenceAccount":
+            self.fences[account] = max(self.fences[account], min(header["sequence"], self.log_time))
+            name, fields = "CancelAll", {"market": None}
         if name == "Unlock":
             self.unlocks.append((account, fields["asset"], fields["amount"]))
             return Variant("Ok", Variant("UnlockIssued", {"unlock": self.unlocks[-1]}))
@@ -159,20 +205,22 @@ class MatchingModel:
             return self.schedule_cancel(account, fields["trigger_at"])
         if name == "CancelAll":
             markets = list(self.books) if fields["market"] is None else [fields["market"]]
-            counts = [self.books[market].cancel_all_orders(account) for market in markets]
+            counts = [self.books[market].cancel_all_orders(account, header) for market in markets]
             return create_cancel_effect(sum(counts))
         book = self.books[fields["market"]]
         if name == "Place":
-            return self.place_order(book, account, fields)
+            return self.place_order(book, account, fields, header)
         order = book.find_order(account, fields["client_order_id"])
-        if not order:
+        if not order or (name == "Cancel" and order.is_spared_by(header)):
             return create_error("OrderNotResting", {"client_order_id": fields["client_order_id"]})
         if name == "Amend":
             return book.amend_order(order, fields["price_ticks"], fields["quantity_lots"])
         book.orders.remove(order)
         return create_cancel_effect(1)
 
-    def place_order(self, book: BookModel, account: int, fields: Struct) -> Variant:
+    def place_order(
+        self, book: BookModel, account: int, fields: Struct, header: Struct | None
+    ) -> Variant:
         ledger = self.get_ledger_state()
         if ledger["deadlines"][account] < ledger["clock"] + self.parameters["receipt_ttl_us"]:
             return create_error("LockDeadlineTooNear")
@@ -184,6 +232,7 @@ class MatchingModel:
             fields["self_trade_mode"].name,
             fields["price_ticks"],
             fields["quantity_lots"],
+            header,
         )
         return book.place_order(order)
 

@@ -4,9 +4,10 @@ from collections import Counter
 from collections.abc import Collection
 from pathlib import Path
 
-from . import governance_mutations, service_mutations  # noqa: F401  They register mutations.
-from .chain import TIERS, iterate_receipts, list_chain
+from . import client_mutations, governance_mutations, service_mutations  # noqa: F401  They register.
+from .chain import TIERS, get_rules_version, iterate_receipts, list_chain
 from .checks import CHECKERS
+from .checks.sessions import iterate_late_orders
 from .codec import Variant
 from .history import History
 from .ledger_model import replay_ledger
@@ -29,6 +30,21 @@ def count_coverage(history: History) -> Counter[str]:
         kind = event["body"].get("type", "")
         kind = event["body"]["data"]["status"] if kind == "fill" else kind
         counts[f"websocket: {event['topic'].split(':')[0]} {kind}".strip()] += 1
+    for event in history.events["session request"]:
+        kind, answer = (
+            "order" if event["is_order"] else "cancel",
+            event["answer"] or {"code": "none"},
+        )
+        result = answer["results"][0] if "results" in answer else {"type": answer["code"]}
+        counts[f"sessions: {kind} {result.get('reason', result['type'])}"] += 1
+        counts[f"sessions: {kind} resent"] += event["copy_count"] > 1
+    counts["sessions: order logged after its cancel"] = len(list(iterate_late_orders(history)))
+    for event in history.events["program"]:
+        result = event["result"]
+        outcome = result["code"] or "exception" if "error" in result else "ok"
+        if "height" in result:
+            outcome += f" under rules {get_rules_version(history, int(result['height']))}"
+        counts[f"{event['client']}: {event['call']['name']} {outcome}"] += 1
     for tier in TIERS:
         counts[f"blocks: {tier}"] = len(list_chain(history, tier))
     for block in list_chain(history, "Settlement"):

@@ -3,6 +3,7 @@
 import asyncio
 import csv
 import subprocess
+import time
 from collections.abc import Awaitable, Callable
 from functools import partial
 from itertools import cycle, islice
@@ -17,29 +18,33 @@ from .gateway_client import GatewayClient
 from .http_recorder import HttpRecorder
 from .protocol import GENERATION_SIZE
 from .recorder import LIVENESS_TIMEOUT_S, LivenessError, Recorder, log_progress
+from .resending_client import ResendingClient
+from .sizes import Size
 from .validators import apply_change
 from .workload import Workload
 
 PROGRESS_ACK_COUNT = 20
 PROGRESS_TRANSACTION_COUNT = 2
 FINAL_READ_NODE_LIMIT = 50
+SHARD_START_DELAY_S = 10
 MIN_ARCHIVE_BYTES_PER_S = 5_000_000  # Sets the timeout only for a log of more than 600 MB.
 
 
 class Session:
     """One recording. Every node must be up at its start and at its end."""
 
-    def __init__(self, recorder: Recorder, request_rate: float, binary: Path, output: Path) -> None:
+    def __init__(self, recorder: Recorder, size: Size, binary: Path, output: Path) -> None:
         self.recorder, self.cluster, self.binary = recorder, recorder.cluster, binary
         self.client = ExchangeClient(recorder)
-        self.workload = Workload(self.client, request_rate)
+        self.workload = Workload(self.client, size.request_rate)
         self.active_matchers: list[Node] = []
         self.active_validators: list[Node] = []
         self.http = HttpRecorder(recorder)
         self.gateway_client: GatewayClient | None = None
         self.adapter_client = AdapterClient(self.workload, self.http, binary, output / "adapter")
+        self.resending_client = ResendingClient(self.workload, self.http, size.session_request_rate)
         self.reads_from_genesis = False
-        self.background_load: subprocess.Popen[bytes] | None = None
+        self.background_loads: list[subprocess.Popen[bytes]] = []
 
     async def record_history(self, inject_faults: Callable[[], Awaitable[None]]) -> None:
         recorder = self.recorder
@@ -67,16 +72,21 @@ class Session:
             self.gateway_client = GatewayClient(self.workload, self.http)
             self.gateway_client.start_clients()
             await self.adapter_client.start_clients()
+            await self.resending_client.start_clients()
 
-    async def start_background_load(self, trace: Path, log_path: Path) -> None:
-        """Start `bexley bench`, and wait until one of the first accounts in trace has traded."""
+    async def start_background_load(self, trace: Path, binaries: list[Path]) -> None:
+        """Start each binary's `bench` on a shard, and wait until an account of trace has traded."""
         with trace.open() as trace_file:
             account_ids = [int(row["account"]) for row in islice(csv.DictReader(trace_file), 50)]
-        options = "--directory", self.cluster.directory, "--trace", trace
-        with log_path.open("w") as log_file:
-            self.background_load = subprocess.Popen(
-                [self.binary, "bench", *options], stdout=log_file, stderr=log_file
-            )
+        options = f"--directory={self.cluster.directory}", f"--trace={trace}"
+        start_at = int(time.time()) + SHARD_START_DELAY_S
+        for index, binary in enumerate(binaries):
+            shard = f"--shard={index}/{len(binaries)}", f"--start-at={start_at}"
+            command = [str(binary), "bench", *options, *(shard if len(binaries) > 1 else ())]
+            with trace.with_name(f"bench-{index}.log").open("w") as log_file:
+                self.background_loads.append(
+                    subprocess.Popen(command, stdout=log_file, stderr=log_file)
+                )
         await self.wait_for_task("background load", partial(self.wait_for_orders, account_ids))
 
     async def wait_for_orders(self, account_ids: list[int]) -> None:
@@ -129,7 +139,7 @@ class Session:
         def list_gaps() -> list[str]:
             gaps = {node.name: self.find_recovery_gap(node, heights) for node in self.cluster.nodes}
             pending = [f"{name}: {gap}" for name, gap in gaps.items() if gap]
-            if self.background_load and self.background_load.poll() is not None:
+            if any(process.poll() is not None for process in self.background_loads):
                 pending.append("the background load has ended")
             return pending if ledger_task.done() else [*pending, "no ledger view"]
 

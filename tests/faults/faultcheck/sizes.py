@@ -69,6 +69,7 @@ class Size:
     faults: tuple[str, ...]
     standby_validator_count: int = 0
     rules_options: tuple[str, ...] = ("--allowance-multiplier=1000",)
+    session_request_rate: int = 30
 
 
 SIZES = {
@@ -81,6 +82,9 @@ SIZES = {
     "full": Size(12, 4, 25, 100, 30, 300, 1000, 3600, 12, FULL_FAULTS),
     # Short blocks and a high rate give a restarted node a large and growing backlog.
     "loaded": Size(12, 0, 4, 20, 3, 50, 10_000, 600, 4, ("restart_after_outage",)),
+    # These two have their own schedules.
+    "sessions": Size(4, 1, 4, 80, 30, 20, 50, 1800, 3, (), session_request_rate=400),
+    "upgrade": Size(4, 2, 4, 80, 30, 100, 200, 1800, 4, ()),
 }
 
 

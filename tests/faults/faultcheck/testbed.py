@@ -82,17 +82,24 @@ class Testbed:
     """Starts, stops and damages nodes, and records their starts and exits."""
 
     def __init__(self, recorder: Recorder, binary: Path) -> None:
-        self.recorder, self.cluster, self.binary = recorder, recorder.cluster, binary
+        self.recorder, self.cluster = recorder, recorder.cluster
+        self.binaries = dict.fromkeys(self.cluster.nodes, binary)  # For each node's next start.
         self.processes: dict[Node, NodeProcess] = {}
         self.drop_rules: list[str] = []
 
     def get_path(self, node: Node, name: str) -> Path:
         return self.cluster.directory / "nodes" / node.name / name
 
+    def make_matchers_reorder(self, scenario_binary: Path) -> None:
+        """From its next start, each matcher reorders, repeats and falsely refuses requests."""
+        for node in self.cluster.matchers:
+            self.get_path(node, "reorder-requests").touch()
+            self.binaries[node] = scenario_binary
+
     def replace_epoch_key(self, node: Node, epoch: int) -> None:
         self.get_path(node, f"keys/epoch-{epoch}.key").unlink()
         run_command(
-            *(self.binary, "admin", "create-member", "--epoch", epoch),
+            *(self.binaries[node], "admin", "create-member", "--epoch", epoch),
             *("--config", self.get_path(node, "config.toml")),
             *("--peer-address", node.peer_address, "--client-address", node.client_address),
         )
@@ -105,7 +112,7 @@ class Testbed:
         for node in nodes:
             self.recorder.writer.record_event("start", node=node.name)
             command = [
-                str(self.binary),
+                str(self.binaries[node]),
                 "node",
                 "--config",
                 str(self.get_path(node, "config.toml")),

@@ -117,6 +117,13 @@ class Workload:
             await asyncio.sleep(0.1)
         return Account(view["account"], key)
 
+    async def add_trader(self) -> Account:
+        """Open another account, and lock its funds."""
+        account = await self.open_account()
+        self.accounts.append(account)
+        await self.lock_trader_funds(account)
+        return account
+
     async def lock_funds(self, account: Account, asset: int, amount: int, deadline: int) -> None:
         fields = {"asset": asset, "amount": amount, "lock_deadline": deadline}
         await self.client.submit_operations(account, Variant("Lock", fields))

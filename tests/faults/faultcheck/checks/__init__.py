@@ -13,7 +13,9 @@ from . import (
     gateway,
     governance,
     ledger,
+    programs,
     recovery,
+    sessions,
     streams,
     trading,
 )
@@ -39,6 +41,10 @@ CHECKERS: dict[str, Callable[[History], Iterator[str]]] = {
     "fills": trading.check_fills,
     "book_views": trading.check_book_views,
     "freshness": freshness.check_freshness,
+    "session_order": sessions.check_session_order,
+    "session_answers": sessions.check_session_answers,
+    "program_payments": programs.check_program_payments,
+    "program_orders": programs.check_program_orders,
     "allowances": allowances.check_allowances,
     "closures": closures.check_closures,
     "outcome_unknown": closures.check_outcome_unknown,
@@ -58,3 +64,5 @@ CHECKERS: dict[str, Callable[[History], Iterator[str]]] = {
     "liveness": recovery.check_liveness,
 }
 GOVERNANCE_CHECKERS = ("finality", "validator_epochs", "rules_versions")
+SESSION_CHECKERS = ("session_order", "session_answers")
+PROGRAM_CHECKERS = ("program_payments", "program_orders")

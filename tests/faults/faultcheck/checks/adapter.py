@@ -5,10 +5,9 @@ from collections.abc import Iterator
 from decimal import Decimal
 from itertools import accumulate
 
-from ..chain import FinalFill, list_chain, list_final_fills
+from ..chain import FinalFill, list_final_fills
 from ..codec import Struct
 from ..history import History
-from ..log_filter import decode_requests
 from ..matching_model import compute_final_model
 from ..protocol import GENERATION_SIZE, SECOND_US
 from ..workload import BASE_ATOMS_PER_LOT, QUOTE_ATOMS_PER_TICK_LOT
@@ -127,20 +126,10 @@ def check_adapter_quantities(history: History) -> Iterator[str]:
 
 def list_executed_order_ids(history: History) -> list[int]:
     """Return the client_order_id of each of the adapter's place actions that reached a book."""
-    account, acks = get_account(history), compute_final_model(history).acks
-    requests = {
-        (account, request["request_id"]): request
-        for block in list_chain(history, "OrderLog")
-        for name, payload in block["payloads"]
-        if name == "Requests"
-        for request in decode_requests(payload)
-        if request["account"] == account
-    }
     return [
-        action.value["client_order_id"]
-        for key in requests.keys() & acks.keys()
-        for action, result in zip(requests[key]["actions"], acks[key]["results"], strict=True)
-        if (action.name, result.name) == ("Place", "Ok")
+        order["client_order_id"]
+        for account, order, result in compute_final_model(history).placements
+        if (account, result.name) == (get_account(history), "Ok")
     ]
 
 

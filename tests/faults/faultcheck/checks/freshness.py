@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from ..chain import get_content, get_header, index_blocks
+from ..chain import get_content, get_header, get_rules_version, index_blocks
 from ..codec import Struct
 from ..history import History
 from ..matching_model import FIRST_RULES_VERSION_WITH_LEASE, compute_lease_us
@@ -30,8 +30,6 @@ def has_executed_order(ack: Struct) -> bool:
 
 def check_freshness(history: History) -> Iterator[str]:
     """An order that is first sent over a lease after a block is final executes on that block."""
-    if history.setup["ledger"]["rules_version"] < FIRST_RULES_VERSION_WITH_LEASE:
-        return
     max_age_us = compute_lease_us(history) + MAX_PROPOSAL_DELAY_US
     final_times, log_blocks = list_finality_times(history), index_blocks(history, "OrderLog")
     sent_times: dict[tuple[int, int], int] = {}
@@ -48,6 +46,8 @@ def check_freshness(history: History) -> Iterator[str]:
             request = event["query"].value["request"]
             key = request["account"], request["request_id"]
             missing_height = get_content(parent)["settlement_height"] + 1
+            if get_rules_version(history, missing_height - 1) < FIRST_RULES_VERSION_WITH_LEASE:
+                continue
             age_us = sent_times[key] - final_times.get(missing_height, sent_times[key])
             if age_us > max_age_us:
                 yield f"request {key} executed without block {missing_height} of age {age_us} us"

@@ -203,6 +203,17 @@ def parse_result(result: Struct, expected: Variant | None) -> Variant:
     return Variant("Err", Variant(name, expected and expected.value.value))
 
 
+def iterate_ack_errors(
+    comparer: AckComparer, node: str, key: tuple[int, int], body: Struct
+) -> Iterator[str]:
+    """Compare a gateway's ack of a request with one action."""
+    expected = comparer.model.acks.get(key)
+    first_result = expected["results"][0] if expected else None
+    results = [parse_result(result, first_result) for result in body["results"]]
+    ack = {"log_height": int(body["log_height"]), "results": results}
+    yield from comparer.iterate_errors(node, key, ack)
+
+
 def check_gateway_requests(history: History) -> Iterator[str]:
     """An ack equals the model, and a request that was refused or rejected never executes."""
     comparer = AckComparer(history)
@@ -210,10 +221,7 @@ def check_gateway_requests(history: History) -> Iterator[str]:
         key, body = (event["context"]["account"], event["context"]["request_id"]), event["body"]
         expected = comparer.model.acks.get(key)
         if event["status"] == 200:
-            first_result = expected["results"][0] if expected else None
-            results = [parse_result(result, first_result) for result in body["results"]]
-            ack = {"log_height": int(body["log_height"]), "results": results}
-            yield from comparer.iterate_errors(event["node"], key, ack)
+            yield from iterate_ack_errors(comparer, event["node"], key, body)
         elif expected and body and body["code"] not in ("outcome_unknown", "internal"):
             yield f"{event['node']} answered {body} to {key}, which executed: {expected}"
 

@@ -6,6 +6,7 @@ from itertools import pairwise
 from ..chain import (
     collect_validator_sets,
     get_header,
+    get_rules_version,
     iterate_effects,
     list_chain,
     list_proposals,
@@ -39,13 +40,9 @@ def check_validator_epochs(history: History) -> Iterator[str]:
 
 def check_rules_versions(history: History) -> Iterator[str]:
     """Every node changes its rules at the height that governance has set, and never otherwise."""
-    versions = {0: history.setup["ledger"]["rules_version"]}  # By their first height.
-    for block in list_chain(history, "Settlement"):
-        for row in list_proposals(block, "ActivateRules"):
-            versions[max(row["height"], get_header(block)["height"] + 1)] = row["version"]
     last_height = max(get_header(block)["height"] for block in list_chain(history, "Settlement"))
     for event, view in history.list_responses("Ledger"):
         height, actual = view["height"], view["rules_version"]
-        expected = max(value for first, value in versions.items() if first <= height)
+        expected = get_rules_version(history, height)
         if actual != expected and history.setup["ledger"]["height"] <= height <= last_height:
             yield f"{event['node']} has rules {actual} after block {height}, expected {expected}"
