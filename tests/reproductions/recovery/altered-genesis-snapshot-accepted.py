@@ -22,13 +22,21 @@ def run_key_command(*arguments):
     return json.loads(subprocess.run(command, capture_output=True, check=True).stdout)["public_key"]
 
 
-def replace_in_first_chunk(path, old_bytes, new_bytes, updates_checksums):
-    """See "Record format" in docs/storage.md. The first chunk follows the segment start."""
-    content, offset = bytearray(path.read_bytes()), HEADER_BYTES
-    (payload_bytes,) = struct.unpack_from("<I", content, offset + 4)
-    payload = slice(offset + HEADER_BYTES, offset + HEADER_BYTES + payload_bytes)
-    if old_bytes not in content[payload]:
-        raise HarnessError("the first chunk lacks old_bytes")
+def find_record(content, expected_bytes):
+    """Returns the offset and the payload of the first record with expected_bytes. See docs/storage.md."""
+    offset = 0
+    while offset < len(content):
+        (payload_bytes,) = struct.unpack_from("<I", content, offset + 4)
+        payload = slice(offset + HEADER_BYTES, offset + HEADER_BYTES + payload_bytes)
+        if expected_bytes in content[payload]:
+            return offset, payload
+        offset = payload.stop + -payload_bytes % HEADER_BYTES
+    raise HarnessError("no record holds expected_bytes")
+
+
+def replace_in_chunk(path, old_bytes, new_bytes, updates_checksums):
+    content = bytearray(path.read_bytes())
+    offset, payload = find_record(content, old_bytes)
     content[payload] = content[payload].replace(old_bytes, new_bytes, 1)
     if updates_checksums:
         struct.pack_into("<I", content, offset + 24, zlib.crc32(content[payload]))
@@ -42,7 +50,7 @@ def run_scenario(is_control):
         key_path = cluster.root_directory / "substitute.key"
         substitute_key = run_key_command("create", "--output", key_path)
         issuer_key = run_key_command("show", "--key", cluster.directory / "keys/issuer.key")
-        replace_in_first_chunk(
+        replace_in_chunk(
             cluster.directory / "genesis.snapshot",
             bytes.fromhex(issuer_key),
             bytes.fromhex(substitute_key),
