@@ -696,7 +696,7 @@ def test_resend_waits_for_no_hung_gateway_in_a_validator_outage(
     requests, _ = lose_answers(gateway, client, Trader(client, 0, KEY), monkeypatch)
     second_gateway.routes["/status"] = lambda _: None
     # A resend that waits for that gateway now takes longer than its lifetime.
-    monkeypatch.setattr("bexley.client.FAILOVER_TIMEOUT_S", TIMEOUT_S)
+    monkeypatch.setattr("bexley.trading_client.FAILOVER_TIMEOUT_S", TIMEOUT_S)
     client._gateways.attempt_timeout_s = TIMEOUT_S
     gateway.status = {"is_ready": False, "is_settlement_stale": True}
     client.submit_request(requests[0])

@@ -111,7 +111,7 @@ def test_anchor_expires_unless_it_is_used(cluster, tmp_path, writer):
 
 def test_running_client_renews_its_anchor(cluster, tmp_path, monkeypatch):
     monkeypatch.setattr("bexley.anchor.RENEWAL_INTERVAL_S", 0)
-    monkeypatch.setattr("bexley.client._ANCHOR_CHECK_INTERVAL_S", 0.1)
+    monkeypatch.setattr("bexley.base_client._ANCHOR_CHECK_INTERVAL_S", 0.1)
     client = create_client(cluster, tmp_path)
     client.find_transaction(cluster.new_transfer.digest)
     [path] = tmp_path.glob("anchor-*.python.json")

@@ -21,7 +21,7 @@ from .transactions import (
 from .verifier import VerifiedTransaction
 
 if TYPE_CHECKING:
-    from .client import Client
+    from .ledger_client import LedgerClient
 
 _KEY_BYTES = 16
 _MAX_FAILURE_COUNT = 64
@@ -40,7 +40,7 @@ def derive_key(text: str, failure_count: int) -> bytes:
 
 
 def execute_keyed_payment(
-    client: "Client",
+    client: "LedgerClient",
     signer: SigningKey,
     text: str,
     create_terms: Callable[[bytes], tuple[Terms, int | None]],

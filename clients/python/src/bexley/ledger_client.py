@@ -1,0 +1,438 @@
+"""The part of `Client` that submits transactions and verifies their outcomes."""
+
+import secrets
+import time
+from collections.abc import Callable, Collection, Sequence
+from dataclasses import replace
+
+from . import views
+from .base_client import BaseClient
+from .codec import UnknownVariant, decode_json, encode_borsh
+from .errors import (
+    BexleyError,
+    GatewayError,
+    ProofError,
+    RevocationUnconfirmedError,
+    TransactionOutcomeUnknownError,
+)
+from .keyed_payments import Terms, execute_keyed_payment
+from .repetitions import compare_terms
+from .signing import SigningDomain, SigningKey
+from .times import UnixTime
+from .transactions import (
+    FIRST_RULES_VERSION_WITH_REFERENCE,
+    Deposit,
+    DepositOperation,
+    DepositToAccount,
+    IssuerCommand,
+    KeyedIssuerOperation,
+    KeyedOwnerOperation,
+    OwnerOperation,
+    RevokeTradingKey,
+    SetOwnerKey,
+    SignedDeposit,
+    SignedIssuerCommand,
+    SignedKeyedCommand,
+    SignedOwnerCommand,
+    Transaction,
+    check_operation,
+    check_reference,
+    compute_sequence_digest,
+    compute_transaction_digest,
+    get_sequence,
+    get_signer_key,
+    get_terms,
+    is_identified_by_sequence,
+    list_lookup_digests,
+)
+from .verifier import VerifiedTransaction
+
+# The gateway can learn of a failure before it has indexed the block.
+_FAILURE_PROOF_TIMEOUT_S = 5
+# Twice a node's default `clock_tolerance_us`.
+_LEASE_MARGIN_S = 4
+_MAX_SIGNED_WITHDRAWAL_COUNT = 4096
+
+
+class LedgerClient(BaseClient):
+    def __init__(self) -> None:
+        self._next_sequences: dict[int, int] = {}
+        self._next_nonces: dict[int, int] = {}
+        # The validator epoch at each transaction's first submission. Older keys are not trusted.
+        self._first_epochs: dict[bytes, int] = {}
+        # By digest, the monotonic time at which an unconfirmed revocation was known to be final.
+        self._revocation_times: dict[bytes, float] = {}
+        # By digest, the newest withdrawals that were signed with a chosen nonce.
+        self._signed_withdrawals: dict[bytes, SignedOwnerCommand] = {}
+        # The transactions of this client's traders whose outcome no call has returned.
+        self.pending_digests: set[bytes] = set()
+
+    def list_assets(self) -> list[views.Asset]:
+        """No `next_deposit_sequence` is one that this client's deposits have used."""
+        assets = decode_json(list[views.Asset], self.get_json("/assets"))
+        for index, asset in enumerate(assets):
+            sequence = max(asset.next_deposit_sequence, self._next_sequences.get(index, 0))
+            assets[index] = replace(asset, next_deposit_sequence=sequence)
+        return assets
+
+    def has_rules_version(self, version: int) -> bool:
+        """Raises `transaction_failed` unless a gateway has reported `min_rules_version`."""
+        reported_version = self.get_rules_version()
+        if reported_version < self._min_rules_version:
+            message = (
+                f"nothing was signed, because the gateway reports rules version {reported_version};"
+                f" if the operators confirm that, pass min_rules_version={reported_version}"
+            )
+            raise GatewayError("transaction_failed", message, "rejected")
+        return reported_version >= version
+
+    def get_min_nonce(self, account: int) -> int:
+        """Returns the nonce after those that this client's verified commands have used."""
+        return self._next_nonces.get(account, 0)
+
+    def record_final_transaction(self, transaction: Transaction) -> None:
+        """Records that a verified block has used the transaction's nonce or `deposit_sequence`."""
+        terms, sequence = get_terms(transaction), get_sequence(transaction)
+        if sequence is not None and not isinstance(terms, UnknownVariant):
+            if isinstance(terms, KeyedOwnerOperation):
+                counters, key = self._next_nonces, terms.account
+            else:
+                counters, key = self._next_sequences, terms.asset
+            with self._counter_lock:
+                counters[key] = max(counters.get(key, 0), sequence + 1)
+        self.pending_digests.discard(compute_transaction_digest(transaction))
+
+    def get_ledger_account(self, account: int) -> views.Account:
+        """Waits for no ack, so it works without matchers. Only the ledger's fields are current."""
+        return self._read_ledger_account(account, 0)
+
+    def submit_transaction(
+        self, transaction: Transaction, *, ignore_lock_deadline: bool = False
+    ) -> VerifiedTransaction:
+        """Returns once a verified block holds the transaction, which executes at most once.
+
+        With `ignore_lock_deadline`, it may be a repetition of a lock with another deadline, or of
+        a `TradingKey` with another `expires_at`. A revocation returns once the key cannot trade.
+        """
+        digest, refusal = compute_transaction_digest(transaction), None
+        if isinstance(transaction, SignedOwnerCommand):
+            command = transaction.command
+            try:
+                self.check_operation(command.get_operation())
+            except GatewayError as error:
+                # With a used nonce, it may have executed earlier, or under rules version 1.
+                status = self.get_status()
+                account = self._read_ledger_account(command.account, status.height)
+                if command.nonce >= max(account.next_nonce, self.get_min_nonce(command.account)):
+                    if status.is_settlement_stale:
+                        raise TransactionOutcomeUnknownError(digest, error) from error
+                    raise
+                refusal = GatewayError("transaction_failed", str(error), "sequence_used")
+        if digest not in self._first_epochs:
+            self._check_signer(transaction)
+        known_epoch = self._first_epochs.setdefault(digest, self._verifier.get_validator_epoch())
+        try:
+            if not refusal:
+                self._call_with_retries(
+                    "/transactions", borsh=encode_borsh(transaction, Transaction)
+                )
+        except GatewayError as error:
+            refusal = error
+        timeout_s = min(self.timeout_s, _FAILURE_PROOF_TIMEOUT_S) if refusal else self.timeout_s
+        try:
+            verified = self._retry_call(
+                lambda: self._fetch_equal_outcome(transaction, ignore_lock_deadline),
+                ["not_found"],
+                timeout_s,
+            )
+        except BexleyError as error:
+            # Unless the lookup is negative, the transaction itself may have used the sequence.
+            is_absent = isinstance(error, GatewayError) and error.code == "not_found"
+            if refusal and refusal.reason == "sequence_used" and not is_absent:
+                refusal = None
+            raise TransactionOutcomeUnknownError(digest, refusal or error) from error
+        if verified.validator_epoch < known_epoch:
+            self._confirm_retired_block(digest, verified, known_epoch)
+        match get_terms(transaction), verified.failure_reason:
+            case KeyedOwnerOperation(_, RevokeTradingKey() | SetOwnerKey()), None:
+                self._wait_for_revocation(verified)
+        self.record_final_transaction(verified.transaction or transaction)
+        self.pending_digests.discard(digest)
+        self._first_epochs.pop(digest, None)
+        if reason := verified.failure_reason:
+            detail = f" ({refusal})" if refusal else ""
+            message = f"{reason} in block {verified.height}{detail}"
+            raise GatewayError("transaction_failed", message, reason, 0, verified.failure_details)
+        return verified
+
+    def _check_signer(self, transaction: Transaction) -> None:
+        """Validators refuse a wrong key without a block, so after sending it nothing would prove
+        the failure. `Trader.sign_operation` has checked the key of a command that expires."""
+        terms, sequence = get_terms(transaction), get_sequence(transaction)
+        is_checked = isinstance(transaction, SignedOwnerCommand) and not (
+            is_identified_by_sequence(transaction)
+        )
+        if is_checked or isinstance(terms, UnknownVariant):
+            return
+
+        def is_unauthorized() -> bool:
+            """With a used sequence or key, it may repeat a transaction of an earlier signer."""
+            if isinstance(terms, KeyedOwnerOperation):
+                account = decode_json(views.Account, self._call(f"/accounts/{terms.account}"))
+                key: bytes | None = account.owner_key
+                next_sequence = max(account.next_nonce, self.get_min_nonce(terms.account))
+            else:
+                assets = decode_json(list[views.Asset], self._call("/assets"))
+                if terms.asset >= len(assets):
+                    return True
+                key = assets[terms.asset].issuer_key
+                next_sequence = max(
+                    assets[terms.asset].next_deposit_sequence,
+                    self._next_sequences.get(terms.asset, 0),
+                )
+            if key == get_signer_key(transaction):
+                return False
+            if isinstance(transaction, SignedKeyedCommand):
+                idempotency_key = transaction.command.idempotency_key
+                if self.find_keyed_transaction(terms, idempotency_key)[0]:
+                    return False
+            # A later sequence may follow a change of the key that is still in transit.
+            return sequence in (None, next_sequence)
+
+        try:
+            if not is_unauthorized():
+                return
+            # The gateway may lack the block that made it the sender's key.
+            self.wait_for_next_block()
+            if not is_unauthorized():
+                return
+        except BexleyError:
+            return  # The validators decide.
+        sender = (
+            f"owner key of account {terms.account}"
+            if isinstance(terms, KeyedOwnerOperation)
+            else f"issuer key of asset {terms.asset}"
+        )
+        message = f"nothing was sent, because the key is not the {sender}"
+        raise GatewayError("transaction_failed", message, "unauthorized")
+
+    def _wait_for_revocation(self, verified: VerifiedTransaction) -> None:
+        """Waits until the order log has its block, or the lease of any older ledger has ended."""
+        final_at = self._revocation_times.setdefault(verified.digest, time.monotonic())
+
+        def is_effective(status: views.Status) -> bool:
+            if status.log_settlement_height >= verified.height:
+                return True
+            self._rules_read.start_if_due()
+            lease_us = min(self._max_lease_us, self._genesis.parameters.receipt_ttl_us // 2)
+            return lease_us > 0 and time.monotonic() > final_at + lease_us / 1e6 + _LEASE_MARGIN_S
+
+        try:
+            self._wait_for_status(is_effective, "an order log that includes that block")
+        except BexleyError as error:
+            raise RevocationUnconfirmedError(verified.height, error) from error
+        self._revocation_times.pop(verified.digest, None)
+
+    def compare_terms(
+        self, own: Transaction, executed: Transaction, ignore_deadline: bool
+    ) -> bool | None:
+        """Returns whether both make the same payment, or `None` if only their signers can tell."""
+        key = self.trader_keys.get(get_signer_key(own))
+        return compare_terms(own, executed, key, self.chain_id, ignore_deadline)
+
+    def find_keyed_transaction(
+        self, terms: Terms, idempotency_key: bytes
+    ) -> tuple[VerifiedTransaction | None, UnixTime]:
+        """Returns the first transaction of the sender of `terms` with that key, and the time of the
+        ledger that was read. `None` is the gateway's claim."""
+        sender = _get_sender_path(terms)
+        body = self.get_json(f"{sender}/payments/{idempotency_key.hex()}")
+        lookup = decode_json(views.PaymentLookup, body)
+        if not lookup.payment:
+            return None, lookup.time_us
+        digest = lookup.payment.digest
+        verified = self._peek_outcome(digest, lambda: self._fetch_outcome([digest]), ["not_found"])
+        if not (
+            verified
+            and isinstance(first := verified.transaction, SignedKeyedCommand)
+            and first.command.idempotency_key == idempotency_key
+            and not isinstance(first.command.operation, UnknownVariant)
+            and _get_sender_path(first.command.operation) == sender
+        ):
+            message = f"no proof shows that transaction {digest.hex()} has the idempotency key"
+            raise TransactionOutcomeUnknownError(digest, ProofError(message))
+        return verified, lookup.time_us
+
+    def record_signed_withdrawal(self, signed: SignedOwnerCommand) -> None:
+        """Another process signs other bytes for it, which `find_transaction` must find too."""
+        with self._counter_lock:
+            self._signed_withdrawals[compute_transaction_digest(signed)] = signed
+            if len(self._signed_withdrawals) > _MAX_SIGNED_WITHDRAWAL_COUNT:
+                del self._signed_withdrawals[next(iter(self._signed_withdrawals))]
+
+    def check_operation(self, operation: OwnerOperation) -> None:
+        """Raises the error `transaction_failed` for an operation that must not be sent."""
+        check_operation(operation, self._genesis, self.get_log_time())
+
+    def is_superseded(self, command: SignedOwnerCommand) -> bool:
+        """Resends `command`, and returns whether the gateway claims that another transaction has
+        used its nonce. The command stays pending in its `Trader`."""
+        try:
+            self._call_with_retries("/transactions", borsh=encode_borsh(command, Transaction))
+        except GatewayError as error:
+            if error.code != "transaction_failed":
+                raise
+            return error.reason == "sequence_used"
+        return False
+
+    def find_transaction(self, digest: bytes) -> VerifiedTransaction | None:
+        """`None` is the gateway's claim, and the transaction can still execute after it."""
+        verified = self.peek_transaction(digest)
+        if verified and verified.transaction:
+            self.record_final_transaction(verified.transaction)
+        return verified
+
+    def peek_transaction(self, digest: bytes) -> VerifiedTransaction | None:
+        """Like `find_transaction`, but the transaction stays pending in its `Trader`."""
+        if signed := self._signed_withdrawals.get(digest):
+            return self.peek_equal_transaction(signed)
+        return self._peek_outcome(digest, lambda: self._fetch_outcome([digest]))
+
+    def peek_equal_transaction(self, transaction: Transaction) -> VerifiedTransaction | None:
+        """Also finds another attempt at the same payment, whatever its deadline."""
+        digest = compute_transaction_digest(transaction)
+        return self._peek_outcome(digest, lambda: self._fetch_equal_outcome(transaction, True))
+
+    def _peek_outcome(
+        self,
+        digest: bytes,
+        fetch_outcome: Callable[[], VerifiedTransaction],
+        extra_codes: Collection[str] = (),
+    ) -> VerifiedTransaction | None:
+        known_epoch = self._first_epochs.get(digest, self._verifier.get_validator_epoch())
+        try:
+            verified = self._retry_call(fetch_outcome, extra_codes)
+        except GatewayError as error:
+            if error.code == "not_found":
+                return None
+            raise
+        if verified.validator_epoch < known_epoch:
+            self._confirm_retired_block(digest, verified, known_epoch)
+        return verified
+
+    def deposit_to_account(
+        self,
+        issuer_key: SigningKey,
+        asset: int,
+        account: int,
+        amount: int,
+        *,
+        idempotency_key: str,
+        reference: str | None = None,
+    ) -> VerifiedTransaction:
+        """Credits `account` once for `idempotency_key`. It needs no `deposit_sequence`, so calls
+        can be concurrent. `reference` is public. It needs rules version 4."""
+        check_reference(reference or "")
+        if amount == 0:
+            raise GatewayError("transaction_failed", "amount is 0", "invalid_argument")
+
+        def create_terms(key: bytes) -> tuple[Terms, None]:
+            operation = DepositToAccount(account, amount)
+            return KeyedIssuerOperation(asset, operation, reference or f"auto-{key.hex()}"), None
+
+        return execute_keyed_payment(self, issuer_key, idempotency_key, create_terms)
+
+    def submit_deposit(self, issuer_key: SigningKey, deposit: Deposit) -> VerifiedTransaction:
+        """`deposit_sequence` identifies the payment, so every equal call is a repetition."""
+        return self.submit_transaction(self.sign_deposit(issuer_key, deposit, reference=""))
+
+    def sign_deposit(
+        self, issuer_key: SigningKey, deposit: Deposit, reference: str | None = None
+    ) -> Transaction:
+        """`reference` is the payment's public ID, and defaults to a random one. So an equal deposit
+        of another process that has read the same `deposit_sequence` is another transaction."""
+        if reference is None and self.has_rules_version(FIRST_RULES_VERSION_WITH_REFERENCE):
+            reference = f"auto-{secrets.token_hex(16)}"
+        if not reference:
+            signature = issuer_key.sign_value(SigningDomain.DEPOSIT, self.chain_id, deposit)
+            return SignedDeposit(deposit, issuer_key.public_key, signature)
+        check_reference(reference)
+        operation = DepositOperation(deposit.owner_key, deposit.amount)
+        command = IssuerCommand(deposit.asset, deposit.deposit_sequence, operation, reference)
+        signature = issuer_key.sign_value(SigningDomain.ISSUER_COMMAND, self.chain_id, command)
+        return SignedIssuerCommand(command, issuer_key.public_key, signature)
+
+    def _read_ledger_account(self, account: int, min_height: int) -> views.Account:
+        body = self.get_json(f"/accounts/{account}", min_height=max(min_height, self._min_height))
+        return decode_json(views.Account, body)
+
+    def _fetch_equal_outcome(
+        self, transaction: Transaction, ignore_deadline: bool
+    ) -> VerifiedTransaction:
+        """Returns the outcome of `transaction`, or of another attempt at the same payment."""
+        try:
+            return self._fetch_outcome(list_lookup_digests(transaction, ignore_deadline))
+        except GatewayError as error:
+            if error.code != "not_found":
+                raise
+            first, terms = None, get_terms(transaction)
+            if isinstance(transaction, SignedKeyedCommand):
+                if not isinstance(terms, UnknownVariant):
+                    key = transaction.command.idempotency_key
+                    first = self.find_keyed_transaction(terms, key)[0]
+                # The failure of another attempt may be from before the key's retention ended.
+                if first and first.failure_reason:
+                    raise
+            elif is_identified_by_sequence(transaction):
+                first = self._fetch_outcome([compute_sequence_digest(transaction) or b""])
+            if not (first and first.transaction):
+                raise
+            is_equal = self.compare_terms(transaction, first.transaction, ignore_deadline)
+            if is_equal is None:
+                message = f"transaction {first.digest.hex()} withdrew this amount, perhaps for it"
+                raise GatewayError("outcome_unknown", message) from None
+            if not is_equal:
+                raise
+            return first
+
+    def _fetch_outcome(self, digests: Sequence[bytes]) -> VerifiedTransaction:
+        """Returns the verified outcome for the first of `digests` that the gateway has indexed."""
+        digest, *other_digests = digests
+        try:
+            body = self._call(f"/transactions/{digest.hex()}")
+        except GatewayError as error:
+            if error.code == "not_found" and other_digests:
+                return self._fetch_outcome(other_digests)
+            raise
+        proof = decode_json(views.TransactionLookup, body).proof
+        verified = self._run_verifier(
+            lambda: self._verifier.verify_transaction_proof(digest, proof)
+        )
+        self._min_height = max(self._min_height, verified.height)
+        return verified
+
+    def _confirm_retired_block(
+        self, digest: bytes, verified: VerifiedTransaction, min_epoch: int
+    ) -> None:
+        """Retired keys can sign any block, so their certificate alone proves no outcome."""
+
+        def fetch_range(height: int) -> bytes:
+            body = self._call_with_retries(f"/headers/{height}/proof", ["not_found"])
+            return decode_json(views.Encoded, body).borsh
+
+        try:
+            self._run_verifier(
+                lambda: self._verifier.verify_descendants(verified, min_epoch, fetch_range)
+            )
+        except BexleyError as error:
+            epoch = verified.validator_epoch
+            message = f"the proof is of validator epoch {epoch}, which had ended, and {error}"
+            raise TransactionOutcomeUnknownError(digest, ProofError(message)) from error
+
+
+def _get_sender_path(terms: Terms) -> str:
+    return (
+        f"/accounts/{terms.account}"
+        if isinstance(terms, KeyedOwnerOperation)
+        else f"/assets/{terms.asset}"
+    )
