@@ -20,3 +20,5 @@
   which a model tester found; expected to fail; no fix was tried).
 - **Also analysed, not built:** A gateway could end its refused orders once its follower executes a cancel-all that another gateway relayed. It cannot tell
   whether the client sent that cancel-all before or after the order, and its follower may lag by more than the rest of the backlog.
+
+Under rules version 4, [sessions](python-sessions-and-payments.md) close this race, and its tests pass.

@@ -5,4 +5,4 @@
 - **Cause:** No gateway is ready without validators, so the lookup asked each for its status, and waited 3 s for the hung one.
 - **Fix:** A lookup takes the first gateway with a current order log.
 - **Cost:** None.
-- **Tests:** `test_resend_asks_no_other_gateway_in_a_validator_outage`.
+- **Tests:** `test_resend_waits_for_no_hung_gateway_in_a_validator_outage`. The client now [asks the other gateways](python-sessions-and-payments.md#a-closed-log), for at most 250 ms.

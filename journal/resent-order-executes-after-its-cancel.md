@@ -29,3 +29,5 @@
 
 A later model tester measured the open race. After a stall of 3 to 6 s, 1 to 18 of 96 orders rested after their cancel-all, although the client followed
 the documented lookups. With the lookups 2 s after the stall, none did.
+
+Under rules version 4, [sessions](python-sessions-and-payments.md) close this race, and its tests pass.

@@ -1,7 +1,9 @@
 """The package against a real cluster. These tests use markets 0 to 9."""
 
+import socket
 import subprocess
 import sys
+import time
 from dataclasses import replace
 
 import pytest
@@ -25,10 +27,37 @@ def receive_settled_id(subscription):
 
 
 def test_documented_example(cluster):
-    [example] = read_code_blocks("python.md", "python")
+    example = read_code_blocks("python.md", "python")[0]
     command = [sys.executable, "-c", example, cluster.gateway_url]
     output = subprocess.check_output(command, cwd=cluster.directory, text=True, timeout=TIMEOUT_S)
     assert "2 lots at 100 ticks settled in block" in output
+
+
+def test_documented_payment(cluster):
+    example = read_code_blocks("python.md", "python")[1]
+    trader = cluster.create_trader(7)
+    before = cluster.client.get_account(7).balances[0].available
+    for _ in range(2):
+        exec(example, {"trader": trader})
+    assert cluster.client.get_account(7).balances[0].available == before - 100
+
+
+def test_silent_first_address_does_not_block_the_client(cluster, monkeypatch):
+    port, resolve_name = int(cluster.gateway_url.rpartition(":")[2]), socket.getaddrinfo
+    # The kernel drops each SYN while the accept queue is full.
+    with (
+        socket.create_server(("127.0.0.1", 0), backlog=0) as silent,
+        socket.create_connection(silent.getsockname()),
+    ):
+        ports = [silent.getsockname()[1], port]
+        entries = [resolve_name("127.0.0.1", it, type=socket.SOCK_STREAM)[0] for it in ports]
+        monkeypatch.setattr(socket, "getaddrinfo", lambda *_, **__: list(entries))
+        started_at = time.monotonic()
+        client = Client(cluster.gateway_url, cluster.genesis, timeout_s=20)
+        monkeypatch.setattr("bexley.sockets._preferred_addresses", {})
+        with client.subscribe("blocks") as subscription:
+            subscription.receive_message(TIMEOUT_S)
+        assert time.monotonic() - started_at < 20
 
 
 def test_order_life_cycle(cluster):

@@ -166,6 +166,16 @@ def test_withdrawal_of_a_replaced_owner_key_is_not_reported_as_another_payment(
         assert failure.value.reason is None
 
 
+def test_withdrawal_without_a_commitment_is_not_reported_as_another_payment(
+    cluster, trader, monkeypatch
+):
+    with monkeypatch.context() as patch:
+        patch.setattr("bexley.destinations.compute_commitment", lambda *_: bytes(16))
+        trader.execute_operation(WITHDRAWAL, idempotency_key="a")
+    with pytest.raises(TransactionOutcomeUnknownError, match="perhaps this destination"):
+        restart_trader(cluster, trader).execute_operation(WITHDRAWAL, idempotency_key="a")
+
+
 @pytest.mark.parametrize("is_relayed", [False, True])
 @pytest.mark.parametrize("kind", ["transfer", "withdrawal", "lock"])
 def test_key_pays_once_after_a_lost_answer_and_a_restart(cluster, client, trader, kind, is_relayed):

@@ -183,7 +183,7 @@ def test_lookup_reports_the_order_of_an_earlier_unanswered_attempt(
     assert (order and order.quantity_lots) == (None if is_id_reused else 7)
 
 
-def test_absence_is_unknown_after_the_retention_of_an_earlier_attempt(client):
+def test_absence_is_unknown_after_the_retention_of_an_earlier_attempt(client, monkeypatch):
     market, order_id = 9, 25
     trader = Trader(client, market, SigningKey.derive_test_key(ACCOUNT_SEED, market))
     mode = bexley.SelfTradeMode.CANCEL_MAKER
@@ -192,8 +192,16 @@ def test_absence_is_unknown_after_the_retention_of_an_earlier_attempt(client):
         signed = trader.sign_actions([place])
         request = replace(signed.request, expires_at=client.get_log_time() - age_us)
         client.unresolved_requests.add_request(replace(signed, request=request))
-    with pytest.raises(bexley.RequestOutcomeUnknownError, match="result_retention_us"):
-        client.get_order(market, order_id)
+    get_json = client.get_json
+    # The first has no order history, and the second's starts after the earlier attempt.
+    for start_time in (None, client.get_log_time() - 120_000_000):
+        changes = {"absent_after_us": start_time}
+        with monkeypatch.context() as patch:
+            patch.setattr(client, "get_json", lambda *a, it=changes, **k: get_json(*a, **k) | it)
+            with pytest.raises(bexley.RequestOutcomeUnknownError, match="result_retention_us"):
+                client.get_order(market, order_id)
+    # This gateway's history is complete.
+    assert client.get_order(market, order_id).order is None
 
 
 @pytest.mark.parametrize("is_delivered", [False, True])

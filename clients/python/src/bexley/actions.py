@@ -227,7 +227,7 @@ class SignedRequest:
 
     if TYPE_CHECKING:
         submission: ClassVar[Submission | None]
-    # Set by `Session.attach_request`. It is no field, so it is not encoded or compared.
+    # Set by `Session.sign_request`. It is no field, so it is not encoded or compared.
     submission = None
 
     def __reduce__(self) -> tuple[Any, ...]:

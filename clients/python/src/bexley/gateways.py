@@ -14,6 +14,7 @@ from typing import Any, TypeVar
 from . import views
 from .codec import decode_json
 from .errors import CodecError, GatewayError
+from .sockets import create_opener
 from .threads import start_call
 
 # Above the orders of an account with 1,000,000 of them.
@@ -71,7 +72,7 @@ class Gateways:
             if not url.startswith(("http://", "https://")):
                 raise ValueError(f"gateway_url {url!r} must start with http:// or https://")
         self._urls = [url.rstrip("/") + "/v1" for url in urls]
-        self._chain_id = chain_id
+        self._chain_id, self._opener = chain_id, create_opener()
         self._checked_urls: set[str] = set()
         self._lock = threading.Lock()
         self.gateway_count = len(urls)
@@ -184,7 +185,7 @@ class Gateways:
         timeout_s = min(timeout_s or self.attempt_timeout_s, self.attempt_timeout_s)
         try:
             try:
-                with urllib.request.urlopen(request, timeout=timeout_s) as response:
+                with self._opener.open(request, timeout=timeout_s) as response:
                     return _read_json(response)
             except urllib.error.HTTPError as failure:
                 with failure:

@@ -109,7 +109,7 @@ def _describe_conflict(
     text: str, first: VerifiedTransaction, is_equal: bool | None
 ) -> GatewayError:
     if is_equal is None:
-        message = f"it used idempotency_key {text!r} for this amount, under another owner key"
+        message = f"it used idempotency_key {text!r} for this amount, and perhaps this destination"
         return TransactionOutcomeUnknownError(first.digest, BexleyError(message))
     message = f"idempotency_key {text!r} made another payment in block {first.height}"
     details = {"digest": first.digest.hex(), "height": str(first.height)}

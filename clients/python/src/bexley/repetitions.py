@@ -44,7 +44,11 @@ def compare_terms(
         return False
     if isinstance(operation, Withdraw):
         return requested == operation if isinstance(requested, Withdraw) else None
-    if get_signer_key(own) != get_signer_key(executed):
+    # A signer that cannot compute a commitment writes zeros.
+    commitments = [
+        it.get_commitment() for it in (requested, operation) if isinstance(it, WithdrawEncrypted)
+    ]
+    if get_signer_key(own) != get_signer_key(executed) or not all(map(any, commitments)):
         return None
     salt = _get_salt(executed)
     if isinstance(own_terms.operation, WithdrawEncrypted) and _get_salt(own) == salt:

@@ -7,13 +7,16 @@ import threading
 from collections.abc import Callable, Hashable
 from dataclasses import dataclass, replace
 
-from .actions import Request, SessionHeader, SignedRequest
+from .actions import Action, Request, SessionHeader, SignedRequest
+from .codec import U32, encode_borsh
 from .times import UnixTime
 
 FIRST_RULES_VERSION_WITH_SESSIONS = 4
 MAX_REQUEST_LIFETIME_US = 60_000_000
 # The least lifetime of a request after the clock was set back below the last sequence.
 _MIN_REQUEST_LIFETIME_US = 1_000_000
+# In an encoded `Request`.
+_ACTION_COUNT_OFFSET, _ACTIONS_OFFSET = 56, 60
 
 
 class Session:
@@ -45,10 +48,13 @@ class Session:
         min_expiry = self._compute_sequence(now) + _MIN_REQUEST_LIFETIME_US
         return max(now + lifetime_us, UnixTime(min_expiry))
 
-    def attach_request(self, signed: SignedRequest, sign: Callable[[Request], bytes]) -> None:
-        """`signed` gets its header at its first submission, through any `Client`. With a header
+    def sign_request(self, request: Request, sign: Callable[[bytes], bytes]) -> SignedRequest:
+        """The result gets its header at its first submission, through any `Client`. With a header
         from the time of signing, a stored cancel-all would spare every later order."""
-        object.__setattr__(signed, "submission", Submission(self, sign))
+        borsh = encode_borsh(request)
+        signed = SignedRequest(request, sign(borsh))
+        object.__setattr__(signed, "submission", Submission(self, sign, borsh))
+        return signed
 
     def start_request(self, signed: SignedRequest, channel: Hashable) -> SignedRequest:
         submission = signed.submission
@@ -56,8 +62,7 @@ class Session:
         with self._lock:
             if not submission.is_started:
                 if self.is_active and (header := self._create_header(signed.request, channel)):
-                    request = replace(signed.request, actions=[*signed.request.actions, header])
-                    submission.sent = SignedRequest(request, submission.sign(request))
+                    submission.add_header(signed.request, header)
                 submission.is_started = True
             sent = submission.sent or signed
             if sequence := _get_order_sequence(sent.request):
@@ -100,10 +105,25 @@ class Submission:
     """Links a result of `Trader.sign_actions` to the bytes that every attempt sends."""
 
     session: Session
-    sign: Callable[[Request], bytes]
+    sign: Callable[[bytes], bytes]
+    # That of the request without a header.
+    borsh: bytes
     is_started: bool = False
     # `None` if the request is sent without a header.
     sent: SignedRequest | None = None
+
+    def add_header(self, request: Request, header: SessionHeader) -> None:
+        """Reuses the encoded actions, since encoding 100 takes far longer than a signature."""
+        actions = [*request.actions, header]
+        borsh = b"".join(
+            [
+                self.borsh[:_ACTION_COUNT_OFFSET],
+                encode_borsh(len(actions), U32),
+                self.borsh[_ACTIONS_OFFSET:],
+                encode_borsh(header, Action),
+            ]
+        )
+        self.sent = SignedRequest(replace(request, actions=actions), self.sign(borsh))
 
 
 def get_sent_form(signed: SignedRequest) -> SignedRequest:

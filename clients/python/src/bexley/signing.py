@@ -71,4 +71,7 @@ class SigningKey:
         return X25519PrivateKey.from_private_bytes(digest[:32])
 
     def sign_value(self, domain: SigningDomain, chain_id: bytes, value: object) -> bytes:
-        return self._private_key.sign(create_message(domain, chain_id, encode_borsh(value)))
+        return self.sign_borsh(domain, chain_id, encode_borsh(value))
+
+    def sign_borsh(self, domain: SigningDomain, chain_id: bytes, payload: bytes) -> bytes:
+        return self._private_key.sign(create_message(domain, chain_id, payload))

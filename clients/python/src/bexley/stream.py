@@ -2,9 +2,12 @@
 
 import json
 import math
+import socket
 import time
+import urllib.request
 from dataclasses import dataclass
 from typing import Any, Self
+from urllib.parse import urlsplit
 
 from websockets.exceptions import ConnectionClosed, WebSocketException
 from websockets.frames import CloseCode
@@ -13,6 +16,7 @@ from websockets.sync.client import ClientConnection, connect
 from .codec import decode_json
 from .errors import CodecError, GatewayError
 from .gateways import MAX_RESPONSE_BYTES, Gateways, decode_error, get_stream_url
+from .sockets import connect_socket
 from .tls import create_tls_context
 
 RETRY_INTERVAL_S = 0.1
@@ -37,6 +41,7 @@ def connect_stream(url: str, timeout_s: float) -> ClientConnection:
     stream_url = get_stream_url(url)
     return connect(
         stream_url,
+        sock=_connect_directly(stream_url, timeout_s),
         ssl=create_tls_context() if stream_url.startswith("wss:") else None,
         max_size=MAX_RESPONSE_BYTES,
         compression=None,
@@ -45,6 +50,17 @@ def connect_stream(url: str, timeout_s: float) -> ClientConnection:
         ping_timeout=timeout_s,
         close_timeout=_CLOSE_TIMEOUT_S,
     ).__enter__()
+
+
+def _connect_directly(stream_url: str, timeout_s: float) -> socket.socket | None:
+    """Returns `None` if the environment names a proxy, to which `websockets` then connects."""
+    url = urlsplit(stream_url)
+    if urllib.request.getproxies() and not urllib.request.proxy_bypass(url.netloc):
+        return None
+    port = url.port or (443 if url.scheme == "wss" else 80)
+    connection = connect_socket((url.hostname or "", port), timeout_s)
+    connection.settimeout(None)
+    return connection
 
 
 class Subscription:

@@ -117,12 +117,10 @@ class Trader:
             # The caller may reuse its list before the submission signs it again.
             actions=list(actions),
         )
-        signed = SignedRequest(request, self._sign_request(request))
-        session.attach_request(signed, self._sign_request)
-        return signed
+        return session.sign_request(request, self._sign_request)
 
-    def _sign_request(self, request: Request) -> bytes:
-        return self._key.sign_value(SigningDomain.REQUEST, self._client.chain_id, request)
+    def _sign_request(self, borsh: bytes) -> bytes:
+        return self._key.sign_borsh(SigningDomain.REQUEST, self._client.chain_id, borsh)
 
     def start_cancel_on_disconnect(self, timeout_s: float = 10) -> SessionSwitch:
         """Has this `Client`'s orders in the account cancelled `timeout_s` after its last contact.
