@@ -25,4 +25,7 @@ So a filled order read as absent, or as "cancelled, 0 filled" once an unfilled `
 - **Open orders are checked after a gap,** against the follower. An answer of height H is applied with the first block from H on, and only if no event has touched the order since the gap.
 - **The identity of an order across a gap is a guess without a session.** Snapshots hold no order ID. An order counts as the same if its market, side, time in force, self-trade mode and session match, and its
   fills have not decreased. Quantities always come from the engine and are never summed, so a wrong guess misstates only `order_id` and `created_us`.
+- **A resumed stream gets its stored changes as one update.** The first version sent each order's latest state at the height of its last change. The fault test's `gateway_books` then showed
+  states that never existed: an order that was placed at one height and cancelled at a later one was missing in between. The history has no earlier states, so only the end of the range is exact.
+  Above 50,000 changes the stream sends a snapshot, which bounds the message.
 - **A forced closure gives a null status,** not "cancelled": the gateway cannot know that it saw the old log's last block.

@@ -97,17 +97,20 @@ impl RecentOrders {
 
 /// Encodes one account's `changes` as one item per log block.
 pub fn encode_changes(changes: &[OrderChange]) -> impl Iterator<Item = Item> {
-    changes.chunk_by(|left, right| left.height == right.height).map(|block_changes| {
-        let OrderChange { account, height, .. } = block_changes[0];
-        let time = block_changes.iter().map(|change| change.time).max().unwrap_or_default();
-        let orders = (block_changes.iter())
-            .map(|change| Order { close_reason: change.close_reason, ..change.order.into() });
-        let body = MessageBody::OrdersUpdate(OrderList {
-            account: account.0,
-            sequence: Uint64(height.0),
-            time_us: Uint64(time.0),
-            orders: orders.collect(),
-        });
-        Item::for_height(Topic::Orders(account), height.0, body)
-    })
+    changes.chunk_by(|left, right| left.height == right.height).filter_map(encode_update)
+}
+
+/// Encodes one account's `changes` as one item at the last one's height, unless there is none.
+pub fn encode_update(changes: &[OrderChange]) -> Option<Item> {
+    let &OrderChange { account, height, .. } = changes.last()?;
+    let time = changes.iter().map(|change| change.time).max()?;
+    let orders = (changes.iter())
+        .map(|change| Order { close_reason: change.close_reason, ..change.order.into() });
+    let body = MessageBody::OrdersUpdate(OrderList {
+        account: account.0,
+        sequence: Uint64(height.0),
+        time_us: Uint64(time.0),
+        orders: orders.collect(),
+    });
+    Some(Item::for_height(Topic::Orders(account), height.0, body))
 }

@@ -10,7 +10,7 @@ use super::{
     fill_publisher::encode_block,
     fills::{encode_fill, encode_generation_start},
     item::Item,
-    orders::{OrderChange, encode_changes},
+    orders::{OrderChange, encode_changes, encode_update},
 };
 use crate::{
     api::resolve_fill_cursor,
@@ -20,6 +20,8 @@ use crate::{
 };
 
 const PAGE_SIZE: usize = 500;
+/// A page of the order history covers at least 10,000 changes.
+const MAX_MERGED_PAGE_COUNT: usize = 5;
 
 #[derive(Default)]
 pub struct ReplayPage {
@@ -112,8 +114,10 @@ async fn replay_orders(
     Ok(ReplayPage { items: vec![item], ..ReplayPage::default() })
 }
 
-/// Returns each order's last change above `after`, or `None` if the history has a gap there. The page
-/// is never the last, because only the recent changes connect to the published ones.
+/// Returns each order's last change above `after` as one update, because a part of them would give
+/// the client a state that never existed. It returns `None` if the history has a gap there, or too
+/// many changes. The page is never the last, because only the recent changes connect to the published
+/// ones.
 fn read_stored_changes(
     reader: &HistoryReader,
     after: BlockHeight,
@@ -121,19 +125,26 @@ fn read_stored_changes(
     if after < reader.get_complete_position().0 {
         return Ok(None);
     }
-    let (page, mut changes) = (reader.list_changed_orders(after, PAGE_SIZE)?, Vec::new());
-    for record in page.items {
-        if let Some(order) = reader.get_known_view(&record)
-            && (record.rejection.is_none() || !reader.is_hiding_order(&record)?)
-        {
-            let (account, height, time) = (record.account, record.height, record.updated_at);
-            let close_reason = record.close_reason;
-            changes.push(OrderChange { account, height, time, order, close_reason });
+    let (mut cursor, mut changes) = (after, Vec::new());
+    for _ in 0..MAX_MERGED_PAGE_COUNT {
+        let page = reader.list_changed_orders(cursor, usize::MAX)?;
+        for record in page.items {
+            if let Some(order) = reader.get_known_view(&record)
+                && (record.rejection.is_none() || !reader.is_hiding_order(&record)?)
+            {
+                let (account, height, time) = (record.account, record.height, record.updated_at);
+                let close_reason = record.close_reason;
+                changes.push(OrderChange { account, height, time, order, close_reason });
+            }
         }
+        let Some(next_cursor) = page.next_cursor else {
+            let items = encode_update(&changes).into_iter().collect();
+            let next_cursor = Some(reader.get_position().0.to_string());
+            return Ok(Some(ReplayPage { start_position: after.0, items, next_cursor }));
+        };
+        cursor = next_cursor;
     }
-    let next_height = page.next_cursor.unwrap_or(reader.get_position().0);
-    let (items, next_cursor) = (encode_changes(&changes).collect(), Some(next_height.to_string()));
-    Ok(Some(ReplayPage { start_position: after.0, items, next_cursor }))
+    Ok(None)
 }
 
 async fn replay_fills(

@@ -235,7 +235,7 @@ fn the_order_stream_resumes_after_a_restart() {
     gateway.restart_gateway(false);
     let mut socket = gateway.subscribe("orders:1", Some(&cursor));
     let mut read_update = || describe_orders(&socket.read_typed("orders_update")["data"]);
-    assert_eq!([read_update(), read_update()], [["1 filled filled 4"], ["3 resting null 0"]]);
+    assert_eq!(read_update(), ["1 filled filled 4", "3 resting null 0"]);
     gateway.execute_actions(SELLER, [create_cancel(3)]);
     assert_eq!(read_update(), ["3 cancelled user_cancel 0"]);
 }
