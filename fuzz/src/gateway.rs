@@ -117,7 +117,8 @@ pub fn start_gateway(genesis: Option<Arc<GenesisHeader>>, directory: &TempDir) -
     let backend = Arc::new(FixedBackend { cluster, genesis: genesis.unwrap_or(own_genesis) });
     let mut settings = GatewaySettings::new((Ipv4Addr::LOCALHOST, 0).into());
     settings.max_weight_per_second = NonZeroU32::new(1_000_000_000).unwrap();
-    let (data_directory, on_failure) = (directory.path().join("gateway"), |error| panic!("{error}"));
+    let (data_directory, on_failure) =
+        (directory.path().join("gateway"), |error| panic!("{error}"));
     let gateway = Gateway::start(backend.clone(), events, &settings, &data_directory, on_failure);
     let gateway = Box::leak(Box::new(gateway.unwrap()));
     commit_trades(&backend.cluster);
