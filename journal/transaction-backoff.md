@@ -24,7 +24,7 @@ The window is first in, first out, because a client may pipeline an account's no
 
 ## Measurements
 
-These are single runs of an `opt-level = 2` build, with 4 matchers and 4 validators, on 32 cores that builds kept at a load of 30 to 80. They show causes, and are no benchmark.
+These are single runs of an `opt-level = 2` build, with 4 matchers and 4 validators, on 32 cores that builds kept at a load of 30 to 80, unless a row says otherwise. They show causes, and are no benchmark.
 The same binary varied by a factor of three with that load, so I could not time each change by itself.
 
 | `bench`, 20,000 transfers/s offered beside 2,000 orders/s | Accounts | Transfers/s | Orders refused | Ack p99, ms |
@@ -33,11 +33,12 @@ The same binary varied by a factor of three with that load, so I could not time 
 | One signature proves up to 16 fetched blocks; the backward search starts last | 40,000 | 2,753 | 0 | 379 |
 | A worker thread for each 4,000 transfers/s; no idle CPU time on the machine | 40,000; 200,000 | 2,611; 2,619 | 0 | 942; 2,114 |
 | No signature check or nonce read for an unsent transfer | 200,000 | 17,016 | 0 | 65 |
+| A window of at most 4,096; a load of 106 to 257, with no idle CPU time | 200,000 | 839; 3,603; 3,177 | 0 | 5,603; 950; 3,113 |
 
 - I took the first row for slow validators, since fills were final only after 5 s. Their own stage timers showed 8 ms: the client had two worker threads, and pairings for searches took over half of its CPU time.
 - With 40,000 accounts, a sender's next transfer is due before the last has timed out. It then reads a nonce that is still pending, and causes more searches. `bench` needs rate times timeout accounts.
 - Through `Trader::execute_operation`, with 8,000 traders on one client, the rate was 14,300 to 15,800 a second while the window grew from about 2,000 to 6,000. Near 8,000 it fell to 7,300, which is one window in
-  a little over a second. A leader queues 4,096 forwarded transactions, and gets a dropped one again after a second. So 4,096 is the window's limit. A sweep of that limit gave no signal under the machine's load.
+  a little over a second. A leader queues 4,096 forwarded transactions, and gets a dropped one again after a second. So 4,096 is the window's limit. A sweep of that limit gave no signal under the machine's load, and at a load above 100 this path completed 2,000 to 9,000 a second.
 
 ## What failed
 
