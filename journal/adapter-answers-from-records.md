@@ -45,3 +45,8 @@ What remains:
 - Two moves in one second that an earlier release has already pruned stay unknown to that gateway. A rebuild from the archives restores them.
 - A history with more than 32 runs had fixed offsets, which did not ascend. Up to 4,096 runs, its trades get new IDs once.
 - The adapter needs an upgraded gateway for the trades of a pair with several markets.
+
+## A reproduction that no longer applied
+
+The script for a power loss after an ack waited until the gateway had forgotten the order, which it now never does. Its replacement,
+`tests/reproductions/connectors/power-loss-forgets-acked-order.py`, deletes the gateway's order history instead, and makes the same check.

@@ -3,6 +3,7 @@
 import shutil
 import time
 
+import ccxt
 import pytest
 from adapter_support import Adapter
 from cluster_support import run_cluster, wait_until
@@ -99,6 +100,18 @@ def test_matchers_refuse_an_order_without_the_switch(cluster, adapter):
     query = "side=BUY&type=LIMIT&timeInForce=GTC&quantity=1&price=10"
     assert adapter.call_signed("POST", "order", query).json().get("code") == -1008
     place_bid(adapter, 10)
+
+
+def test_orders_work_and_have_a_switch_after_an_unanswered_countdown(cluster, adapter):
+    restart_with_timeout(adapter, 0)
+    place_bid(adapter, 9)
+    set_countdown = adapter.exchange.fapiprivate_post_countdowncancelall
+    set_countdown({"countdownTime": 3_600_000})
+    with cluster.pause_nodes("matcher"), pytest.raises(ccxt.BaseError, match=r"-100[78]"):
+        set_countdown({"countdownTime": 7_200_000, "recvWindow": 1000})
+    query = "side=BUY&type=LIMIT&timeInForce=GTC&quantity=1&price=10"
+    wait_until(lambda: adapter.call_signed("POST", "order", query).ok)
+    assert len(cluster.client.get_json(f"/accounts/{adapter.market}/sessions")["switches"]) == 1
 
 
 def test_session_outlives_its_state_directory(cluster, adapter):

@@ -13,9 +13,7 @@ mod tests;
 use std::{convert::Infallible, time::Duration};
 
 use bexley_api::Status;
-use bexley_types::{
-    AccountId, Action, ActionError, BlockHeight, ClientOrderId, MAX_ACTIONS_PER_REQUEST, MarketId,
-};
+use bexley_types::{Action, ActionError, ClientOrderId, MAX_ACTIONS_PER_REQUEST, MarketId};
 use futures_util::future::try_join_all;
 use parking_lot::Mutex;
 use schedule::{Observation, Renewal, RenewalInput, Schedule, Target};
@@ -26,7 +24,7 @@ use tokio::{
 
 use crate::{
     error::{ApiError, ApiResult, Code},
-    orders::{OrderRecord, OrderStore},
+    orders::{OrderRecord, OrderStore, StoreResult},
     state::{AdapterState, SharedState},
     submitter::Envelope,
     time::get_time_us,
@@ -53,7 +51,7 @@ pub struct CancelSwitch {
 }
 
 impl CancelSwitch {
-    pub fn load(orders: &OrderStore, timeout: Option<Duration>) -> ApiResult<Self> {
+    pub fn load(orders: &OrderStore, timeout: Option<Duration>) -> StoreResult<Self> {
         let stored: Option<Schedule> = orders.find_metadata(SCHEDULE_KEY)?;
         Ok(Self {
             timeout,
@@ -114,15 +112,20 @@ async fn read_observation(state: &AdapterState, status: &Status) -> ApiResult<Ob
             held_us,
         });
     }
-    let (log_height, mut held_us) = (status.log_height.0, None);
     if state.switch.schedule.lock().has_unresolved_countdown() {
-        let (account, session_id) = (AccountId(state.account), state.submitter.session_id);
-        let read = state.client.get_session_state(account, session_id, BlockHeight(log_height));
-        if let Ok(Ok(session)) = timeout(MAX_POLL_INTERVAL, read).await {
-            held_us = Some(session.trigger_at.map(|time| time.0));
-        }
+        let session = state.get_session().await?;
+        let held_us = Some(session.switches.first().map(|switch| switch.trigger_at_us.0));
+        return Ok(Observation {
+            log_height: session.sequence.0,
+            time_us: session.time_us.0,
+            held_us,
+        });
     }
-    Ok(Observation { log_height, time_us: status.log_time_us.0, held_us })
+    Ok(Observation {
+        log_height: status.log_height.0,
+        time_us: status.log_time_us.0,
+        held_us: None,
+    })
 }
 
 /// For an order that is stored and about to be submitted. Returns once the matchers of its

@@ -15,7 +15,10 @@ use bexley_client::{ClientError, RefusalReason, SubmitError};
 use bexley_types::{ActionError, RequestError, SECOND_US};
 use serde::Serialize;
 
-use crate::lock::RENEWAL_ADVICE;
+use crate::orders::StoreError;
+
+pub const RENEWAL_ADVICE: &str = "Renew it with `bexley account set-lock-deadline` and the owner \
+    key, or start the adapter with --owner-key. After the deadline, run `bexley account lock`.";
 
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
@@ -222,9 +225,12 @@ impl From<ClientError> for ApiError {
     }
 }
 
-impl From<fjall::Error> for ApiError {
-    fn from(error: fjall::Error) -> Self {
-        Self::new(Code::Unknown, format!("The order database failed: {error}"))
+impl From<StoreError> for ApiError {
+    fn from(error: StoreError) -> Self {
+        match error {
+            StoreError::DuplicateName => Self::new(Code::NewOrderRejected, "Duplicate order sent."),
+            error => Self::new(Code::Unknown, error),
+        }
     }
 }
 

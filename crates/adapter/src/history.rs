@@ -5,38 +5,20 @@
 
 use std::sync::Arc;
 
-use bexley_api::{ErrorCode, Fill, FillId, FillPage, FillStatus};
-use bexley_types::{BookGeneration, MarketId};
+use bexley_api::{ErrorCode, Fill, FillId, FillPage};
 
 use crate::{
     catalog::Listing,
     error::ApiResult,
+    fill_fields::{get_fill_id, get_trade_id, is_settled},
     gateway::GatewayClient,
     orders::OrderRecord,
     parameters::{MAX_LIMIT, Parameters},
     state::AdapterState,
 };
 
-const FILL_SEQUENCE_BITS: u32 = 40;
 const ALL_TRADE_IDS: [u64; 2] = [0, u64::MAX];
 const START_CURSOR: &str = "&after=start";
-
-/// Unique and ascending in a market, across book generations.
-pub fn get_trade_id(fill: &Fill) -> u64 {
-    encode_fill_id(fill.id)
-}
-
-pub fn encode_fill_id(FillId(id): FillId) -> u64 {
-    u64::from(id.book_generation.0) << FILL_SEQUENCE_BITS | id.fill_sequence
-}
-
-fn get_fill_id(market: u16, trade_id: u64) -> FillId {
-    FillId(bexley_types::FillId {
-        book_generation: BookGeneration((trade_id >> FILL_SEQUENCE_BITS) as u32),
-        market: MarketId(market),
-        fill_sequence: trade_id % (1 << FILL_SEQUENCE_BITS),
-    })
-}
 
 /// Keeps the first `limit` items, or else the last.
 pub fn limit_items<T>(mut items: Vec<T>, limit: usize, is_forward: bool) -> Vec<T> {
@@ -45,10 +27,6 @@ pub fn limit_items<T>(mut items: Vec<T>, limit: usize, is_forward: bool) -> Vec<
     }
     items.truncate(limit);
     items
-}
-
-pub fn is_settled(fill: &Fill) -> bool {
-    matches!(fill.status, FillStatus::Settled)
 }
 
 /// All bounds are inclusive. It selects the oldest fills with a lower bound, else the newest.

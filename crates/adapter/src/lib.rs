@@ -11,6 +11,7 @@ mod catalog;
 mod connections;
 mod credentials;
 mod error;
+mod fill_fields;
 mod gateway;
 mod history;
 mod listen_key;

@@ -10,7 +10,10 @@ use bexley_client::Trader;
 use bexley_types::{AccountId, LedgerTime, SECOND_US, Timestamp};
 use tokio::time::{sleep, timeout};
 
-use crate::{error::BoxedError, state::AdapterState};
+use crate::{
+    error::{BoxedError, RENEWAL_ADVICE},
+    state::AdapterState,
+};
 
 /// The remaining trading time below which the deadline is renewed, or a warning is logged.
 const MIN_TRADING_TIME_US: u64 = 1800 * SECOND_US;
@@ -19,9 +22,6 @@ const MAX_LOG_LAG_US: u64 = 5 * SECOND_US;
 const RENEWAL_TIMEOUT: Duration = Duration::from_secs(60);
 const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
-
-pub const RENEWAL_ADVICE: &str = "Renew it with `bexley account set-lock-deadline` and the owner \
-    key, or start the adapter with --owner-key. After the deadline, run `bexley account lock`.";
 
 /// Returns the earliest lock deadline with which an account can trade at `clock`.
 fn get_min_deadline(state: &AdapterState, clock: LedgerTime) -> LedgerTime {

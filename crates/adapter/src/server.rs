@@ -15,7 +15,7 @@ use axum::{
 use bexley_api::Account;
 use bexley_client::{Client, Trader};
 use bexley_crypto::Ed25519Signer;
-use bexley_types::{AccountId, BlockHeight};
+use bexley_types::AccountId;
 use tokio::{sync::watch, task::JoinSet};
 
 use crate::{
@@ -26,7 +26,7 @@ use crate::{
     error::{ApiError, ApiResult, Code, StartError},
     gateway::GatewayClient,
     lock::maintain_lock,
-    orders::{OrderStore, Recovery, follow_account, prune_repeatedly, sync_repeatedly},
+    orders::{OrderStore, Recovery, StoreError, follow_account, prune_repeatedly, sync_repeatedly},
     rest,
     state::{AdapterState, SharedState},
     streams,
@@ -101,7 +101,7 @@ impl Adapter {
         let (chain_id, account) = (client.get_chain_id().to_string(), keys.account.0);
         let (credentials, path) =
             (options.load_credentials()?, options.state_directory.join("orders"));
-        let convert_error = |error: ApiError| StartError::Database {
+        let convert_error = |error: StoreError| StartError::Database {
             path: path.clone(),
             reason: error.to_string(),
         };
@@ -191,10 +191,12 @@ async fn connect_gateway(
 }
 
 async fn read_recovery(state: &AdapterState, view: &Account) -> Recovery {
-    let (account, session_id) = (AccountId(state.account), state.submitter.session_id);
     while state.client.has_sessions() {
-        match state.client.get_session_state(account, session_id, BlockHeight(0)).await {
-            Ok(session) => return Recovery::SessionOrders(session.resting_order_ids),
+        match state.get_session().await {
+            Ok(session) => {
+                let native_ids = session.orders.iter().map(|order| order.client_order_id.0);
+                return Recovery::SessionOrders(native_ids.collect());
+            }
             Err(error) => tracing::warn!(%error, "cannot read the session's orders"),
         }
         tokio::time::sleep(SELECTION_INTERVAL).await;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use bexley_api::{Account, Fill, OrderLookup};
+use bexley_api::{Account, Fill, OrderLookup, SessionList};
 use bexley_client::{Client, ClientError};
 use bexley_types::{AccountId, Action, ActionEffect, MarketId, SECOND_US};
 use parking_lot::{Mutex, RwLock};
@@ -151,6 +151,16 @@ impl AdapterState {
             self.account
         );
         self.gateway.get_json(&path).await
+    }
+
+    /// Returns the orders and the switch of the adapter's session. It needs rules with sessions.
+    pub async fn get_session(&self) -> ApiResult<SessionList> {
+        let mut list: SessionList =
+            self.gateway.get_json(&format!("/accounts/{}/sessions", self.account)).await?;
+        let session_id = self.submitter.session_id.0;
+        list.orders.retain(|order| order.session_id.0 == session_id);
+        list.switches.retain(|switch| switch.session_id.0 == session_id);
+        Ok(list)
     }
 
     pub async fn get_account(&self, min_log_height: u64) -> ApiResult<Account> {

@@ -13,8 +13,9 @@ use tokio::time::{sleep, timeout};
 use crate::{
     catalog::Listing,
     error::{ApiError, ApiResult},
+    fill_fields::{encode_fill_id, get_trade_id},
     gateway::{CALL_TIMEOUT, GatewayClient},
-    history::{TradeQuery, encode_fill_id, get_trade_id},
+    history::TradeQuery,
 };
 
 /// It leaves 256 book generations to each run.

@@ -57,7 +57,7 @@ pub use session_switch::SessionSwitch;
 pub use signing::*;
 pub use streams::{EventStream, FillCursor, FillEvent, FillStatus};
 pub use trader::Trader;
-pub use trading_views::{SessionState, TradingPermissions};
+pub use trading_views::TradingPermissions;
 pub use transactions::{
     FinalTransaction, TransactionRecord, has_consumed_sequence, has_same_sequence,
 };

@@ -1,11 +1,10 @@
 //! Agreed reads that a trading program can poll. They ask the matchers first, because f + 1
 //! validators are hundreds of nodes, and a cancel must not need them.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 
 use bexley_types::{
-    AccountId, BlockHeight, ClientOrderId, Ed25519PublicKey, LedgerTime, SessionId, Tier,
-    Timestamp, TradingKey,
+    AccountId, BlockHeight, Ed25519PublicKey, LedgerTime, Tier, Timestamp, TradingKey,
     client_protocol::{AccountSelector, LedgerView, Query, Response},
 };
 use tokio::time::sleep;
@@ -19,14 +18,6 @@ pub struct TradingPermissions {
     pub trading_keys: Vec<TradingKey>,
     pub lock_deadline: LedgerTime,
     pub has_locked_funds: bool,
-}
-
-/// What the matchers hold for one session of an account.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct SessionState {
-    /// `None` unless its switch is armed.
-    pub trigger_at: Option<Timestamp>,
-    pub resting_order_ids: BTreeSet<ClientOrderId>,
 }
 
 impl Client {
@@ -58,31 +49,6 @@ impl Client {
             Ok(self.directory.read_confirmed(tier, query, parse, |a, b| a == b).await?.remove(0))
         };
         self.read_matchers_first(read).await
-    }
-
-    /// Returns what f + 1 matchers report at `min_log_height` or above. It needs `has_sessions`.
-    pub async fn get_session_state(
-        &self,
-        account: AccountId,
-        session_id: SessionId,
-        min_log_height: BlockHeight,
-    ) -> Result<SessionState, ClientError> {
-        let parse = |response| {
-            let (position, view) = match_response!(
-                response, Response::Sessions { position, sessions } => (position, sessions)
-            )?;
-            self.check_log_position(&position, min_log_height)?;
-            let view = view.unwrap_or_default();
-            let switch = view.switches.iter().find(|switch| switch.session_id == session_id);
-            let orders = view.orders.iter().filter(|order| order.session.session_id == session_id);
-            Ok(SessionState {
-                trigger_at: switch.map(|switch| switch.trigger_at),
-                resting_order_ids: orders.map(|order| order.client_order_id).collect(),
-            })
-        };
-        let query = Query::GetSessions { account, min_log_height };
-        let read = self.directory.read_confirmed(Tier::OrderLog, query, parse, |a, b| a == b);
-        Ok(read.await?.remove(0))
     }
 
     /// Waits until f + 1 matchers report a log time of at least `min_time`.

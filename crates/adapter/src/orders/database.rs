@@ -22,11 +22,8 @@ use fjall::{Keyspace, KeyspaceCreateOptions, OwnedWriteBatch};
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::task::spawn_blocking;
 
-use super::{NativeKey, OrderKey, OrderRecord};
-use crate::{
-    error::{ApiError, ApiResult, Code},
-    time::{get_first_us, get_time_us},
-};
+use super::{NativeKey, OrderKey, OrderRecord, StoreError, StoreResult};
+use crate::time::{get_first_us, get_time_us};
 
 const FORMAT_VERSION: u32 = 2;
 /// fjall's default of 900 would exceed the descriptors that client connections leave.
@@ -65,16 +62,13 @@ pub struct Batch<'a> {
 impl Database {
     /// Fails if another process has it open, if it has lost synced writes, or if it belongs to
     /// another account or chain.
-    pub fn open(path: &Path, chain_id: &str, account: u32) -> ApiResult<Self> {
+    pub fn open(path: &Path, chain_id: &str, account: u32) -> StoreResult<Self> {
         let tables = Self::open_tables(path).map_err(|error| match error {
             DatabaseError::Io(_) | DatabaseError::Storage(fjall::Error::Io(_)) => {
                 exit_on_failure(path, error)
             }
             DatabaseError::Storage(error) => error.into(),
-            error => {
-                let remedy = "restore it, or delete it to recover only the resting orders";
-                ApiError::new(Code::Unknown, format!("{error}; {remedy}"))
-            }
+            error => StoreError::Damaged(error),
         })?;
         let [first_identity, identity] = [1, FORMAT_VERSION]
             .map(|version| format!("account {account} of chain {chain_id} in format {version}"));
@@ -88,10 +82,7 @@ impl Database {
                 batch.restore_upgraded_ids()?;
             }
             Some(stored) if stored == first_identity => batch.upgrade_records()?,
-            Some(stored) => {
-                let message = format!("it holds {stored}; expected {identity}");
-                return Err(ApiError::new(Code::Unknown, message));
-            }
+            Some(stored) => return Err(StoreError::WrongIdentity { stored, expected: identity }),
         }
         batch.set_metadata(IDENTITY_KEY, &identity);
         batch.set_metadata(HAS_UPGRADED_IDS_KEY, &true);
@@ -122,31 +113,31 @@ impl Database {
         })
     }
 
-    pub fn find_metadata<T: DeserializeOwned>(&self, name: &str) -> ApiResult<Option<T>> {
+    pub fn find_metadata<T: DeserializeOwned>(&self, name: &str) -> StoreResult<Option<T>> {
         read_value(&self.metadata, name.as_bytes())
     }
 
-    pub fn find_record(&self, key: OrderKey) -> ApiResult<Option<OrderRecord>> {
+    pub fn find_record(&self, key: OrderKey) -> StoreResult<Option<OrderRecord>> {
         read_value(&self.records, &encode_key(key))
     }
 
     /// Returns the last record that was given `name`, accepted or not.
-    pub fn find_last_named(&self, market: u16, name: &str) -> ApiResult<Option<OrderRecord>> {
+    pub fn find_last_named(&self, market: u16, name: &str) -> StoreResult<Option<OrderRecord>> {
         let key = read_value(&self.names, &encode_name(market, name))?;
         key.map_or(Ok(None), |key| self.find_record(key))
     }
 
-    pub fn find_last_native(&self, key: NativeKey) -> ApiResult<Option<OrderRecord>> {
+    pub fn find_last_native(&self, key: NativeKey) -> StoreResult<Option<OrderRecord>> {
         let order_id = read_value(&self.native_keys, &encode_key(key))?.unwrap_or(key.1);
         Ok(self.find_record((key.0, order_id))?.filter(|record| record.native_id == key.1))
     }
 
-    pub fn find_trade_order_id(&self, market: u16, trade_id: u64) -> ApiResult<Option<u64>> {
+    pub fn find_trade_order_id(&self, market: u16, trade_id: u64) -> StoreResult<Option<u64>> {
         read_value(&self.trades, &encode_key((market, trade_id)))
     }
 
     /// Returns the highest order ID of any market up to `max_id`, or 0. It reads two keys per market.
-    pub fn find_last_order_id(&self, max_id: u64) -> ApiResult<u64> {
+    pub fn find_last_order_id(&self, max_id: u64) -> StoreResult<u64> {
         let (mut last_id, mut end_key) = (0, MARKER_PREFIX);
         while let Some(entry) = self.records.range(..end_key).next_back() {
             let market = decode_value::<OrderRecord>(&entry.value()?)?.key.0;
@@ -157,7 +148,7 @@ impl Database {
         Ok(last_id)
     }
 
-    pub fn list_open_keys(&self) -> ApiResult<Vec<OrderKey>> {
+    pub fn list_open_keys(&self) -> StoreResult<Vec<OrderKey>> {
         iter_entries(&self.open_keys).map(|entry| decode_value(&entry.value()?)).collect()
     }
 
@@ -166,12 +157,12 @@ impl Database {
         &self,
         market: u16,
         order_ids: RangeInclusive<u64>,
-    ) -> impl DoubleEndedIterator<Item = ApiResult<OrderRecord>> + use<> {
+    ) -> impl DoubleEndedIterator<Item = StoreResult<OrderRecord>> + use<> {
         let [start, end] = [order_ids.start(), order_ids.end()].map(|id| encode_key((market, *id)));
         self.records.range(start..=end).map(|entry| decode_value(&entry.value()?))
     }
 
-    pub fn iter_all_records(&self) -> impl Iterator<Item = ApiResult<OrderRecord>> + use<> {
+    pub fn iter_all_records(&self) -> impl Iterator<Item = StoreResult<OrderRecord>> + use<> {
         iter_entries(&self.records).map(|entry| decode_value(&entry.value()?))
     }
 
@@ -224,7 +215,7 @@ impl Batch<'_> {
         &mut self,
         previous: Option<&OrderRecord>,
         record: &OrderRecord,
-    ) -> ApiResult<()> {
+    ) -> StoreResult<()> {
         let (Self { tables, writes }, key) = (self, encode_key(record.key));
         writes.insert(&tables.records, key, encode_value(record));
         match (previous.is_some_and(OrderRecord::is_open), record.is_open()) {
@@ -259,7 +250,7 @@ impl Batch<'_> {
     }
 
     /// Removes a closed record, and the index entries that lead to it.
-    pub fn remove_record(&mut self, record: &OrderRecord) -> ApiResult<()> {
+    pub fn remove_record(&mut self, record: &OrderRecord) -> StoreResult<()> {
         let (Self { tables, writes }, (market, order_id)) = (self, record.key);
         writes.remove(&tables.records, encode_key(record.key));
         if let Some(name) = record.terms.as_ref().map(|terms| encode_name(market, &terms.name))
@@ -294,7 +285,7 @@ impl Batch<'_> {
 
     /// An earlier release's `upgrade_records` stored no `format_upgrade_key`. Of the orders with a
     /// new ID, only those that it renumbered have a trade without an index entry.
-    fn restore_upgraded_ids(&mut self) -> ApiResult<()> {
+    fn restore_upgraded_ids(&mut self) -> StoreResult<()> {
         for record in self.tables.iter_all_records() {
             let record = record?;
             if record.native_id > MAX_ORDER_ID
@@ -307,7 +298,7 @@ impl Batch<'_> {
         Ok(())
     }
 
-    fn upgrade_records(&mut self) -> ApiResult<()> {
+    fn upgrade_records(&mut self) -> StoreResult<()> {
         let tables = self.tables;
         let mut accepted_ids = std::collections::HashMap::new();
         // The new IDs are in the past, so that none is allocated again.
@@ -366,12 +357,10 @@ fn encode_value(value: &impl Serialize) -> Vec<u8> {
     serde_json::to_vec(value).expect("a stored value has a JSON form")
 }
 
-fn decode_value<T: DeserializeOwned>(bytes: &[u8]) -> ApiResult<T> {
-    serde_json::from_slice(bytes).map_err(|error| {
-        ApiError::new(Code::Unknown, format!("The order database holds an invalid value: {error}"))
-    })
+fn decode_value<T: DeserializeOwned>(bytes: &[u8]) -> StoreResult<T> {
+    Ok(serde_json::from_slice(bytes)?)
 }
 
-fn read_value<T: DeserializeOwned>(keyspace: &Keyspace, key: &[u8]) -> ApiResult<Option<T>> {
+fn read_value<T: DeserializeOwned>(keyspace: &Keyspace, key: &[u8]) -> StoreResult<Option<T>> {
     keyspace.get(key)?.map(|bytes| decode_value(&bytes)).transpose()
 }

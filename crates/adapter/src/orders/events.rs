@@ -3,7 +3,7 @@
 use bexley_api::Fill;
 
 use super::{OrderRecord, OrderStatus};
-use crate::{history::is_settled, time::get_time_us};
+use crate::{fill_fields::is_settled, time::get_time_us};
 
 #[derive(Clone, Debug)]
 pub enum Execution {

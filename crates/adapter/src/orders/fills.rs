@@ -9,9 +9,10 @@ use bexley_api::{ErrorCode, Fill, FillId, FillPage, OrderLookup, Status};
 use bexley_types::SECOND_US;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{BLOCK_END_INDEX, BookState, OrderRecord, OwnFill, get_generation, store::FillOrigin};
+use super::{BLOCK_END_INDEX, BookState, OrderRecord, get_generation, store::FillOrigin};
 use crate::{
     error::{ApiError, ApiResult},
+    fill_fields::get_native_id,
     gateway::{CALL_TIMEOUT, check_fills_after},
     parameters::MAX_LIMIT,
     state::AdapterState,
@@ -56,7 +57,7 @@ impl FillReader {
         if self.remaining_lookup_count > 0 && age_us < MAX_LOOKUP_AGE_US {
             self.remaining_lookup_count -= 1;
             let OrderLookup { sequence, time_us, order, .. } =
-                state.look_up_order(OwnFill::new(fill, state.account).native_id, 0).await?;
+                state.look_up_order(get_native_id(fill, state.account), 0).await?;
             if let Some(view) = order.filter(|it| it.market == fill.market && it.filled_lots.0 > 0)
                 && get_generation(sequence.0) == fill.id.0.book_generation
             {

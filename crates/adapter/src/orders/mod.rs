@@ -2,6 +2,7 @@
 
 mod catch_up;
 mod database;
+mod error;
 mod events;
 mod fills;
 mod placements;
@@ -13,6 +14,7 @@ mod store;
 mod tests;
 mod tracker;
 
+pub use error::{StoreError, StoreResult};
 pub use events::{Execution, OrderEvent};
 pub use fills::{FillReader, wait_for_fills};
 pub use record::*;

@@ -10,12 +10,7 @@ use bexley_types::{
 use serde::{Deserialize, Serialize};
 
 use super::{placements::LogPlacement, store::FillCursor};
-use crate::{
-    error::{ApiError, ApiResult, Code},
-    history::{get_trade_id, is_settled},
-};
-
-const MAX_NAME_BYTES: usize = 36;
+use crate::fill_fields::{get_trade_id, is_settled};
 
 /// Defines enums whose Serde names are Binance's.
 macro_rules! binance_enums {
@@ -435,16 +430,4 @@ pub fn get_generation(log_height: u64) -> BookGeneration {
 
 pub fn get_tick_lots(fill: &api::Fill) -> u128 {
     u128::from(fill.price_ticks.0) * u128::from(fill.quantity_lots.0)
-}
-
-/// Checks the syntax of the `clientOrderId` in the parameter `key`.
-pub fn check_order_name(key: &str, name: String) -> ApiResult<String> {
-    let is_legal = |byte: u8| byte.is_ascii_alphanumeric() || b"._:/-".contains(&byte);
-    if (1..=MAX_NAME_BYTES).contains(&name.len()) && name.bytes().all(is_legal) {
-        return Ok(name);
-    }
-    let range = format!("^[a-zA-Z0-9._:/-]{{1,{MAX_NAME_BYTES}}}$");
-    let message =
-        format!("Illegal characters found in parameter '{key}'; legal range is '{range}'.");
-    Err(ApiError::new(Code::IllegalCharacters, message))
 }

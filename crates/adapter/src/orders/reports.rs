@@ -12,10 +12,9 @@ use crate::{
     time::TimeUnit,
 };
 
-/// The account's side of a fill. The matchers never fill an account against itself.
+/// The account's side of a fill.
 pub struct OwnFill<'a> {
     fill: &'a Fill,
-    pub native_id: u64,
     is_maker: bool,
     is_buyer: bool,
 }
@@ -23,10 +22,8 @@ pub struct OwnFill<'a> {
 impl<'a> OwnFill<'a> {
     pub fn new(fill: &'a Fill, account: u32) -> Self {
         let is_maker = fill.maker_account == account;
-        let native_id =
-            if is_maker { fill.maker_client_order_id } else { fill.taker_client_order_id };
         let is_buyer = matches!(fill.taker_side, Side::Buy) != is_maker;
-        Self { fill, native_id: native_id.0, is_maker, is_buyer }
+        Self { fill, is_maker, is_buyer }
     }
 
     /// Returns the fee and its asset, which is the one that the account receives. A rebate is

@@ -6,8 +6,8 @@ use std::time::Duration;
 use bexley_types::SECOND_US;
 use tokio::{task::spawn_blocking, time::sleep};
 
-use super::OrderStore;
-use crate::{error::ApiResult, state::SharedState, time::get_time_us};
+use super::{OrderStore, StoreResult};
+use crate::{state::SharedState, time::get_time_us};
 
 /// A call or a late message may still refer to an order that closed this recently.
 const MIN_AGE_US: u64 = 600 * SECOND_US;
@@ -47,7 +47,7 @@ pub async fn prune_repeatedly(state: SharedState, max_closed_count: usize) {
 
 impl OrderStore {
     /// Returns the number of excess records that are still too recent to delete.
-    pub(super) fn prune_records(&self, max_closed_count: usize, now_us: u64) -> ApiResult<usize> {
+    pub(super) fn prune_records(&self, max_closed_count: usize, now_us: u64) -> StoreResult<usize> {
         let mut closed = Vec::new();
         for record in self.database.iter_all_records() {
             let record = record?;

@@ -4,30 +4,29 @@
 //! Only `clientOrderId` and `type` cannot be read again from the gateway; `sync_to_disk` saves them
 //! before an order is sent.
 
+mod history;
+
 use std::{
-    cmp::Ordering,
     collections::{BTreeMap, BTreeSet},
     ops::{Range, RangeInclusive},
     path::Path,
 };
 
-use bexley_api::{self as api, Fill, FillId, Order, OrderList};
-use bexley_types::{BookGeneration, ClientOrderId, SessionId};
+use bexley_api::{Fill, FillId, Order, OrderList};
+use bexley_types::{BookGeneration, SessionId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::sync::{broadcast, watch};
 
 use super::{
-    BLOCK_END_INDEX, BookState, NativeKey, OrderEvent, OrderKey, OrderRecord, OrderTerms, OwnFill,
-    ViewPosition,
+    BLOCK_END_INDEX, BookState, NativeKey, OrderEvent, OrderKey, OrderRecord, OrderTerms,
+    StoreError, StoreResult, ViewPosition,
     database::{Database, format_upgrade_key},
     events::list_events,
     get_generation,
-    placements::HistoryView,
 };
 use crate::{
-    error::{ApiError, ApiResult, Code},
-    history::{get_trade_id, is_settled},
+    fill_fields::{get_native_id, get_trade_id, is_settled},
     time::{MIN_MICROSECOND_TIME, get_time_us},
 };
 
@@ -60,11 +59,10 @@ pub struct Placement {
 
 /// What shows which resting orders are from an adapter whose records are lost.
 pub enum Recovery {
-    SessionOrders(BTreeSet<ClientOrderId>),
+    /// By native ID.
+    SessionOrders(BTreeSet<u64>),
     /// An adapter that had a switch has left a schedule.
-    WithoutSessions {
-        has_schedule: bool,
-    },
+    WithoutSessions { has_schedule: bool },
 }
 
 /// What is known of the order change in which a fill matched.
@@ -126,7 +124,7 @@ fn find_quote_key(record: &OrderRecord) -> Option<(bool, OrderKey)> {
 }
 
 impl OrderStore {
-    pub fn open(path: &Path, chain_id: &str, account: u32) -> ApiResult<Self> {
+    pub fn open(path: &Path, chain_id: &str, account: u32) -> StoreResult<Self> {
         let database = Database::open(path, chain_id, account)?;
         if database.find_metadata::<u64>(ORDER_CURSOR_KEY)?.is_none() {
             let mut batch = database.start_batch();
@@ -156,7 +154,7 @@ impl OrderStore {
     }
 
     /// Returns the stored session. The first call stores `new_session_id`.
-    pub async fn load_session_id(&self, new_session_id: SessionId) -> ApiResult<SessionId> {
+    pub async fn load_session_id(&self, new_session_id: SessionId) -> StoreResult<SessionId> {
         if let Some(session_id) = self.find_metadata(SESSION_ID_KEY)? {
             return Ok(SessionId(session_id));
         }
@@ -170,7 +168,7 @@ impl OrderStore {
     }
 
     /// Returns the order log height up to which `apply_orders` has seen the order changes.
-    pub fn get_order_cursor(&self) -> ApiResult<Option<u64>> {
+    pub fn get_order_cursor(&self) -> StoreResult<Option<u64>> {
         self.database.find_metadata(ORDER_CURSOR_KEY)
     }
 
@@ -191,7 +189,7 @@ impl OrderStore {
         self.summary.lock().created_count
     }
 
-    pub fn find_metadata<T: DeserializeOwned>(&self, name: &str) -> ApiResult<Option<T>> {
+    pub fn find_metadata<T: DeserializeOwned>(&self, name: &str) -> StoreResult<Option<T>> {
         self.database.find_metadata(name)
     }
 
@@ -205,7 +203,7 @@ impl OrderStore {
     pub fn watch_record(
         &self,
         key: OrderKey,
-    ) -> ApiResult<(OrderRecord, Option<watch::Receiver<()>>)> {
+    ) -> StoreResult<(OrderRecord, Option<watch::Receiver<()>>)> {
         let mut summary = self.summary.lock();
         let record = self.get_recent_record(key)?;
         let changes =
@@ -213,13 +211,12 @@ impl OrderStore {
         Ok((record, changes))
     }
 
-    fn get_recent_record(&self, key: OrderKey) -> ApiResult<OrderRecord> {
-        let create_error = || ApiError::new(Code::Unknown, format!("Order {} was deleted.", key.1));
-        self.database.find_record(key)?.ok_or_else(create_error)
+    fn get_recent_record(&self, key: OrderKey) -> StoreResult<OrderRecord> {
+        self.database.find_record(key)?.ok_or(StoreError::DeletedOrder { order_id: key.1 })
     }
 
     /// Deletes the record unless it is open, or has changed after `updated_us`.
-    pub(super) fn delete_record(&self, key: OrderKey, updated_us: u64) -> ApiResult<()> {
+    pub(super) fn delete_record(&self, key: OrderKey, updated_us: u64) -> StoreResult<()> {
         let _summary = self.summary.lock();
         let (record, mut batch) = (self.get_recent_record(key)?, self.database.start_batch());
         if !record.is_open() && record.updated_us == updated_us {
@@ -230,13 +227,13 @@ impl OrderStore {
     }
 
     /// Also finds another client's order by its native ID.
-    pub fn find_record(&self, key: OrderKey) -> ApiResult<Option<OrderRecord>> {
+    pub fn find_record(&self, key: OrderKey) -> StoreResult<Option<OrderRecord>> {
         let record = self.database.find_record(key)?;
         record.map_or_else(|| self.database.find_last_native(key), |record| Ok(Some(record)))
     }
 
     /// Returns the last order named `name` that executed, or that still may. A pending amend's name counts.
-    pub fn find_named_record(&self, market: u16, name: &str) -> ApiResult<Option<OrderRecord>> {
+    pub fn find_named_record(&self, market: u16, name: &str) -> StoreResult<Option<OrderRecord>> {
         let order_id = self.pending_names.lock().get(&(market, name.to_owned())).copied();
         if let Some(order_id) = order_id {
             return self.database.find_record((market, order_id));
@@ -249,13 +246,13 @@ impl OrderStore {
     }
 
     /// Returns the order ID of a fill that was applied.
-    pub fn get_fill_order_id(&self, fill: &Fill) -> ApiResult<u64> {
+    pub fn get_fill_order_id(&self, fill: &Fill) -> StoreResult<u64> {
         if let Some(order_id) =
             self.database.find_trade_order_id(fill.market, get_trade_id(fill))?
         {
             return Ok(order_id);
         }
-        let key = (fill.market, OwnFill::new(fill, self.account).native_id);
+        let key = (fill.market, get_native_id(fill, self.account));
         if let Some(order_id) = self.find_metadata(&format_upgrade_key(key))? {
             return Ok(order_id);
         }
@@ -263,7 +260,7 @@ impl OrderStore {
     }
 
     /// Returns them by market and order ID.
-    pub fn list_open_records(&self) -> ApiResult<Vec<OrderRecord>> {
+    pub fn list_open_records(&self) -> StoreResult<Vec<OrderRecord>> {
         let keys: BTreeSet<OrderKey> =
             self.summary.lock().open_ids.iter().map(|((market, _), id)| (*market, *id)).collect();
         let records = keys.into_iter().filter_map(|key| self.database.find_record(key).transpose());
@@ -275,18 +272,18 @@ impl OrderStore {
         &self,
         market: u16,
         order_ids: RangeInclusive<u64>,
-    ) -> impl DoubleEndedIterator<Item = ApiResult<OrderRecord>> {
+    ) -> impl DoubleEndedIterator<Item = StoreResult<OrderRecord>> {
         self.database.iter_records(market, order_ids)
     }
 
-    pub fn insert_order(&self, placement: Placement) -> ApiResult<OrderRecord> {
+    pub fn insert_order(&self, placement: Placement) -> StoreResult<OrderRecord> {
         let Placement { market, terms, expires_at_us, book_generation, has_session, replaced_key } =
             placement;
         let mut summary = self.summary.lock();
         let namesake = self.find_named_record(market, &terms.name)?;
         if namesake.as_ref().is_some_and(|other| other.is_open() && Some(other.key) != replaced_key)
         {
-            return Err(ApiError::new(Code::NewOrderRejected, "Duplicate order sent."));
+            return Err(StoreError::DuplicateName);
         }
         let order_id = self.allocate_order_id(&mut summary, market)?;
         let record = OrderRecord {
@@ -302,7 +299,7 @@ impl OrderStore {
     }
 
     /// Ends the first synchronization, and puts the recovered orders behind the dead-man's switch.
-    pub fn finish_recovery(&self, recovery: &Recovery) -> ApiResult<()> {
+    pub fn finish_recovery(&self, recovery: &Recovery) -> StoreResult<()> {
         {
             let mut summary = self.summary.lock();
             summary.recovery_end = Some(summary.order_time);
@@ -311,7 +308,7 @@ impl OrderStore {
         let has_session = matches!(recovery, Recovery::SessionOrders(_));
         let is_recovered = |record: &&OrderRecord| match recovery {
             _ if record.is_own => false,
-            Recovery::SessionOrders(ids) => ids.contains(&ClientOrderId(record.native_id)),
+            Recovery::SessionOrders(ids) => ids.contains(&record.native_id),
             Recovery::WithoutSessions { has_schedule } => {
                 *has_schedule && is_first_recovery && record.native_id == record.key.1
             }
@@ -335,7 +332,7 @@ impl OrderStore {
         &self,
         key: OrderKey,
         update: impl FnOnce(&mut OrderRecord),
-    ) -> ApiResult<()> {
+    ) -> StoreResult<()> {
         let mut summary = self.summary.lock();
         let previous = self.get_recent_record(key)?;
         let mut record = previous.clone();
@@ -347,7 +344,7 @@ impl OrderStore {
     }
 
     /// `is_snapshot` means that the orders changed at unknown times before `list.time_us`.
-    pub fn apply_orders(&self, list: &OrderList, is_snapshot: bool) -> ApiResult<()> {
+    pub fn apply_orders(&self, list: &OrderList, is_snapshot: bool) -> StoreResult<()> {
         for (index, view) in (0..).zip(&list.orders) {
             let index = if is_snapshot { BLOCK_END_INDEX } else { index };
             self.apply_view(view, (list.sequence.0, index), list.time_us.0)?;
@@ -361,74 +358,13 @@ impl OrderStore {
         self.set_metadata(ORDER_CURSOR_KEY, &log_height);
     }
 
-    /// Entries of one native ID must arrive oldest first, and may repeat. Without `can_create`, it
-    /// only updates a known order.
-    pub(super) fn apply_history_entry(
-        &self,
-        entry: &api::OrderRecord,
-        can_create: bool,
-    ) -> ApiResult<()> {
-        let (view, key) = (HistoryView::new(entry), (entry.market, entry.client_order_id.0));
-        let mut summary = self.summary.lock();
-        let mut previous = self.database.find_last_native(key)?;
-        let is_rejected = BookState::from(view.order.status) == BookState::Rejected;
-        if is_rejected
-            && (entry.is_repeat || previous.as_ref().is_none_or(|it| !it.is_own || it.is_accepted))
-        {
-            return Ok(());
-        }
-        match previous.as_ref().map(|record| view.compare_order(record)) {
-            Some(Ordering::Less) => return Ok(()),
-            Some(Ordering::Greater) => self.close_replaced_order(&mut summary, previous.take())?,
-            Some(Ordering::Equal) | None => {}
-        }
-        let mut record = match previous.clone() {
-            _ if !can_create && previous.as_ref().is_none_or(|it| it.terms.is_none()) => {
-                return Ok(());
-            }
-            Some(record) => record,
-            None => {
-                let time_us = entry.created_us.unwrap_or(entry.updated_us).0;
-                self.create_native_record(
-                    &mut summary,
-                    key,
-                    (get_generation(view.position.0), time_us),
-                )?
-            }
-        };
-        if record.is_open() || !record.is_accepted {
-            record.updated_us = record.updated_us.max(entry.updated_us.0);
-        }
-        record.placement = view.placement.filter(|_| !is_rejected).or(record.placement);
-        record.apply_view(&view.order, view.position);
-        if view.is_missing && !record.is_off_book() {
-            record.matched_lots = record.matched_lots.max(entry.filled_lots.0);
-            record.mark_missing(record.log_height, false);
-        }
-        self.commit_change(&mut summary, previous.as_ref(), &record, None)
-    }
-
-    /// A later order has its native ID, so it has left the book, though no record may show how.
-    fn close_replaced_order(
-        &self,
-        summary: &mut Summary,
-        previous: Option<OrderRecord>,
-    ) -> ApiResult<()> {
-        let Some(previous) = previous.filter(|it| it.book_state == BookState::Resting) else {
-            return Ok(());
-        };
-        let mut record = previous.clone();
-        record.mark_missing(record.log_height, false);
-        self.commit_change(summary, Some(&previous), &record, None)
-    }
-
     /// `time_us` is the log time at `position`.
     pub(super) fn apply_view(
         &self,
         view: &Order,
         position: ViewPosition,
         time_us: u64,
-    ) -> ApiResult<()> {
+    ) -> StoreResult<()> {
         let key = (view.market, view.client_order_id.0);
         let mut summary = self.summary.lock();
         let mut previous = self.database.find_last_native(key)?;
@@ -453,8 +389,8 @@ impl OrderStore {
 
     /// Returns the open order of `fill`. Fills become final in match order, so of several with its
     /// native ID, that is the oldest that expects one.
-    fn find_open_order(&self, summary: &Summary, fill: &Fill) -> ApiResult<Option<OrderRecord>> {
-        let key = (fill.market, OwnFill::new(fill, self.account).native_id);
+    fn find_open_order(&self, summary: &Summary, fill: &Fill) -> StoreResult<Option<OrderRecord>> {
+        let key = (fill.market, get_native_id(fill, self.account));
         let mut result: Option<OrderRecord> = None;
         for (_, order_id) in summary.open_ids.range((key, 0)..=(key, u64::MAX)) {
             let Some(record) = self.database.find_record((key.0, *order_id))? else { continue };
@@ -474,8 +410,8 @@ impl OrderStore {
     }
 
     /// Tells whether the change that matched `fill` was applied, which must precede the fill.
-    pub(super) fn find_fill_origin(&self, fill: &Fill) -> ApiResult<FillOrigin> {
-        let key = (fill.market, OwnFill::new(fill, self.account).native_id);
+    pub(super) fn find_fill_origin(&self, fill: &Fill) -> StoreResult<FillOrigin> {
+        let key = (fill.market, get_native_id(fill, self.account));
         let summary = self.summary.lock();
         if self.find_open_order(&summary, fill)?.is_some_and(|record| record.expects_fill()) {
             return Ok(FillOrigin::Known);
@@ -489,8 +425,8 @@ impl OrderStore {
     }
 
     /// `fill` must be the account's next final fill after the cursor.
-    pub fn apply_final_fill(&self, fill: &Fill) -> ApiResult<()> {
-        let key = (fill.market, OwnFill::new(fill, self.account).native_id);
+    pub fn apply_final_fill(&self, fill: &Fill) -> StoreResult<()> {
+        let key = (fill.market, get_native_id(fill, self.account));
         let mut summary = self.summary.lock();
         let previous = match self.find_open_order(&summary, fill)? {
             Some(record) => Some(record),
@@ -508,7 +444,7 @@ impl OrderStore {
     }
 
     /// Order IDs are microsecond times, so they ascend and stay below 2^53.
-    fn allocate_order_id(&self, summary: &mut Summary, market: u16) -> ApiResult<u64> {
+    fn allocate_order_id(&self, summary: &mut Summary, market: u16) -> StoreResult<u64> {
         let mut order_id = get_time_us().max(summary.last_order_id + 1);
         while self.find_record((market, order_id))?.is_some() {
             order_id += 1;
@@ -523,7 +459,7 @@ impl OrderStore {
         summary: &mut Summary,
         key: NativeKey,
         time: LogTime,
-    ) -> ApiResult<OrderRecord> {
+    ) -> StoreResult<OrderRecord> {
         let is_order_id = self.unrecorded_ids.contains(&key.1)
             && summary.recovery_end.is_none_or(|end| time <= end)
             && self.database.find_record(key)?.is_none();
@@ -537,7 +473,7 @@ impl OrderStore {
         previous: Option<&OrderRecord>,
         record: &OrderRecord,
         fill: Option<&Fill>,
-    ) -> ApiResult<()> {
+    ) -> StoreResult<()> {
         let mut batch = self.database.start_batch();
         batch.set_record(previous, record)?;
         let cursor = fill.map(|fill| {

@@ -218,7 +218,7 @@ fn reopened_store_keeps_orders_names_and_cursor() {
     let store = open_store(ACCOUNT).unwrap();
     assert_eq!(store.get_fill_cursor().unwrap().id.to_string(), "0-0-4");
     assert_eq!(store.list_open_records().unwrap()[0].totals.settled_lots, 2);
-    assert_eq!(store.insert_order(create_placement()).unwrap_err().code, -2010);
+    assert!(matches!(store.insert_order(create_placement()), Err(StoreError::DuplicateName)));
 }
 
 #[test]

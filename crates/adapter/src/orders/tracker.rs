@@ -240,11 +240,12 @@ async fn drain_closed_orders(state: &AdapterState) -> ApiResult<()> {
     if !read_new_fills(state, height).await? {
         return Ok(());
     }
-    records.iter().try_for_each(|OrderRecord { key, log_height, .. }| {
-        state.orders.update_record(*key, |record| {
-            if record.log_height == *log_height && record.is_off_book() {
+    for OrderRecord { key, log_height, .. } in records {
+        state.orders.update_record(key, |record| {
+            if record.log_height == log_height && record.is_off_book() {
                 record.drain_fills(&account, last_fill);
             }
-        })
-    })
+        })?;
+    }
+    Ok(())
 }

@@ -17,12 +17,13 @@ use crate::{
     error::{ApiError, ApiResult, Code},
     history::{PairTrade, TradeQuery, limit_items},
     lock::can_trade,
-    orders::{OrderRecord, OwnFill, check_order_name, wait_for_fills},
+    orders::{OrderRecord, OwnFill, StoreResult, wait_for_fills},
     parameters::{Parameters, Signed},
     state::{AdapterState, SharedState},
     time::TimeUnit,
 };
 
+const MAX_NAME_BYTES: usize = 36;
 const PPM_PER_BASIS_POINT: i32 = 100;
 
 /// Fees differ by market, so it reports the highest rates.
@@ -92,7 +93,11 @@ impl OrderSelector {
         Ok(orders.into_iter().max_by_key(|(it, _)| (it.is_accepted || it.is_open(), it.key.1)))
     }
 
-    fn find_in_market(&self, state: &AdapterState, market: u16) -> ApiResult<Option<OrderRecord>> {
+    fn find_in_market(
+        &self,
+        state: &AdapterState,
+        market: u16,
+    ) -> StoreResult<Option<OrderRecord>> {
         let Some(order_id) = self.order_id else {
             return state
                 .orders
@@ -110,6 +115,18 @@ impl OrderSelector {
 pub fn take_order_name(parameters: &mut Parameters, key: &str) -> ApiResult<Option<String>> {
     let name = parameters.take::<String>(key)?.filter(|name| !name.is_empty());
     name.map(|name| check_order_name(key, name)).transpose()
+}
+
+/// Checks the syntax of the `clientOrderId` in the parameter `key`.
+fn check_order_name(key: &str, name: String) -> ApiResult<String> {
+    let is_legal = |byte: u8| byte.is_ascii_alphanumeric() || b"._:/-".contains(&byte);
+    if (1..=MAX_NAME_BYTES).contains(&name.len()) && name.bytes().all(is_legal) {
+        return Ok(name);
+    }
+    let range = format!("^[a-zA-Z0-9._:/-]{{1,{MAX_NAME_BYTES}}}$");
+    let message =
+        format!("Illegal characters found in parameter '{key}'; legal range is '{range}'.");
+    Err(ApiError::new(Code::IllegalCharacters, message))
 }
 
 pub async fn get_order(
@@ -180,7 +197,7 @@ pub async fn list_all_orders(
             let records = state.orders.iter_records(listing.id, first_id.unwrap_or(0)..=u64::MAX);
             let records = records.filter(|record| record.as_ref().map_or(true, is_selected));
             match is_forward {
-                true => records.take(limit).collect::<ApiResult<_>>(),
+                true => records.take(limit).collect::<StoreResult<_>>(),
                 false => records.rev().take(limit).collect(),
             }
         })?;

@@ -243,7 +243,7 @@ fn record_failure(state: &AdapterState, key: OrderKey, error: ApiError) -> ApiEr
         return error;
     }
     let update = |record: &mut OrderRecord| record.advance_state(BookState::Rejected, 0, 0);
-    state.orders.update_record(key, update).err().unwrap_or(error)
+    state.orders.update_record(key, update).map_or_else(ApiError::from, |()| error)
 }
 
 fn get_book_state(effect: OrderEffect, quantity_lots: u64) -> BookState {

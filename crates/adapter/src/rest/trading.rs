@@ -118,15 +118,18 @@ pub async fn cancel_open_orders(
     }
     submit_cancel()?;
     drop(slot);
-    let mut has_cancelled = false;
+    let (mut has_cancelled, mut last_error) = (false, None);
     for outcome in outcomes {
-        match outcome.await.map_err(ApiError::from) {
-            Ok((_, ActionEffect::Cancelled { order_count: 0 })) => {}
-            Ok(_) => has_cancelled = true,
-            // A 4xx status would deny what the first request has executed.
-            Err(error) if has_cancelled => return Err(ApiError::new(Code::Timeout, error)),
-            Err(error) => return Err(error),
-        }
+        let outcome = outcome.await.map_err(ApiError::from);
+        has_cancelled |= match &outcome {
+            Ok((_, effect)) => *effect != ActionEffect::Cancelled { order_count: 0 },
+            Err(error) => error.is_ambiguous(),
+        };
+        last_error = outcome.err();
+    }
+    if let Some(error) = last_error {
+        // A refusal would deny what the first request may have executed.
+        return Err(if has_cancelled { ApiError::new(Code::Timeout, error) } else { error });
     }
     if !has_cancelled {
         return Err(ApiError::for_unknown_order());

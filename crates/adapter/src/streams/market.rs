@@ -34,8 +34,8 @@ use super::{
 use crate::{
     catalog::Listing,
     error::{ApiError, ApiResult, Code},
+    fill_fields::is_settled,
     gateway::{CALL_TIMEOUT, GatewayStream, RATE_LIMIT_DELAY},
-    history::is_settled,
     parameters::Parameters,
     rest::{format_aggregate_trade, parse_interval_us},
     state::SharedState,
