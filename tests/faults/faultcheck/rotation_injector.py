@@ -106,7 +106,9 @@ class RotationInjector(NodeInjector):
         await self.testbed.kill_nodes(self.record_fault("kill", nodes))
         await self.hold_fault()
         options = [f"--members={node.name}" for node in self.cluster.matchers if node not in nodes]
-        await self.session.wait_for_rotation(await self.start_closure("--drain-period-ms=2000", *options))
+        await self.session.wait_for_rotation(
+            await self.start_closure("--drain-period-ms=2000", *options)
+        )
         await self.testbed.start_nodes(nodes)
 
 
