@@ -15,10 +15,13 @@
   was open then. Its blocks advance the ledger clock until the ledger discards those reports as old. A survivor does not know of the
   restart, and stops proposing the end once three such blocks have failed. Detecting outages from gaps between timestamps was rejected,
   because it cannot tell them from slow blocks.
-- **Still open:** A last block that was notarized before the outage still ends the epoch, and the next epoch needs its own restart.
-  `one_restart_resumes_a_chain_whose_notarized_block_ends_the_epoch` is an expected failure, and checks that the second restart works.
+- **Limit:** A last block that was notarized before the outage still ends the epoch, and the next epoch needs its own restart.
+  `a_restart_does_not_extend_to_the_epoch_after_its_notarized_last_block` checks that the first one stops there, and that the second works.
   Two fixes were rejected without being built, because each can fork the chain. With one survivor's finalize vote, the lost members may have finalized
   the block, so it cannot be dropped. They may then have voted in the next epoch, for whose other members the operators' count of survivors does not hold.
+  No node can decide that by itself. Compare two histories: in one, nobody has voted in the next epoch; in the other, the lost members and members that have since been wiped have
+  finalized a block there, which one slow member holds. The nodes that answer have the same disks in both, so a rule that resumes in the first also resumes in the second, and forks.
+  Only the operators' statement about that set's survivors tells them apart, and the second restart is that statement. It takes more than f lost disks, which is outside the fault model.
 - **Cost:** One more round of reports, and about three nullified views after a restart.
 - **Test:** Ledger `reports_from_before_an_outage_do_not_end_the_epoch` and `reports_in_slow_blocks_end_the_epoch_in_a_later_round`.
   Simulator `reports_from_before_a_third_outage_do_not_end_the_epoch`, which failed on 10 of 10 seeds and now passes on 50 of 50.

@@ -29,7 +29,7 @@ pub(super) struct ChainState {
     pub sync_peers: Vec<NodeKey>,
     /// The members that a scheduled committee adds. They may hold the only copies of the epoch's end.
     pub successors: Vec<NodeKey>,
-    /// Followers of the chain. They are asked while the sync peers and the archives supply nothing.
+    /// Followers of the chain, such as matchers or retired validators. They are asked while the sync peers and the archives supply nothing.
     pub fallback_peers: Vec<NodeKey>,
     /// The archives on the ledger, which replace those of `config` unless there are none.
     pub listed_archives: Vec<NodeKey>,

@@ -13,7 +13,7 @@ use rand::seq::IndexedRandom;
 
 use super::SettlementChain;
 use crate::{
-    ChainMessage, JobPriority, PeerMessage,
+    ChainMessage, JobPriority, PeerMessage, Role,
     budget::Budget,
     context::{Context, Requester},
 };
@@ -49,6 +49,8 @@ pub(crate) struct ValidatorTracker {
     has_change: bool,
     /// The newest committee whose members are registered as peers.
     registered: Arc<Committee>,
+    /// The epoch whose members are the chain's fallback peers.
+    fallback_epoch: Option<Epoch>,
     is_verifying_page: bool,
     useless_pages: Budget<Requester>,
     next_announcement_at: MonotonicTime,
@@ -65,6 +67,7 @@ impl ValidatorTracker {
             is_preparation_due: false,
             end_proof: None,
             has_change: true,
+            fallback_epoch: None,
             is_verifying_page: false,
             useless_pages: Budget::new(USELESS_PAGES_PER_SECOND),
             next_announcement_at: MonotonicTime(0),
@@ -148,7 +151,29 @@ impl ValidatorTracker {
         if has_change {
             self.register_peers(context, chain);
         }
+        self.update_fallback_peers(context, chain);
         has_change
+    }
+
+    /// A validator that has learned of the newest set ahead of its own chain also asks the previous
+    /// set, which may hold the only copies of its last blocks. A matcher asks the other matchers instead.
+    fn update_fallback_peers(&mut self, context: &mut Context<'_>, chain: &mut SettlementChain) {
+        let is_behind = context.environment.config.role == Role::Validator
+            && !self.is_current(chain.get_committed().get_header());
+        let previous_epoch = self.history.get_newest().get_epoch().0.checked_sub(1).map(Epoch);
+        let epoch = previous_epoch.filter(|_| is_behind);
+        if std::mem::replace(&mut self.fallback_epoch, epoch) == epoch {
+            return;
+        }
+        let committee = epoch.and_then(|epoch| self.history.get_committee(epoch));
+        let members = committee.as_ref().map_or(&[][..], |committee| committee.get_members());
+        // The newest set has the newer addresses of the members that stay.
+        let newest = self.history.get_newest();
+        let retired = members.iter().filter(|it| newest.find_member(&it.node_key).is_none());
+        for member in retired.clone() {
+            context.register_peer(member.node_key, &member.peer_address, false);
+        }
+        chain.set_fallback_peers(retired.map(|member| member.node_key).collect());
     }
 
     fn register_peers(&mut self, context: &mut Context<'_>, chain: &mut SettlementChain) {

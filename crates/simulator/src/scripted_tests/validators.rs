@@ -144,6 +144,32 @@ fn an_archive_asks_the_scheduled_validators_once_its_own_set_is_gone() {
     });
 }
 
+/// One member still runs, and tells the others of the newest set, which holds none of the blocks.
+#[test]
+fn validators_ask_the_previous_set_for_the_blocks_that_their_own_lacks() {
+    run_script(false, |simulation| {
+        let get_height = |it: &Simulation| it.checkers.chains.get_tip(Tier::Settlement).height;
+        simulation.archives.insert(Tier::Settlement, vec![0]);
+        simulation.activate_newest_rules();
+        simulation.retire_node(0);
+        simulation.replace_validators();
+        let third_set = simulation.replace_validators();
+        simulation.destroy_nodes(&[1, 2, 3]);
+        // The erasure must not remove the block that a running member has synced for its first vote.
+        simulation.wait_until(|it| it.checkers.chains.get_tip(Tier::Settlement).epoch == Epoch(2));
+        simulation.advance_time(SECOND_US / 2);
+        third_set[1..].iter().for_each(|node| simulation.retire_node(*node));
+        simulation.advance_time(SECOND_US);
+        for node in &third_set {
+            simulation.nodes[*node].disk.lock_contents().erase_blocks_and_snapshots();
+        }
+        let height = get_height(simulation);
+        third_set[1..].iter().for_each(|node| simulation.deploy_node(*node));
+        simulation.wait_until(|it| get_height(it) > BlockHeight(height.0 + 5));
+        simulation.deploy_node(0);
+    });
+}
+
 /// The matchers cannot check the settlement blocks in the log until they learn of the new validators
 /// again. Meanwhile they compact their vote logs, which hold the only copies of final blocks.
 #[test]
@@ -290,10 +316,9 @@ fn reports_from_before_a_third_outage_do_not_end_the_epoch() {
     });
 }
 
-/// A known issue: see `journal/restart-with-pending-change-halts-again.md`.
+/// Only the operators know the next set's survivors: see `journal/restart-with-pending-change-halts-again.md`.
 #[test]
-#[should_panic(expected = "the next epoch needed a second restart")]
-fn one_restart_resumes_a_chain_whose_notarized_block_ends_the_epoch() {
+fn a_restart_does_not_extend_to_the_epoch_after_its_notarized_last_block() {
     run_script(false, |simulation| {
         let get_epoch = |it: &Simulation| it.checkers.chains.get_tip(Tier::Settlement).epoch;
         simulation.archives.insert(Tier::Settlement, vec![0]);
@@ -316,11 +341,10 @@ fn one_restart_resumes_a_chain_whose_notarized_block_ends_the_epoch() {
         simulation.restart_nodes(&lost);
         simulation.wait_until(|it| it.checkers.get_validators().get_epoch() == Epoch(1));
         simulation.advance_time(30 * SECOND_US);
-        let has_resumed = get_epoch(simulation) == Epoch(1);
+        assert_eq!(get_epoch(simulation), Epoch(0), "epoch 1 used the survivor count of epoch 0");
         simulation.scenario.replica.settlement.restart_epoch = Epoch(1);
         simulation.restart_nodes(&lost);
         simulation.wait_until(|it| get_epoch(it) == Epoch(1));
-        assert!(has_resumed, "the next epoch needed a second restart");
     });
 }
 
