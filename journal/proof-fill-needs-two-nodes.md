@@ -6,7 +6,8 @@
 - **Fix:** Only the default generation, the next fill and the denial of a market need that ledger. So a single archive needs `--book-generation`.
 - **Cost:** `market fills` then waits 5 s for the ledger, which could shorten its search.
 - **Test:** Cli `reads_old_fills_from_a_single_archive`.
-- **Still open:** A tester found that the commands fail once that archive has had no peer for 5 s. It then refuses to serve its ledger, which
-  a client needs to connect. Serving it would undo [the refusal of stale data](stale-data.md), and a client without a ledger was not built.
-  Such a client could verify only the fills of the genesis set, because no other query returns a later matcher set. A full fix needs a new query.
-  `audit` and `export fills` work. `proves_an_old_fill_from_an_archive_that_is_stale_and_has_no_peer` is an expected failure.
+- **Second find:** The commands still failed once that archive had had no peer for 5 s. It then refuses to serve its ledger, which a client needs to connect.
+- **Second fix:** `GetLastLedger` returns the ledger at any age, and only these two commands send it, after a `Syncing`. The client checks its matcher sets against a final header as
+  usual. Answering `GetLedger` instead would undo [the refusal of stale data](stale-data.md) for every client. A client without a ledger could verify only the fills of the genesis set.
+  The test is `proves_an_old_fill_from_an_archive_that_is_stale_and_has_no_peer`.
+- **Still open:** An archive that restarts without a peer never becomes ready, and refuses the subscriptions that carry the fills. A version of that test with such a restart waited forever.

@@ -120,6 +120,15 @@ impl ChainOptions {
         self.connect_with_defaults(ClientOptions::default()).await
     }
 
+    /// Final blocks prove themselves, so one archive suffices, even after its peers have stopped.
+    pub async fn connect_history_client(&self) -> Result<Client> {
+        self.connect_with_defaults(ClientOptions {
+            accepts_stale_ledger: true,
+            ..ClientOptions::default()
+        })
+        .await
+    }
+
     /// A command sends one request, so it takes no ack on one matcher's word.
     pub async fn connect_with_defaults(&self, defaults: ClientOptions) -> Result<Client> {
         let options = ClientOptions {

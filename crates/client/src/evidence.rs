@@ -123,7 +123,12 @@ impl Directory {
         node: NodeConnection,
         min_height: BlockHeight,
     ) -> Result<Arc<LedgerView>, ClientError> {
-        let response = self.query_node(&node, Query::GetLedger { min_height }).await?;
+        let response = match self.query_node(&node, Query::GetLedger { min_height }).await {
+            Err(ClientError::Call(CallError::Syncing)) if self.options.accepts_stale_ledger => {
+                self.query_node(&node, Query::GetLastLedger).await?
+            }
+            result => result?,
+        };
         let view = match_response!(response, Response::Ledger(view) => *view)?;
         check_min_height(view.height, min_height)?;
         let header = match view.height {

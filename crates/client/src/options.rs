@@ -39,6 +39,9 @@ pub struct ClientOptions {
     /// How often the client reads the ledger when no node reports a change. It bounds the time for
     /// which one node can hide a rotation.
     pub ledger_refresh_interval: Duration,
+    /// Whether the client takes the last ledger of a node that is syncing or has no peer. Set it only
+    /// to read history, which proves itself: `Client::get_ledger` can then be of any age.
+    pub accepts_stale_ledger: bool,
     /// How often the client asks a node for its status, which tells an idle client of a rotation.
     pub status_interval: Duration,
     /// Sees every attempt of every request. It runs on the submission task, so it must not block.
@@ -70,6 +73,7 @@ impl Default for ClientOptions {
             attempt_timeout: submission.attempt_timeout,
             operation_timeout: Duration::from_secs(30),
             ledger_refresh_interval: Duration::from_secs(5),
+            accepts_stale_ledger: false,
             status_interval: Duration::from_secs(1),
             attempt_observer: None,
             anchor: None,

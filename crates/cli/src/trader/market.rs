@@ -77,13 +77,14 @@ struct FillOptions {
 
 impl MarketCommand {
     pub async fn run_command(self, output: Output) -> Result<()> {
-        let client = &self.chain.connect_client().await?;
         match self.action {
             MarketAction::Book { market, levels } => {
-                let book = read_book(client, market, levels).await?;
+                let book = read_book(&self.chain.connect_client().await?, market, levels).await?;
                 output.print_result(&book, format_book(&book))
             }
-            MarketAction::Fills(options) => options.print_fills(client, output).await,
+            MarketAction::Fills(options) => {
+                options.print_fills(&self.chain.connect_history_client().await?, output).await
+            }
         }
     }
 }

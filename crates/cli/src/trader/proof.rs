@@ -137,7 +137,7 @@ impl ProofCommand {
             }
             ProofAction::Fill { market, fill_sequence, book_generation, output: path } => {
                 let (_spinner, client) =
-                    (create_spinner("Waiting for the fill"), chain.connect_client().await?);
+                    (create_spinner("Waiting for the fill"), chain.connect_history_client().await?);
                 let fill_id =
                     create_fill_id(&client, book_generation, market, fill_sequence).await?;
                 let proof = client.get_fill_proof(fill_id, None).await?;

@@ -159,9 +159,7 @@ fn stop_all_but_one_archive_after_a_fill() -> TestCluster {
 const PROVE_OLD_FILL: &str =
     "proof fill --market 0 --fill-sequence 1 --book-generation 0 --output old.json";
 
-/// A known issue: see `journal/proof-fill-needs-two-nodes.md`.
 #[test]
-#[should_panic(expected = "the isolated archive supplied no proof")]
 fn proves_an_old_fill_from_an_archive_that_is_stale_and_has_no_peer() {
     let test = stop_all_but_one_archive_after_a_fill();
     let endpoint = test.cluster.find_node("validator-0").unwrap().get_endpoint();
@@ -174,6 +172,9 @@ fn proves_an_old_fill_from_an_archive_that_is_stale_and_has_no_peer() {
     };
     block_on(async { tokio::time::timeout(TIMEOUT, wait_until_stale).await? }).unwrap();
     assert!(test.is_call_successful(PROVE_OLD_FILL), "the isolated archive supplied no proof");
+    let command =
+        "market fills --market 0 --from-sequence 1 --book-generation 0 --count 1 --directory net";
+    assert!(test.run_text(command).contains("settled"));
 }
 
 #[test]

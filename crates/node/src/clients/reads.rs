@@ -209,13 +209,14 @@ fn check_freshness(context: &NodeContext, query: &Query) -> Result<(), CallError
     }
 }
 
-/// A proof or a header names its own block, and so stays true. Stored heights describe only the node.
+/// A proof or a header names its own block, and so stays true. The others describe only the node.
 fn reads_current_state(query: &Query) -> bool {
     !matches!(
         query,
         Query::GetBalanceProof { .. }
             | Query::GetFinalHeader { .. }
             | Query::GetStoredHeights { .. }
+            | Query::GetLastLedger
     )
 }
 

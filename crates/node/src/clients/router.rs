@@ -256,6 +256,7 @@ fn estimate_cost(query: &Query) -> usize {
         | Query::GetIdempotencyRecord { .. }
         | Query::GetNextReceiptSequence { .. }
         | Query::GetStoredHeights { .. }
+        | Query::GetLastLedger
         | Query::GetAccountSettings { .. } => 2,
         Query::SubmitTransaction(transaction) => 1 + count_kibibytes(transaction),
         Query::SubmitBatch(batch) => 16 + count_kibibytes(batch),

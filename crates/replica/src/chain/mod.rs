@@ -232,6 +232,11 @@ impl<A: Application> Chain<A> {
         self.state.lifecycle == Lifecycle::Ready
     }
 
+    /// Returns `false` while the state has diverged, or awaits a snapshot that replaces it.
+    pub fn is_intact(&self) -> bool {
+        self.state.is_intact()
+    }
+
     /// Sets whether the chain appears to have stopped at the committed block, however old that is.
     pub fn set_halted(&mut self, is_halted: bool) {
         self.is_halted = is_halted;

@@ -35,6 +35,10 @@ pub(crate) fn answer_ledger_query(
             });
             Ok(None)
         }
+        Query::GetLastLedger => match chain.is_intact() {
+            true => Ok(Some(Response::Ledger(Box::new(executor.get_view().finalized.get_view())))),
+            false => Err(CallError::Syncing),
+        },
         Query::GetAccount { selector, min_height } => {
             chain.check_readable(ledger, min_height)?;
             executor.submit_read(context, caller, move |machine| {

@@ -133,6 +133,8 @@ pub enum Query {
     GetStoredHeights {
         tier: Tier,
     },
+    /// Answered with `Ledger` even while the node is syncing or has no peer, so it can be of any age.
+    GetLastLedger,
 }
 
 /// As the last of a request's `predecessor_ids`, this says that an earlier copy has no answer and
