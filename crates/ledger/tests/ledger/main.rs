@@ -8,6 +8,7 @@ mod golden;
 mod governance;
 mod idempotency;
 mod key_changes;
+mod limits;
 mod model;
 mod payouts;
 mod preexecution;
