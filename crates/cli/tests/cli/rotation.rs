@@ -192,3 +192,27 @@ fn renews_a_schedule_and_stores_the_anchor_while_a_command_runs() {
     process.kill().and_then(|()| process.wait()).unwrap();
     outcome.unwrap();
 }
+
+#[test]
+fn a_forced_closure_restores_the_schedule_of_a_killed_renewal() {
+    let test = TestCluster::start("--standby-matchers 4");
+    let renew = "order schedule-cancel-all --account 0 --after-s 20 --renew --directory net";
+    let mut process = test.create_command(renew).stdout(Stdio::null()).spawn().unwrap();
+    let outcome = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
+        wait_until("the ledger has the setting", || {
+            test.call("account show --account 0")["settings"]["cancel_after_closure_us"].is_u64()
+        });
+    }));
+    process.kill().and_then(|()| process.wait()).unwrap();
+    outcome.unwrap();
+
+    let rotation = test.call("admin rotate-matchers --force --drain-period-ms 0");
+    assert_eq!(rotation["book_generation"], 1);
+    let [covered, uncovered] = [0, 1].map(|account| {
+        let id = &test.place_order(account, "sell", 5)["client_order_id"];
+        format!("order show --account {account} --client-order-id {id}")
+    });
+    assert_eq!(test.call(&covered)["status"], "resting");
+    wait_until("the schedule has fired", || test.call(&covered)["status"] == "cancelled");
+    assert_eq!(test.call(&uncovered)["status"], "resting");
+}
