@@ -47,7 +47,7 @@ enum Command {
     Order(OrderCommand),
     /// Show a book, or stream fills
     Market(MarketCommand),
-    /// Show the assets, markets and matcher epochs
+    /// Show the assets, their encryption keys, the markets, the matcher epochs and the ledger lease
     Ledger(LedgerCommand),
     /// Look up a ledger transaction by its digest
     Transaction(TransactionCommand),

@@ -27,7 +27,7 @@ use crate::chain::AccountOptions;
 /// Bounds the delay of the error for a key that the account never had.
 const REVOCATION_SEARCH_TIMEOUT: Duration = Duration::from_secs(5);
 /// A command goes on without a setting that the validators do not report.
-const SETTING_READ_TIMEOUT: Duration = Duration::from_secs(3);
+pub(super) const SETTING_READ_TIMEOUT: Duration = Duration::from_secs(3);
 /// Balances are shown even when no matcher answers.
 const TRADING_VIEW_TIMEOUT: Duration = Duration::from_secs(3);
 

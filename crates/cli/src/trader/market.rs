@@ -10,7 +10,12 @@ use clap::{Args, Subcommand, value_parser};
 use serde_json::json;
 use tokio::time::timeout;
 
-use super::text::{describe_staleness, format_book, format_fill, format_ledger, format_name};
+use super::{
+    account::SETTING_READ_TIMEOUT,
+    text::{
+        LedgerSettings, describe_staleness, format_book, format_fill, format_ledger, format_name,
+    },
+};
 use crate::chain::ChainOptions;
 
 /// It exceeds the time that a silent matcher adds to two rounds of reads.
@@ -28,10 +33,27 @@ pub struct LedgerCommand {
 
 impl LedgerCommand {
     pub async fn run_command(self, output: Output) -> Result<()> {
-        let ledger = self.chain.connect_client().await?.get_ledger().await?;
+        let client = self.chain.connect_client().await?;
+        let (ledger, settings) = tokio::join!(
+            client.get_ledger(),
+            timeout(SETTING_READ_TIMEOUT, client.get_ledger_settings())
+        );
+        let ledger = ledger?;
+        let settings = settings.ok().and_then(Result::ok).map(|view| match view {
+            Some(view) => LedgerSettings {
+                ledger_lease_us: view.ledger_lease_us,
+                encryption_keys: view.encryption_keys,
+            },
+            None => LedgerSettings {
+                ledger_lease_us: None,
+                encryption_keys: vec![None; ledger.assets.len()],
+            },
+        });
         let (staleness, mut report) = (describe_staleness(&ledger), json!(ledger));
         report["is_stale"] = staleness.is_some().into();
-        output.print_result(&report, staleness.unwrap_or_default() + &format_ledger(&ledger))
+        report["settings"] = json!(settings);
+        let text = staleness.unwrap_or_default() + &format_ledger(&ledger, settings.as_ref());
+        output.print_result(&report, text)
     }
 }
 

@@ -3,7 +3,7 @@
 use bexley_client::{FinalTransaction, get_wall_time};
 use bexley_terminal::output::{format_table, list_cells};
 use bexley_types::{
-    FeeRates, FeeTier, Fill, FillId, SECOND_US, TransactionEffect,
+    Ed25519PublicKey, FeeRates, FeeTier, Fill, FillId, SECOND_US, TransactionEffect,
     client_protocol::{
         AccountView, LedgerView, MAX_BLOCK_AGE_US, OrderBookView, OrderView, TradingAccountView,
     },
@@ -112,7 +112,20 @@ pub fn format_book(book: &OrderBookView) -> String {
     format_table(["SIDE", "PRICE_TICKS", "QUANTITY_LOTS"], rows) + &reference.unwrap_or_default()
 }
 
-pub fn format_ledger(ledger: &LedgerView) -> String {
+/// Before rules version 4, there is no lease and no asset has a key.
+#[derive(Serialize)]
+pub struct LedgerSettings {
+    pub ledger_lease_us: Option<u64>,
+    /// Indexed by `AssetId`.
+    pub encryption_keys: Vec<Option<Ed25519PublicKey>>,
+}
+
+/// The outer `None` is a setting that the validators did not report.
+fn format_setting(value: Option<Option<impl ToString>>) -> String {
+    value.map_or("unavailable".into(), |value| value.map_or("none".into(), |it| it.to_string()))
+}
+
+pub fn format_ledger(ledger: &LedgerView, settings: Option<&LedgerSettings>) -> String {
     let LedgerView {
         height,
         account_count,
@@ -137,8 +150,10 @@ pub fn format_ledger(ledger: &LedgerView) -> String {
     let assets = (ledger.assets.iter().enumerate()).map(|(index, view)| {
         let (symbol, deposits) =
             (view.asset.symbol.escape_default(), if view.is_frozen { "frozen" } else { "open" });
-        list_cells![index, symbol, view.asset.decimals, view.supply, deposits]
+        let key = format_setting(settings.and_then(|it| it.encryption_keys.get(index).copied()));
+        list_cells![index, symbol, view.asset.decimals, view.supply, deposits, key]
     });
+    let lease_us = format_setting(settings.map(|it| it.ledger_lease_us));
     let markets = ledger.markets.iter().enumerate().map(|(index, market)| {
         let units = format!("{}/{}", market.base_atoms_per_lot, market.quote_atoms_per_tick_lot);
         let fees = format!("{}/{}", market.fee_rates.maker_ppm, market.fee_rates.taker_ppm);
@@ -166,10 +181,13 @@ pub fn format_ledger(ledger: &LedgerView) -> String {
         format!(
             "height {height}, account_count {account_count}, book_generation {book_generation}, \
              next_epoch {next_epoch}, next_governance_nonce {next_governance_nonce}, \
-             rules_version {rules_version}{scheduled_rules}, \
+             rules_version {rules_version}{scheduled_rules}, ledger_lease_us {lease_us}, \
              validator_epoch {validator_epoch}{scheduled_validators}"
         ),
-        format_table(["ASSET", "SYMBOL", "DECIMALS", "SUPPLY", "DEPOSITS"], assets),
+        format_table(
+            ["ASSET", "SYMBOL", "DECIMALS", "SUPPLY", "DEPOSITS", "ENCRYPTION_KEY"],
+            assets,
+        ),
         format_table(
             [
                 "MARKET",

@@ -684,3 +684,30 @@ fn fails_each_run_of_a_deposit_that_credited_a_replaced_owner_key() {
     let balances = &test.call("account show --key new.key")["account"]["balances"];
     assert_eq!(balances[0]["available"], "1000");
 }
+
+#[test]
+fn the_ledger_command_shows_the_lease_and_the_encryption_keys() {
+    let test = TestCluster::start("--ledger-lease-ms 30000");
+    let public_key = test.create_key("payouts.key");
+    test.call(&format!("withdrawal set-encryption-key --asset 0 --public-key {public_key}"));
+    test.call("withdrawal set-encryption-key --asset 1 --remove");
+    let issuer_key = &test.call("ledger")["assets"][2]["asset"]["issuer_key"];
+    let expected =
+        json!({ "ledger_lease_us": 30_000_000, "encryption_keys": [public_key, null, issuer_key] });
+    wait_until("the settings are reported", || test.call("ledger")["settings"] == expected);
+    wait_until("the text has the settings", || {
+        let text = test.run_text("ledger --directory net");
+        text.contains("ledger_lease_us 30000000,") && text.contains(&public_key)
+    });
+    // One validator answers, and the settings need two.
+    test.call("cluster stop --kill --node validator-1,validator-2,validator-3");
+    assert_eq!(test.call("ledger")["settings"], Value::Null);
+    assert!(test.run_text("ledger --directory net").contains("ledger_lease_us unavailable,"));
+}
+
+#[test]
+fn the_ledger_command_shows_no_lease_or_encryption_key_under_version_3() {
+    let test = TestCluster::start("--rules-version 3");
+    let expected = json!({ "ledger_lease_us": null, "encryption_keys": [null, null, null] });
+    wait_until("the settings are reported", || test.call("ledger")["settings"] == expected);
+}
