@@ -13,6 +13,7 @@ mod properties;
 mod protection;
 mod random_traffic;
 mod reference;
+mod reference_keys;
 mod reference_prices;
 mod reference_sessions;
 mod removals;

@@ -66,9 +66,13 @@ impl Comparison {
                     other => other,
                 };
                 let is_backlogged = actual == Ok(Err(ActionError::SettlementBacklog));
-                let expected = self.reference.execute_request(request, is_backlogged);
-                compare_values(&format!("{request:?}"), actual, Ok(expected))?;
-                let text = format!("{expected:?}");
+                let expected = (self.reference.check_key(request))
+                    .map(|()| self.reference.execute_request(request, is_backlogged));
+                compare_values(&format!("{request:?}"), &actual, &expected)?;
+                let text = match expected {
+                    Ok(result) => format!("{result:?}"),
+                    refusal => format!("{refusal:?}"),
+                };
                 self.observed_results.extend(text.split(['(', ' ', ')']).nth(1).map(str::to_owned));
             }
         }
@@ -139,8 +143,8 @@ fn engine_equals_reference_matcher() {
     let results: BTreeSet<_> = (0..SEED_COUNT)
         .flat_map(|seed| Comparison::run_seed(seed, None).unwrap_or_else(|error| panic!("{error}")))
         .collect();
-    // 4 effects, and 17 errors. The others need trading keys, market limits or many sessions.
-    assert_eq!(results.len(), 4 + 17, "{results:?}");
+    // 5 effects, and 20 errors. The others need key limits, market limits, or many sessions or keys.
+    assert_eq!(results.len(), 5 + 20, "{results:?}");
 }
 
 #[test]
@@ -156,6 +160,8 @@ fn comparison_detects_each_mutation() {
         NothingIsSuperseded,
         LateCancelSparesNothing,
         SwitchCancelsAll,
+        SuspensionIsIgnored,
+        SuspensionNeverEnds,
     ] {
         let is_detected =
             (0..SEED_COUNT).any(|seed| Comparison::run_seed(seed, Some(mutation)).is_err());

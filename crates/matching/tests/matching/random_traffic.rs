@@ -46,11 +46,22 @@ impl RandomTraffic {
         }
         let log_time = self.exchange.get_log_time().add_us(elapsed_us);
         let requests = (0..self.rng.random_range(0..16)).map(|_| {
-            let (account, action) = (self.choose_account(), self.create_action(log_time));
+            let (account, action) = match self.choose_account() {
+                account if self.rng.random_bool(0.01) => (account, self.create_suspension(account)),
+                account => (account, self.create_action(log_time)),
+            };
             let expires_at = log_time.add_us(self.rng.random_range(0..5) * SECOND_US);
             let header = self.rng.random_bool(0.6).then(|| self.create_header(expires_at));
             let actions = [action].into_iter().chain(header.map(Action::Session)).collect();
-            Request { expires_at, ..self.exchange.create_request(account, actions) }
+            let mut request =
+                Request { expires_at, ..self.exchange.create_request(account, actions) };
+            // The reference has no limits on the orders of a trading key, so those keys place none.
+            if (action.is_cancel() || matches!(action, Action::Unlock { .. }))
+                && self.rng.random_bool(0.25)
+            {
+                request.public_key = self.choose_trading_key();
+            }
+            request
         });
         payloads.push(create_payload(requests.collect()));
         self.exchange.execute_block(elapsed_us, payloads);
@@ -73,6 +84,22 @@ impl RandomTraffic {
 
     fn choose_account(&mut self) -> AccountId {
         AccountId(self.rng.random_range(0..ACCOUNT_COUNT))
+    }
+
+    /// Every account uses the same two.
+    fn choose_trading_key(&mut self) -> Ed25519PublicKey {
+        let unused_account = AccountId(ACCOUNT_COUNT + self.rng.random_range(0..2));
+        self.exchange.chain.genesis.create_owner(unused_account).get_public_key()
+    }
+
+    /// Its `next_nonce` may be behind or ahead of the ledger's.
+    fn create_suspension(&mut self, account: AccountId) -> Action {
+        let (view, trading_key) =
+            (self.exchange.chain.get_account(account), self.choose_trading_key());
+        Action::SuspendKey {
+            public_key: if self.rng.random_bool(0.1) { view.owner_key } else { trading_key },
+            next_nonce: view.next_nonce.saturating_add_signed(self.rng.random_range(-2..3)),
+        }
     }
 
     /// Occasionally returns 0 or `u64::MAX`.
@@ -144,6 +171,7 @@ impl RandomTraffic {
         let status = self.choose_value(&[MarketStatus::Halted, MarketStatus::CancelOnly]);
         let fee_rates =
             FeeRates { maker_ppm: self.rng.random_range(-5_000..10_000), taker_ppm: 5_000 };
+        let public_key = self.choose_trading_key();
         let chain = &self.exchange.chain;
         let lock_deadline = chain.ledger.get_clock().add_us(duration_us);
         let lock = OwnerOperation::Lock { asset, amount: Amount(2_000), lock_deadline };
@@ -167,6 +195,11 @@ impl RandomTraffic {
                 let limits = MarketLimits { trading_key_band_ppm, ..MarketLimits::DEFAULT };
                 chain.create_proposal(GovernanceOperation::SetMarketLimits { market, limits })
             }
+            29..34 => {
+                let key = TradingKey::new(public_key, None);
+                chain.create_command(account, OwnerOperation::AddTradingKey(key))
+            }
+            34 => chain.create_command(account, OwnerOperation::RevokeTradingKey { public_key }),
             _ => return None,
         })
     }

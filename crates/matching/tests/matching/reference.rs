@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use bexley_ledger::Ledger;
 use bexley_types::{client_protocol::*, *};
 
+use crate::reference_keys::ReferenceKeys;
 use crate::reference_prices::ReferencePrice;
 use crate::reference_sessions::ReferenceSessions;
 
@@ -21,6 +22,8 @@ pub enum Mutation {
     NothingIsSuperseded,
     LateCancelSparesNothing,
     SwitchCancelsAll,
+    SuspensionIsIgnored,
+    SuspensionNeverEnds,
 }
 
 #[derive(Clone)]
@@ -55,6 +58,7 @@ pub struct Reference {
     debits: Vec<Debit>,
     unlock_count: u64,
     sessions: ReferenceSessions,
+    keys: ReferenceKeys,
     /// That of the executing request.
     header: Option<SessionHeader>,
 }
@@ -63,7 +67,7 @@ impl Reference {
     pub fn new(ledger: Ledger, mutation: Option<Mutation>) -> Self {
         let (log_time, orders, fills, triggers, debits, unlock_count) = Default::default();
         let prices = vec![ReferencePrice::default(); ledger.get_markets().len()];
-        let (sessions, header) = Default::default();
+        let (sessions, keys, header) = Default::default();
         Self {
             mutation,
             ledger,
@@ -75,6 +79,7 @@ impl Reference {
             debits,
             unlock_count,
             sessions,
+            keys,
             header,
         }
     }
@@ -108,6 +113,9 @@ impl Reference {
     pub fn apply_settlement(&mut self, block: &SettlementBlock) {
         self.ledger.apply_finalized_block(block).unwrap();
         for executed in block.block.get_transactions() {
+            if self.mutation != Some(Mutation::SuspensionNeverEnds) {
+                self.keys.record_transaction(executed, self.log_time);
+            }
             if let Transaction::Governance { proposal, .. } = &executed.transaction
                 && let GovernanceOperation::SetReferencePrice { market, price_ticks } =
                     proposal.operation
@@ -134,6 +142,21 @@ impl Reference {
         self.orders = orders;
     }
 
+    fn is_owner_key(&self, account: AccountId, public_key: Ed25519PublicKey) -> bool {
+        self.ledger.get_account_view(AccountSelector::Id(account)).unwrap().owner_key == public_key
+    }
+
+    pub fn check_key(
+        &self,
+        &Request { account, public_key, .. }: &Request,
+    ) -> Result<(), RequestError> {
+        let is_suspended = self.keys.is_suspended((account, public_key))
+            && self.mutation != Some(Mutation::SuspensionIsIgnored);
+        let is_listed = self.ledger.find_trading_key(account, &public_key).is_some();
+        let is_authorized = self.is_owner_key(account, public_key) || (is_listed && !is_suspended);
+        is_authorized.then_some(()).ok_or(RequestError::UnauthorizedKey { account })
+    }
+
     /// Executes a request of one action. It works on a copy, so that an error changes no order.
     /// `Superseded` has the `floor` 0.
     pub fn execute_request(&mut self, request: &Request, is_backlogged: bool) -> ActionResult {
@@ -147,6 +170,11 @@ impl Reference {
         }
         if is_backlogged {
             return Err(ActionError::SettlementBacklog);
+        }
+        if matches!(action, Action::Unlock { .. } | Action::SuspendKey { .. })
+            && !self.is_owner_key(account, request.public_key)
+        {
+            return Err(ActionError::OwnerKeyRequired);
         }
         let mut next = self.clone();
         let effect = next.apply_action(account, action)?;
@@ -241,9 +269,13 @@ impl Reference {
                 self.debits.push(Debit { source, account, asset, atoms: amount.0 });
                 Ok(ActionEffect::UnlockIssued { receipt_sequence })
             }
-            Action::Session(_) | Action::SuspendKey { .. } => {
-                unreachable!("the random traffic has no {action:?}")
+            Action::SuspendKey { public_key, .. } if self.is_owner_key(account, public_key) => {
+                Err(ActionError::OwnerKeyNotSuspendable)
             }
+            Action::SuspendKey { public_key, next_nonce } => {
+                self.keys.suspend_key((account, public_key), next_nonce, self.log_time)
+            }
+            Action::Session(_) => unreachable!("a session header is never the first action"),
         }
     }
 
