@@ -91,6 +91,7 @@ impl RangeResult {
         report.add_violations(later.report.violations);
         self.sequences.write_counts(report);
         self.refunds.append_range(later.refunds);
+        report.add_violations(self.refunds.violation.take());
         report.mismatched_refund_count = self.refunds.mismatch_count;
         report.checkpoint_count += later.report.checkpoint_count;
         report.range_count += 1;
@@ -149,7 +150,6 @@ impl<'a> ChainAuditor<'a> {
 
     /// `blocks` continue the earlier ones.
     pub fn check_blocks(&mut self, blocks: &[Arc<SettlementBlock>]) {
-        blocks.iter().for_each(|block| self.refunds.record_block(block));
         self.links.check_blocks(blocks);
         self.epochs.check_blocks(blocks);
         self.validators.check_blocks(blocks);
@@ -166,6 +166,8 @@ impl<'a> ChainAuditor<'a> {
                 .collect();
             self.report.add_violations(violations);
         });
+        let first_recording_height = self.execution.checker.get_first_recording_height();
+        blocks.iter().for_each(|block| self.refunds.record_block(block, first_recording_height));
     }
 
     pub fn finish(self) -> RangeResult {
@@ -177,7 +179,7 @@ impl<'a> ChainAuditor<'a> {
             keys,
             bookkeeper,
             execution,
-            refunds,
+            mut refunds,
             start_root,
             mut report,
         } = self;
@@ -199,6 +201,7 @@ impl<'a> ChainAuditor<'a> {
             sequences.violation,
             keys.violation,
             bookkeeper.violation,
+            refunds.violation.take(),
             execution.violation,
         ];
         report.add_violations(violations.into_iter().flatten());

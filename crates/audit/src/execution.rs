@@ -23,6 +23,12 @@ pub struct ExecutionChecker {
     checkpoint_roots: BTreeMap<BlockHeight, Digest>,
     published: Option<Checkpoint>,
     checkpoint_count: u64,
+    /// The first known height whose rules record open withdrawals.
+    first_recording_height: Option<BlockHeight>,
+}
+
+fn get_recording_height(ledger: &Ledger) -> Option<BlockHeight> {
+    ledger.get_protocol_config().records_open_withdrawals.then(|| ledger.get_height())
 }
 
 impl ExecutionChecker {
@@ -30,6 +36,7 @@ impl ExecutionChecker {
     pub fn new(LedgerState { header, ledger }: LedgerState, root: Digest) -> Self {
         Self {
             verifier: SignatureVerifier::new(create_crypto(), *ledger.get_chain_id()),
+            first_recording_height: get_recording_height(&ledger),
             ledger,
             checkpoint_roots: [(header.height, root)].into(),
             published: header.checkpoints.published,
@@ -48,6 +55,10 @@ impl ExecutionChecker {
 
     pub fn get_checkpoint_count(&self) -> u64 {
         self.checkpoint_count
+    }
+
+    pub fn get_first_recording_height(&self) -> Option<BlockHeight> {
+        self.first_recording_height
     }
 
     fn check_checkpoints(&mut self, header: &BlockHeader) -> Result<(), Violation> {
@@ -91,6 +102,8 @@ impl BlockChecker for ExecutionChecker {
         self.ledger
             .apply_finalized_block(block)
             .map_err(|error| Violation::new(Check::Execution, error))?;
+        self.first_recording_height =
+            self.first_recording_height.or(get_recording_height(&self.ledger));
         self.check_checkpoints(block.block.get_header())
     }
 }

@@ -247,6 +247,31 @@ fn counts_a_refund_that_differs_from_its_withdrawal_under_version_3() {
 }
 
 #[test]
+fn a_mismatched_refund_is_a_violation_only_for_a_withdrawal_under_version_4() {
+    let (mut fixture, asset, amount) =
+        (Fixture::with_rules(RulesVersion::V3), AssetId(0), Amount(5));
+    let activation = RulesActivation { version: RulesVersion::V4, height: BlockHeight(0) };
+    let withdrawal = OwnerOperation::Withdraw { asset, amount, destination: "x".into() };
+    let transactions = [
+        fixture.chain.create_proposal(GovernanceOperation::ActivateRules(activation)),
+        fixture.chain.create_command(AccountId(1), withdrawal.clone()),
+    ];
+    fixture.commit_block(&transactions, &[]);
+    fixture.commit_command(1, withdrawal);
+    let [old_refund, new_refund] = [0, 1].map(|deposit_sequence| {
+        let (payout_sequence, account) = (deposit_sequence + 1, AccountId(2));
+        let operation = IssuerOperation::Refund { payout_sequence, account, amount };
+        let command = IssuerCommand { asset, deposit_sequence, operation, reference: "".into() };
+        fixture.chain.genesis.sign_issuer_command(command)
+    });
+    fixture.commit_block(&[old_refund], &[]);
+    let (report, _) = fixture.run_audit();
+    assert!(report.passed && report.mismatched_refund_count == 1, "{report}");
+    fixture.forge_block(&[new_refund], &[], Vec::new());
+    fixture.assert_violation(Check::Balances, "the refund of payout_sequence 2 of asset 0");
+}
+
+#[test]
 fn finds_an_unreadable_block() {
     let mut processed = Vec::new();
     let result =
