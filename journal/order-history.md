@@ -24,8 +24,25 @@ So a filled order read as absent, or as "cancelled, 0 filled" once an unfilled `
   that lives longer than one batch. The write rate at the peak load is not measured yet.
 - **Open orders are checked after a gap,** against the follower. An answer of height H is applied with the first block from H on, and only if no event has touched the order since the gap.
 - **The identity of an order across a gap is a guess without a session.** Snapshots hold no order ID. An order counts as the same if its market, side, time in force, self-trade mode and session match, and its
-  fills have not decreased. Quantities always come from the engine and are never summed, so a wrong guess misstates only `order_id` and `created_us`.
+  fills have not decreased. Quantities always come from the engine and are never summed, so a wrong guess seemed to misstate only `order_id` and `created_us`. That was wrong: see below.
 - **A resumed stream gets its stored changes as one update.** The first version sent each order's latest state at the height of its last change. The fault test's `gateway_books` then showed
   states that never existed: an order that was placed at one height and cancelled at a later one was missing in between. The history has no earlier states, so only the end of the range is exact.
   Above 50,000 changes the stream sends a snapshot, which bounds the message.
 - **A forced closure gives a null status,** not "cancelled": the gateway cannot know that it saw the old log's last block.
+
+## Wrong answers around gaps
+
+A run with two gateways, one killed for 110 s while an account reused client order IDs, gave four wrong answers on that gateway. Two more needed only a lagging gateway or a forced closure.
+Kills, pauses, a rotation and an activation under load with unique IDs gave none, and no gap.
+
+| Answer | Cause | Fix |
+|---|---|---|
+| A filled order was "resting" or "cancelled, 0 filled" under its true `order_id` | The check after a gap compared no session, and took the ID's next order for the same one. | The check also reads the sessions. Without that proof, the record loses `created_us`, which marks its `order_id` as local. |
+| A lookup returned the ID's order from before the gap, although a later one had filled in it | Nothing compared the record with the gaps. | Such a record is no answer. |
+| A lookup returned a rejected repeat of an order that filled in the gap | The same | The same |
+| A resumed stream ended with "cancelled" for a resting order | An order from the gap got a local ID above that of its replacement in the same block. | Local IDs are of the previous height. |
+| Backward pages skipped orders after a change of gateways | `before` was not compared with the history's height. | The read waits, and then gets `unknown_cursor`. |
+| A settled order was absent since 27 s before its placement | `absent_after_us` ignored that a lookup covers one book generation. | It is at least the generation's start. |
+
+Closing every unproven order as unknown would be exact too, but would report a resting order without a session as closed. Returning the earlier order with a flag would
+leave every client that ignores the flag with a wrong answer. The price of the fix is that a lookup answers "unknown" for orders before a gap even if their IDs are unique.

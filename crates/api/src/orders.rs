@@ -95,9 +95,10 @@ json_types! {
         /// looking for it while `close_reason` is null.
         pub status: Option<OrderStatus>,
         /// The value of `filled_lots` in atoms of the quote asset, before fees. Null if the order
-        /// filled in a gap.
+        /// may have filled in a gap.
         pub filled_quote: Option<Int128>,
-        /// Null if the order was placed in a gap.
+        /// Null if the order may have been placed in a gap. `order_id` and `session_id` can then be
+        /// those of an earlier order with its `client_order_id`.
         pub created_us: Option<Uint64>,
         pub updated_us: Uint64,
         /// The order log height of the record's last change.

@@ -5,11 +5,13 @@ use axum::{
     extract::{Path, Query, State},
 };
 use bexley_api::{
-    ApiError, OrderHistoryPage, OrderId, OrderLookup, RequestLookup, SessionList, Uint64,
+    ApiError, ErrorCode, OrderHistoryPage, OrderId, OrderLookup, RequestLookup, SessionList, Uint64,
 };
 use bexley_types::{
     AccountId, BlockHeight, BookGeneration, ClientOrderId, RequestIdentity, TimeInForce, Timestamp,
-    client_protocol::{CallError, OrderStatus, OrderView, Query as NodeQuery, Response},
+    client_protocol::{
+        CallError, LogPosition, OrderStatus, OrderView, Query as NodeQuery, Response,
+    },
 };
 use serde::Deserialize;
 use tokio::time::timeout;
@@ -22,6 +24,7 @@ use super::{
 };
 use crate::{
     index::IndexError,
+    order_history::HistoryReader,
     state::{CATCH_UP_TIMEOUT, GatewayState, SharedState, query_follower},
 };
 
@@ -93,19 +96,16 @@ pub async fn get_order(
         timeout(CATCH_UP_TIMEOUT, wait).await.map_err(|_| describe_history_lag(&state))?;
         let read_history = move |state: &GatewayState| {
             let reader = state.order_history.create_reader(account)?;
-            let record = reader.find_closed_order(client_order_id, position.book_generation)?;
-            let record = record.filter(|record| record.height <= position.log_height);
-            let view = record.and_then(|record| reader.get_known_view(&record));
-            Ok::<_, IndexError>((view, reader.get_complete_position().1))
+            find_closed_view(&reader, client_order_id, position, retained_after)
         };
-        let (closed, complete_after) = state.run_blocking(read_history).await??;
+        let closed;
+        (closed, absent_after) = state.run_blocking(read_history).await??;
         let is_preferred = |closed: &OrderView| match order {
             Some(view) if view.status != OrderStatus::Rejected => closed.filled_lots > 0,
             Some(_) => closed.status != OrderStatus::Rejected,
             None => true,
         };
         order = closed.filter(is_preferred).or(order);
-        absent_after = absent_after.min(complete_after);
     }
     Ok(Json(OrderLookup {
         sequence: Uint64(position.log_height.0),
@@ -113,6 +113,29 @@ pub async fn get_order(
         order: order.map(Into::into),
         absent_after_us: Some(Uint64(absent_after.0)),
     }))
+}
+
+/// Returns the closed order that answers a lookup at `position`, and the lookup's `absent_after_us`.
+/// The follower has the orders of its generation that closed after `retained_after`.
+fn find_closed_view(
+    reader: &HistoryReader,
+    id: ClientOrderId,
+    position: LogPosition,
+    retained_after: Timestamp,
+) -> Result<(Option<OrderView>, Timestamp), IndexError> {
+    let (complete_height, complete_after) = reader.get_complete_position();
+    let record = reader.find_closed_order(id, position.book_generation)?;
+    let (view, absent_after) = match record.filter(|it| it.height <= position.log_height) {
+        // The order that counts may be in a gap.
+        Some(record) if record.height <= complete_height || record.is_repeat => {
+            (None, retained_after)
+        }
+        record => {
+            (record.and_then(|it| reader.get_known_view(&it)), retained_after.min(complete_after))
+        }
+    };
+    let generation_start = reader.find_generation_start(position.book_generation);
+    Ok((view, absent_after.max(generation_start.unwrap_or(position.log_time))))
 }
 
 fn describe_history_lag(state: &GatewayState) -> ApiError {
@@ -146,6 +169,13 @@ pub async fn list_order_history(
         .max(to_height(updated_after));
     let wait = state.order_history.wait_for_block(|height, _| height >= min_height);
     timeout(CATCH_UP_TIMEOUT, wait).await.map_err(|_| describe_history_lag(&state))?;
+    if let Some(cursor) = before {
+        let wait = state.order_history.wait_for_block(|height, _| height.0 >= cursor.log_height);
+        timeout(CATCH_UP_TIMEOUT, wait).await.map_err(|_| {
+            let message = format!("cursor {cursor} is after this gateway's last order log block");
+            ApiError::new(ErrorCode::UnknownCursor, message)
+        })?;
+    }
     let read_page = move |state: &GatewayState| {
         let reader = state.order_history.create_reader(account)?;
         let id = client_order_id.map(|id| ClientOrderId(id.0));

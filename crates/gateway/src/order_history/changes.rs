@@ -5,7 +5,7 @@ use std::collections::{HashMap, hash_map::Entry};
 use bexley_api::{CloseReason, OrderId};
 use bexley_matching::{OrderEvent, OrderEventKind};
 use bexley_types::{
-    AccountId, BlockHeight, ClientOrderId,
+    AccountId, BlockHeight, ClientOrderId, OrderSession,
     client_protocol::{LogPosition, OrderStatus, OrderView},
     encode_value,
 };
@@ -23,6 +23,14 @@ const FIRST_LOCAL_INDEX: u32 = 1 << 31;
 
 pub type ClientKey = (AccountId, ClientOrderId);
 
+/// The follower's answers about an open order that may have changed in a gap.
+pub struct Lookup {
+    pub key: ClientKey,
+    pub view: Option<OrderView>,
+    /// The follower knows it only for a resting order.
+    pub session: Option<OrderSession>,
+}
+
 struct OpenOrder {
     stored: Option<OrderRecord>,
     current: Option<OrderRecord>,
@@ -33,18 +41,28 @@ pub struct Changes<'a> {
     open: HashMap<ClientKey, OpenOrder>,
     closed: Vec<OrderRecord>,
     position: LogPosition,
+    /// The last block that the history missed.
+    missed_height: BlockHeight,
     next_local_index: u32,
 }
 
 impl<'a> Changes<'a> {
     /// `keyspace` holds the open orders.
     pub fn new(keyspace: &'a Keyspace) -> Self {
-        let (open, closed, position) = Default::default();
-        Self { keyspace, open, closed, position, next_local_index: FIRST_LOCAL_INDEX }
+        let (open, closed, position, missed_height) = Default::default();
+        Self {
+            keyspace,
+            open,
+            closed,
+            position,
+            missed_height,
+            next_local_index: FIRST_LOCAL_INDEX,
+        }
     }
 
-    pub fn start_block(&mut self, position: LogPosition) {
-        (self.position, self.next_local_index) = (position, FIRST_LOCAL_INDEX);
+    pub fn start_block(&mut self, position: LogPosition, missed_height: BlockHeight) {
+        (self.position, self.missed_height) = (position, missed_height);
+        self.next_local_index = FIRST_LOCAL_INDEX;
     }
 
     fn load_open_order(&mut self, key: ClientKey) -> Result<&mut Option<OrderRecord>, IndexError> {
@@ -94,9 +112,10 @@ impl<'a> Changes<'a> {
 
     pub fn apply_event(&mut self, event: &OrderEvent) -> Result<(), IndexError> {
         let key = (event.account, event.order.order.client_order_id);
-        let create_record = |index| OrderRecord {
+        let log_height = self.position.log_height.0;
+        let create_record = |log_height, index| OrderRecord {
             account: event.account,
-            order_id: OrderId { log_height: self.position.log_height.0, index },
+            order_id: OrderId { log_height, index },
             view: event.order,
             session: event.session,
             filled_quote: Some(event.filled_quote),
@@ -108,19 +127,28 @@ impl<'a> Changes<'a> {
             is_repeat: false,
         };
         let record = match event.kind {
-            OrderEventKind::Rejected { order_id, error, is_repeat } => {
-                OrderRecord { rejection: Some(error), is_repeat, ..create_record(order_id.index) }
-            }
+            OrderEventKind::Rejected { order_id, error, is_repeat } => OrderRecord {
+                rejection: Some(error),
+                is_repeat,
+                ..create_record(log_height, order_id.index)
+            },
             OrderEventKind::Placed { order_id } => {
-                let record = create_record(order_id.index);
+                let record = create_record(log_height, order_id.index);
                 self.take_open_order(key, |_| true)?;
                 record
             }
             OrderEventKind::Amended | OrderEventKind::Filled | OrderEventKind::Closed => {
-                let mut record = create_record(self.next_local_index);
-                let previous = self.take_open_order(key, |previous| {
+                // An order from a gap must precede one that this block places with its `client_order_id`.
+                let mut record = create_record(log_height - 1, self.next_local_index);
+                let mut previous = self.take_open_order(key, |previous| {
                     previous.session != event.session || !previous.is_continued_by(&event.order)
                 })?;
+                if let Some(previous) = &mut previous
+                    && previous.height <= self.missed_height
+                    && event.session.is_none()
+                {
+                    previous.clear_origin();
+                }
                 let earlier_lots = event.order.filled_lots - event.filled_lots;
                 let earlier_quote = match previous {
                     Some(previous) if previous.view.filled_lots == earlier_lots => {
@@ -140,20 +168,24 @@ impl<'a> Changes<'a> {
         self.store_record(record)
     }
 
-    /// `view` is the follower's answer about `key` at a height from `missed_height` up to this block.
-    pub fn apply_lookup(
-        &mut self,
-        key: ClientKey,
-        view: Option<OrderView>,
-        missed_height: BlockHeight,
-    ) -> Result<(), IndexError> {
+    /// `lookup` is of heights from `missed_height` up to this block.
+    pub fn apply_lookup(&mut self, lookup: Lookup) -> Result<(), IndexError> {
+        let (Lookup { key, view, session }, missed_height) = (lookup, self.missed_height);
         if self.load_open_order(key)?.is_none_or(|record| record.height > missed_height) {
             return Ok(());
         }
-        let is_replaced = |record: &OrderRecord| view.is_none_or(|it| !record.is_continued_by(&it));
+        let is_replaced = |record: &OrderRecord| {
+            view.is_none_or(|view| {
+                !record.is_continued_by(&view)
+                    || (view.status == OrderStatus::Resting && session != record.session)
+            })
+        };
         let Some((mut record, view)) = self.take_open_order(key, is_replaced)?.zip(view) else {
             return Ok(());
         };
+        if session.is_none() {
+            record.clear_origin();
+        }
         if view != record.view {
             record.updated_at = self.position.log_time;
         }

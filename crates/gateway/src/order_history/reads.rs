@@ -55,6 +55,14 @@ impl HistoryReader {
         self.checkpoint.gaps.last().map(|gap| gap.to).unwrap_or_default()
     }
 
+    /// Returns a time by which `generation` had started, or `None` if no block of it is recorded.
+    pub fn find_generation_start(&self, generation: BookGeneration) -> Option<Timestamp> {
+        let is_earlier = |height| BookGeneration::from_log_height(height) < generation;
+        let gap = self.checkpoint.gaps.iter().rfind(|gap| is_earlier(gap.after.0));
+        (!is_earlier(self.checkpoint.position.0))
+            .then(|| gap.map(|gap| gap.to.1).unwrap_or_default())
+    }
+
     fn find_open_order(&self, id: ClientOrderId) -> Result<Option<OrderRecord>, IndexError> {
         let bytes = self.snapshot.get(&self.open_orders, create_client_key(self.account, id))?;
         bytes.map(|bytes| decode_record(&bytes)).transpose()

@@ -1,6 +1,6 @@
 //! Feeds the follower's order log blocks to the history, and checks open orders after a gap.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use bexley_replica::Event;
 use bexley_types::client_protocol::{Query, Response};
@@ -94,15 +94,37 @@ async fn write_blocks(
 /// Returns `None` if the follower does not answer every query, as while it syncs.
 async fn read_views(backend: &dyn Backend, mut lookups: Lookups) -> Option<Lookups> {
     let min_log_height = lookups.max_height;
-    let keys = Vec::from_iter(lookups.views.iter().map(|(key, _)| *key));
+    let keys = Vec::from_iter(lookups.orders.iter().map(|lookup| lookup.key));
     let queries = stream::iter(keys).map(|(account, client_order_id)| {
         backend.query(Query::GetOrder { account, client_order_id, min_log_height })
     });
     let mut responses = queries.buffered(MAX_CONCURRENT_LOOKUP_COUNT);
-    for (_, view) in &mut lookups.views {
+    for lookup in &mut lookups.orders {
         let Response::Order { position, order } = responses.next().await? else { return None };
         lookups.max_height = lookups.max_height.max(position.log_height);
-        *view = order.map(|order| *order);
+        lookup.view = order.map(|order| *order);
+    }
+    read_sessions(backend, lookups).await
+}
+
+/// An order that changes between its two answers has an event by `max_height`, which overrides both.
+async fn read_sessions(backend: &dyn Backend, mut lookups: Lookups) -> Option<Lookups> {
+    let min_log_height = lookups.max_height;
+    let mut accounts = Vec::from_iter(lookups.orders.iter().map(|lookup| lookup.key.0));
+    accounts.dedup();
+    let queries = stream::iter(accounts)
+        .map(|account| backend.query(Query::GetSessions { account, min_log_height }));
+    let mut responses = queries.buffered(MAX_CONCURRENT_LOOKUP_COUNT);
+    for orders in lookups.orders.chunk_by_mut(|left, right| left.key.0 == right.key.0) {
+        let Response::Sessions { position, sessions } = responses.next().await? else {
+            return None;
+        };
+        lookups.max_height = lookups.max_height.max(position.log_height);
+        let views = sessions.into_iter().flat_map(|view| view.orders);
+        let sessions: HashMap<_, _> = views.map(|it| (it.client_order_id, it.session)).collect();
+        for lookup in orders {
+            lookup.session = sessions.get(&lookup.key.1).copied();
+        }
     }
     Some(lookups)
 }

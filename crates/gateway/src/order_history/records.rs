@@ -21,7 +21,7 @@ pub struct OrderRecord {
     pub session: Option<OrderSession>,
     /// `None` if the order filled in a gap.
     pub filled_quote: Option<u128>,
-    /// `None` if the order was placed in a gap.
+    /// `None` if the order may have been placed in a gap.
     pub created_at: Option<Timestamp>,
     pub updated_at: Timestamp,
     /// Of the block that last wrote this record.
@@ -58,6 +58,13 @@ impl OrderRecord {
             }
             _ => Rank::Executed,
         }
+    }
+
+    /// Only a session proves that no equal order took this one's `client_order_id` in a gap. Without that
+    /// proof, the record continues as that of an order that may have been placed there.
+    pub fn clear_origin(&mut self) {
+        self.created_at = None;
+        self.filled_quote.take_if(|_| self.view.filled_lots > 0);
     }
 
     /// Returns whether `view`, which follows a gap, can be a later state of this open order.

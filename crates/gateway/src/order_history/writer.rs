@@ -9,18 +9,14 @@ use std::{
 
 use bexley_database::{BatchSequence, ensure_database};
 use bexley_matching::BookEvent;
-use bexley_types::{
-    BlockHeight, Timestamp,
-    client_protocol::{LogPosition, OrderView},
-    encode_value,
-};
+use bexley_types::{BlockHeight, Timestamp, client_protocol::LogPosition, encode_value};
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, OwnedWriteBatch};
 use parking_lot::RwLock;
 use tokio::sync::watch;
 
 use super::{
     OrderHistory,
-    changes::{Changes, ClientKey},
+    changes::{Changes, Lookup},
     decode_record,
     keys::{CHECKPOINT_KEY, CLIENT_PREFIX},
     records::{Checkpoint, Gap, OrderRecord},
@@ -43,7 +39,7 @@ pub type LogBlock = (LogPosition, Arc<[BookEvent]>);
 pub struct Lookups {
     /// No answer is of a greater height.
     pub max_height: BlockHeight,
-    pub views: Vec<(ClientKey, Option<OrderView>)>,
+    pub orders: Vec<Lookup>,
     /// The value of `scan_start` after them.
     pub next_scan_start: Option<Bound<Vec<u8>>>,
 }
@@ -150,15 +146,15 @@ impl HistoryWriter {
             if self.checkpoint.advance_position(position) {
                 (self.scan_start, self.lookups) = (create_scan_start(), None);
             }
-            changes.start_block(*position);
+            changes.start_block(*position, self.checkpoint.missed_height);
             for event in events.iter() {
                 if let BookEvent::OrderChanged(event) = event {
                     changes.apply_event(event)?;
                 }
             }
             if let Some(lookups) = self.lookups.take_if(|it| it.max_height <= position.log_height) {
-                for (key, view) in lookups.views {
-                    changes.apply_lookup(key, view, self.checkpoint.missed_height)?;
+                for lookup in lookups.orders {
+                    changes.apply_lookup(lookup)?;
                 }
                 self.scan_start = lookups.next_scan_start;
             }
@@ -219,13 +215,17 @@ impl HistoryWriter {
             return Ok(None);
         };
         let mut lookups =
-            Lookups { max_height: self.get_height(), views: Vec::new(), next_scan_start: None };
+            Lookups { max_height: self.get_height(), orders: Vec::new(), next_scan_start: None };
         let entries = self.open_orders.range((start, Bound::Excluded(vec![CLIENT_PREFIX[0] + 1])));
         for entry in entries.take(MAX_SCANNED_ORDER_COUNT) {
             let (key, value) = entry.into_inner()?;
             let record: OrderRecord = decode_record(&value)?;
             if record.height <= self.checkpoint.missed_height {
-                lookups.views.push((record.get_client_key(), None));
+                lookups.orders.push(Lookup {
+                    key: record.get_client_key(),
+                    view: None,
+                    session: None,
+                });
             }
             lookups.next_scan_start = Some(Bound::Excluded(key.to_vec()));
         }

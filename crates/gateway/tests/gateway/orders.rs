@@ -184,7 +184,96 @@ fn a_forced_closure_closes_the_open_orders() {
     gateway.place_order(SELLER, Side::Sell, 100, 4);
     gateway.cluster.lock().force_rotation();
     wait_for_orders(&gateway, SELLER, &["1 null forced_closure 0"]);
-    assert!(gateway.get_json("/v1/accounts/1/orders/1")["order"].is_null());
+    let lookup = gateway.get_json("/v1/accounts/1/orders/1");
+    let gap = &read_history(&gateway, SELLER, "")["gaps"][0];
+    assert_eq!((&lookup["order"], &lookup["absent_after_us"]), (&Value::Null, &gap["to_us"]));
+}
+
+fn create_ask(gateway: &TestGateway, id: u64, price_ticks: u64, lots: u64) -> NewOrder {
+    let order = gateway.create_order(Side::Sell, price_ticks, lots);
+    NewOrder { client_order_id: ClientOrderId(id), ..order }
+}
+
+fn place_ask_in_session(gateway: &TestGateway, id: u64, price_ticks: u64, session_id: u64) {
+    let order = Action::Place(create_ask(gateway, id, price_ticks, 4));
+    let mut cluster = gateway.cluster.lock();
+    let mut signed = cluster.create_request(SELLER, vec![order]);
+    let (session_id, sequence) = (SessionId(session_id), signed.request.expires_at.0 - SECOND_US);
+    let header = SessionHeader { session_id, sequence, floor: 0, requires_switch: false };
+    signed.request.set_session(header);
+    assert!(cluster.execute_request(signed).unwrap().results[0].is_ok());
+}
+
+#[test]
+fn an_order_keeps_its_identity_across_a_gap_only_if_its_session_proves_it() {
+    let gateway = TestGateway::start();
+    let place_ask = |id, price_ticks| {
+        gateway.execute_actions(SELLER, [Action::Place(create_ask(&gateway, id, price_ticks, 4))]);
+    };
+    [1, 2].into_iter().for_each(|id| place_ask_in_session(&gateway, id, 100, 7));
+    [3, 4].into_iter().for_each(|id| place_ask(id, 100));
+    place_ask_in_session(&gateway, 5, 105, 7);
+    read_history(&gateway, SELLER, "");
+    miss_blocks(&gateway, || {
+        gateway.place_order(BUYER, Side::Buy, 100, 16);
+        [1, 2].into_iter().for_each(|id| place_ask_in_session(&gateway, id, 100, 8));
+        [3, 4].into_iter().for_each(|id| place_ask(id, 100));
+        gateway.execute_actions(SELLER, [create_cancel(2)]);
+        // The first block after the gap has an event of the fourth order, before any lookup.
+        gateway.cluster.lock().is_publishing = true;
+        gateway.execute_actions(SELLER, [create_cancel(4)]);
+    });
+    let expected = [
+        "1 null unknown 0",
+        "2 cancelled unknown 0",
+        "3 resting null 0",
+        "4 cancelled user_cancel 0",
+        "5 resting null 0",
+    ];
+    let page = wait_for_orders(&gateway, SELLER, &expected);
+    let is_identified = [0, 1, 2, 3, 4].map(|index| !page["orders"][index]["created_us"].is_null());
+    assert_eq!(is_identified, [true, false, false, false, true]);
+}
+
+#[test]
+fn a_lookup_returns_no_order_that_one_in_a_gap_may_have_replaced() {
+    let gateway = TestGateway::start();
+    let create_place = |id| Action::Place(create_ask(&gateway, id, 100, 4));
+    gateway.execute_actions(SELLER, [create_place(1), create_cancel(1)]);
+    read_history(&gateway, SELLER, "");
+    miss_blocks(&gateway, || {
+        gateway.execute_actions(SELLER, [create_place(1), create_place(2)]);
+        gateway.place_order(BUYER, Side::Buy, 100, 8);
+    });
+    execute_rejected(&gateway, SELLER, create_ask(&gateway, 2, 100, u64::MAX));
+    gateway.skip_time(FORGET_US);
+    let gap = &read_history(&gateway, SELLER, "")["gaps"][0];
+    let parse_time = |value: &Value| value.as_str().unwrap().parse::<u64>().unwrap();
+    for id in [1, 2] {
+        let lookup = gateway.get_json(&format!("/v1/accounts/1/orders/{id}"));
+        assert!(lookup["order"].is_null(), "{lookup}");
+        assert!(parse_time(&lookup["absent_after_us"]) >= parse_time(&gap["to_us"]), "{lookup}");
+    }
+}
+
+#[test]
+fn an_order_from_a_gap_precedes_its_replacement_in_one_block() {
+    let gateway = TestGateway::start();
+    let create_place = |price_ticks| Action::Place(create_ask(&gateway, 1, price_ticks, 4));
+    miss_blocks(&gateway, || gateway.execute_actions(SELLER, [create_place(100)]));
+    gateway.execute_actions(SELLER, [create_cancel(1), create_place(101)]);
+    for query in ["", "updated_after=0"] {
+        let orders = describe_orders(&read_history(&gateway, SELLER, query));
+        assert_eq!(orders, ["1 cancelled user_cancel 0", "1 resting null 0"]);
+    }
+}
+
+#[test]
+fn a_backward_page_from_a_later_block_is_refused() {
+    let gateway = TestGateway::start();
+    gateway.place_order(SELLER, Side::Sell, 100, 4);
+    let error = gateway.call("/v1/accounts/1/order-history?before=1000-0", None, 400);
+    assert_eq!(error["code"], "unknown_cursor");
 }
 
 #[test]
