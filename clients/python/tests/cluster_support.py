@@ -5,6 +5,7 @@ import json
 import os
 import shutil
 import signal
+import socket
 import subprocess
 import tempfile
 import time
@@ -15,6 +16,8 @@ from bexley import Client, GenesisHeader, SigningKey, Trader
 DOCS_DIRECTORY = Path(__file__).parents[3] / "docs"
 ACCOUNT_SEED = 7
 TIMEOUT_S = 120
+# Above those that `cluster init` picks, and below the ephemeral ones.
+BASE_PORTS = range(20_480, 24_576, 64)
 
 # A proxy from the environment would take the tests' traffic off loopback.
 os.environ["no_proxy"] = os.environ["NO_PROXY"] = "*"
@@ -91,16 +94,29 @@ class Cluster:
         wait_until(lambda: self.client.get_status().is_ready)
 
 
+def reserve_ports():
+    """Returns a socket whose port starts a block, reserved as in crates/cluster/src/ports.rs.
+    Otherwise another worker could take the ports of a stopped node."""
+    reservation = socket.socket(type=socket.SOCK_DGRAM)
+    for port in BASE_PORTS:
+        with contextlib.suppress(OSError):
+            reservation.bind(("127.0.0.1", port))
+            return reservation
+    raise AssertionError(f"every block of {BASE_PORTS} is reserved")
+
+
 @contextlib.contextmanager
 def run_cluster(directory, extra_arguments=""):
-    cluster = Cluster(directory / "net")
+    cluster, ports = Cluster(directory / "net"), reserve_ports()
     cluster.run_command(
         f"cluster init --directory {cluster.directory} --matchers 4 --validators 4"
-        f" --accounts 64 --markets 32 --account-seed {ACCOUNT_SEED} {extra_arguments}"
+        f" --accounts 64 --markets 32 --account-seed {ACCOUNT_SEED}"
+        f" --base-port {ports.getsockname()[1]} {extra_arguments}"
     )
     try:
         cluster.start()
         yield cluster
     finally:
         cluster.run_command("cluster stop")
+        ports.close()
         shutil.rmtree(cluster.directory)
