@@ -129,6 +129,8 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 |---|---|
 | [simulator-design](simulator-design.md) | The deterministic simulator |
 | [fault-test-design](fault-test-design.md) | The black-box fault test |
+| [black-box-sessions](black-box-sessions.md) | Checking sessions from outside |
+| [upgrade-under-load](upgrade-under-load.md) | Checking an upgrade under load |
 | [fuzzing](fuzzing.md) | Fuzz targets, and what they found |
 | [withdrawal-resolution](withdrawal-resolution.md) | Paying or refunding a withdrawal once, and statements |
 | [defaults-and-formats](defaults-and-formats.md) | Safe defaults, and fixtures of released formats |

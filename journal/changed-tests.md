@@ -37,7 +37,7 @@ An audit found further changes with no recorded check. Another model, which wrot
 
 | Commit | Change | Verdict |
 |---|---|---|
-| `739c8c8` | Once the archives are being replaced, any honest one may hold a block before it is pruned, instead of the first. | Accepted. The ledger then lists twice as many archives as must confirm, and the guarantee names one honest archive. Seeds without a replacement keep the old check, and every archive must still end with every block. It is looser than needed after the old archives have retired, when it could name the first again. |
+| `739c8c8` | Once the archives are being replaced, any honest one may hold a block before it is pruned, instead of the first. | Accepted. The ledger then lists twice as many archives as must confirm, and the guarantee names one honest archive. Seeds without a replacement keep the old check, and every archive must still end with every block. It was looser than needed after the old archives had retired. `6445f35c` names the first again then. |
 | `7e1a5aa` | A wiped validator needs no floor in an epoch after that of its proof. | Accepted. The exemption applies only if the checker's own record has no lost vote of that epoch, so it cannot hide a double vote. It trusts the proof's record, as it does a readiness nonce: a false proof shows only when the node had voted. |
 | `85198c5`, `338f288` | The fault test's model computes the ledger's age as rules version 3 does. | Needed for an exact comparison of acks, but **not independent**. The algorithm and its constants are copied from `LedgerAge`, and no document specifies them. The model detects a node that diverges, but not a wrong rule. Only the matching tests [of that rule](fills-expire-early-when-settlement-time-is-ahead.md) do. The copy has since been deleted, and a separate checker judges [the lease](ledger-lease.md). |
 | `fe4a729` | An archive may lack the ancestors of a destroyed block in a sealed epoch. | Accepted [again](lost-sealed-block-stops-refill.md). It needs a forced closure and no honest copy, and ends at the epoch's start or a block that the archive holds. |
@@ -56,3 +56,35 @@ A model that wrote neither change read and accepted both.
 |---|---|
 | `an_archive_repairs_the_ancestors_of_a_lost_block_of_a_sealed_epoch` | It replaces an expected failure that demanded the lost block's parent, which [no rule can verify](settled-batches-as-trust-anchors.md). It damages 5 s of ancestors, and demands all that are older than 2 s. |
 | `an_archive_obtains_a_block_from_a_member_that_was_stopped_during_a_rotation` | It no longer demands a copy from a stopped node. A test of [`admin check-disks`](dispensable-disks.md) checks that such a disk is reported. |
+
+## Rules version 4
+
+A model that wrote none of these changes read and accepted each.
+
+| Commit | Change | Reason |
+|---|---|---|
+| `e997485b` | The fault test's model predicts a backlog from the lease, and no longer copies `LedgerAge`. | The manual specifies the lease. The new checker `freshness` judges it by the recorder's own times. |
+| `b8da0eb4` | The engine's tests expect a deferred close to leave the depth and the lookups at once. | Showing those orders was a bug. |
+| `937d1df5`, `9598e43d` | The tests that an equal payment pays again after a lookup now expect the first outcome. | They pinned a bug: a read changed what a retry does. |
+| | Three tests of a result's retention expect 60 s more. | That is the new rule. |
+| | `an_index_that_stays_behind_the_follower_is_not_served` expects the gateway to be not ready before it answers `syncing`. `post_during_lag` has one more clock read. | The gateway now reports its lag, and corrects its clock. |
+| | Python's `test_resend_waits_for_no_hung_gateway` and `test_absence_is_unknown_after_the_retention_of_an_earlier_attempt` | They follow sessions and the order history. |
+
+### Reproduction scripts
+
+The suite chose its expected failures by parsing the README, and accepted a pass, a crash or a timeout for them. The list is now explicit, strict and empty. Python exits with 1 after an uncaught
+exception too, so a verdict also needs its printed line. The strict check failed at once on `deferred-block-stops-relisting`, which passed in that run; it needed a race, and two deterministic tests have replaced it.
+
+Correct changes removed the trigger of these scripts, or the format that they edit. A second model checked the first three replacements.
+
+| Script | Why it no longer applied | Replacement |
+|---|---|---|
+| `altered-genesis-snapshot-accepted` | The issuer key is no longer in the first chunk. | It searches every chunk. |
+| `scheduled-cancel-lost-in-forced-rotation` | A closure still discards a schedule, unless the owner has set `SetCancelAfterClosure`. **Without that setting, the original still fails.** | It sets it, and expects the cancel within one timeout of the order's ack. |
+| `restarted-matchers-trade-but-refuse-lookups` | The lease refuses its order after 10 s without validators. | The same steps with a lease of 300 s |
+| `power-loss-forgets-acked-order` | A gateway no longer forgets an order under load. | It deletes the gateway's order history. |
+| `countdown-lost-in-forced-rotation` | A forced rotation now drains for 60 s by default, which outlasts its countdown. | It passes the old default, 2 s. So does the fault `close_epoch_without_quorum`. |
+| `reopening-removes-all-orders-in-one-block` | It counted removals in the order stream, which now shows every close at once. | `a_short_halt_cancels_every_order_and_removes_them_over_several_blocks` counts them in the engine. |
+| `future-batch-time-freezes-candles` | The lease's empty batches take the sequence of its forged one. | `a_fill_with_a_future_time_does_not_stop_the_candles`. The script passes under rules version 3. |
+| `genesis-snapshot-hides-governors` | It edits the snapshot format of rules version 3. | `a_genesis_ledger_cannot_override_its_header`. The script passes under rules version 3. |
+| `order-log-deadlocks-without-settlement-archive` | It waits until the validators prune blocks that the log lacks. They now keep those, once a batch has settled. | `the_order_log_embeds_the_settlement_blocks_of_its_outage_without_an_archive` |
