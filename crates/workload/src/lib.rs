@@ -1,8 +1,10 @@
 //! `bexley workload generate`: seeded traces with Poisson arrivals and uneven traffic.
 //! The same arguments always give the same file.
 
+mod book_side;
 mod cancels;
 mod fill_heavy;
+mod peak;
 mod phased_traffic;
 mod phases;
 mod population;
@@ -24,6 +26,7 @@ use rand_distr::Exp1;
 use self::{
     cancels::WithCancels,
     fill_heavy::FillHeavy,
+    peak::{PeakKind, PeakTraffic},
     phased_traffic::PhasedTraffic,
     phases::{list_bursty_phases, list_crash_phases, list_mixed_phases},
     population::Population,
@@ -52,6 +55,10 @@ pub enum Profile {
     Crash,
     /// Every 3 to 5 s, a sub-second burst in three markets takes its second to 2 to 3.8 times the mean rate.
     Bursty,
+    /// One fill per 3 actions, 40% cancels and amends; --peak-seconds at twice the rate, two thirds in one market.
+    Peak,
+    /// The traffic of `peak`, but for --peak-seconds the 162 busiest markets fall together, at up to twice the rate.
+    Cascade,
 }
 
 #[derive(Clone, Debug, Args)]
@@ -62,7 +69,7 @@ pub struct GenerateArguments {
     /// The same seed and options give the same trace
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
-    /// Mean actions per second; for `crash`, the rate outside the crash
+    /// Mean actions per second; for `crash`, `peak` and `cascade`, the rate outside the busy interval
     #[arg(long, value_parser = value_parser!(u32).range(1..))]
     pub rate: u32,
     /// The length of the trace
@@ -86,6 +93,12 @@ pub struct GenerateArguments {
     /// Make about this percentage of the actions cancels of orders from one second earlier
     #[arg(long, value_parser = value_parser!(u8).range(1..=20))]
     pub cancel_percent: Option<u8>,
+    /// For `peak` and `cascade`: the length of the busy interval, or 0 for none
+    #[arg(long, default_value_t = 60)]
+    pub peak_seconds: u32,
+    /// For `peak` and `cascade`: the books grow until this many orders rest
+    #[arg(long, default_value_t = 3_000_000)]
+    pub resting_orders: u32,
     /// The CSV file to write
     #[arg(long, value_name = "FILE")]
     pub output: PathBuf,
@@ -147,6 +160,7 @@ impl TraceGenerator {
         let rate = f64::from(arguments.rate);
         let mut population = Population::new(arguments.seed, arguments.accounts, market_count);
         let create_phased = |phases| Box::new(PhasedTraffic::new(phases, market_count));
+        let create_peak = |kind| PeakTraffic::new(kind, arguments, market_count).map(Box::new);
         let mut generator = Self {
             source: match arguments.profile {
                 Profile::FillHeavy => Box::new(FillHeavy::new(market_count, rate)),
@@ -154,6 +168,8 @@ impl TraceGenerator {
                 Profile::Mixed => create_phased(list_mixed_phases()),
                 Profile::Crash => create_phased(list_crash_phases(seconds)),
                 Profile::Bursty => create_phased(list_bursty_phases(seconds, &mut population)),
+                Profile::Peak => create_peak(PeakKind::SingleMarket)?,
+                Profile::Cascade => create_peak(PeakKind::Cascade)?,
             },
             population,
             sweep: sweep_at_seconds

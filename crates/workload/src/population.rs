@@ -51,9 +51,19 @@ impl Population {
 
     /// Returns an account that trades only on `side` of `market`.
     pub fn draw_account_for_side(&mut self, market: MarketId, side: Side) -> AccountId {
+        self.draw_account_from_rank(0, market, side)
+    }
+
+    /// Like `draw_account_for_side`, among the accounts whose rank is at least `min_rank`.
+    pub fn draw_account_from_rank(
+        &mut self,
+        min_rank: u32,
+        market: MarketId,
+        side: Side,
+    ) -> AccountId {
         let rank_parity = (u32::from(market.0) + u32::from(side == Side::Buy)) % 2;
         let rank = std::iter::repeat_with(|| self.draw_account_rank())
-            .find(|rank| rank % 2 == rank_parity)
+            .find(|&rank| rank >= min_rank && rank % 2 == rank_parity)
             .expect("the iterator is infinite");
         self.get_account(rank)
     }
@@ -61,6 +71,28 @@ impl Population {
     /// Market 0 is the busiest.
     pub fn draw_market(&mut self) -> MarketId {
         MarketId((self.random.sample(self.market_ranks) as u16 - 1).min(self.market_count - 1))
+    }
+
+    /// Returns market 0 with probability `busiest_share`, unless it is the only one.
+    pub fn draw_skewed_market(&mut self, busiest_share: f64) -> MarketId {
+        match self.market_count {
+            1 => MarketId(0),
+            _ => self.draw_skewed_rank(busiest_share, Self::draw_market),
+        }
+    }
+
+    /// Returns rank 0 with probability `busiest_share`, and otherwise another rank from `draw`.
+    pub fn draw_skewed_rank<T: Default + PartialEq>(
+        &mut self,
+        busiest_share: f64,
+        draw: fn(&mut Self) -> T,
+    ) -> T {
+        if self.random.random_bool(busiest_share) {
+            return T::default();
+        }
+        std::iter::repeat_with(|| draw(self))
+            .find(|rank| *rank != T::default())
+            .expect("the iterator is infinite")
     }
 
     pub fn draw_side(&mut self) -> Side {

@@ -64,12 +64,10 @@ impl ActionSource for QuoteHeavy {
 
 impl QuoteHeavy {
     fn create_place(&mut self, population: &mut Population) -> (AccountId, Action) {
-        let rank = draw_rank(population, BUSIEST_ACCOUNT_SHARE, Population::draw_account_rank);
+        let rank =
+            population.draw_skewed_rank(BUSIEST_ACCOUNT_SHARE, Population::draw_account_rank);
         let account = population.get_account(rank);
-        let market = match population.market_count {
-            1 => MarketId(0),
-            _ => draw_rank(population, BUSIEST_MARKET_SHARE, Population::draw_market),
-        };
+        let market = population.draw_skewed_market(BUSIEST_MARKET_SHARE);
         let side = population.draw_side();
         let random = &mut population.random;
         let quantity_lots = random.random_range(1..=MAX_QUANTITY_LOTS);
@@ -90,20 +88,6 @@ impl QuoteHeavy {
         }
         (account, Action::Place(order))
     }
-}
-
-/// Returns rank 0 with probability `busiest_share`, and otherwise another rank from `draw`.
-fn draw_rank<T: Default + PartialEq>(
-    population: &mut Population,
-    busiest_share: f64,
-    draw: fn(&mut Population) -> T,
-) -> T {
-    if population.random.random_bool(busiest_share) {
-        return T::default();
-    }
-    std::iter::repeat_with(|| draw(population))
-        .find(|rank| *rank != T::default())
-        .expect("the iterator is infinite")
 }
 
 /// The distance from the mid price is log-uniform, so the best levels hold the most orders.

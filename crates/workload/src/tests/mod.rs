@@ -1,3 +1,7 @@
+mod peak;
+
+use std::ops::Range;
+
 use bexley_crypto::{FakeCrypto, derive_test_seed};
 use bexley_ledger::fixtures::order_log::{create_log_block, create_request};
 use bexley_ledger::fixtures::{TestConfig, TestGenesis};
@@ -19,6 +23,8 @@ fn create_arguments(profile: Profile) -> GenerateArguments {
         sweep_at_seconds: None,
         sweep_fills: 40_000,
         cancel_percent: None,
+        peak_seconds: 2,
+        resting_orders: 5_000,
         output: PathBuf::new(),
     }
 }
@@ -29,7 +35,7 @@ fn generate_rows(arguments: &GenerateArguments) -> Vec<TraceRow> {
 
 #[test]
 fn the_seed_determines_the_trace() {
-    for profile in [Profile::FillHeavy, Profile::QuoteHeavy, Profile::Crash, Profile::Bursty] {
+    for &profile in Profile::value_variants() {
         let arguments = create_arguments(profile);
         let rows = generate_rows(&arguments);
         assert!(rows == generate_rows(&arguments));
@@ -75,16 +81,23 @@ struct Shape {
     resting_count: f64,
     busiest_market_count: f64,
     busiest_account_count: f64,
+    not_resting_count: f64,
 }
 
 /// Runs the trace through the matching engine on the funds that `compute_trace_funding` gives it.
 /// Each account is delayed by up to 5.5 ms, as if it used one of 12 matchers.
 fn measure_shape(arguments: GenerateArguments) -> Shape {
+    measure_interval_shape(arguments, 0..u64::MAX)
+}
+
+/// Like `measure_shape`, but stops at the end of `interval_seconds` and counts only its actions.
+fn measure_interval_shape(arguments: GenerateArguments, interval_seconds: Range<u64>) -> Shape {
     let file = tempfile::NamedTempFile::new().unwrap();
     let arguments = GenerateArguments { output: file.path().to_owned(), ..arguments };
     generate_trace(&arguments).unwrap();
     let genesis = create_funded_genesis(&arguments);
     let mut rows = generate_rows(&arguments);
+    rows.retain(|row| row.time_us / SECOND_US < interval_seconds.end);
     rows.sort_by_key(|row| row.time_us + u64::from(row.account.0 % 12) * 500);
     let anchor =
         BlockHeader::create_order_log_anchor(&BlockHeader::from_genesis(&genesis.header), Epoch(0));
@@ -97,17 +110,18 @@ fn measure_shape(arguments: GenerateArguments) -> Shape {
     let block = create_log_block(&genesis, &anchor, 0, requests.collect());
     let mut engine = MatchingEngine::new(genesis.create_ledger(), &anchor);
     let result = engine.execute_block(&block.block, &block.payloads).unwrap();
-    let mut shape = Shape {
-        action_count: rows.len() as f64,
-        fill_count: result.fill_count as f64,
-        ..Shape::default()
-    };
-    for (row, result) in rows.iter().zip(result.results[0].to_vec()) {
+    let is_measured = |row: &TraceRow| interval_seconds.contains(&(row.time_us / SECOND_US));
+    let mut shape = Shape::default();
+    let results = rows.iter().zip(result.results[0].to_vec());
+    for (row, result) in results.filter(|(row, _)| is_measured(row)) {
+        shape.action_count += 1.0;
         match result.as_ref().unwrap().results[0] {
             Ok(ActionEffect::Order(effect)) => {
+                shape.fill_count += f64::from(effect.fill_count);
                 shape.max_order_fill_count = shape.max_order_fill_count.max(effect.fill_count)
             }
-            Ok(_) | Err(ActionError::OrderNotResting { .. }) => {}
+            Ok(_) => {}
+            Err(ActionError::OrderNotResting { .. }) => shape.not_resting_count += 1.0,
             Err(error) => panic!("{row:?} was rejected: {error}"),
         }
         let (Action::Place(NewOrder { market, .. })
@@ -122,6 +136,7 @@ fn measure_shape(arguments: GenerateArguments) -> Shape {
     let views =
         (0..arguments.accounts).filter_map(|index| engine.get_trading_account(AccountId(index)));
     shape.resting_count = views.map(|view| view.open_orders.len() as f64).sum();
+    rows.retain(is_measured);
     rows.sort_by_key(|row| row.account);
     let account_counts = rows.chunk_by(|left, right| left.account == right.account).map(<[_]>::len);
     shape.busiest_account_count = account_counts.max().unwrap() as f64;
