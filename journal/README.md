@@ -21,6 +21,10 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [dissemination](dissemination.md) | Whole batches against chunks and erasure coding |
 | [payload-under-stress](payload-under-stress.md) | How batches get around dead relays, and what a crash and a backlog cost |
 | [pacing](pacing.md) | How validators choose the block interval |
+| [ledger-idempotency-keys](ledger-idempotency-keys.md) | How the ledger executes an idempotency key once |
+| [open-withdrawals](open-withdrawals.md) | Why the ledger stores unresolved withdrawals |
+| [private-destinations](private-destinations.md) | Encrypting a withdrawal's destination |
+| [ledger-lease](ledger-lease.md) | How the age of the matchers' ledger is bounded |
 
 ## Matching
 
@@ -35,6 +39,10 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [bounded-removals](bounded-removals.md) | Bounding `cancel_all` and sweeps per block |
 | [flood-latency](flood-latency.md) | Why five floods raised honest latency |
 | [cancels-under-overload](cancels-under-overload.md) | The queues that delay a cancel |
+| [signed-sessions](signed-sessions.md) | How the engine keeps a client's order |
+| [engine-stages](engine-stages.md) | The engine's stages and its event stream |
+| [deferred-closes](deferred-closes.md) | Closed orders that await removal |
+| [price-band-gaps](price-band-gaps.md) | Market orders in a price gap |
 
 ## Consensus and cryptography
 
@@ -51,6 +59,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [partial-rollback](partial-rollback.md) | A lost vote that is shown after the node has voted again |
 | [signature-scheme](signature-scheme.md) | BLS for certificates, and Ed25519 for orders |
 | [vector-pairing](vector-pairing.md) | A pairing with AVX-512 IFMA |
+| [topology](topology.md) | One topology for each epoch |
 
 ## Changing a running network
 
@@ -66,6 +75,10 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [rules-versions](rules-versions.md) | How the rules change on a running chain |
 | [history-retention](history-retention.md) | How archives keep every block |
 | [history-store](history-store.md) | Old blocks in an object store, and audits in ranges |
+| [snapshot-sections](snapshot-sections.md) | Why snapshots have tagged sections |
+| [dispensable-disks](dispensable-disks.md) | Which disks a rotation leaves dispensable |
+| [settled-batches-as-trust-anchors](settled-batches-as-trust-anchors.md) | How an archive repairs a sealed epoch's blocks below a lost one |
+| [omitted-proposal-options](omitted-proposal-options.md) | Why an omitted proposal option keeps its value |
 
 ## Inside a node
 
@@ -80,6 +93,9 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [client-service](client-service.md) | How responses leave the replica thread |
 | [peer-budgets](peer-budgets.md) | Limits on the work that one peer or host can cause |
 | [read-limits](read-limits.md) | How reads are kept from delaying trading |
+| [sync-stages](sync-stages.md) | The stages of a sync |
+| [node-environment](node-environment.md) | Signals, blocked logs and real object stores |
+| [voting-obstacles](voting-obstacles.md) | How a member reports why it does not vote |
 
 ## Speed
 
@@ -104,6 +120,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [catch-up-under-load](catch-up-under-load.md) | Why a restarted matcher stayed behind |
 | [runs-against-0.1.0](runs-against-0.1.0.md) | Alternating runs against release 0.1.0, and under stress |
 | [release-0.1.0-runs](release-0.1.0-runs.md) | The runs behind the figures of release 0.1.0 |
+| [peak-profiles](peak-profiles.md) | How the `peak` and `cascade` profiles fill their books |
 
 ## Clients and interfaces
 
@@ -122,6 +139,17 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [adapter-market-making](adapter-market-making.md) | The dead-man's switch, failover between gateways, and requoting |
 | [web-outcomes](web-outcomes.md) | What the trading page may claim |
 | [web-explorer](web-explorer.md) | Demo accounts, members that are down, and lists that hold still |
+| [client-session](client-session.md) | The client's side of signed sessions |
+| [payment-identity](payment-identity.md) | One rule for repeating a payment |
+| [transaction-backoff](transaction-backoff.md) | A client's transactions under pressure |
+| [order-lookup-answers](order-lookup-answers.md) | Found, never executed and unknown |
+| [default-anchor](default-anchor.md) | Why the SDK keeps an anchor by default |
+| [order-history](order-history.md) | The gateway's order history |
+| [gateway-lag](gateway-lag.md) | How an overloaded gateway reports it |
+| [python-sessions-and-payments](python-sessions-and-payments.md) | Sessions and payments in the Python client |
+| [adapter-session-switch](adapter-session-switch.md) | Why the adapter's switch belongs to its session |
+| [adapter-answers-from-records](adapter-answers-from-records.md) | How the adapter reads the gateway's records |
+| [adapter-binance-forms](adapter-binance-forms.md) | The adapter's numbers, limits and cancels against Binance's specification |
 
 ## Testing and tooling
 
@@ -271,6 +299,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [future-batch-time-freezes-candles](future-batch-time-freezes-candles.md) | A batch with a future time stopped the candles |
 | [future-generation-timeout-reorders-requests](future-generation-timeout-reorders-requests.md) | A request of a future generation could execute after later ones |
 | [future-nonces-load-gateway](future-nonces-load-gateway.md) | A gateway relayed any number of commands with future nonces |
+| [gateway-call-deadline](gateway-call-deadline.md) | Gateway calls ended up to 11 s after their expiry |
 | [gateway-full-index-disk-exits-1](gateway-full-index-disk-exits-1.md) | A full disk was reported as a damaged index |
 | [gateway-health-ok-while-syncing](gateway-health-ok-while-syncing.md) | A rebuilding gateway reported itself healthy |
 | [gateway-memory-grows-for-hours](gateway-memory-grows-for-hours.md) | A gateway's memory kept growing under a light load |
@@ -351,6 +380,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [order-stream-stays-on-gateway-without-relay](order-stream-stays-on-gateway-without-relay.md) | Python's `OrderStream` stayed on a gateway that could not relay |
 | [order-stream-stays-on-stale-gateway](order-stream-stays-on-stale-gateway.md) | Python's `OrderStream` stayed on a stale gateway |
 | [order-test-skips-filters](order-test-skips-filters.md) | `order/test` passed orders that violate filters |
+| [order-waits-for-length-of-outage](order-waits-for-length-of-outage.md) | An order waited for as long as the matchers had been down |
 | [outcome-unknown-after-validator-change](outcome-unknown-after-validator-change.md) | A payment's outcome stayed unknown after a validator change |
 | [page-faults](page-faults.md) | Faults of the trading page |
 | [page-reports-executed-withdrawal-as-rate-limited](page-reports-executed-withdrawal-as-rate-limited.md) | The page reported an executed withdrawal as rate limited |
@@ -436,6 +466,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [restarted-follower-needs-matchers](restarted-follower-needs-matchers.md) | A follower that restarted without matchers served no settlement block |
 | [restarted-gateway-needs-matchers](restarted-gateway-needs-matchers.md) | A gateway that restarted without a matcher quorum served no account |
 | [restored-archive-replays-whole-store](restored-archive-replays-whole-store.md) | After a lost disk, an archive replayed its whole history store |
+| [restored-key-trusts-recreated-log](restored-key-trusts-recreated-log.md) | A restored key trusted the vote log of a recreated key |
 | [resumed-lock-keeps-old-deadline](resumed-lock-keeps-old-deadline.md) | A resumed `account lock` ended too early |
 | [retired-archive-cannot-move](retired-archive-cannot-move.md) | A default archive could not move once it had left its committee |
 | [retired-archive-refuses-start](retired-archive-refuses-start.md) | A retired archive did not start without its old key |
@@ -513,6 +544,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [used-sequence-advice-pays-twice](used-sequence-advice-pays-twice.md) | The advice after `sequence_used` paid twice |
 | [user-stream-stays-open-while-stale](user-stream-stays-open-while-stale.md) | The user data stream stayed open without a gateway |
 | [validator-stranded-after-missed-change](validator-stranded-after-missed-change.md) | A validator that knew only retired nodes never caught up |
+| [validators-skip-the-previous-set](validators-skip-the-previous-set.md) | Validators that were behind asked only the newest set |
 | [vote-before-handover-is-durable](vote-before-handover-is-durable.md) | A new validator voted before its disk held the previous epoch's last block |
 | [wildcard-listener-announces-nothing](wildcard-listener-announces-nothing.md) | A moved node that listened on 0.0.0.0 announced no address |
 | [wiped-matcher-asks-silent-archives](wiped-matcher-asks-silent-archives.md) | A wiped matcher kept asking silent archives |

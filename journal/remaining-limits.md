@@ -1,7 +1,8 @@
 # Why the stated limits remain
 
 Each limit in [the guarantees](../docs/guarantees.md#what-is-not-promised) was checked for a fix. The arguments are a model's, from the
-code; none is a formal proof.
+code; none is a formal proof. Rules version 4 later removed several that this page calls impossible, by changing what they assumed: see the [ledger lease](ledger-lease.md), [sessions](signed-sessions.md),
+[idempotency keys](ledger-idempotency-keys.md), the [order history](order-history.md) and [Python's anchor](python-sessions-and-payments.md).
 
 ## No fix is possible
 
@@ -48,15 +49,15 @@ code; none is a formal proof.
 
 ## A fix needs another design
 
-These are open. A fix is possible, none was built, and only the row that names one has an expected failure.
+A fix is possible for these. A row links to its fix if one has been built since.
 
 | Limit | What it would take |
 |---|---|
 | A stolen trading key can trade funds away within the price band. | A budget for each key, or an outside price. |
 | The ledger does not compare a refund with its withdrawal. | It would store every open withdrawal, without bound, or verify a proof in each refund. The issuer can mint anyway; the feed and the audit report a mismatch. [Fixed in rules version 4](open-withdrawals.md). |
 | An issuer's resolved withdrawals form at most 1,024 runs. | The same unbounded state. [Fixed in rules version 4](open-withdrawals.md). |
-| Mass cancels can use up a block's removals, and closed orders stay in the depth for some blocks. | Unbounded work in one block. |
-| A Byzantine matcher can reorder one account's requests. | Each request would sign its predecessor, which changes a signed format. |
+| Mass cancels can use up a block's removals, and closed orders stay in the depth for some blocks. | Unbounded work in one block. [Closed orders now leave the depth at once](deferred-closes.md). |
+| A Byzantine matcher can reorder one account's requests. | Each request would sign its predecessor, which changes a signed format. [Fixed in rules version 4](signed-sessions.md). |
 | Under rules version 1, equal concurrent payments of two clients [merge](equal-payments-merge-under-rules-1.md). | Randomized signatures, which the libraries in use lack. The released format has no other free field, and with equal bytes no client can know that it is the second. |
 | An account has one scheduled cancel, which its clients share. | A schedule for each key, and an owning key for each order. A dead adapter can cancel nothing itself, and the account's cancel is the only timer that covers many orders. An expiry on each order cannot be renewed without losing its queue position. Cancels that are signed in advance would need a third party that outlives the adapter, and they expire within 60 s. Expected failure: `test_switch_leaves_the_order_of_another_client`. |
 | A Byzantine matcher that forges batches [delays final fills](bad-receipt-isolation.md) by a pull, measured as 8 to 16% of p99. A relay that drops a batch, or forwards a false certificate, costs one retry. | Redundant relays for each batch and vote, which multiply every validator's traffic. |
