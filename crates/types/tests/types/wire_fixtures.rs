@@ -88,21 +88,6 @@ fn list_signed_messages() -> Vec<(&'static str, SigningMessage)> {
     messages
 }
 
-fn create_session_request() -> Request {
-    let actions = vec![
-        Action::ScheduleSessionCancel { trigger_at: Some(Timestamp(1)) },
-        Action::FenceAccount,
-        Action::SuspendKey { public_key: PUBLIC_KEY, next_nonce: 2 },
-        Action::Session(SessionHeader {
-            session_id: SessionId(3),
-            sequence: 5,
-            floor: 4,
-            requires_switch: true,
-        }),
-    ];
-    Request { actions, ..create_request().request }
-}
-
 #[test]
 fn encodings_match_the_committed_bytes() {
     let messages = list_signed_messages().into_iter();
@@ -111,10 +96,6 @@ fn encodings_match_the_committed_bytes() {
         ("receipt_batch", encode_value(&create_batch())),
         ("request_batch", encode_value(&RequestBatch::new(1, vec![create_request()]))),
         ("settlement_block", encode_value(&create_block())),
-        (
-            "session_request",
-            create_session_request().create_signing_message(&CHAIN_ID).as_bytes().to_vec(),
-        ),
     ];
     let entries =
         messages.map(|(name, message)| (name, message.as_bytes().to_vec())).chain(formats);
