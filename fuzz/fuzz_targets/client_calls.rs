@@ -3,7 +3,7 @@
 
 use std::sync::LazyLock;
 
-use bexley_fuzz::scenario::*;
+use bexley_fuzz::{exchange::create_order_request, scenario::*};
 use bexley_replica::PeerMessage;
 use bexley_types::{client_protocol::*, *};
 
@@ -15,6 +15,7 @@ fn is_selected(route: &Route) -> bool {
 
 fn create_seeds() -> Vec<Vec<u8>> {
     let (account, height) = (AccountId(1), BlockHeight(0));
+    let request = create_order_request(1, SCENARIO.genesis.header.timestamp);
     let queries = [
         Query::GetStatus,
         Query::GetLedger { min_height: height },
@@ -31,6 +32,8 @@ fn create_seeds() -> Vec<Vec<u8>> {
             min_height: height,
         },
         Query::GetTradingAccount { account, min_log_height: height },
+        Query::GetSessions { account, min_log_height: height },
+        Query::GetRequestStatus { request: request.get_identity() },
         Query::GetOrder { account, client_order_id: ClientOrderId(1), min_log_height: height },
         Query::GetOrderBook { market: MarketId(0), max_level_count: 5, min_log_height: height },
     ];

@@ -23,7 +23,15 @@ const PATHS: &str = "status genesis validators epochs assets markets tickers dem
     markets/0/candles?interval_s=1&start_time_us=1&end_time_us=9000000000000000
     accounts/1?min_height=1&min_log_height=1 accounts/1/orders accounts/1/orders/1 accounts/1/proof
     accounts/1/fills?after=0-0-1 accounts/2/markets/0/fills?before=0-0-4 fills/0-0-1
-    fills/0-0-2/proof receipts/0/1";
+    fills/0-0-2/proof receipts/0/1 rules members time/proof headers/2/proof validators/handovers/0
+    markets/0/price-bands markets/0/runs accounts/1/sessions accounts/1/settings
+    accounts/1/order-history?limit=2 accounts/1/order-history?client_order_id=1
+    accounts/1/order-history?updated_after=0 accounts/1/order-history?after=start
+    accounts/1/order-history?before=3-0 accounts/1/statement?from_us=0&limit=2
+    accounts/1/requests/1?book_generation=0&expires_at_us=1800000010000000
+    accounts/1/payments/00000000000000000000000000000001
+    assets/0/payments/00000000000000000000000000000001
+    withdrawals?asset=0&after=0 withdrawals/1 withdrawals/1/proof";
 
 fn send_rest_call(method: &str, path: &str, body: &[u8]) {
     let (path, headers) = (format!("v1/{path}"), [("content-type", "application/json")]);

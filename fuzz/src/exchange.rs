@@ -59,7 +59,7 @@ pub fn create_order_request(index: u64, now: Timestamp) -> Request {
     }
 }
 
-/// One of each kind that leaves the epochs unchanged. They use the governance nonces 0 to 3.
+/// One of each kind that leaves the epochs unchanged. Their governance nonces start at 0.
 pub fn list_transactions(genesis: &TestGenesis) -> Vec<Transaction> {
     use {GovernanceOperation::*, OwnerOperation::*};
     let (asset, amount, lock_deadline) = (AssetId(0), Amount(7), LedgerTime(0));

@@ -256,7 +256,10 @@ impl Scenario {
         let transactions = match tick {
             TRANSACTION_TICK => list_transactions(&self.genesis),
             ROTATION_TICK => {
-                vec![self.genesis.sign_proposal(GovernanceProposal::new(4, operation))]
+                let is_proposal = |entry: &_| matches!(entry, Transaction::Governance { .. });
+                let nonce =
+                    list_transactions(&self.genesis).into_iter().filter(is_proposal).count();
+                vec![self.genesis.sign_proposal(GovernanceProposal::new(nonce as u64, operation))]
             }
             _ => Vec::new(),
         };
