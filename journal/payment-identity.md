@@ -44,6 +44,18 @@ A revocation reported success at finality, while matchers that lacked the block 
 and 4 s for the clocks; under version 3 it fails. The suspension is sent in parallel, but its ack is not taken as the proof, because it is one matcher's claim.
 A matcher that was cut off before the lease began, or was shortened, still has the older rule. So the client asks each matcher that it reaches for its lease, and takes the longest.
 
+## Three defects that an independent test found
+
+Each showed on a cluster of separate processes, and passed without its trigger.
+
+| Defect | Cause | Options, and the choice |
+|---|---|---|
+| One `--idempotency-key` paid 18 atoms for 9, on two machines that each passed the next `--nonce`. | A chosen sequence selected the form without a key, so the ledger never saw the key. | Refusing the pair breaks scripts that pass a stored sequence and a key, which release 0.3.3 accepts. Only reading the key's record misses two calls that both choose a sequence. So the client signs both. The cost is that these bytes expire, and only a repetition renews them. |
+| A journaled transfer that had executed paid again when it was resumed 25 hours later, after another machine had reused its key for a payment that failed. | The rule in the last row of the first table has one direction: that use shows that our bytes cannot execute afterwards, but not that they had not executed before. | A single block now decides only up to our own `retain_until`. A forward search from `from_height` keeps the weaker rule, since it has seen every earlier block. |
+| After the commands' `deposit --account --deposit-sequence`, Python's equal deposit got `sequence_used`, which its manual treats as another payment. Release 0.3.3's Python got it for transfers and withdrawals too. Under rules version 3 all of them got the first outcome. | The forms of version 4 have other digests, and only `execute_payment` compared a deposit's owner key with an account. | Indexing the new forms under the old digests would change every client's proof check. Instead the gateway compares the terms before it answers `sequence_used`, and `submit_transaction` compares the recipient in Rust and Python. |
+
+The recipient is compared through the account's current owner key. So a deposit that is repeated for a replaced owner key still counts as another payment than one that named the account.
+
 ## Not deleted
 
 `old_journals.rs` looks for issuer journals of releases that had no alias files. A one-time migration cannot replace it: such a file is named by a hash of the issuer key and

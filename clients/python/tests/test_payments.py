@@ -20,7 +20,8 @@ from bexley.destinations import (
     encrypt_withdrawal,
 )
 from bexley.keyed_payments import derive_key
-from bexley.transactions import Transaction
+from bexley.signing import SigningDomain
+from bexley.transactions import OwnerCommand, SignedOwnerCommand, Transaction
 
 TRANSFER = bexley.Transfer(0, 0, 100)
 
@@ -151,6 +152,58 @@ def test_payment_of_the_commands_is_found_by_its_nonce_and_its_key(
     result = run_as_owner(cluster, trader, tmp_path, arguments.replace("wire-1", "wire-2"))
     assert result["digest"] == second.digest.hex()
     assert get_available(client, trader) == 800
+
+
+@pytest.mark.parametrize("has_sequence", [False, True])
+def test_deposit_of_the_commands_is_found_by_its_sequence(cluster, client, trader, has_sequence):
+    sequence = client.list_assets()[0].next_deposit_sequence
+    options = f"--account {trader.account} --asset 0 --amount 7 --reference wire --json"
+    options += f" --deposit-sequence {sequence}" * has_sequence
+    digest = json.loads(cluster.run_command(f"account deposit {options}"))["digest"]
+    deposit = bexley.Deposit(0, sequence, trader._key.public_key, 7)
+    signed = client.sign_deposit(cluster.issuer_key, deposit, "wire")
+    assert client.submit_transaction(signed).digest.hex() == digest
+    assert post_transaction(client, signed) is None
+    other = replace(deposit, owner_key=SigningKey.generate().public_key)
+    with pytest.raises(TransactionOutcomeUnknownError) as failure:
+        client.submit_transaction(client.sign_deposit(cluster.issuer_key, other, "wire"))
+    assert failure.value.reason == "sequence_used"
+
+
+def test_key_is_found_whether_its_deposit_named_the_account_or_the_owner(cluster, client, trader):
+    options = f"--owner {trader._key.public_key.hex()} --asset 0 --amount 7 --idempotency-key owner"
+    digest = json.loads(cluster.run_command(f"account deposit {options} --json"))["digest"]
+    arguments = cluster.issuer_key, 0, trader.account, 7
+    assert client.deposit_to_account(*arguments, idempotency_key="owner").digest.hex() == digest
+
+
+def post_transaction(client, signed):
+    """Returns the gateway's error, on which the client of release 0.3.3 relies."""
+    try:
+        client._call("/transactions", encode_borsh(signed, Transaction))
+    except GatewayError as error:
+        return error.reason or error.code
+
+
+def test_gateway_reports_no_repetition_in_an_older_form_as_another_payment(
+    cluster, client, trader, tmp_path
+):
+    for arguments in ("transfer --recipient 0", "withdraw --destination bank", "lock"):
+        run_as_owner(cluster, trader, tmp_path, f"{arguments} --asset 0 --amount 100")
+    client.wait_for_next_block()
+    deadline = client.get_ledger_account(trader.account).lock_deadline_us + 1
+    operations = [TRANSFER, WITHDRAWAL, bexley.Lock(0, 100, deadline)]
+
+    def post_operation(nonce, operation):
+        command = OwnerCommand(trader.account, nonce, operation)
+        signature = trader._key.sign_value(SigningDomain.OWNER_COMMAND, client.chain_id, command)
+        signed = SignedOwnerCommand(command, trader._key.public_key, signature)
+        return post_transaction(client, signed)
+
+    for nonce, expected in enumerate([None, "outcome_unknown", "outcome_unknown"]):
+        assert post_operation(nonce, operations[nonce]) == expected
+        assert post_operation(nonce, replace(operations[nonce], amount=99)) == "sequence_used"
+    assert trader.execute_operation(operations[2], nonce=2).lock_deadline == deadline - 1
 
 
 def test_withdrawal_of_a_replaced_owner_key_is_not_reported_as_another_payment(

@@ -237,6 +237,16 @@ class LedgerClient(BaseClient):
         self, own: Transaction, executed: Transaction, ignore_deadline: bool
     ) -> bool | None:
         """Returns whether both make the same payment, or `None` if only their signers can tell."""
+        match get_terms(own), get_terms(executed):
+            case (
+                KeyedIssuerOperation(_, DepositOperation()) as by_owner,
+                KeyedIssuerOperation(asset, DepositToAccount(account, amount), reference),
+            ) | (
+                KeyedIssuerOperation(asset, DepositToAccount(account, amount), reference),
+                KeyedIssuerOperation(_, DepositOperation()) as by_owner,
+            ):
+                operation = DepositOperation(self.get_ledger_account(account).owner_key, amount)
+                return by_owner == KeyedIssuerOperation(asset, operation, reference)
         key = self.trader_keys.get(get_signer_key(own))
         return compare_terms(own, executed, key, self.chain_id, ignore_deadline)
 

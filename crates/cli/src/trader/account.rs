@@ -138,7 +138,7 @@ enum OwnerAction {
 
 #[derive(Args, Serialize)]
 struct PaymentOptions {
-    /// Set it so that the command pays once even from several machines. It then never expires [default: the account's next]
+    /// Set it so that the command pays once even from several machines. Without a key, it then never expires [default: the account's next]
     #[arg(long)]
     nonce: Option<u64>,
     #[command(flatten)]

@@ -32,7 +32,7 @@ pub struct Payment {
     /// unless its sequence is chosen.
     pub operation: KeyedOperation,
     /// From rules version 4 on, the ledger executes it once within 24 hours of its first use, for
-    /// all processes. A failed payment leaves it free. A chosen sequence takes its role.
+    /// all processes. A failed payment leaves it free.
     pub idempotency_key: Option<String>,
     pub sequence: SequenceChoice,
     /// If set, a lock must last this long from its execution, whatever its `lock_deadline`.
@@ -257,11 +257,9 @@ impl PaymentCall<'_> {
 
     /// Returns whether `executed` holds an ID of this payment, which no other payment has.
     fn is_identified_by(&self, executed: &Transaction) -> bool {
-        if self.payment.has_chosen_sequence() {
-            executed.get_issuer_operation().is_some_and(|(.., reference)| !reference.is_empty())
-        } else {
-            executed.get_keyed_command().is_some()
-        }
+        let has_reference =
+            executed.get_issuer_operation().is_some_and(|(.., reference)| !reference.is_empty());
+        self.has_same_key(executed) || (self.payment.has_chosen_sequence() && has_reference)
     }
 
     /// Also returns whether `error` concerns only the signed bytes, and not the payment.
@@ -274,7 +272,7 @@ impl PaymentCall<'_> {
         let ledger_time = self.client.directory.get_cached_ledger().timestamp;
         let command = pending.transaction.get_keyed_command();
         let may_sign_again = match &error {
-            _ if self.payment.has_chosen_sequence() => false,
+            _ if self.payment.has_chosen_sequence() && command.is_none() => false,
             ClientError::TransactionFailed { height: Some(_), error } => match error {
                 // The next signing tells a key's failed use from a conflict.
                 SequenceUsed { .. } | IdempotencyKeyConflict { .. } => true,
@@ -282,6 +280,7 @@ impl PaymentCall<'_> {
                 // An issuer's operation records what has happened outside the ledger, so it stays due.
                 Rejected { code: TransactionExpired } => command.is_some_and(|it| {
                     matches!(it.operation, KeyedOperation::Issuer { .. })
+                        || self.payment.has_chosen_sequence()
                         || it.expires_at.add_us(PAYMENT_LIFETIME_US) > ledger_time
                 }),
                 _ => false,

@@ -28,6 +28,10 @@ pub fn derive_idempotency_key(text: &str, failure_count: u32) -> IdempotencyKey 
     IdempotencyKey(*hash.first_chunk().expect("a hash is longer"))
 }
 
+fn derive_idempotency_keys(text: &str) -> impl Iterator<Item = IdempotencyKey> {
+    (0..MAX_KEY_FAILURE_COUNT).map(|count| derive_idempotency_key(text, count))
+}
+
 /// A deposit without a `reference` gets one from `key`, which keeps equal deposits apart.
 pub(super) fn create_reference(
     operation: &IssuerOperation,
@@ -71,20 +75,26 @@ impl PaymentCall<'_> {
         let needs_current_rules = payment.idempotency_key.is_some()
             || matches!(payment.operation, KeyedOperation::Issuer { .. });
         let config = client.read_protocol_config(needs_current_rules).await?;
-        let is_keyed = config.has_idempotency_keys && !payment.has_chosen_sequence();
+        let is_keyed = config.has_idempotency_keys
+            && (payment.idempotency_key.is_some() || !payment.has_chosen_sequence());
         let next_sequence = self.read_next_sequence(is_keyed).await?;
+        let sequence = match payment.sequence {
+            SequenceChoice::Chosen(sequence) => sequence,
+            _ => next_sequence,
+        };
+        let is_used = sequence < next_sequence;
+        let sign_without_key = async || {
+            Ok(create_pending(
+                self.sign_with_sequence(config, sequence, is_used).await?,
+                from_height,
+            ))
+        };
         if !is_keyed {
-            let sequence = match payment.sequence {
-                SequenceChoice::Chosen(sequence) => sequence,
-                _ => next_sequence,
-            };
-            let transaction =
-                self.sign_with_sequence(config, sequence, sequence < next_sequence).await?;
-            return Ok(create_pending(transaction, from_height));
+            return sign_without_key().await;
         }
         let has_sequence =
-            payment.sequence == SequenceChoice::Next || payment.operation.requires_sequence();
-        let sequence = has_sequence.then_some(next_sequence);
+            payment.sequence != SequenceChoice::Any || payment.operation.requires_sequence();
+        let sequence = has_sequence.then_some(sequence);
         let Some(text) = &payment.idempotency_key else {
             let key = IdempotencyKey(rand::random());
             return Ok(create_pending(
@@ -92,10 +102,14 @@ impl PaymentCall<'_> {
                 from_height,
             ));
         };
-        for key in (0..MAX_KEY_FAILURE_COUNT).map(|count| derive_idempotency_key(text, count)) {
+        for key in derive_idempotency_keys(text) {
             let record = client.get_idempotency_record(payment.operation.get_sender(), key).await?;
             if record.as_ref().is_some_and(|record| record.outcome.is_err()) {
                 continue;
+            }
+            if record.is_none() && is_used {
+                // These bytes cannot execute, and find the transaction that has the sequence.
+                return sign_without_key().await;
             }
             let transaction = self.sign_with_key(key, CALLER_KEY_RETENTION_US, sequence).await?;
             let Some(height) = record.map(|record| record.height) else {
@@ -112,6 +126,14 @@ impl PaymentCall<'_> {
         Err(refuse_argument(&format!(
             "{MAX_KEY_FAILURE_COUNT} payments with this idempotency_key have failed within 24 hours"
         )))
+    }
+
+    /// Returns whether `executed`, which has used a slot of this payment, has its idempotency key.
+    pub(super) fn has_same_key(&self, executed: &Transaction) -> bool {
+        executed.get_keyed_command().is_some_and(|command| match &self.payment.idempotency_key {
+            Some(text) => derive_idempotency_keys(text).any(|key| key == command.idempotency_key),
+            None => !self.payment.has_chosen_sequence(),
+        })
     }
 
     /// Fails unless the signer has the account's owner key.
@@ -156,7 +178,8 @@ impl PaymentCall<'_> {
                 detail_digest = self.encrypt_destination(*account, operation, salt).await?;
             }
             KeyedOperation::Issuer { operation, reference, .. } => {
-                *reference = create_reference(operation, reference, Some(idempotency_key));
+                let key = (!self.payment.has_chosen_sequence()).then_some(idempotency_key);
+                *reference = create_reference(operation, reference, key);
             }
         }
         let mut ledger_time = self.client.directory.get_cached_ledger().timestamp;

@@ -2,7 +2,7 @@
 
 use bexley_types::{
     Amount, AssetId, DetailDigest, Ed25519PublicKey, IssuerOperation, KeyedOperation, LedgerTime,
-    OwnerOperation, Transaction, TransactionEffect, client_protocol::AccountSelector,
+    OwnerOperation, Transaction,
 };
 
 use super::{PaymentCall, signing::create_reference};
@@ -59,10 +59,11 @@ impl PaymentCall<'_> {
             KeyedOperation::Owner { operation, .. } => self.has_same_destination(operation, record),
             KeyedOperation::Issuer { operation, reference, .. } => {
                 let key = record.transaction.get_keyed_command().map(|it| it.idempotency_key);
-                let key = key.filter(|_| !self.payment.has_chosen_sequence());
-                let reference = create_reference(operation, reference, key);
+                let key = key.filter(|_| self.has_same_key(&record.transaction));
+                // A payment with a chosen sequence draws no reference.
+                let references = [reference, &create_reference(operation, reference, key)];
                 match record.transaction.get_issuer_operation() {
-                    Some((_, executed, other)) if other == reference => {
+                    Some((_, executed, other)) if references.iter().any(|it| *it == other) => {
                         self.has_same_recipient(*operation, executed, record).await
                     }
                     _ => Ok(false),
@@ -110,12 +111,8 @@ impl PaymentCall<'_> {
         Ok(match (requested, executed) {
             // The account's owner key may have been replaced since.
             (DepositToAccount { .. }, Deposit { .. }) => record.outcome.is_ok(),
-            (Deposit { owner_key, .. }, DepositToAccount { .. }) => {
-                let selector = AccountSelector::OwnerKey(owner_key);
-                let owner = self.client.get_account_credentials(selector).await?;
-                owner.is_some_and(|it| {
-                    record.outcome == Ok(TransactionEffect::Deposited { account: it.account })
-                })
+            (Deposit { owner_key, .. }, DepositToAccount { account, .. }) => {
+                record.outcome.is_ok() && self.client.is_account_owner(owner_key, account).await?
             }
             _ => requested == executed,
         })

@@ -7,7 +7,9 @@ use bexley_types::{
 };
 use tokio::time::timeout;
 
-use super::outcome::{Decision, TransactionRecord, find_decision, find_slot_user};
+use super::outcome::{
+    Decision, TransactionRecord, find_decision, find_next_decision, find_slot_user,
+};
 use crate::{Client, ClientError, error::match_response};
 
 impl Client {
@@ -105,7 +107,7 @@ impl Client {
         let is_short_lived = retention_us <= MAX_SHORT_KEY_RETENTION_US;
         let find = |block: &bexley_types::Block| {
             let is_past = is_short_lived && block.get_header().timestamp > command.expires_at;
-            find_decision(transaction, block).map(Some).or(is_past.then_some(None))
+            find_next_decision(transaction, block).map(Some).or(is_past.then_some(None))
         };
         let found =
             self.search_forward(from_height.0..self.get_next_height().0, &find).await.ok()?;

@@ -15,8 +15,8 @@ mod window;
 
 use bexley_crypto::{CryptoProvider, Ed25519Check, Ed25519Signer, NativeCrypto};
 use bexley_types::{
-    AccountId, BlockHeight, Deposit, IssuerCommand, Transaction, TransactionEffect,
-    TransactionError, check_reference,
+    AccountId, BlockHeight, Deposit, Ed25519PublicKey, IssuerCommand, IssuerOperation, Transaction,
+    TransactionEffect, TransactionError, check_reference,
     client_protocol::{AccountSelector, CallError, MAX_CLIENT_FRAME_BYTES},
     encode_value,
 };
@@ -134,7 +134,7 @@ impl Client {
         };
         let found = match found {
             None => self.confirm_expiry(transaction, &refusals).await,
-            found => found,
+            Some(found) => self.match_account_deposit(transaction, found).await.ok(),
         };
         // These refusals are those of a transaction that may have executed before this call.
         let is_old = is_used
@@ -145,6 +145,38 @@ impl Client {
             from_height: from_height.unwrap_or(if is_old { BlockHeight(1) } else { next_height }),
             refusal: refusals.into_iter().next(),
         })
+    }
+
+    /// A deposit to an owner key has also executed if its `deposit_sequence` has made an equal one
+    /// to that key's account.
+    async fn match_account_deposit(
+        &self,
+        transaction: &Transaction,
+        mut decision: Decision,
+    ) -> Result<Decision, ClientError> {
+        use IssuerOperation::{Deposit, DepositToAccount};
+        if let (Err(TransactionError::SequenceUsed { .. }), Some(record)) =
+            (&decision.outcome, &decision.record)
+            && let Some((asset, Deposit { owner_key, amount }, reference)) =
+                transaction.get_issuer_operation()
+            && let Some(executed @ (_, DepositToAccount { account, .. }, _)) =
+                record.transaction.get_issuer_operation()
+            && executed == (asset, DepositToAccount { account, amount }, reference)
+            && self.is_account_owner(owner_key, account).await?
+        {
+            decision.outcome = record.outcome.clone();
+        }
+        Ok(decision)
+    }
+
+    /// Returns what f + 1 validators report.
+    pub(crate) async fn is_account_owner(
+        &self,
+        owner_key: Ed25519PublicKey,
+        account: AccountId,
+    ) -> Result<bool, ClientError> {
+        let owner = self.get_account_credentials(AccountSelector::OwnerKey(owner_key)).await?;
+        Ok(owner.is_some_and(|it| it.account == account))
     }
 
     /// Fails with `error`, unless `nonce` is that of a command without an expiry and is used. That

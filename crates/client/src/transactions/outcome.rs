@@ -108,9 +108,21 @@ pub(super) fn find_slot_user(
     find_record(block, |other| list_slots(other).any(|other| other == slot))
 }
 
-/// Returns the outcome of `transaction`, if `block` alone decides it. The ledger forgets an
-/// idempotency key, so its use decides only a command that expires during its retention.
+/// Returns whether the ledger would still have the key of `transaction` in `block`, had that
+/// transaction executed. A later use of the key does not rule out such an execution.
+fn is_within_retention(transaction: &Transaction, block: &Block) -> bool {
+    (transaction.get_keyed_command())
+        .is_none_or(|command| block.get_header().timestamp <= command.retain_until)
+}
+
+/// Returns the outcome of `transaction`, if `block` alone decides it.
 pub(super) fn find_decision(transaction: &Transaction, block: &Block) -> Option<Decision> {
+    is_within_retention(transaction, block).then(|| find_next_decision(transaction, block))?
+}
+
+/// Like [`find_decision`], if no earlier block holds `transaction`. The ledger forgets an
+/// idempotency key, so its use decides only a command that expires during its retention.
+pub(super) fn find_next_decision(transaction: &Transaction, block: &Block) -> Option<Decision> {
     let record = find_slot_user(transaction, block)?;
     let commands = transaction.get_keyed_command().zip(record.transaction.get_keyed_command());
     (commands.is_none_or(|(command, first)| command.expires_at <= first.retain_until))
@@ -119,6 +131,7 @@ pub(super) fn find_decision(transaction: &Transaction, block: &Block) -> Option<
 
 /// Returns the height of the first outcome, if `block` refused `transaction` for its used key.
 pub(super) fn find_first_height(transaction: &Transaction, block: &Block) -> Option<BlockHeight> {
+    is_within_retention(transaction, block).then_some(())?;
     let mut copies = block.get_transactions().iter().filter(|it| it.transaction == *transaction);
     copies.find_map(|executed| executed.outcome.as_ref().err()?.get_first_height())
 }

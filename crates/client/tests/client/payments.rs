@@ -4,14 +4,14 @@ use std::time::Duration;
 
 use bexley_client::{
     ClientError, ClientOptions, FinalPayment, Payment, PaymentMismatch, PendingPayment,
-    SequenceChoice, Trader,
+    SequenceChoice, Trader, sign_deposit, sign_keyed_command,
 };
 use bexley_crypto::{CryptoProvider, NativeCrypto};
 use bexley_ledger::fixtures::derive_fixture_seed;
 use bexley_types::{
-    AccountId, Amount, AssetId, ErrorCode, GovernanceOperation, IssuerOperation, KeyedOperation,
-    LedgerTime, OwnerOperation, RulesActivation, RulesVersion, SECOND_US, TransactionEffect,
-    TransactionError,
+    AccountId, Amount, AssetId, Deposit, ErrorCode, GovernanceOperation, IssuerOperation,
+    KeyedOperation, LedgerTime, OwnerOperation, RulesActivation, RulesVersion, SECOND_US,
+    TransactionEffect, TransactionError,
 };
 
 use crate::{
@@ -378,5 +378,97 @@ async fn sets_and_removes_the_cancel_after_a_closure_under_rules_version_4() {
     for timeout in [timeout, None] {
         trader.set_cancel_after_closure(timeout).await.unwrap();
         assert_eq!(client.get_cancel_after_closure(AccountId(1)).await, Ok(timeout));
+    }
+}
+
+#[tokio::test]
+async fn a_stored_payment_ignores_a_use_of_its_key_after_its_own_retention() {
+    for atoms in [1, u64::MAX] {
+        let cluster = MockCluster::start().await;
+        let (payment, mut store) = (create_payment(create_transfer(5)), None);
+        let first = execute_payment(&cluster, &payment, &mut store).await.unwrap();
+        pass_time(&cluster, SECOND_US, 400);
+        let transaction = &store.as_ref().unwrap().transaction;
+        let mut command = transaction.get_keyed_command().unwrap().clone();
+        let (owner, timestamp) = cluster.read(|state| {
+            (state.chain.genesis.create_owner(AccountId(1)), state.chain.header.timestamp)
+        });
+        command.expires_at = timestamp.add_us(60 * SECOND_US);
+        command.retain_until = command.expires_at;
+        command.operation = create_payment(create_transfer(atoms)).operation;
+        let reuse = sign_keyed_command(&*owner, cluster.connect().await.get_chain_id(), command);
+        let outcome = cluster.update(|state| state.commit_transaction(reuse));
+        assert_eq!(outcome.is_ok(), atoms == 1, "{outcome:?}");
+        assert_eq!(execute_payment(&cluster, &payment, &mut store).await, Ok(first));
+    }
+}
+
+fn create_deposit(account: AccountId, sequence: SequenceChoice, key: Option<&str>) -> Payment {
+    let operation = IssuerOperation::DepositToAccount { account, amount: Amount(5) };
+    let operation =
+        KeyedOperation::Issuer { asset: AssetId(0), operation, reference: String::new() };
+    Payment { sequence, idempotency_key: key.map(Into::into), ..Payment::new(operation) }
+}
+
+#[tokio::test]
+async fn a_signed_deposit_repeats_one_that_named_the_account_of_its_owner_key() {
+    let cluster = MockCluster::start().await;
+    let payment = create_deposit(RECIPIENT, SequenceChoice::Chosen(0), None);
+    let first = execute_payment(&cluster, &payment, &mut None).await.unwrap();
+    let client = cluster.connect().await;
+    let submit_deposit = async |account| {
+        let (issuer, owner) = cluster
+            .read(|it| (it.chain.genesis.issuer.clone(), it.chain.genesis.create_owner(account)));
+        let owner_key = owner.get_public_key();
+        let deposit =
+            Deposit { asset: AssetId(0), deposit_sequence: 0, owner_key, amount: Amount(5) };
+        client.submit_transaction(sign_deposit(&*issuer, client.get_chain_id(), deposit)).await
+    };
+    assert_eq!(submit_deposit(RECIPIENT).await, Ok(first.transaction));
+    let error = TransactionError::SequenceUsed { expected: 1 };
+    let height = Some(first.transaction.height);
+    assert_eq!(
+        submit_deposit(AccountId(3)).await,
+        Err(ClientError::TransactionFailed { height, error })
+    );
+}
+
+#[tokio::test]
+async fn a_key_and_a_chosen_sequence_each_identify_the_payment() {
+    use SequenceChoice::{Any, Chosen};
+    let create_payments = |sequence, key: Option<&str>| {
+        let idempotency_key = key.map(Into::into);
+        let transfer = Payment { sequence, idempotency_key, ..create_payment(create_transfer(5)) };
+        [transfer, create_deposit(RECIPIENT, sequence, key)]
+    };
+    let key = Some("wire");
+    for (index, payment) in create_payments(Chosen(0), key).iter().enumerate() {
+        let cluster = MockCluster::start().await;
+        let first = execute_payment(&cluster, payment, &mut None).await.unwrap();
+        for (sequence, key) in [(Chosen(0), key), (Chosen(1), key), (Any, key), (Chosen(0), None)] {
+            let repetition = &create_payments(sequence, key)[index];
+            let result = execute_payment(&cluster, repetition, &mut None).await;
+            assert_eq!(result, Ok(first), "{repetition:?}");
+        }
+        assert_eq!(get_received_atoms(&cluster), 5);
+    }
+}
+
+#[tokio::test]
+async fn a_stored_payment_with_a_key_keeps_its_chosen_sequence_at_any_age() {
+    for other_atoms in [None, Some(5), Some(6)] {
+        let cluster = MockCluster::start().await;
+        let sequence = SequenceChoice::Chosen(0);
+        let payment = Payment { sequence, ..create_named_transfer(5) };
+        let mut store = fail_payment(&cluster, &payment, Fault::RefusesTransactions).await;
+        pass_time(&cluster, HOUR_US, 2);
+        if let Some(atoms) = other_atoms {
+            let other = Payment { sequence, ..create_payment(create_transfer(atoms)) };
+            execute_payment(&cluster, &other, &mut None).await.unwrap();
+        }
+        let result = execute_payment(&cluster, &payment, &mut store).await;
+        assert_eq!(result.is_ok(), other_atoms != Some(6), "{result:?}");
+        let expected = (other_atoms.unwrap_or(5), 1);
+        assert_eq!((get_received_atoms(&cluster), get_next_nonce(&cluster)), expected);
     }
 }

@@ -9,8 +9,8 @@ use bexley_api::{
 };
 use bexley_client::{ClientError, FinalTransaction};
 use bexley_types::{
-    BlockHeight, Digest, KeyedCommand, Sender, SettlementBlock, Transaction, TransactionEffect,
-    TransactionError, TransactionOutcome,
+    BlockHeight, Digest, ExecutedTransaction, IssuerOperation, KeyedCommand, OwnerOperation,
+    Sender, SettlementBlock, Transaction, TransactionEffect, TransactionError, TransactionOutcome,
     client_protocol::{AccountSelector, Query, Response},
     encode_value,
 };
@@ -18,7 +18,7 @@ use std::{sync::Arc, time::Duration};
 
 use super::{JsonResult, guard::STORAGE_READ_WEIGHT, relay::SignedBytes};
 use crate::{
-    index::{TransactionLocation, compute_payment_digest},
+    index::{TransactionLocation, compute_payment_digest, compute_sequence_digest},
     listener::ClientConnection,
     state::{SharedState, describe_unindexed_transactions, query_follower},
 };
@@ -41,17 +41,17 @@ async fn find_location(
     }
 }
 
-/// Returns the block that executed the transaction, and its outcome.
+/// Returns the block that executed the transaction, and its entry there.
 async fn read_execution(
     state: &SharedState,
     location: TransactionLocation,
-) -> ApiResult<(Arc<SettlementBlock>, TransactionOutcome)> {
+) -> ApiResult<(Arc<SettlementBlock>, ExecutedTransaction)> {
     let block = state.read_block(location.height).await?;
     let executed = block.block.get_transactions().get(location.index as usize);
     let describe_error =
         || ApiError::new(ErrorCode::Internal, format!("no transaction at {location:?}"));
-    let outcome = executed.ok_or_else(describe_error)?.outcome.clone();
-    Ok((block, outcome))
+    let executed = executed.ok_or_else(describe_error)?.clone();
+    Ok((block, executed))
 }
 
 /// The outcome of a transaction, with a proof that verifies from the genesis header alone
@@ -66,7 +66,7 @@ pub async fn get_transaction(
 ) -> JsonResult<TransactionLookup> {
     let (location, _) = (state.find_indexed_item(|| find_location(&state, digest)).await?)
         .ok_or_else(|| state.describe_missing(format!("final transaction {digest}")))?;
-    let (block, outcome) = read_execution(&state, location).await?;
+    let (block, ExecutedTransaction { outcome, .. }) = read_execution(&state, location).await?;
     let header = block.block.get_header();
     let effect = outcome.clone().unwrap_or(TransactionEffect::Applied);
     Ok(Json(TransactionLookup {
@@ -154,10 +154,78 @@ async fn find_indexed_outcome(
     let (height, outcome) = match entry {
         None => return Ok(None),
         Some((location, Some(outcome))) => (location.height, outcome),
-        Some((location, None)) => (location.height, read_execution(state, location).await?.1),
+        Some((location, None)) => {
+            (location.height, read_execution(state, location).await?.1.outcome)
+        }
     };
+    Ok(Some(create_result(height, outcome)))
+}
+
+fn create_result(height: BlockHeight, outcome: TransactionOutcome) -> RelayResult {
     let describe_failure = |error| ClientError::TransactionFailed { height: Some(height), error };
-    Ok(Some(outcome.map(|effect| FinalTransaction { height, effect }).map_err(describe_failure)))
+    outcome.map(|effect| FinalTransaction { height, effect }).map_err(describe_failure)
+}
+
+/// A client takes `SequenceUsed` for another payment. Returns the answer that replaces it, if the
+/// transaction that has the sequence may be `transaction` in a form of rules version 4.
+async fn find_outcome_by_sequence(
+    state: &SharedState,
+    transaction: &Transaction,
+) -> ApiResult<Option<RelayResult>> {
+    let is_identified_by_sequence = match transaction {
+        Transaction::Owner { command, .. } => command.expires_at.is_none(),
+        other => other.get_keyed_command().is_none(),
+    };
+    let Some(digest) = compute_sequence_digest(transaction).filter(|_| is_identified_by_sequence)
+    else {
+        return Ok(None);
+    };
+    let Some((location, _)) = find_location(state, digest).await? else { return Ok(None) };
+    let (_, executed) = read_execution(state, location).await?;
+    Ok(match compare_operations(state, transaction, &executed.transaction).await? {
+        Some(true) => Some(create_result(location.height, executed.outcome)),
+        None if executed.outcome.is_ok() => Some(Err(ClientError::TransactionOutcomeUnknown {
+            digest: transaction.compute_digest(),
+            from_height: location.height,
+            refusal: None,
+        })),
+        _ => None,
+    })
+}
+
+/// Returns whether two transactions of one sender are equal payments, or `None` if only it can tell.
+async fn compare_operations(
+    state: &SharedState,
+    transaction: &Transaction,
+    executed: &Transaction,
+) -> ApiResult<Option<bool>> {
+    use {IssuerOperation::*, OwnerOperation::*};
+    if let Some(((_, own), (_, other))) =
+        transaction.get_owner_operation().zip(executed.get_owner_operation())
+    {
+        return Ok(match (own, other) {
+            _ if own == other => Some(true),
+            (Lock { asset, amount, .. }, Lock { asset: other_asset, amount: other_amount, .. })
+            | (
+                Withdraw { asset, amount, .. },
+                WithdrawEncrypted { asset: other_asset, amount: other_amount, .. },
+            ) if (asset, amount) == (other_asset, other_amount) => None,
+            _ => Some(false),
+        });
+    }
+    let (mut own, other) = (transaction.get_issuer_operation(), executed.get_issuer_operation());
+    if let (Some((_, operation, _)), Some((_, DepositToAccount { .. }, _))) = (&mut own, other)
+        && let Deposit { owner_key, amount } = *operation
+    {
+        let selector = AccountSelector::OwnerKey(owner_key);
+        let query = Query::GetAccount { selector, min_height: BlockHeight(0) };
+        if let Some(view) =
+            query_follower!(state, query, Response::Account { account, .. } => account)
+        {
+            *operation = DepositToAccount { account: view.account, amount };
+        }
+    }
+    Ok(Some(own == other))
 }
 
 async fn check_approval_count(state: &SharedState, transaction: &Transaction) -> ApiResult<()> {
@@ -200,7 +268,7 @@ pub async fn submit_transaction(
         // It may have executed under earlier governors.
         Err(error) => Some(find_indexed_outcome(&state, &transaction).await?.ok_or(error)?),
     };
-    let result = match known_outcome {
+    let mut result = match known_outcome {
         Some(result) => {
             client.limits.submissions.add_weight(STORAGE_READ_WEIGHT);
             result
@@ -214,6 +282,13 @@ pub async fn submit_transaction(
             }
         }
     };
+    if let Err(ClientError::TransactionFailed {
+        error: TransactionError::SequenceUsed { .. },
+        ..
+    }) = result
+    {
+        result = find_outcome_by_sequence(&state, &transaction).await?.unwrap_or(result);
+    }
     if let Ok(FinalTransaction { height, .. })
     | Err(ClientError::TransactionFailed { height: Some(height), .. }) = result
     {

@@ -53,7 +53,8 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 pub use statements::{BUSY_ENTRY_COUNT, Balances, StatementReader};
 use tokio::sync::watch;
 pub use transactions::{
-    TransactionLocation, TransactionRecord, compute_payment_digest, list_transactions,
+    TransactionLocation, TransactionRecord, compute_payment_digest, compute_sequence_digest,
+    list_transactions,
 };
 
 const CACHE_BYTES: u64 = 256 << 20;

@@ -4,8 +4,8 @@ use std::sync::atomic::Ordering::{Acquire, Release};
 
 use bexley_client::has_consumed_sequence;
 use bexley_types::{
-    BlockHeader, BlockHeight, Digest, HashDomain, KeyedCommand, OwnerOperation, SettlementBlock,
-    Transaction, TransactionOutcome, hash_value,
+    BlockHeader, BlockHeight, Digest, HashDomain, IssuerOperation, KeyedCommand, OwnerOperation,
+    SettlementBlock, Transaction, TransactionOutcome, hash_value,
 };
 use fjall::{Keyspace, OwnedWriteBatch};
 use serde::{Deserialize, Serialize};
@@ -66,14 +66,19 @@ pub fn compute_payment_digest(command: &KeyedCommand) -> Digest {
     )
 }
 
-/// Identifies the transaction that used a nonce or a `deposit_sequence`, if a client that repeats it
-/// cannot compute another of its digests: a keyed command, or a withdrawal with a random ciphertext.
-fn compute_sequence_digest(transaction: &Transaction) -> Option<Digest> {
+/// Returns whether a client that repeats `transaction` by its sequence may sign another form of it,
+/// and so cannot compute another of its digests.
+fn needs_sequence_digest(transaction: &Transaction) -> bool {
+    let (owner, issuer) = (transaction.get_owner_operation(), transaction.get_issuer_operation());
+    transaction.get_keyed_command().is_some()
+        || matches!(owner, Some((_, OwnerOperation::WithdrawEncrypted { .. })))
+        || matches!(issuer, Some((_, IssuerOperation::DepositToAccount { .. }, _)))
+}
+
+/// Identifies the nonce or the `deposit_sequence` of `transaction`.
+pub fn compute_sequence_digest(transaction: &Transaction) -> Option<Digest> {
     /// No variant of `Transaction` has this index.
     const SEQUENCE_TAG: u8 = 0xfc;
-    let operation = transaction.get_owner_operation();
-    let is_encrypted = matches!(operation, Some((_, OwnerOperation::WithdrawEncrypted { .. })));
-    (is_encrypted || transaction.get_keyed_command().is_some()).then_some(())?;
     let (sender, sequence) = (transaction.get_signer()?.0, transaction.get_sender_sequence()?);
     Some(hash_value(HashDomain::Transaction, &(SEQUENCE_TAG, sender, sequence)))
 }
@@ -101,7 +106,8 @@ pub fn list_transactions(block: &SettlementBlock) -> Vec<TransactionRecord> {
                     .transaction
                     .get_keyed_command()
                     .map(compute_payment_digest),
-                sequence_digest: compute_sequence_digest(&executed.transaction),
+                sequence_digest: compute_sequence_digest(&executed.transaction)
+                    .filter(|_| needs_sequence_digest(&executed.transaction)),
             }
         })
         .collect()
