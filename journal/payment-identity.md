@@ -54,7 +54,8 @@ Each showed on a cluster of separate processes, and passed without its trigger.
 | A journaled transfer that had executed paid again when it was resumed 25 hours later, after another machine had reused its key for a payment that failed. | The rule in the last row of the first table has one direction: that use shows that our bytes cannot execute afterwards, but not that they had not executed before. | A single block now decides only up to our own `retain_until`. A forward search from `from_height` keeps the weaker rule, since it has seen every earlier block. |
 | After the commands' `deposit --account --deposit-sequence`, Python's equal deposit got `sequence_used`, which its manual treats as another payment. Release 0.3.3's Python got it for transfers and withdrawals too. Under rules version 3 all of them got the first outcome. | The forms of version 4 have other digests, and only `execute_payment` compared a deposit's owner key with an account. | Indexing the new forms under the old digests would change every client's proof check. Instead the gateway compares the terms before it answers `sequence_used`, and `submit_transaction` compares the recipient in Rust and Python. |
 
-The recipient is compared through the account's current owner key. So a deposit that is repeated for a replaced owner key still counts as another payment than one that named the account.
+The recipient is compared through the account's current owner key. If the repeated key owns no account, it may have been replaced, so the outcome of a deposit with an equal reference is unknown.
+Without a reference it counts as another payment, or a deposit that opens an account could never learn that it lost its sequence.
 
 ## Not deleted
 

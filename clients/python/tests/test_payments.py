@@ -164,10 +164,16 @@ def test_deposit_of_the_commands_is_found_by_its_sequence(cluster, client, trade
     signed = client.sign_deposit(cluster.issuer_key, deposit, "wire")
     assert client.submit_transaction(signed).digest.hex() == digest
     assert post_transaction(client, signed) is None
-    other = replace(deposit, owner_key=SigningKey.generate().public_key)
-    with pytest.raises(TransactionOutcomeUnknownError) as failure:
-        client.submit_transaction(client.sign_deposit(cluster.issuer_key, other, "wire"))
-    assert failure.value.reason == "sequence_used"
+    # A key without an account may have owned the credited one.
+    other_key = client.get_ledger_account(0).owner_key
+    for owner_key, reason in [
+        (other_key, "sequence_used"),
+        (SigningKey.generate().public_key, None),
+    ]:
+        other = replace(deposit, owner_key=owner_key)
+        with pytest.raises(TransactionOutcomeUnknownError) as failure:
+            client.submit_transaction(client.sign_deposit(cluster.issuer_key, other, "wire"))
+        assert failure.value.reason == reason
 
 
 def test_key_is_found_whether_its_deposit_named_the_account_or_the_owner(cluster, client, trader):

@@ -2,7 +2,7 @@
 
 use bexley_types::{
     Amount, AssetId, DetailDigest, Ed25519PublicKey, IssuerOperation, KeyedOperation, LedgerTime,
-    OwnerOperation, Transaction,
+    OwnerOperation, Transaction, TransactionEffect, client_protocol::AccountSelector,
 };
 
 use super::{PaymentCall, signing::create_reference};
@@ -111,8 +111,12 @@ impl PaymentCall<'_> {
         Ok(match (requested, executed) {
             // The account's owner key may have been replaced since.
             (DepositToAccount { .. }, Deposit { .. }) => record.outcome.is_ok(),
-            (Deposit { owner_key, .. }, DepositToAccount { account, .. }) => {
-                record.outcome.is_ok() && self.client.is_account_owner(owner_key, account).await?
+            (Deposit { owner_key, .. }, DepositToAccount { .. }) => {
+                let selector = AccountSelector::OwnerKey(owner_key);
+                let owner = self.client.get_account_credentials(selector).await?;
+                owner.is_some_and(|it| {
+                    record.outcome == Ok(TransactionEffect::Deposited { account: it.account })
+                })
             }
             _ => requested == executed,
         })

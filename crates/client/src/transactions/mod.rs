@@ -15,7 +15,7 @@ mod window;
 
 use bexley_crypto::{CryptoProvider, Ed25519Check, Ed25519Signer, NativeCrypto};
 use bexley_types::{
-    AccountId, BlockHeight, Deposit, Ed25519PublicKey, IssuerCommand, IssuerOperation, Transaction,
+    AccountId, BlockHeight, Deposit, IssuerCommand, IssuerOperation, Transaction,
     TransactionEffect, TransactionError, check_reference,
     client_protocol::{AccountSelector, CallError, MAX_CLIENT_FRAME_BYTES},
     encode_value,
@@ -134,7 +134,7 @@ impl Client {
         };
         let found = match found {
             None => self.confirm_expiry(transaction, &refusals).await,
-            Some(found) => self.match_account_deposit(transaction, found).await.ok(),
+            Some(found) => self.match_account_deposit(transaction, found).await,
         };
         // These refusals are those of a transaction that may have executed before this call.
         let is_old = is_used
@@ -148,12 +148,12 @@ impl Client {
     }
 
     /// A deposit to an owner key has also executed if its `deposit_sequence` has made an equal one
-    /// to that key's account.
+    /// to that key's account. Returns `None` if that is unknown.
     async fn match_account_deposit(
         &self,
         transaction: &Transaction,
         mut decision: Decision,
-    ) -> Result<Decision, ClientError> {
+    ) -> Option<Decision> {
         use IssuerOperation::{Deposit, DepositToAccount};
         if let (Err(TransactionError::SequenceUsed { .. }), Some(record)) =
             (&decision.outcome, &decision.record)
@@ -162,21 +162,17 @@ impl Client {
             && let Some(executed @ (_, DepositToAccount { account, .. }, _)) =
                 record.transaction.get_issuer_operation()
             && executed == (asset, DepositToAccount { account, amount }, reference)
-            && self.is_account_owner(owner_key, account).await?
         {
-            decision.outcome = record.outcome.clone();
+            match self.get_account_credentials(AccountSelector::OwnerKey(owner_key)).await.ok()? {
+                Some(owner) if owner.account == account => {
+                    decision.outcome = record.outcome.clone()
+                }
+                // The key may have owned `account`.
+                None if !reference.is_empty() && record.outcome.is_ok() => return None,
+                _ => {}
+            }
         }
-        Ok(decision)
-    }
-
-    /// Returns what f + 1 validators report.
-    pub(crate) async fn is_account_owner(
-        &self,
-        owner_key: Ed25519PublicKey,
-        account: AccountId,
-    ) -> Result<bool, ClientError> {
-        let owner = self.get_account_credentials(AccountSelector::OwnerKey(owner_key)).await?;
-        Ok(owner.is_some_and(|it| it.account == account))
+        Some(decision)
     }
 
     /// Fails with `error`, unless `nonce` is that of a command without an expiry and is used. That

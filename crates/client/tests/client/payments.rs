@@ -472,3 +472,25 @@ async fn a_stored_payment_with_a_key_keeps_its_chosen_sequence_at_any_age() {
         assert_eq!((get_received_atoms(&cluster), get_next_nonce(&cluster)), expected);
     }
 }
+
+#[tokio::test]
+async fn a_deposit_to_a_replaced_owner_key_is_not_reported_as_another_payment() {
+    let cluster = MockCluster::start().await;
+    let (account, amount) = (AccountId(1), Amount(5));
+    let create_payment = |operation| Payment {
+        sequence: SequenceChoice::Chosen(0),
+        ..Payment::new(KeyedOperation::Issuer {
+            asset: AssetId(0),
+            operation,
+            reference: "wire".into(),
+        })
+    };
+    let payment = create_payment(IssuerOperation::DepositToAccount { account, amount });
+    execute_payment(&cluster, &payment, &mut None).await.unwrap();
+    let new_owner = NativeCrypto.create_ed25519_signer(&derive_fixture_seed("new", 0));
+    create_trader(&cluster, cluster.connect().await).replace_owner_key(&*new_owner).await.unwrap();
+    let owner_key = cluster.read(|it| it.chain.genesis.create_owner(account)).get_public_key();
+    let payment = create_payment(IssuerOperation::Deposit { owner_key, amount });
+    let result = execute_payment(&cluster, &payment, &mut None).await;
+    assert!(matches!(result, Err(ClientError::TransactionOutcomeUnknown { .. })), "{result:?}");
+}

@@ -213,17 +213,16 @@ async fn compare_operations(
             _ => Some(false),
         });
     }
-    let (mut own, other) = (transaction.get_issuer_operation(), executed.get_issuer_operation());
-    if let (Some((_, operation, _)), Some((_, DepositToAccount { .. }, _))) = (&mut own, other)
-        && let Deposit { owner_key, amount } = *operation
+    let (own, other) = (transaction.get_issuer_operation(), executed.get_issuer_operation());
+    if let Some((asset, Deposit { owner_key, amount }, reference)) = own
+        && let Some((_, DepositToAccount { account, .. }, _)) = other
+        && other == Some((asset, DepositToAccount { account, amount }, reference))
     {
         let selector = AccountSelector::OwnerKey(owner_key);
         let query = Query::GetAccount { selector, min_height: BlockHeight(0) };
-        if let Some(view) =
-            query_follower!(state, query, Response::Account { account, .. } => account)
-        {
-            *operation = DepositToAccount { account: view.account, amount };
-        }
+        let owner = query_follower!(state, query, Response::Account { account, .. } => account);
+        // A key without an account may have owned `account`.
+        return Ok(owner.map(|it| it.account == account).or(reference.is_empty().then_some(false)));
     }
     Ok(Some(own == other))
 }
