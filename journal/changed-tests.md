@@ -82,8 +82,9 @@ Correct changes removed the trigger of these scripts, or the format that they ed
 | `altered-genesis-snapshot-accepted` | The issuer key is no longer in the first chunk. | It searches every chunk. |
 | `scheduled-cancel-lost-in-forced-rotation` | A closure still discards a schedule, unless the owner has set `SetCancelAfterClosure`. **Without that setting, the original still fails.** | It sets it, and expects the cancel within one timeout of the order's ack. |
 | `restarted-matchers-trade-but-refuse-lookups` | The lease refuses its order after 10 s without validators. | The same steps with a lease of 300 s |
-| `power-loss-forgets-acked-order` | A gateway no longer forgets an order under load. | It deletes the gateway's order history. |
+| `power-loss-forgets-acked-order` | A gateway no longer forgets an order under load. | It deletes the gateway's order history, and has the same assertion. A second model checked it. |
 | `countdown-lost-in-forced-rotation` | A forced rotation now drains for 60 s by default, which outlasts its countdown. | It passes the old default, 2 s. So does the fault `close_epoch_without_quorum`. |
+| `phantom-open-orders-after-forced-rotation`, `sdk-get-order-none-after-closure` | That drain outlasts the first's timeout, and the retention that the second needs. | Both pass with a drain of 2 s. They are not in this suite; the adapter and the SDK have tests of a forced closure. |
 | `reopening-removes-all-orders-in-one-block` | It counted removals in the order stream, which now shows every close at once. | `a_short_halt_cancels_every_order_and_removes_them_over_several_blocks` counts them in the engine. |
 | `future-batch-time-freezes-candles` | The lease's empty batches take the sequence of its forged one. | `a_fill_with_a_future_time_does_not_stop_the_candles`. The script passes under rules version 3. |
 | `genesis-snapshot-hides-governors` | It edits the snapshot format of rules version 3. | `a_genesis_ledger_cannot_override_its_header`. The script passes under rules version 3. |
