@@ -161,6 +161,7 @@ impl Scenario {
             };
         }
         scenario.faults.extend(Fault::CATCH_UP.into_iter().filter(|_| random.draw_bool(50)));
+        scenario.faults.extend(Fault::FALSE_STALENESS.into_iter().filter(|_| random.draw_bool(25)));
         let change_percent = if scenario.validator_rotation_count > 0 { 30 } else { 10 };
         if !options.seed.is_multiple_of(7) && random.draw_bool(change_percent) {
             scenario.archive_changes = random.choose_subset(&[Tier::Settlement, Tier::OrderLog]);

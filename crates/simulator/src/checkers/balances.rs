@@ -6,18 +6,24 @@ use std::collections::BTreeMap;
 use bexley_ledger::Ledger;
 use bexley_types::{
     AccountId, AssetId, BlockHeight, ChainParameters, Ed25519PublicKey, ExecutedTransaction,
-    FeeRates, Fill, IssuerOperation, Market, OwnerOperation, ReceiptBody, ReceiptOutcome, Sender,
-    SettlementBlock, Side, Timestamp,
+    FeeRates, Fill, IssuerOperation, Market, OwnerOperation, ProtocolConfig, ReceiptBody,
+    ReceiptOutcome, Sender, SettlementBlock, Side, Timestamp,
     client_protocol::{AccountSelector, AccountView},
 };
 
-use super::idempotency::{BlockTime, KeyModel};
+use super::{
+    idempotency::{BlockTime, KeyModel},
+    payouts::PayoutModel,
+};
 use crate::{
     Coverage,
     report::{CheckResult, create_violation, require},
 };
 
 pub(crate) const ASSET_COUNT: usize = 3;
+
+/// The coverage path of an operation's success or failure.
+type PathResult = Result<&'static str, &'static str>;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Funds {
@@ -44,10 +50,13 @@ pub(crate) struct BalanceModel {
     pub next_deposit_sequences: [u64; ASSET_COUNT],
     pub clock_us: u64,
     pub keys: KeyModel,
+    pub payouts: PayoutModel,
+    /// Indexed by asset.
+    encryption_keys: Vec<Option<Ed25519PublicKey>>,
     timestamp: Timestamp,
     parameters: ChainParameters,
     owners: BTreeMap<Ed25519PublicKey, usize>,
-    /// The genesis supply plus deposits, minus withdrawals.
+    /// The genesis supply plus deposits and refunds, minus withdrawals.
     supplies: [u64; ASSET_COUNT],
     /// `accounts` after each block.
     history: Vec<Vec<Funds>>,
@@ -73,6 +82,8 @@ impl BalanceModel {
             next_deposit_sequences: [0; ASSET_COUNT],
             clock_us: 0,
             keys: KeyModel::default(),
+            payouts: PayoutModel::default(),
+            encryption_keys: ledger.get_settings_view().encryption_keys,
             timestamp: ledger.get_timestamp(),
             parameters: *ledger.get_parameters(),
             owners: list_accounts(ledger).map(|view| view.owner_key).zip(0..).collect(),
@@ -95,7 +106,7 @@ impl BalanceModel {
     ) -> CheckResult {
         self.advance_clock(block.block.get_header().timestamp, coverage);
         for executed in block.block.get_transactions() {
-            self.check_transaction(executed, coverage)?;
+            self.check_transaction(executed, ledger.get_protocol_config(), coverage)?;
         }
         for (batch, receipt, outcome) in block.iter_receipts() {
             let deadline_us = batch.get_header().deadline.0;
@@ -152,6 +163,7 @@ impl BalanceModel {
     fn check_transaction(
         &mut self,
         ExecutedTransaction { transaction, outcome }: &ExecutedTransaction,
+        config: &ProtocolConfig,
         coverage: &mut Coverage,
     ) -> CheckResult {
         let Some((sender, _)) = transaction.get_signer() else { return Ok(()) };
@@ -183,53 +195,78 @@ impl BalanceModel {
             self.keys.record_execution(keyed, now);
         }
         let path = match (transaction.get_owner_operation(), transaction.get_issuer_operation()) {
-            (Some((account, operation)), _) => self.apply_command(account, operation),
-            (_, issued) => issued.map(|(asset, operation, _)| self.apply_deposit(asset, operation)),
+            (Some((account, operation)), _) => self.apply_command(account, operation, config),
+            (_, Some((asset, operation, _))) => self.apply_issuer_operation(asset, operation),
+            _ => unreachable!("a transaction with a signer has an operation"),
         };
-        coverage.record_path(path.unwrap_or("ledger.insufficient_funds"));
+        coverage.record_path(path.unwrap_or_else(|failure_path| failure_path));
         require!(
-            path.is_some() == outcome.is_ok(),
+            path.is_ok() == outcome.is_ok(),
             SettleOrRefund,
             "{transaction:?} gets {outcome:?}"
         );
         Ok(())
     }
 
-    /// Returns the coverage path.
-    fn apply_deposit(&mut self, asset: AssetId, operation: IssuerOperation) -> &'static str {
-        let (index, amount) = match operation {
-            IssuerOperation::DepositToAccount { account, amount } => (account.0 as usize, amount),
+    fn apply_issuer_operation(&mut self, asset: AssetId, operation: IssuerOperation) -> PathResult {
+        let (index, amount, path) = match operation {
+            IssuerOperation::DepositToAccount { account, amount } => {
+                (account.0 as usize, amount, "ledger.deposit")
+            }
             IssuerOperation::Deposit { owner_key, amount } => {
                 let index = *self.owners.entry(owner_key).or_insert_with(|| {
                     self.accounts.push(Funds::default());
                     self.accounts.len() - 1
                 });
-                (index, amount)
+                (index, amount, "ledger.deposit")
             }
-            _ => unreachable!("the issuer only deposits"),
+            IssuerOperation::Refund { payout_sequence, account, amount } => {
+                self.payouts.resolve_withdrawal(asset, payout_sequence, Some((account, amount)))?;
+                (account.0 as usize, amount, "ledger.withdrawal_refunded")
+            }
+            IssuerOperation::MarkPaid { payout_sequence } => {
+                self.payouts.resolve_withdrawal(asset, payout_sequence, None)?;
+                return Ok("ledger.withdrawal_paid");
+            }
+            IssuerOperation::SetEncryptionKey { encryption_key } => {
+                self.encryption_keys[usize::from(asset.0)] = encryption_key;
+                return Ok("ledger.encryption_key_set");
+            }
         };
         self.accounts[index].available[usize::from(asset.0)] += amount.0;
         self.supplies[usize::from(asset.0)] += amount.0;
-        "ledger.deposit"
+        Ok(path)
     }
 
-    /// Returns the coverage path, or `None` if the funds are insufficient.
     fn apply_command(
         &mut self,
         account: AccountId,
         operation: &OwnerOperation,
-    ) -> Option<&'static str> {
+        config: &ProtocolConfig,
+    ) -> PathResult {
         let min_deadline_us = self.clock_us + self.parameters.receipt_ttl_us;
         let funds = &mut self.accounts[account.0 as usize];
         let mut debit_available = |asset: AssetId, atoms| {
             let asset = usize::from(asset.0);
-            debit_balance(&mut funds.available[asset], atoms).then_some(asset)
+            debit_balance(&mut funds.available[asset], atoms)
+                .then_some(asset)
+                .ok_or("ledger.insufficient_funds")
         };
-        Some(match *operation {
+        Ok(match *operation {
+            OwnerOperation::WithdrawEncrypted { asset, ref encrypted_destination, .. }
+                if self.encryption_keys[usize::from(asset.0)]
+                    != Some(encrypted_destination.encryption_key) =>
+            {
+                return Err("ledger.encryption_key_mismatch");
+            }
             OwnerOperation::Withdraw { asset, amount, .. }
             | OwnerOperation::WithdrawEncrypted { asset, amount, .. } => {
                 self.supplies[debit_available(asset, amount.0)?] -= amount.0;
-                "ledger.withdrawal"
+                self.payouts.add_withdrawal(asset, (account, amount), config);
+                match operation {
+                    OwnerOperation::Withdraw { .. } => "ledger.withdrawal",
+                    _ => "ledger.encrypted_withdrawal",
+                }
             }
             OwnerOperation::Transfer { recipient, asset, amount } => {
                 let asset = debit_available(asset, amount.0)?;

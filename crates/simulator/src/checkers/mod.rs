@@ -12,6 +12,7 @@ mod lease;
 mod log_claims;
 mod lost_logs;
 mod order_log;
+mod payouts;
 mod receipts;
 mod sessions;
 #[cfg(test)]

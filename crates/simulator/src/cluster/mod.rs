@@ -48,6 +48,8 @@ pub(crate) struct Node {
     pub clock_skew_us: i64,
     /// An additional skew, and the time until which it applies.
     pub clock_step: (i64, u64),
+    /// Each sync of its vote log takes the whole severity longer.
+    pub vote_log_sync_us: crate::faults::Condition,
     pub partition_side: u8,
     /// On a slow link, a snapshot arrives one chunk at a time, each after this delay.
     pub chunk_delay_us: Option<u64>,

@@ -180,7 +180,9 @@ impl Simulation {
     /// With `deleted_record_count`, it also compacts the log.
     fn request_vote_log_sync(&mut self, node: NodeId, deleted_record_count: Option<u64>) {
         let write_count = self.nodes[node].disk.lock_contents().get_write_count();
-        let earliest_us = self.get_now_us() + self.draw_disk_delay();
+        let (now_us, condition) = (self.get_now_us(), self.nodes[node].vote_log_sync_us);
+        let sync_us = if now_us < condition.until_us { condition.severity } else { 0 };
+        let earliest_us = now_us + sync_us + self.draw_disk_delay();
         let process = self.get_process(node);
         let record_count = process.record_ends.len() as u64 - 1;
         let event = match deleted_record_count {

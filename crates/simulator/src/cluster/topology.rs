@@ -73,6 +73,7 @@ impl Simulation {
             paused_until_us: 0,
             clock_skew_us,
             clock_step: (0, 0),
+            vote_log_sync_us: Default::default(),
             partition_side: 0,
             chunk_delay_us: None,
             downlink: Default::default(),

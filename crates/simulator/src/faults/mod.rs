@@ -49,6 +49,11 @@ pub(crate) enum Fault {
     HistoryStoreOutage,
     /// It lasts beyond the healing.
     ArchiveOutage,
+    /// The clock of an order log archive that never votes is up to an hour fast. It may last
+    /// beyond the healing.
+    FastFollowerClock,
+    /// Each vote log sync of some or all matchers takes up to 3.5 s.
+    SlowOrderLogSyncs,
 }
 
 impl Fault {
@@ -74,6 +79,8 @@ impl Fault {
     /// They obstruct a node's catch-up. Half of the seeds enable each.
     pub const CATCH_UP: [Self; 4] =
         [Self::SlowLink, Self::ReadErrors, Self::HistoryStoreOutage, Self::ArchiveOutage];
+    /// They make a current node seem stale. A quarter of the seeds enable each.
+    pub const FALSE_STALENESS: [Self; 2] = [Self::FastFollowerClock, Self::SlowOrderLogSyncs];
 }
 
 /// The coverage paths of the crashes at the four steps of a handover.
@@ -190,6 +197,8 @@ impl Simulation {
             }
             Fault::Partition => return Some(self.partition_network(until_us)),
             Fault::ClockStep => return Some(self.step_clocks(until_us)),
+            Fault::FastFollowerClock => return self.advance_follower_clock(until_us),
+            Fault::SlowOrderLogSyncs => return Some(self.delay_order_log_syncs(until_us)),
             Fault::SlowLink => return Some(self.limit_bandwidth(until_us)),
             Fault::ReadErrors => return Some(self.inject_read_errors(until_us)),
             Fault::HistoryStoreOutage => return Some(self.stop_history_stores(until_us)),
@@ -313,6 +322,41 @@ impl Simulation {
         let targets = self.choose_target_nodes();
         self.step_node_clocks(&targets, step_us, until_us);
         "fault.clock_step"
+    }
+
+    /// The check `Timestamps` does not count that clock, since it must not affect a block.
+    fn advance_follower_clock(&mut self, until_us: u64) -> Option<&'static str> {
+        // An archive is a member of a later set only if it is one of the first.
+        let mut followers = self.archives[&Tier::OrderLog].clone();
+        followers
+            .retain(|it| self.genesis.matchers.set.find_member(&self.nodes[*it].key).is_none());
+        let node = self.random.choose_optional(&followers)?;
+        let max_lead_ms = self.random.choose_item(&[30_000, 3_500_000]);
+        let lead_us = self.random.draw_duration(5_000..max_lead_ms);
+        self.print_trace(format_args!("node {node} lead_us={lead_us}"));
+        self.nodes[node].clock_step =
+            (lead_us as i64, self.random.choose_item(&[until_us, u64::MAX]));
+        // A start adopts the clock at once.
+        if self.random.draw_bool(50) {
+            self.crash_nodes(&[node]);
+        }
+        Some("fault.fast_follower_clock")
+    }
+
+    fn delay_order_log_syncs(&mut self, until_us: u64) -> &'static str {
+        let until_us = self.random.choose_item(&[until_us, self.scenario.healing_at_us]);
+        let severity = self.random.draw_duration(300..3_500);
+        let mut targets = self.list_nodes(|node| node.role == Role::Matcher);
+        if self.random.draw_bool(50) {
+            targets = self.random.choose_subset(&targets);
+        }
+        self.print_trace(format_args!(
+            "targets {targets:?} sync_us={severity} until_us={until_us}"
+        ));
+        for node in targets {
+            self.nodes[node].vote_log_sync_us = Condition { severity, until_us };
+        }
+        "fault.slow_order_log_syncs"
     }
 
     pub fn step_node_clocks(&mut self, nodes: &[NodeId], step_us: i64, until_us: u64) {

@@ -1,4 +1,4 @@
-//! Traders and the issuer: orders, retries, deposits, locks, unlocks, withdrawals and reads.
+//! Traders and the issuer: orders, retries, deposits, locks, unlocks, withdrawals, refunds and reads.
 
 use bexley_replica::{Caller, Input, Role};
 use bexley_types::{
@@ -258,14 +258,17 @@ impl Simulation {
         let lock_duration_us =
             self.genesis.header.parameters.receipt_ttl_us * self.random.draw_integer(0..12) / 4;
         let lock_deadline = LedgerTime(self.checkers.balances.clock_us + lock_duration_us);
-        let operation = match self.random.draw_index(11) {
+        let operation = match self.random.draw_index(13) {
+            11.. if self.checkers.ledger.get_protocol_config().has_issuer_commands => {
+                return self.generate_issuer_command(asset);
+            }
             10 if self.checkers.ledger.get_protocol_config().has_order_limits => {
                 let limits = vec![KeyLimit { market: MarketId(0), max_quantity_lots: 150 }];
                 let public_key = self.genesis.issuer.get_public_key();
                 OwnerOperation::AddTradingKey(TradingKey { public_key, expires_at: None, limits })
             }
             0..2 => return self.generate_deposit(asset, amount),
-            2..4 => OwnerOperation::Withdraw { asset, amount, destination: "bank".to_owned() },
+            2..4 => self.generate_withdrawal(asset, amount),
             4 => OwnerOperation::Transfer { recipient: AccountId(0), asset, amount },
             5..7 => OwnerOperation::SetLockDeadline { lock_deadline },
             _ => OwnerOperation::Lock { asset, amount, lock_deadline },

@@ -25,6 +25,9 @@ impl Simulation {
                         IssuerOperation::DepositToAccount { account: self.draw_trader(), amount };
                     KeyedOperation::Issuer { asset, operation, reference: String::new() }
                 }
+                (_, Some((asset, operation, _))) => {
+                    KeyedOperation::Issuer { asset, operation, reference: String::new() }
+                }
                 _ => return transaction,
             };
         let has_sequence = operation.requires_sequence() || self.random.draw_bool(30);

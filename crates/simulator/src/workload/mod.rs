@@ -4,6 +4,7 @@
 mod clients;
 mod keyed_commands;
 mod operator;
+mod payouts;
 mod probe;
 mod sessions;
 
