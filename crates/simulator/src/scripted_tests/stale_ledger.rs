@@ -375,6 +375,11 @@ fn check_stale_ledger(download_us: u64, silence_us: u64) {
         let last_height = simulation.checkers.chains.get_tip(Tier::OrderLog).height;
         simulation.deploy_node(0);
         simulation.advance_time(10 * SECOND_US);
+        // The archive defers these blocks until its settlement chain is current. Its chunk request
+        // can time out as long after the chunks resume as they were held.
+        simulation.wait_until(|it| {
+            it.nodes[ARCHIVE].disk.lock_contents().has_intact_block(Tier::OrderLog, last_height)
+        });
         // Blocks that were proposed before the partition may become final after it.
         for height in stalled_height.0 + 3..=last_height.0 {
             for payload in &simulation.read_log_block(BlockHeight(height)).payloads {
