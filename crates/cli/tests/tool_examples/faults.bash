@@ -1,4 +1,5 @@
-run_example 's/--size full/--size small --fault kill_all/' <<'EXAMPLE'
+# A checkout has no build of an earlier release.
+run_example 's/--size full/--size small --fault kill_all/; /--old-binary/d' <<'EXAMPLE'
 # include failure-testing.md: scripts/scenario faults
 EXAMPLE
 

@@ -24,7 +24,9 @@ mapfile -t queries < <(
   jq -r '.panels[].targets[].expr | gsub("\\$instance"; ".*") | gsub("\\$__rate_interval"; "2m")' \
     deploy/grafana-dashboard.json
   sed -n '/^```promql/{n;p}' "$CHECKOUT/docs/monitoring.md"
-  grep -ohE 'bexley_[a-z_]+' deploy/{alerts.yml,grafana-dashboard.json} | sort -u
+  # The excluded metrics have a series only while their cause holds.
+  grep -ohE 'bexley_[a-z_]+' deploy/{alerts.yml,grafana-dashboard.json} | sort -u |
+    grep -vxE 'bexley_(unready|voting_obstacle)'
 )
 ((${#queries[@]} > 40))
 for query in "${queries[@]}"; do
@@ -34,6 +36,7 @@ done
 # Two of four validators stop settlement. Once every node is down, no metric is left to compare.
 bexley cluster stop --node validator-2 --node validator-3 --kill
 wait_until has_data 'ALERTS{alertname="BexleySettlementStalled", alertstate="firing"}' >/dev/null
+wait_until has_data bexley_unready >/dev/null
 bexley cluster stop --kill
 for name in OrderLogStalled SettlementStalled NodeDown; do
   wait_until has_data "ALERTS{alertname=\"Bexley$name\", alertstate=\"firing\"}" >/dev/null
