@@ -9,8 +9,10 @@ mod cluster;
 mod convergence;
 mod event_queue;
 mod faults;
+mod latency;
 mod log_capture;
 mod random;
+mod regions;
 mod report;
 mod scenario;
 #[cfg(test)]
@@ -18,6 +20,7 @@ mod scripted_tests;
 mod simulation;
 mod workload;
 
+pub use latency::{LatencyReport, Stage};
 pub use report::{Coverage, Promise, Report, Violation};
 pub use scenario::Options;
 pub use simulation::run_simulation;

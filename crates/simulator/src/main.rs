@@ -11,7 +11,7 @@ use std::{
     time::Instant,
 };
 
-use bexley_simulator::{Options, Report, run_simulation};
+use bexley_simulator::{LatencyReport, Options, Report, run_simulation};
 use bexley_types::SECOND_US;
 use clap::Parser;
 
@@ -48,6 +48,7 @@ struct Summary {
     trace_hash: u64,
     /// For each path, the seeds that reached it and the total count.
     paths: BTreeMap<&'static str, (u64, u64)>,
+    latency: Option<LatencyReport>,
 }
 
 impl Summary {
@@ -60,6 +61,9 @@ impl Summary {
             let (seed_count, total_count) = self.paths.entry(path).or_default();
             (*seed_count, *total_count) = (*seed_count + 1, *total_count + count);
         }
+        if let Some(latency) = report.latency {
+            self.latency.get_or_insert_default().add_report(latency);
+        }
         if let Some(violation) = report.violation {
             self.failure_count += 1;
             println!("seed {} FAILED {violation}", options.seed);
@@ -71,6 +75,9 @@ impl Summary {
         println!("{:<44}{:>10}{:>14}", "path", "seeds", "count");
         for (path, (seed_count, total_count)) in &self.paths {
             println!("{path:<44}{seed_count:>10}{total_count:>14}");
+        }
+        if let Some(latency) = &self.latency {
+            println!("{latency}");
         }
         println!("trace hash {:016x}", self.trace_hash);
         println!(

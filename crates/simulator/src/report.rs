@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use crate::LatencyReport;
+
 /// One per checker.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Promise {
@@ -94,4 +96,6 @@ pub struct Report {
     pub view_count: u64,
     /// A hash of each frame's time, sender and last bytes. Equal options give an equal hash.
     pub trace_hash: u64,
+    /// With `Options::measure_latency`.
+    pub latency: Option<LatencyReport>,
 }

@@ -7,10 +7,19 @@ use bexley_ledger::fixtures::{TestConfig, TradingTerms};
 use bexley_replica::{ChainConfig, ReplicaConfig, Role};
 use bexley_types::{
     AccountId, Amount, ChainParameters, FeeRates, FeeTier, MILLISECOND_US, MarketLimits,
-    RulesVersion, Tier,
+    RulesVersion, SECOND_US, Tier,
 };
 
-use crate::{byzantine::Behavior, faults::Fault, random::Random};
+use crate::{
+    byzantine::Behavior,
+    faults::Fault,
+    latency::{COOL_DOWN_US, WARM_UP_US},
+    random::Random,
+    regions::{Region, assign_regions},
+};
+
+/// `Scenario::latency_us` within one data center.
+const SITE_LATENCY_US: u64 = 300;
 
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct Options {
@@ -32,6 +41,13 @@ pub struct Options {
     /// Runs the SDK's session clients in every seed, not only in a quarter.
     #[arg(long)]
     pub session_clients: bool,
+    /// Spreads the validators over five regions. The matchers and the clients are in one of them.
+    #[arg(long)]
+    pub five_regions: bool,
+    /// Reports the latency of steady fills over this many simulated seconds, with default settings.
+    #[arg(long, value_name = "SECONDS", requires = "no_faults", conflicts_with = "session_clients",
+        value_parser = clap::value_parser!(u64).range(1..=3_600))]
+    pub measure_latency: Option<u64>,
     /// Prints faults, commits and log lines; twice, also every message.
     #[arg(long, short, action = clap::ArgAction::Count)]
     pub verbose: u8,
@@ -41,11 +57,16 @@ impl Options {
     pub fn format_replay_command(&self) -> String {
         let mut command =
             format!("cargo run --release -p bexley-simulator -- -v --seed {}", self.seed);
-        for (flag, count) in [("validators", self.validators), ("matchers", self.matchers)] {
+        for (flag, count) in [
+            ("validators", self.validators),
+            ("matchers", self.matchers),
+            ("measure-latency", self.measure_latency),
+        ] {
             command.extend(count.map(|count| format!(" --{flag} {count}")));
         }
         command += if self.rotate_validators { " --rotate-validators" } else { "" };
         command += if self.session_clients { " --session-clients" } else { "" };
+        command += if self.five_regions { " --five-regions" } else { "" };
         command + if self.no_faults { " --no-faults" } else { "" }
     }
 }
@@ -76,6 +97,11 @@ pub(crate) struct Scenario {
     pub replica: ReplicaConfig,
     /// The one-way delay of a healthy link is from half of this to all of it.
     pub latency_us: u64,
+    /// By key index, and repeated for later validators. The delay between two regions adds to
+    /// `latency_us`. Each matcher is in the default region.
+    pub validator_regions: Vec<Region>,
+    /// Each genesis account's available amount of each asset, and its locked amount.
+    pub genesis_amount: Amount,
     /// Faults are injected until this time.
     pub healing_at_us: u64,
     pub mean_fault_gap_us: u64,
@@ -108,6 +134,9 @@ impl Scenario {
             parameters: generate_parameters(random),
             replica: generate_replica_config(random),
             latency_us: random.choose_item(&[300, 2_000, 2_000, 10_000, 25_000]),
+            validator_regions: vec![Region::default()],
+            // An order takes up to 1% of this, so that some exceed the spendable funds.
+            genesis_amount: Amount(1_000_000),
             healing_at_us: random.draw_duration(6_000..16_000),
             mean_fault_gap_us: random.draw_duration(400..3_000),
             faults: random.choose_subset(&Fault::BASIC),
@@ -148,6 +177,19 @@ impl Scenario {
             scenario.replica.settlement.snapshot_stride = 2;
             scenario.replica.order_log.snapshot_stride = 2;
         }
+        if options.five_regions {
+            scenario.latency_us = SITE_LATENCY_US;
+            scenario.validator_regions =
+                assign_regions(scenario.validator_count as usize, options.seed);
+        }
+        if let Some(seconds) = options.measure_latency {
+            scenario.parameters = ChainParameters::default();
+            scenario.replica = ReplicaConfig::new(Role::Validator);
+            scenario.first_rules_version = RulesVersion::NEWEST;
+            scenario.latency_us = SITE_LATENCY_US;
+            scenario.genesis_amount = Amount(1_000_000_000);
+            scenario.healing_at_us = WARM_UP_US + seconds * SECOND_US + COOL_DOWN_US;
+        }
         if options.no_faults {
             (scenario.faults, scenario.behaviors, scenario.rotation_count) = Default::default();
             return scenario;
@@ -184,9 +226,8 @@ impl Scenario {
             validator_count: self.validator_count,
             matcher_count: self.matcher_count,
             account_count: crate::workload::GENESIS_ACCOUNT_COUNT,
-            // An order takes up to 1% of this, so that some exceed the spendable funds.
-            available: Amount(1_000_000),
-            locked: Amount(1_000_000),
+            available: self.genesis_amount,
+            locked: self.genesis_amount,
             trading_terms: (self.first_rules_version.get_config().has_order_limits)
                 .then(create_trading_terms),
             ..TestConfig::default()

@@ -19,6 +19,7 @@ use crate::{
     convergence::Convergence,
     event_queue::EventQueue,
     faults::Conditions,
+    latency::{COOL_DOWN_US, LatencyRecorder},
     log_capture::LogCapture,
     random::Random,
     report::{CheckResult, create_violation},
@@ -71,6 +72,7 @@ pub(crate) struct Simulation {
     pub checkers: Checkers,
     pub convergence: Convergence,
     pub coverage: Coverage,
+    pub latency: Option<LatencyRecorder>,
     pub logs: LogCapture,
     pub trace_hasher: DefaultHasher,
 }
@@ -95,6 +97,7 @@ pub fn run_simulation(options: &Options) -> Report {
         view_count: simulation.checkers.chains.count_views(),
         trace_hash: simulation.trace_hasher.finish(),
         coverage: simulation.coverage,
+        latency: simulation.latency.map(|recorder| recorder.report),
     }
 }
 
@@ -109,7 +112,11 @@ impl Simulation {
         let mut scenario = Scenario::generate(options, &mut random);
         configure(&mut scenario);
         let genesis = TestGenesis::new(FakeCrypto::new_shared(), scenario.create_genesis_config());
+        let first_matcher = scenario.validator_count as NodeId;
         Self {
+            latency: (options.measure_latency).map(|_| {
+                LatencyRecorder::new(scenario.healing_at_us - COOL_DOWN_US, first_matcher)
+            }),
             verbosity: options.verbose,
             checkers: Checkers::new(&genesis, &scenario.replica),
             operator: Operator::new(&scenario, &mut random),
@@ -166,6 +173,7 @@ impl Simulation {
             Event::StartSecondRound { interval_us, slow_node } => {
                 self.start_second_round(interval_us, slow_node)
             }
+            Event::RunClient if self.latency.is_some() => self.send_measured_order(),
             Event::RunClient => self.run_client(),
             Event::Session(event) => self.handle_session_event(event)?,
             Event::Tick => {

@@ -2,7 +2,7 @@
 
 use std::{ops::Range, sync::Mutex};
 
-use bexley_simulator::{Coverage, Options, run_simulation};
+use bexley_simulator::{Coverage, Options, Stage, run_simulation};
 
 /// The paths that the seeds of `holds_every_promise_and_reaches_every_path` must reach.
 const REQUIRED_PATHS: &str = include_str!("required_paths.txt");
@@ -41,6 +41,33 @@ fn holds_every_promise_and_reaches_every_path() {
 fn holds_every_promise_with_a_grid_and_twelve_matchers() {
     let options = Options { validators: Some(25), matchers: Some(12), ..Options::default() };
     assert!(run_seeds(0..12, &options).get_count("byzantine.false_vote_sum") > 0);
+}
+
+#[test]
+fn holds_every_promise_in_five_regions() {
+    let options = Options { five_regions: true, ..Options::default() };
+    run_seeds(0..30, &options);
+    run_seeds(0..4, &Options { validators: Some(25), ..options });
+}
+
+#[test]
+fn five_regions_skip_no_view_and_respect_the_propagation_delay() {
+    let report = run_simulation(&Options {
+        validators: Some(100),
+        matchers: Some(4),
+        no_faults: true,
+        five_regions: true,
+        measure_latency: Some(20),
+        ..Options::default()
+    });
+    assert_eq!(report.violation, None);
+    let latency = report.latency.unwrap();
+    assert_eq!(latency.skipped_view_count, 0);
+    let samples_us = &latency.samples_us[&Stage::FillSentToDelivered];
+    // The two orders of a fill may be on different sides of the interval's start or end.
+    assert!(samples_us.len().abs_diff(2_000) <= 2, "{} fills", samples_us.len());
+    // Every quorum has a member at least one round trip to Frankfurt away from the matchers.
+    assert!(samples_us.iter().all(|sample_us| *sample_us > 92_000));
 }
 
 #[test]

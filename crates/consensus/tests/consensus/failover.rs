@@ -91,7 +91,7 @@ fn three_regions_lose_no_view_and_a_paused_leader_costs_a_few_rounds() {
     for (tier, member_count) in [(Tier::OrderLog, 12), (Tier::Settlement, 250)] {
         for seed in 0..3 {
             let mut cluster = Cluster::create_stopped(tier, member_count, seed);
-            cluster.region_delays_us = [0, 35 * MILLISECOND_US, 75 * MILLISECOND_US];
+            cluster.set_three_regions([0, 35 * MILLISECOND_US, 75 * MILLISECOND_US]);
             cluster.dial_delay_us = 200 * MILLISECOND_US;
             cluster.start_stopped_nodes();
             cluster.wait_for_blocks(10);
@@ -107,6 +107,29 @@ fn three_regions_lose_no_view_and_a_paused_leader_costs_a_few_rounds() {
             println!("{tier:?} seed {seed}: latency {latency_us} us, gap {gap_us} us");
             assert!(gap_us < 7 * latency_us);
         }
+    }
+}
+
+#[test]
+fn five_regions_lose_no_view_and_a_paused_leader_costs_a_few_rounds() {
+    for (member_count, seed) in [(100, 0), (100, 1), (100, 2), (250, 0), (1_000, 0)] {
+        let mut cluster = Cluster::create_stopped(Tier::Settlement, member_count, seed);
+        cluster.set_five_regions();
+        cluster.dial_delay_us = 300 * MILLISECOND_US;
+        cluster.start_stopped_nodes();
+        cluster.wait_for_blocks(10);
+        let (height, start_us) = (cluster.get_height(), cluster.now_us);
+        cluster.wait_for_blocks(100);
+        let interval_us = (cluster.now_us - start_us) / (cluster.get_height() - height) as u64;
+        assert_eq!(cluster.count_lost_views(height), 0, "{member_count} members, seed {seed}");
+        let (latency_us, height) = (cluster.find_median_latency_us(height), cluster.get_height());
+        cluster.set_paused(cluster.find_leader(), true);
+        cluster.wait_for_blocks(5);
+        let gap_us = cluster.find_longest_gap_us(height);
+        println!(
+            "{member_count} members, seed {seed}: interval {interval_us} us, latency {latency_us} us, gap {gap_us} us"
+        );
+        assert!(gap_us < 7 * latency_us);
     }
 }
 
@@ -140,7 +163,7 @@ fn timeouts_adapt_to_one_distant_member_whose_vote_is_needed() {
                 cluster.is_idle = seed % 2 == 0;
                 cluster.latency_us = 100..8_000;
                 cluster.kill_node(2);
-                cluster.region_delays_us = [0, delay_us, delay_us];
+                cluster.set_three_regions([0, delay_us, delay_us]);
                 cluster.run_for_us(60 * SECOND_US);
                 let height = cluster.get_height();
                 cluster.run_for_us(120 * SECOND_US);

@@ -20,6 +20,7 @@ pub(crate) use self::{
     disk::{Disk, DiskContents, ReadErrors},
     driver::{Process, ProcessEvent},
 };
+use crate::regions::Region;
 
 /// An index into `Simulation::nodes`.
 pub(crate) type NodeId = usize;
@@ -28,6 +29,7 @@ pub(crate) struct Node {
     pub role: Role,
     /// The index from which the fixtures derive its keys.
     pub key_index: u64,
+    pub region: Region,
     pub key: NodeKey,
     pub signer: Arc<dyn Ed25519Signer>,
     pub keys: Arc<KeyDirectory>,

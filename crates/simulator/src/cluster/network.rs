@@ -12,6 +12,8 @@ use crate::{
 };
 
 const REDIAL_INTERVAL_US: u64 = 500 * MILLISECOND_US;
+/// The one-way delays between regions from a dial to its first frame: the TCP and TLS handshakes take four.
+const DIAL_DELAY_COUNT: u64 = 5;
 
 /// One node's end of a link.
 #[derive(Clone, Copy, Default)]
@@ -103,6 +105,10 @@ impl Simulation {
         })
     }
 
+    fn get_region_delay_us(&self, node: NodeId, peer: NodeId) -> u64 {
+        self.nodes[node].region.get_delay_us(self.nodes[peer].region)
+    }
+
     /// `input` arrives at `node` after everything that `peer` sent before.
     fn deliver_in_order(&mut self, node: NodeId, peer: NodeId, input: Input) {
         let (latency_us, now_us) = (self.scenario.latency_us, self.get_now_us());
@@ -110,6 +116,7 @@ impl Simulation {
         let is_slow = now_us < until_us
             && [node, peer].iter().all(|it| self.nodes[*it].role == Role::Matcher);
         let delay_us = self.random.draw_integer(latency_us / 2..latency_us)
+            + self.get_region_delay_us(node, peer)
             + if is_slow { severity } else { 0 }
             + self.conditions.delay_us.draw_value(now_us, &mut self.random);
         let (paused_until_us, interval_us) =
@@ -139,8 +146,12 @@ impl Simulation {
         }
         let is_connected = self.can_connect(node, peer);
         if is_connected {
-            self.set_link_state(node, peer, true);
-            self.set_link_state(peer, node, true);
+            let open_at_us = now_us + DIAL_DELAY_COUNT * self.get_region_delay_us(node, peer);
+            for (local, remote) in [(node, peer), (peer, node)] {
+                let link = self.get_link(local, remote);
+                link.last_arrival_us = link.last_arrival_us.max(open_at_us);
+                self.set_link_state(local, remote, true);
+            }
         } else if now_us >= link.next_failure_report_us {
             self.get_link(node, peer).next_failure_report_us = now_us + REDIAL_INTERVAL_US;
             self.set_link_state(node, peer, false);
@@ -182,7 +193,9 @@ impl Simulation {
                 self.coverage.record_path("network.frame_lost");
             } else if self.conditions.reordering_percent.draw_bool(now_us, &mut self.random) {
                 self.coverage.record_path("network.frame_reordered");
-                let arrival_us = now_us + self.random.draw_duration(0..400);
+                let arrival_us = now_us
+                    + self.get_region_delay_us(sender, recipient)
+                    + self.random.draw_duration(0..400);
                 self.schedule_process_event(
                     recipient,
                     arrival_us,

@@ -70,7 +70,12 @@ impl Simulation {
             }
             Output::PruneBlocks { tier, heights } => self.prune_blocks(node, tier, heights)?,
             Output::RunJob { priority, job } => self.schedule_job(node, priority, job),
-            Output::Publish(event) => self.checkers.check_event(node, &event)?,
+            Output::Publish(event) => {
+                self.checkers.check_event(node, &event)?;
+                if let Some(recorder) = &mut self.latency {
+                    recorder.record_event(self.events.get_now_us(), node, &event);
+                }
+            }
             Output::RecordMetric(Metric::Counter { name, increment }) => {
                 self.coverage.add_count(name, increment);
             }
@@ -96,6 +101,9 @@ impl Simulation {
                 "node {node} sends {} bytes to {ids:?}: {message:?}",
                 frame.len()
             ));
+        }
+        if let Some(recorder) = &mut self.latency {
+            recorder.record_message(self.events.get_now_us(), &message);
         }
         if self.nodes[node].is_byzantine {
             self.send_tampered(node, &recipients, &message, &frame);

@@ -9,6 +9,7 @@ use bexley_types::{Epoch, Tier, compute_fault_limit};
 use super::{Disk, KeyDirectory, Node, NodeId};
 use crate::{
     byzantine::Behavior,
+    regions::Region,
     simulation::{Event, Simulation},
 };
 
@@ -45,14 +46,21 @@ impl Simulation {
         let signer = self.genesis.crypto.create_ed25519_signer(&seed);
         let (key, disk) = (signer.get_public_key(), Disk::new_shared(&self.genesis.chunks));
         // Two honest clocks differ by at most half of the tolerance.
-        let max_skew_us = self.scenario.replica.clock_tolerance_us / 4;
+        let max_skew_us =
+            if self.latency.is_some() { 1 } else { self.scenario.replica.clock_tolerance_us / 4 };
         let skew_range_us = self.random.choose_item(&[1, max_skew_us]);
         let clock_skew_us =
             self.random.draw_integer(0..2 * skew_range_us) as i64 - skew_range_us as i64;
         self.checkers.chains.record_honest_clock(clock_skew_us);
         self.nodes_by_key.entry(key).or_default().push(self.nodes.len());
+        let regions = &self.scenario.validator_regions;
+        let region = match role {
+            Role::Validator => regions[key_index as usize % regions.len()],
+            Role::Matcher => Region::default(),
+        };
         self.nodes.push(Node {
             role,
+            region,
             key_index,
             key,
             signer,

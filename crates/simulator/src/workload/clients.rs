@@ -71,14 +71,15 @@ impl Simulation {
         }
     }
 
-    /// Most requests go to a member of the last epoch.
+    /// Most requests go to a member of the last epoch, and all measured ones do.
     pub fn send_query(&mut self, query: Query) {
         let role = match query {
             Query::SubmitRequest(_) | Query::GetOrderBook { .. } => Some(Role::Matcher),
             Query::SubmitTransaction(_) | Query::SubmitBatch(_) => Some(Role::Validator),
             _ => None,
         };
-        let needs_member = role == Some(Role::Matcher) && self.random.draw_bool(90);
+        let needs_member =
+            role == Some(Role::Matcher) && (self.latency.is_some() || self.random.draw_bool(90));
         let set = &self.checkers.get_last_epoch().matcher_set;
         let validators = self.checkers.get_validators();
         let candidates = self.list_nodes(|node| {

@@ -4,6 +4,8 @@
 mod checker;
 mod crypto;
 mod node;
+#[path = "../../../../simulator/src/regions.rs"]
+mod regions;
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
@@ -38,9 +40,8 @@ pub struct Cluster {
     pub latency_us: Range<u64>,
     /// The time that a link between members that are not neighbors takes to open.
     pub dial_delay_us: u64,
-    /// Added to the latency: within a region, between adjacent ones, and between the outer two.
-    /// Member `i` is in region `i % 3`.
-    pub region_delays_us: [u64; 3],
+    /// Returns the one-way delay between two members' regions, which adds to the latency.
+    get_region_delay_us: Box<dyn Fn(usize, usize) -> u64>,
     pub loss_probability: f64,
     pub sync_delay_us: u64,
     /// For the nodes that start from now on.
@@ -89,7 +90,7 @@ impl Cluster {
             now_us: 0,
             latency_us: 800..1_200,
             dial_delay_us: 0,
-            region_delays_us: [0; 3],
+            get_region_delay_us: Box::new(|_, _| 0),
             loss_probability: 0.0,
             sync_delay_us: 500,
             restart_survivor_count: None,
@@ -123,6 +124,20 @@ impl Cluster {
         cluster.wait_for_blocks(10);
         cluster.wait_for_voters();
         cluster
+    }
+
+    /// Member `i` is in region `i % 3`. `delays_us` apply within a region, between adjacent ones, and
+    /// between the outer two.
+    pub fn set_three_regions(&mut self, delays_us: [u64; 3]) {
+        self.get_region_delay_us =
+            Box::new(move |sender, recipient| delays_us[(sender % 3).abs_diff(recipient % 3)]);
+    }
+
+    /// Uses the simulator's delay matrix and shares.
+    pub fn set_five_regions(&mut self) {
+        let regions = regions::assign_regions(self.neighbors.len(), self.seed);
+        self.get_region_delay_us =
+            Box::new(move |sender, recipient| regions[sender].get_delay_us(regions[recipient]));
     }
 
     pub fn start_stopped_nodes(&mut self) {
@@ -303,7 +318,7 @@ impl Cluster {
             return;
         }
         let time_us = sent_at_us
-            + self.region_delays_us[usize::from((sender.0 % 3).abs_diff(recipient.0 % 3))]
+            + (self.get_region_delay_us)(sender.0.into(), recipient.0.into())
             + self.random.random_range(self.latency_us.clone());
         let twins = self.neighbors.len()..self.nodes.len();
         for target in twins.chain([recipient.0.into()]) {
