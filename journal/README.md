@@ -60,6 +60,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [signature-scheme](signature-scheme.md) | BLS for certificates, and Ed25519 for orders |
 | [vector-pairing](vector-pairing.md) | A pairing with AVX-512 IFMA |
 | [topology](topology.md) | One topology for each epoch |
+| [wide-area-baseline](wide-area-baseline.md) | Five regions in simulated time, and where the time goes |
 
 ## Changing a running network
 
