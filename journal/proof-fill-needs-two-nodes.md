@@ -10,4 +10,7 @@
 - **Second fix:** `GetLastLedger` returns the ledger at any age, and only these two commands send it, after a `Syncing`. The client checks its matcher sets against a final header as
   usual. Answering `GetLedger` instead would undo [the refusal of stale data](stale-data.md) for every client. A client without a ledger could verify only the fills of the genesis set.
   The test is `proves_an_old_fill_from_an_archive_that_is_stale_and_has_no_peer`.
-- **Still open:** An archive that restarts without a peer never becomes ready, and refuses the subscriptions that carry the fills. A version of that test with such a restart waited forever.
+- **Third find:** An archive that restarts without a peer never becomes ready, and refused the subscriptions that carry the fills.
+- **Third fix:** A node that is not ready serves `MarketBlocks` from its store, since each extract proves itself. At the first block that it lacks, it answers `Syncing` instead of
+  waiting or answering `Pruned`, so it claims no absence and holds no live subscriber. The test is `proves_an_old_fill_from_an_archive_that_restarted_without_a_peer`.
+- **Rejected:** Serving `Blocks` too. Released clients subscribe to it to learn whether a node has ever synced, and would take a syncing node for a ready one.

@@ -11,7 +11,7 @@ use bexley_types::{
     AccountId, Action, ActionError, Amount, AssetId, BlockHeight, ClientOrderId, Epoch,
     EpochStatus, MarketId, NewOrder, RequestError, RulesVersion, SECOND_US, Side, SignedRequest,
     TimeInForce,
-    client_protocol::{Query, Response, compute_open_copy_marker},
+    client_protocol::{CallError, Query, Response, Subscription, compute_open_copy_marker},
     encode_value,
 };
 use serde_json::Value;
@@ -172,6 +172,40 @@ fn proves_an_old_fill_from_an_archive_that_is_stale_and_has_no_peer() {
     };
     block_on(async { tokio::time::timeout(TIMEOUT, wait_until_stale).await? }).unwrap();
     assert!(test.is_call_successful(PROVE_OLD_FILL), "the isolated archive supplied no proof");
+    let command =
+        "market fills --market 0 --from-sequence 1 --book-generation 0 --count 1 --directory net";
+    assert!(test.run_text(command).contains("settled"));
+}
+
+#[test]
+fn proves_an_old_fill_from_an_archive_that_restarted_without_a_peer() {
+    let test = stop_all_but_one_archive_after_a_fill();
+    test.call("cluster stop --node validator-0");
+    // An archive with a recent last block is ready at once.
+    thread::sleep(Duration::from_secs(6));
+    test.call("cluster start --node validator-0");
+    let endpoint = test.cluster.find_node("validator-0").unwrap().get_endpoint();
+    let read_to_the_end = async {
+        let node = NodeConnection::open(endpoint, test.cluster.genesis.compute_chain_id());
+        while node.query(Query::GetLastLedger).await.is_err() {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        let (market, from_height) = (MarketId(0), BlockHeight(1));
+        let subscription = Subscription::MarketBlocks { market, from_height };
+        let (mut responses, mut block_count) = (node.subscribe(subscription).await?, 0);
+        let error = loop {
+            match responses.recv().await {
+                Ok(_) => block_count += 1,
+                Err(error) => break error,
+            }
+        };
+        assert_eq!(error, CallError::Syncing.into());
+        assert_eq!(block_count, node.get_status().await?.settlement.height.0);
+        assert!(node.query(Query::GetLedger { min_height: BlockHeight(0) }).await.is_err());
+        Ok(())
+    };
+    block_on(async { tokio::time::timeout(TIMEOUT, read_to_the_end).await? }).unwrap();
+    assert!(test.is_call_successful(PROVE_OLD_FILL), "the restarted archive supplied no proof");
     let command =
         "market fills --market 0 --from-sequence 1 --book-generation 0 --count 1 --directory net";
     assert!(test.run_text(command).contains("settled"));

@@ -6,7 +6,11 @@ use bexley_types::client_protocol::{CallError, Response, Subscription};
 use tokio::task::AbortHandle;
 
 use super::{ClientService, PacedSender};
-use crate::{NodeRole, context::NodeContext, feeds::Subscriber};
+use crate::{
+    NodeRole,
+    context::NodeContext,
+    feeds::{Extent, Subscriber},
+};
 
 #[derive(Default)]
 pub(super) struct Subscriptions {
@@ -24,13 +28,13 @@ impl Subscriptions {
     ) -> Result<(), CallError> {
         self.end_subscription(call_id);
         let context = Arc::clone(&service.context);
-        check_availability(&context, &subscription)?;
+        let extent = check_availability(&context, &subscription)?;
         self.check_capacity(context.config.limits.max_subscriptions_per_connection)?;
         let permit = Arc::clone(&service.subscription_permits).try_acquire_owned();
         let permit = permit.map_err(|_| CallError::Overloaded)?;
         let subscriber = Subscriber { call_id, sender: Arc::clone(sender) };
         let task = tokio::spawn(async move {
-            let error = context.feeds.stream_items(subscription, &subscriber).await;
+            let error = context.feeds.stream_items(subscription, extent, &subscriber).await;
             drop(permit);
             subscriber.sender.outbox.push_response(call_id, &Response::Error(error));
         });
@@ -58,7 +62,10 @@ impl Drop for Subscriptions {
     }
 }
 
-fn check_availability(context: &NodeContext, subscription: &Subscription) -> Result<(), CallError> {
+fn check_availability(
+    context: &NodeContext,
+    subscription: &Subscription,
+) -> Result<Extent, CallError> {
     let needs_order_log = matches!(
         subscription,
         Subscription::CertifiedReceipts { .. } | Subscription::OrderLog { .. }
@@ -69,5 +76,10 @@ fn check_availability(context: &NodeContext, subscription: &Subscription) -> Res
     let readiness = context.status.get_readiness();
     let is_ready =
         if needs_order_log { readiness.is_log_ready } else { readiness.is_settlement_ready };
-    if is_ready { Ok(()) } else { Err(CallError::Syncing) }
+    match subscription {
+        _ if is_ready => Ok(Extent::Unbounded),
+        // Each extract proves itself. `Blocks` stays refused, because clients probe readiness with it.
+        Subscription::MarketBlocks { .. } => Ok(Extent::Stored),
+        _ => Err(CallError::Syncing),
+    }
 }

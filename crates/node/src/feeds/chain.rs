@@ -12,7 +12,7 @@ use tokio::{
     sync::{OnceCell, watch},
 };
 
-use super::{Subscriber, encoding::SharedBlock, update_feed};
+use super::{Extent, Subscriber, encoding::SharedBlock, update_feed};
 
 /// A subscriber that is further behind reads the store. Without subscribers, none is kept.
 const RECENT_BLOCK_COUNT: usize = 32;
@@ -59,6 +59,7 @@ impl ChainFeed {
         subscriber: &Subscriber,
         from_height: BlockHeight,
         market: Option<MarketId>,
+        extent: Extent,
     ) -> CallError {
         let mut receiver = self.recent_blocks.subscribe();
         let is_anchor = from_height == from_height.round_down_to_anchor();
@@ -77,6 +78,7 @@ impl ChainFeed {
                     block.is_some()
                 }
                 BlockLocation::Stored => self.send_stored_block(subscriber, height, market).await,
+                BlockLocation::Future if extent == Extent::Stored => return CallError::Syncing,
                 BlockLocation::Future => {
                     receiver.changed().await.expect("self holds the sender");
                     continue;

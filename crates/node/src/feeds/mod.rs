@@ -26,6 +26,14 @@ use crate::clients::{PacedSender, ReadLimits};
 /// About 30 s of events at the default block intervals.
 const LOCAL_EVENT_CAPACITY: usize = 16_384;
 
+/// Which blocks a subscription delivers.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Extent {
+    Unbounded,
+    /// For a node that is not ready. The first block that it lacks ends the subscription with `Syncing`.
+    Stored,
+}
+
 /// The receiving end of one subscription.
 pub(crate) struct Subscriber {
     pub call_id: u64,
@@ -104,6 +112,7 @@ impl Feeds {
     pub async fn stream_items(
         &self,
         subscription: Subscription,
+        extent: Extent,
         subscriber: &Subscriber,
     ) -> CallError {
         let (feed, from_height, market) = match subscription {
@@ -116,7 +125,10 @@ impl Feeds {
                 self.certified.stream_receipts(subscriber, market).await
             }
         };
-        feed.stream_blocks(subscriber, from_height, market).await
+        match feed.stream_blocks(subscriber, from_height, market, extent).await {
+            CallError::Pruned { .. } if extent == Extent::Stored => CallError::Syncing,
+            error => error,
+        }
     }
 }
 
