@@ -40,3 +40,18 @@ measured throughput, which a burst has not had yet. With 1 s syncs, the rest of 
 
 A burst of 12,800 actions with 1 s syncs now has no refusal in `a_burst_of_orders_is_not_refused_while_syncs_take_1_s`, which failed before.
 The base latency rises only while the window is nearly unused, so load cannot raise it and thereby enlarge the window.
+
+## The first blocks of slow syncs
+
+The base latency rises by a quarter per block, so it needs about 20 blocks to reach 1 s. The same burst in the first slow block had 67 to 75 of its 200 requests refused, in three seeds.
+
+| Option | Outcome |
+|---|---|
+| Let the base latency rise faster | No sample exists before the first slow block ends. Other matchers' queues also look the same, so an overload would enlarge the idle matchers' windows. Not built. |
+| **Count the time for which a queue waits during one sync of this matcher's vote log** | Chosen. That measures the cause, and is known while the burst still waits. Any result resets it, so one slow disk in a fast log changes nothing. |
+
+`a_burst_of_orders_is_not_refused_when_syncs_start_to_take_1_s` sends the burst 0, 1, 4 and 10 s after the onset, and has no refusal in 20 seeds. The window of a
+sustained overload, the limit of 16,384 units and the queue's timeout are unchanged.
+
+- **Cost:** A matcher whose disk hangs puts up to 16,384 units into its pipeline, where it used to refuse all but 2,048 after 1.5 s.
+- **Limit:** A matcher with a fast disk, in a log whose other disks become slow, still adapts only through its base latency. It cannot tell that from an overload.

@@ -224,25 +224,39 @@ fn a_stale_ledger_after_slow_syncs_is_not_reported_as_a_full_queue() {
 }
 
 /// Clients resend such a burst after a stall. It exceeds each matcher's window.
+fn check_burst(sync_us: u64, burst_step: u32) {
+    run_script(false, |simulation| {
+        simulation.advance_time(2 * SECOND_US);
+        for step in 0..burst_step + 10 {
+            simulation.delay_syncs(&FIRST_SET, simulation.get_now_us() + sync_us);
+            for index in (0..200).filter(|_| step == burst_step) {
+                let order = simulation.create_order(MarketId(0), Side::Buy, 1);
+                let actions = vec![Action::Place(order); 64];
+                let signed = simulation.sign_request(AccountId(1 + index % 3), actions);
+                simulation.send_query(Query::SubmitRequest(signed));
+            }
+            simulation.advance_time(sync_us);
+        }
+        simulation.advance_time(2 * SECOND_US);
+        let refusal_count = simulation.coverage.get_count("client.overload_refusal");
+        assert!(
+            refusal_count == 0,
+            "{refusal_count} refusals with sync_us {sync_us} and burst_step {burst_step}"
+        );
+    });
+}
+
 #[test]
 fn a_burst_of_orders_is_not_refused_while_syncs_take_1_s() {
     for sync_us in [SECOND_US / 50, SECOND_US] {
-        run_script(false, |simulation| {
-            simulation.advance_time(2 * SECOND_US);
-            for step in 0..60 {
-                simulation.delay_syncs(&FIRST_SET, simulation.get_now_us() + sync_us);
-                for index in (0..200).filter(|_| step == 50) {
-                    let order = simulation.create_order(MarketId(0), Side::Buy, 1);
-                    let actions = vec![Action::Place(order); 64];
-                    let signed = simulation.sign_request(AccountId(1 + index % 3), actions);
-                    simulation.send_query(Query::SubmitRequest(signed));
-                }
-                simulation.advance_time(sync_us);
-            }
-            simulation.advance_time(2 * SECOND_US);
-            let refusal_count = simulation.coverage.get_count("client.overload_refusal");
-            assert!(refusal_count == 0, "{refusal_count} refusals with sync_us {sync_us}");
-        });
+        check_burst(sync_us, 50);
+    }
+}
+
+#[test]
+fn a_burst_of_orders_is_not_refused_when_syncs_start_to_take_1_s() {
+    for burst_step in [0, 1, 4, 10] {
+        check_burst(SECOND_US, burst_step);
     }
 }
 

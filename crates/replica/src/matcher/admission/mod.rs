@@ -461,6 +461,13 @@ impl Admission {
         self.unexecuted_drained_at = drained_at.min(now.add_us(MAX_UNEXECUTED_BACKLOG_US));
     }
 
+    /// Adapts the window to a sync of the vote log that has been pending since `requested_at`.
+    pub fn record_pending_sync(&mut self, now: MonotonicTime, requested_at: MonotonicTime) {
+        if let Some(backlogged_at) = self.backlogged_at {
+            self.window.record_sync_stall(now, requested_at.max(backlogged_at));
+        }
+    }
+
     /// Adapts the window to a batch that executed `latency_us` after its release.
     pub fn record_batch(&mut self, now: MonotonicTime, latency_us: u64, work: PipelineWork) {
         let is_overloaded = self.is_overload_sustained(now);

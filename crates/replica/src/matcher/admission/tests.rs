@@ -334,6 +334,18 @@ fn large_slow_blocks_shrink_the_window_and_do_not_become_the_base_latency() {
 }
 
 #[test]
+fn a_pending_sync_enlarges_the_burst_window_only_while_no_result_arrives() {
+    let (mut window, now) = (Window::default(), START.add_us(400_000));
+    window.record_sync_stall(now, START);
+    assert_eq!((window.get_burst_size(), window.get_size()), (4 * MIN_BURST_WORK, MIN_WINDOW_WORK));
+    window.record_batch(now, 10_000, 1, 1, false);
+    window.record_sync_stall(now.add_us(50_000), START);
+    assert_eq!(window.get_burst_size(), MIN_BURST_WORK);
+    window.record_sync_stall(now.add_us(60 * SECOND_US), START);
+    assert_eq!(window.get_burst_size(), MAX_PIPELINE_WORK / 2);
+}
+
+#[test]
 fn a_latency_of_100_ms_does_not_limit_a_matcher_without_a_backlog() {
     let mut matcher = TestMatcher::new();
     let work = PipelineWork { normal: 512, ..Default::default() };

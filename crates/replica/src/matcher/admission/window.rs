@@ -81,6 +81,8 @@ pub(super) struct Window {
     /// The throughput times the target latency. The window exceeds it by `MIN_WINDOW_WORK`, so it
     /// shrinks gradually as the latency passes the target.
     target_work: usize,
+    /// Since the last result, the longest time that a queue has waited during one sync of the vote log.
+    sync_stall_us: u64,
 }
 
 impl Window {
@@ -92,9 +94,18 @@ impl Window {
     /// before it. A log that is slow without load, as with slow syncs, has time to execute more of it
     /// per block, and a second block would come too late for the rest.
     pub fn get_burst_size(&self) -> usize {
-        let delay_count = (self.base_latency.estimate_us / BUSY_DELAY_TARGET_US).max(1);
+        let latency_us = self.base_latency.estimate_us.max(self.sync_stall_us);
+        let delay_count = (latency_us / BUSY_DELAY_TARGET_US).max(1);
         let burst_work = (MIN_BURST_WORK * delay_count as usize).min(MAX_BURST_WORK);
         self.get_size().max(burst_work)
+    }
+
+    /// Records that a queue and a sync have both waited since `started_at`. Unlike a slow block, that
+    /// cannot come from other matchers' queues, so it counts before the base latency has risen.
+    pub fn record_sync_stall(&mut self, now: MonotonicTime, started_at: MonotonicTime) {
+        // Results during the sync show that the log does not wait for this disk.
+        let started_at = self.completions.back().map_or(started_at, |(at, _)| started_at.max(*at));
+        self.sync_stall_us = self.sync_stall_us.max(now.get_us_since(started_at));
     }
 
     /// Adapts to a batch of `work` that executed `latency_us` after its release.
@@ -107,6 +118,7 @@ impl Window {
         is_overloaded: bool,
     ) {
         self.base_latency.record_sample(now, latency_us, self.get_size().min(pipeline_work));
+        self.sync_stall_us = 0;
         let base_us = self.base_latency.estimate_us;
         self.completions.push_back((now, work));
         self.completed_work += work;
