@@ -160,7 +160,7 @@ impl<A: Application> Chain<A> {
             return self.synchronizer.restart_from_committed_block();
         };
         self.checkpoints.record_download::<A>(context, checkpoint);
-        self.synchronizer.record_installation(&header);
+        self.synchronizer.record_installation(context.now, &header);
         self.install_state(context, application, header, state);
     }
 

@@ -46,6 +46,10 @@ impl<R: Clone> RequestTracker<R> {
         self.pending.is_some()
     }
 
+    pub fn get_pending(&self) -> Option<&R> {
+        self.pending.as_ref().map(|(request, _)| request)
+    }
+
     pub fn get_answered_request_time(&self) -> MonotonicTime {
         self.answered_request_time
     }

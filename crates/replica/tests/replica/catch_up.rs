@@ -127,3 +127,13 @@ fn a_running_node_replays_a_long_history_in_several_polls() {
     node.advance_time(0);
     assert_eq!(node.get_status().settlement.height.0, BLOCK_COUNT);
 }
+
+#[test]
+fn a_starting_node_asks_four_silent_validators_for_their_tips_within_2_s() {
+    let mut node = start_matcher(&create_chain());
+    (0..200).for_each(|_| node.advance_time(SECOND_US / 100));
+    let recipients = node.messages.iter().filter_map(|(peer, message)| {
+        matches!(message, PeerMessage::Settlement(ChainMessage::GetHistory { .. })).then_some(peer)
+    });
+    assert_eq!(recipients.collect::<std::collections::BTreeSet<_>>().len(), 4);
+}

@@ -9,7 +9,7 @@ mod repair;
 mod retention;
 mod scrub;
 #[cfg(test)]
-mod tests;
+pub(super) mod tests;
 
 use std::{marker::PhantomData, ops::Range};
 

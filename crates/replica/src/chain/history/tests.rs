@@ -17,7 +17,7 @@ fn create_archive(byte: u8) -> PeerAddress {
     PeerAddress { node_key: Ed25519PublicKey([byte; 32]), address: "archive:1".into() }
 }
 
-fn create_state(
+pub(in crate::chain) fn create_state(
     fixture: &Fixture,
     listed_count: u8,
     required_archive_count: usize,

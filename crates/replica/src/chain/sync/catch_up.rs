@@ -23,6 +23,8 @@ use crate::{
 };
 
 const HISTORY_TIMEOUT_US: u64 = SECOND_US;
+/// A starting node knows no live peer yet. A tip is small, and a late one still counts.
+const FIRST_TIP_TIMEOUT_US: u64 = 500 * MILLISECOND_US;
 /// The least delay after a history request that brought nothing.
 const MIN_RETRY_DELAY_US: u64 = 20 * MILLISECOND_US;
 /// A history from this height holds only the peer's tip.
@@ -211,7 +213,12 @@ impl CatchUp {
         from_height: BlockHeight,
         expects_blocks: bool,
     ) {
-        let timeout_us = HISTORY_TIMEOUT_US + state.config.min_view_timeout_us;
+        let awaits_first_tip = self.tip_requested_at.is_none()
+            && self.requests.get_pending().is_some_and(|(_, height)| *height == TIP_REQUEST_HEIGHT);
+        let timeout_us = match awaits_first_tip {
+            true => FIRST_TIP_TIMEOUT_US,
+            false => HISTORY_TIMEOUT_US + state.config.min_view_timeout_us,
+        };
         if let Some((peer, _)) = self.requests.expire_request(context, timeout_us) {
             self.silent_peers.insert(peer, context.now);
         }

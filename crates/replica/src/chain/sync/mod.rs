@@ -142,9 +142,9 @@ impl<A: Application> Synchronizer<A> {
     }
 
     /// `header` is that of a downloaded snapshot.
-    pub fn record_installation(&mut self, header: &BlockHeader) {
+    pub fn record_installation(&mut self, now: MonotonicTime, header: &BlockHeader) {
         let tip = self.peer_tip.as_ref().map_or(header, Block::get_header);
-        self.policy.record_installation(tip.timestamp.get_us_since(header.timestamp));
+        self.policy.record_installation(now, tip.timestamp.get_us_since(header.timestamp));
     }
 
     /// Ends any download, and asks for the blocks after the committed one.
@@ -485,12 +485,16 @@ impl<A: Application> Synchronizer<A> {
     ) -> bool {
         let is_useful =
             self.policy.prefers_snapshot(now, state, tip, has_next_block) || !state.is_intact();
-        tip.checkpoints.published.is_some_and(|checkpoint| {
+        let has_started = tip.checkpoints.published.is_some_and(|checkpoint| {
             is_useful
                 && checkpoint.height <= tip.height
                 && Self::is_installable(state, &checkpoint)
                 && self.stage.start_download::<A>(now, checkpoint)
-        })
+        });
+        if has_started {
+            self.policy.record_download_start(now);
+        }
+        has_started
     }
 
     /// Returns the height of a snapshot that no peer supplies.

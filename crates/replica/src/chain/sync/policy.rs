@@ -26,14 +26,22 @@ struct Wait {
     response_count: u32,
 }
 
+#[derive(Clone, Copy)]
+struct Installation {
+    /// How far the snapshot was behind the tip.
+    lag_us: u64,
+    duration_us: u64,
+}
+
 #[derive(Default)]
 pub(super) struct SyncPolicy {
     wait: Option<Wait>,
     /// On an order log archive, the newest generation whose books have started. It prefers to replay
     /// a later start, which can follow the header's change of generation by any number of blocks.
     started_generation: Option<BookGeneration>,
-    /// The lag with which the last download ended, until the node is ready. Another would be as slow.
-    installed_lag_us: Option<u64>,
+    download_started_at: MonotonicTime,
+    /// The last download, until the node is ready. Another would be as slow.
+    installation: Option<Installation>,
 }
 
 impl SyncPolicy {
@@ -45,8 +53,13 @@ impl SyncPolicy {
         self.started_generation
     }
 
-    pub fn record_installation(&mut self, lag_us: u64) {
-        self.installed_lag_us = Some(lag_us);
+    pub fn record_download_start(&mut self, now: MonotonicTime) {
+        self.download_started_at = now;
+    }
+
+    pub fn record_installation(&mut self, now: MonotonicTime, lag_us: u64) {
+        let duration_us = now.get_us_since(self.download_started_at);
+        self.installation = Some(Installation { lag_us, duration_us });
     }
 
     /// Records a response with a trusted `tip`, from a peer that has the next block or lacks it.
@@ -62,18 +75,50 @@ impl SyncPolicy {
         self.wait.take_if(|wait| wait.height != height);
         let wait = self.wait.get_or_insert(Wait { height, started_at: now, response_count: 0 });
         wait.response_count = wait.response_count.saturating_add(1);
-        let is_stalled = wait.response_count >= MIN_STALLED_RESPONSE_COUNT
-            && now.get_us_since(wait.started_at) >= STALL_TIMEOUT_US;
-        self.installed_lag_us.take_if(|_| state.lifecycle == Lifecycle::Ready);
+        let waited_us = now.get_us_since(wait.started_at);
+        let is_stalled =
+            wait.response_count >= MIN_STALLED_RESPONSE_COUNT && waited_us >= STALL_TIMEOUT_US;
+        self.installation.take_if(|_| state.lifecycle == Lifecycle::Ready);
         let skips_book_start = self.started_generation.is_some_and(|started| {
             get_book_generation(tip) > started.min(get_book_generation(committed))
         });
-        let max_lag_us = ((state.config.is_archive || skips_book_start)
-            .then_some(MAX_ARCHIVE_REPLAY_LAG_US))
-        .max(self.installed_lag_us.map(|lag_us| lag_us.saturating_add(MAX_REPLAY_LAG_US)));
+        let needs_blocks = state.config.is_archive || skips_book_start;
+        let max_lag_us = (needs_blocks.then_some(MAX_ARCHIVE_REPLAY_LAG_US))
+            .max(self.installation.map(|it| it.lag_us.saturating_add(MAX_REPLAY_LAG_US)));
+        // Another peer may have the block. The search for it may take as long as a download.
+        let has_searched = self.installation.is_none_or(|it| waited_us >= it.duration_us);
         is_stalled
             || tip.timestamp.get_us_since(committed.timestamp)
                 > max_lag_us.unwrap_or(MAX_REPLAY_LAG_US)
-            || (max_lag_us.is_none() && !has_next_block)
+            || (!needs_blocks && !has_next_block && has_searched)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{
+        chain::history::tests::create_state,
+        tests::{Fixture, START},
+    };
+
+    #[test]
+    fn waits_for_a_pruned_block_as_long_as_the_last_download_took() {
+        for (is_archive, expected) in [(false, [false, false, true]), (true, [false; 3])] {
+            let mut state = create_state(&Fixture::new(), 0, 0, &[]);
+            (state.lifecycle, state.config.is_archive) = (Lifecycle::CatchingUp, is_archive);
+            let (mut policy, installed_at) = (SyncPolicy::default(), START.add_us(SECOND_US));
+            policy.record_download_start(START);
+            policy.record_installation(installed_at, 0);
+            let preferences = [0, SECOND_US - 1, SECOND_US].map(|waited_us| {
+                policy.prefers_snapshot(
+                    installed_at.add_us(waited_us),
+                    &state,
+                    state.get_header(),
+                    false,
+                )
+            });
+            assert_eq!(preferences, expected);
+        }
     }
 }
