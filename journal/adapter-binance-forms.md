@@ -31,7 +31,16 @@ A write-behind overlay would also cover a `write` that blocks in the kernel, and
 That alone lets idle keep-alive connections starve them, so above half of the limit each response closes its connection.
 The first version of the test passed on the old code, because its client closed each connection after the response.
 
+## Pongs and silent addresses
+
+A client that sends no pong for a minute is disconnected, as on Binance. Without that, a half-open connection on a quiet stream keeps its descriptor until TCP gives up.
+
+The addresses of a gateway's host name share the connect timeout. The test resolves a name to a listener with a full backlog, which answers no SYN, and then to a working one.
+
 ## Left as it is
 
-- `cancelRestrictions=ONLY_NEW` is refused. A check in the adapter would race with a fill, and then report a cancel that the client forbade.
-- A missing pong closes no connection. Nothing depends on that, and a client that does not read is already closed.
+- `cancelRestrictions=ONLY_NEW` is refused. A check in the adapter would race with a fill, and then report a cancel that the client forbade. It needs a conditional cancel in
+  the matchers, which is a new signed action.
+- A countdown cancels in every symbol. The matchers hold it, so that it also fires when the adapter has died, and a session has one scheduled cancel, without a market.
+  A timer in the adapter could cancel one symbol, but would miss its deadline whenever the adapter or its link fails together with the bot. Cancelling too much is the
+  safer error. A fix needs a session for each symbol, or a schedule for each market in the matchers. Neither was built.

@@ -24,7 +24,10 @@ use futures_util::{SinkExt, StreamExt};
 use http_body_util::{BodyExt, Empty, Limited};
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::{
-    client::legacy::{Client, connect::HttpConnector},
+    client::legacy::{
+        Client,
+        connect::{HttpConnector, dns::GaiResolver},
+    },
     rt::TokioExecutor,
 };
 use parking_lot::Mutex;
@@ -276,7 +279,10 @@ impl GatewayClient {
         let limit = Some(MAX_MESSAGE_BYTES);
         let config = WebSocketConfig::default().max_frame_size(limit).max_message_size(limit);
         let connect = async {
-            let stream = create_tcp_connector().call(self.get_url().parse()?).await?.into_inner();
+            let stream = create_tcp_connector(GaiResolver::new())
+                .call(self.get_url().parse()?)
+                .await?
+                .into_inner();
             Ok(client_async_tls_with_config(url, stream, Some(config), connector).await?)
         };
         let (socket, _) = run_with_timeout(connect).await?;
@@ -330,8 +336,8 @@ impl GatewayStream {
     }
 }
 
-fn create_tcp_connector() -> HttpConnector {
-    let mut connector = HttpConnector::new();
+fn create_tcp_connector<R>(resolver: R) -> HttpConnector<R> {
+    let mut connector = HttpConnector::new_with_resolver(resolver);
     connector.enforce_http(false);
     connector.set_nodelay(true);
     connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
@@ -340,7 +346,10 @@ fn create_tcp_connector() -> HttpConnector {
 
 fn create_http_client(tls_config: &ClientConfig) -> HttpClient {
     let connector = HttpsConnectorBuilder::new().with_tls_config(tls_config.clone());
-    let connector = connector.https_or_http().enable_http1().wrap_connector(create_tcp_connector());
+    let connector = connector
+        .https_or_http()
+        .enable_http1()
+        .wrap_connector(create_tcp_connector(GaiResolver::new()));
     Client::builder(TokioExecutor::new())
         .pool_max_idle_per_host(MAX_CONCURRENT_CALL_COUNT / 2)
         .build(connector)

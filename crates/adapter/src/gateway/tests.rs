@@ -1,6 +1,11 @@
-use std::sync::{
-    Arc,
-    atomic::{AtomicUsize, Ordering::SeqCst},
+use std::{
+    future::{Ready, ready},
+    net::SocketAddr,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::SeqCst},
+    },
+    task::{Context, Poll},
 };
 
 use axum::{
@@ -10,6 +15,7 @@ use axum::{
 };
 use bexley_api::ErrorCode;
 use bexley_types::SECOND_US;
+use hyper_util::client::legacy::connect::dns::Name;
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
 
@@ -360,4 +366,40 @@ async fn stream_accepts_a_large_frame() {
     };
     let gateway = serve_routes(Router::new().route("/v1/stream", get(send_frame))).await;
     gateway.open_stream().await.unwrap().receive_message().await.unwrap();
+}
+
+#[derive(Clone)]
+struct FixedResolver(Vec<SocketAddr>);
+
+impl Service<Name> for FixedResolver {
+    type Response = std::vec::IntoIter<SocketAddr>;
+    type Error = io::Error;
+    type Future = Ready<io::Result<Self::Response>>;
+
+    fn poll_ready(&mut self, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn call(&mut self, _: Name) -> Self::Future {
+        ready(Ok(self.0.clone().into_iter()))
+    }
+}
+
+#[tokio::test]
+async fn a_silent_address_leaves_time_for_the_next_one() {
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let listeners = [socket.listen(1).unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap()];
+    let addresses = listeners.each_ref().map(|listener| listener.local_addr().unwrap());
+    // A listener whose backlog is full answers no SYN.
+    let mut backlog = Vec::new();
+    while let Ok(stream) =
+        timeout(Duration::from_millis(200), TcpStream::connect(addresses[0])).await
+    {
+        backlog.push(stream.unwrap());
+    }
+    let mut connector = create_tcp_connector(FixedResolver(addresses.to_vec()));
+    let connect = connector.call("http://gateway.invalid".parse().unwrap());
+    let stream = timeout(CALL_TIMEOUT, connect).await.unwrap().unwrap().into_inner();
+    assert_eq!(stream.peer_addr().unwrap(), addresses[1]);
 }

@@ -3,6 +3,8 @@
 mod best_prices;
 mod market;
 mod polled;
+#[cfg(test)]
+mod tests;
 mod user;
 
 use std::time::Duration;
@@ -24,6 +26,8 @@ const MAX_MESSAGE_BYTES: usize = 64 << 10;
 const SEND_TIMEOUT: Duration = Duration::from_secs(10);
 /// As on Binance. Some clients close a connection that sends no ping.
 const PING_INTERVAL: Duration = Duration::from_secs(20);
+/// As on Binance, a client has a minute to answer a ping.
+const MAX_UNANSWERED_PING_COUNT: u32 = 3;
 
 /// A client's message. Malformed JSON becomes a call with an empty `method`.
 #[derive(Default, Deserialize)]
@@ -42,11 +46,12 @@ fn limit_message_size(upgrade: WebSocketUpgrade) -> WebSocketUpgrade {
 struct ClientSocket {
     socket: WebSocket,
     next_ping_at: Instant,
+    unanswered_ping_count: u32,
 }
 
 impl ClientSocket {
     fn new(socket: WebSocket) -> Self {
-        Self { socket, next_ping_at: Instant::now() + PING_INTERVAL }
+        Self { socket, next_ping_at: Instant::now() + PING_INTERVAL, unanswered_ping_count: 0 }
     }
 
     /// Sends the pings that become due meanwhile. It is cancel-safe.
@@ -56,6 +61,7 @@ impl ClientSocket {
                 Ok(Some(Ok(Message::Text(text)))) => {
                     return Ok(serde_json::from_str(&text).unwrap_or_default());
                 }
+                Ok(Some(Ok(Message::Pong(_)))) => self.unanswered_ping_count = 0,
                 Ok(Some(Ok(_))) => {}
                 Ok(_) => {
                     return Err(ApiError::new(
@@ -75,8 +81,12 @@ impl ClientSocket {
 
     async fn send_due_ping(&mut self) -> ApiResult<()> {
         if Instant::now() >= self.next_ping_at {
+            if self.unanswered_ping_count == MAX_UNANSWERED_PING_COUNT {
+                return Err(ApiError::new(Code::Disconnected, "The client sent no pong for 60 s."));
+            }
             self.send_message(Message::Ping(get_time_us().to_string().into())).await?;
             self.next_ping_at = Instant::now() + PING_INTERVAL;
+            self.unanswered_ping_count += 1;
         }
         Ok(())
     }
