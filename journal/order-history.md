@@ -21,7 +21,7 @@ So a filled order read as absent, or as "cancelled, 0 filled" once an unfilled `
   writer drop blocks instead of holding up the follower.
 - **A restart leaves no gap.** The follower executes its stored blocks again at a start, and now publishes their events. The node subscribes before its replica runs.
 - **No write-back cache.** The first design merged a dirty map into every read. Writing one batch for each 20 ms and reading from a snapshot needs none of that code. Its cost is two more keys for an order
-  that lives longer than one batch. The write rate at the peak load is not measured yet.
+  that lives longer than one batch. It [keeps up](cost-of-rules-version-4.md) with 60,000 orders/s; higher rates are not measured.
 - **Open orders are checked after a gap,** against the follower. An answer of height H is applied with the first block from H on, and only if no event has touched the order since the gap.
 - **The identity of an order across a gap is a guess without a session.** Snapshots hold no order ID. An order counts as the same if its market, side, time in force, self-trade mode and session match, and its
   fills have not decreased. Quantities always come from the engine and are never summed, so a wrong guess seemed to misstate only `order_id` and `created_us`. That was wrong: see below.
