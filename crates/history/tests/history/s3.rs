@@ -226,3 +226,16 @@ fn finds_its_objects_among_keys_that_are_no_paths() {
     wait_until("the object is adopted", || list_ranges(&*archive.store) == [(1, 13)]);
     assert_eq!(archive.statistics.failure_count.load(Relaxed), 0);
 }
+
+/// Runs another test in a child process, because the environment selects the certificates.
+#[test]
+fn moves_blocks_over_http_without_ca_certificates() {
+    let fixture = Fixture::new();
+    let output = std::process::Command::new(std::env::current_exe().unwrap())
+        .args(["--exact", "s3::moves_blocks_to_a_bucket_with_object_lock"])
+        .envs(["SSL_CERT_FILE", "SSL_CERT_DIR"].map(|name| (name, fixture.get_path("absent"))))
+        .output()
+        .unwrap();
+    let text = String::from_utf8_lossy(&output.stdout);
+    assert!(text.contains("ok. 1 passed"), "{text}");
+}
