@@ -77,3 +77,9 @@ The `submission` benchmark at 60,000 requests a second, half orders and half can
 
 The last row includes assigning the header, which reallocates the actions, and 30 more bytes a request. Five alternating runs gave medians of 9.05, 10.07 and 10.97. At 400,000 a second, all three builds filled their queue on that machine.
 In a profile, the filter of executed orders takes 1.6%. The two B-trees of the predecessor chains and `memmove` are the largest remaining items.
+
+## A dropped cancel that new seeds found
+
+One of 3,500 new simulator seeds (2027014254) ended a session's cancel-all as `Overloaded`, five seconds before its expiry. The client kept a cancel behind an acked successor only if both
+had the same session, and that client mixed in requests without one. It now also keeps a cancel that no matcher has rejected. If the ack was true, the late cancel can remove that successor's order,
+which is the safer of the two errors. `a_matcher_that_refuses_a_cancel_and_acks_its_successor_does_not_end_it` has both cases.

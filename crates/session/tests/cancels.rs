@@ -220,14 +220,18 @@ fn a_cancel_passes_an_unanswered_order_only_if_both_have_a_session() {
 
 #[test]
 fn a_matcher_that_refuses_a_cancel_and_acks_its_successor_does_not_end_it() {
-    let mut fixture = Fixture::new();
-    let cancel = fixture.add_request(CANCEL_ALL, true);
-    fixture.add_request(ORDER, true);
-    fixture.run_for_ms(200, |attempt| match (attempt.link_index, attempt.request_id == cancel) {
-        (0, true) => Some(create_refusal(RequestError::Overloaded)),
-        _ => Some(create_ack()),
-    });
-    assert!(matches!(fixture.find_outcome(cancel), Some(Ok(_))));
+    for has_session in [true, false] {
+        let mut fixture = Fixture::new();
+        let cancel = fixture.add_request(CANCEL_ALL, true);
+        fixture.add_request(ORDER, has_session);
+        fixture.run_for_ms(200, |attempt| {
+            match (attempt.link_index, attempt.request_id == cancel) {
+                (0, true) => Some(create_refusal(RequestError::Overloaded)),
+                _ => Some(create_ack()),
+            }
+        });
+        assert!(matches!(fixture.find_outcome(cancel), Some(Ok(_))), "has_session {has_session}");
+    }
 }
 
 #[test]

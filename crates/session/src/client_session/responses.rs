@@ -267,7 +267,8 @@ impl<D: Driver> ClientSession<D> {
 
     /// A request can fail in the log while its successor `call_id` executes. A retry would then
     /// execute out of order, so it gets none. A session's cancel is retried, because it spares that
-    /// successor, and the ack may be a Byzantine matcher's.
+    /// successor, and the ack may be a Byzantine matcher's. Only such a matcher can let a successor
+    /// outside the session pass a cancel that the log has not rejected.
     fn end_overtaken_requests(&mut self, call_id: u64, now: MonotonicTime) {
         let get_session_id =
             |it: &PendingRequest<_>| it.get_request().get_session().map(|header| header.session_id);
@@ -275,9 +276,9 @@ impl<D: Driver> ClientSession<D> {
         let (account, session_id) = (successor.get_account(), get_session_id(successor));
         let is_overtaken = |call_id: &u64| {
             let earlier = &self.requests[call_id];
-            let is_session_cancel = session_id.is_some()
-                && get_session_id(earlier) == session_id
-                && earlier.has_cancel();
+            let is_session_cancel = get_session_id(earlier).is_some_and(|id| {
+                earlier.has_cancel() && (session_id == Some(id) || !earlier.has_rejection())
+            });
             !is_session_cancel
                 && (!earlier.may_have_executed() || (earlier.has_rejection() && !earlier.has_ack()))
         };
