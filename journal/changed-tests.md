@@ -89,3 +89,8 @@ Correct changes removed the trigger of these scripts, or the format that they ed
 | `future-batch-time-freezes-candles` | The lease's empty batches take the sequence of its forged one. | `a_fill_with_a_future_time_does_not_stop_the_candles`. The script passes under rules version 3. |
 | `genesis-snapshot-hides-governors` | It edits the snapshot format of rules version 3. | `a_genesis_ledger_cannot_override_its_header`. The script passes under rules version 3. |
 | `order-log-deadlocks-without-settlement-archive` | It waits until the validators prune blocks that the log lacks. They now keep those, once a batch has settled. | `the_order_log_embeds_the_settlement_blocks_of_its_outage_without_an_archive` |
+
+## The simulator's check for a dropped cancel
+
+It compared a cancel's expiry with the true time only. In seeds 2027020432 and 2027021380 with `--session-clients`, the matchers' clocks had stepped ahead, and two of them answered `Expired`
+with a log time past `expires_at`. No client can execute such a request, so the check now takes the later of the true time and the final order log block's time. Seed 2027014254, a real drop, still fails without its fix.

@@ -110,7 +110,7 @@ impl SessionChecker {
         &mut self,
         request: &Request,
         outcome: &RequestOutcome,
-        wall_time: Timestamp,
+        latest_time: Timestamp,
         coverage: &mut Coverage,
     ) -> CheckResult {
         require!(
@@ -127,7 +127,7 @@ impl SessionChecker {
             "{request:?} ends as {outcome:?} without a fault"
         );
         if let Err(SubmitError::Refused(reason)) = outcome {
-            let is_expiring = wall_time.add_us(SECOND_US) >= request.expires_at;
+            let is_expiring = latest_time.add_us(SECOND_US) >= request.expires_at;
             let is_verdict =
                 matches!(reason, RefusalReason::Request(RequestError::AllowanceExceeded { .. }));
 

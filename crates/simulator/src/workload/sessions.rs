@@ -244,11 +244,13 @@ impl Simulation {
                     if let Some(header) = request.get_session() {
                         client.session.finish_request(request.account, header.sequence);
                     }
-                    let wall_time = self.get_wall_time();
+                    // A step of the matchers' clocks expires a request before the true time does.
+                    let log_tip = self.checkers.chains.get_tip(bexley_types::Tier::OrderLog);
+                    let latest_time = self.get_wall_time().max(log_tip.timestamp);
                     self.checkers.sessions.check_outcome(
                         &request,
                         &outcome,
-                        wall_time,
+                        latest_time,
                         &mut self.coverage,
                     )?;
                 }
