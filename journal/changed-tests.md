@@ -93,4 +93,4 @@ Correct changes removed the trigger of these scripts, or the format that they ed
 ## The simulator's check for a dropped cancel
 
 It compared a cancel's expiry with the true time only. In seeds 2027020432 and 2027021380 with `--session-clients`, the matchers' clocks had stepped ahead, and two of them answered `Expired`
-with a log time past `expires_at`. No client can execute such a request, so the check now takes the later of the true time and the final order log block's time. Seed 2027014254, a real drop, still fails without its fix.
+with a log time past `expires_at`. No client can execute such a request, so the check now also accepts an expiry that the final order log has reached. An independent model reviewed the change, and asked that the margin of 1 s not apply to log time. Seed 2027014254, a real drop, still fails without its fix.

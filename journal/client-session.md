@@ -81,5 +81,5 @@ In a profile, the filter of executed orders takes 1.6%. The two B-trees of the p
 ## A dropped cancel that new seeds found
 
 One of 3,500 new simulator seeds (2027014254) ended a session's cancel-all as `Overloaded`, five seconds before its expiry. The client kept a cancel behind an acked successor only if both
-had the same session, and that client mixed in requests without one. It now also keeps a cancel that no matcher has rejected. If the ack was true, the late cancel can remove that successor's order,
-which is the safer of the two errors. `a_matcher_that_refuses_a_cancel_and_acks_its_successor_does_not_end_it` has both cases.
+had the same session, and that client mixed in requests without one. A first fix kept a cancel that no matcher had rejected; a reviewer noted that one Byzantine rejection still ended it.
+The client now keeps every session request with a cancel. If the ack was true, it can run after that successor and remove its order, which is the safer of the two errors. `a_matcher_that_refuses_a_cancel_and_acks_its_successor_does_not_end_it` has the three cases.

@@ -220,17 +220,19 @@ fn a_cancel_passes_an_unanswered_order_only_if_both_have_a_session() {
 
 #[test]
 fn a_matcher_that_refuses_a_cancel_and_acks_its_successor_does_not_end_it() {
-    for has_session in [true, false] {
+    let overloaded = RequestError::Overloaded;
+    let rejected = RequestError::InvalidSignature;
+    for (has_session, error) in [(true, overloaded), (false, overloaded), (false, rejected)] {
         let mut fixture = Fixture::new();
         let cancel = fixture.add_request(CANCEL_ALL, true);
         fixture.add_request(ORDER, has_session);
         fixture.run_for_ms(200, |attempt| {
             match (attempt.link_index, attempt.request_id == cancel) {
-                (0, true) => Some(create_refusal(RequestError::Overloaded)),
+                (0, true) => Some(create_refusal(error)),
                 _ => Some(create_ack()),
             }
         });
-        assert!(matches!(fixture.find_outcome(cancel), Some(Ok(_))), "has_session {has_session}");
+        assert!(matches!(fixture.find_outcome(cancel), Some(Ok(_))), "{has_session}, {error}");
     }
 }
 

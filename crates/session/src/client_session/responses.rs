@@ -266,19 +266,14 @@ impl<D: Driver> ClientSession<D> {
     }
 
     /// A request can fail in the log while its successor `call_id` executes. A retry would then
-    /// execute out of order, so it gets none. A session's cancel is retried, because it spares that
-    /// successor, and the ack may be a Byzantine matcher's. Only such a matcher can let a successor
-    /// outside the session pass a cancel that the log has not rejected.
+    /// execute out of order, so it gets none. A session's cancel is retried, because the ack and a
+    /// rejection may be a Byzantine matcher's. If it runs late, it spares a successor of its own session.
     fn end_overtaken_requests(&mut self, call_id: u64, now: MonotonicTime) {
-        let get_session_id =
-            |it: &PendingRequest<_>| it.get_request().get_session().map(|header| header.session_id);
-        let successor = &self.requests[&call_id];
-        let (account, session_id) = (successor.get_account(), get_session_id(successor));
+        let account = self.requests[&call_id].get_account();
         let is_overtaken = |call_id: &u64| {
             let earlier = &self.requests[call_id];
-            let is_session_cancel = get_session_id(earlier).is_some_and(|id| {
-                earlier.has_cancel() && (session_id == Some(id) || !earlier.has_rejection())
-            });
+            let is_session_cancel =
+                earlier.get_request().get_session().is_some() && earlier.has_cancel();
             !is_session_cancel
                 && (!earlier.may_have_executed() || (earlier.has_rejection() && !earlier.has_ack()))
         };

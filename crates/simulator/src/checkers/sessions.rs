@@ -110,7 +110,7 @@ impl SessionChecker {
         &mut self,
         request: &Request,
         outcome: &RequestOutcome,
-        latest_time: Timestamp,
+        (wall_time, log_time): (Timestamp, Timestamp),
         coverage: &mut Coverage,
     ) -> CheckResult {
         require!(
@@ -127,7 +127,8 @@ impl SessionChecker {
             "{request:?} ends as {outcome:?} without a fault"
         );
         if let Err(SubmitError::Refused(reason)) = outcome {
-            let is_expiring = latest_time.add_us(SECOND_US) >= request.expires_at;
+            // A step of the matchers' clocks expires a request before the true time does.
+            let is_expiring = wall_time.add_us(SECOND_US).max(log_time) >= request.expires_at;
             let is_verdict =
                 matches!(reason, RefusalReason::Request(RequestError::AllowanceExceeded { .. }));
 

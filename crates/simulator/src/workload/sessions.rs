@@ -244,13 +244,12 @@ impl Simulation {
                     if let Some(header) = request.get_session() {
                         client.session.finish_request(request.account, header.sequence);
                     }
-                    // A step of the matchers' clocks expires a request before the true time does.
                     let log_tip = self.checkers.chains.get_tip(bexley_types::Tier::OrderLog);
-                    let latest_time = self.get_wall_time().max(log_tip.timestamp);
+                    let times = (self.get_wall_time(), log_tip.timestamp);
                     self.checkers.sessions.check_outcome(
                         &request,
                         &outcome,
-                        latest_time,
+                        times,
                         &mut self.coverage,
                     )?;
                 }
