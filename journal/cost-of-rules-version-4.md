@@ -59,6 +59,7 @@ The [backoff](transaction-backoff.md) meets the requirement, but does not comple
 
 A matcher has 7% more memory and downloads 12% more. Latency and CPU time differ less between the builds than between the runs of one. Each build had one slow run, with about 50 order log blocks a second instead
 of 73 to 81. The p99 comes mostly from a few seconds near the end, when a checkpoint is due. No run of either build reached the final p99 of 149 ms that `58cf1de` had on another machine.
+An earlier commit had a final p50 of 299, 143 and 113 and a p99 of 532, 241 and 171 by this method, while its host's contention fell; 0.1.0, run before each, had a p99 of 758, 293 and 189.
 A saturated matcher forms larger blocks, so equal CPU time here does not prove an equal cost per order.
 
 ## 3 and 4. Orders, with one gateway
@@ -82,10 +83,23 @@ A saturated matcher forms larger blocks, so equal CPU time here does not prove a
 
 **With a gateway on the matchers' machine, the new build is slower in every pair.** My first guess was that sessions had slowed the matchers. Measurement 2 does not support that, so the likely cause is the gateway.
 With 12 matchers the nodes use 26 of the 32 cores, and the host also delayed the new build's runs more (13 to 47 s of CPU wait, against 4). With 4 matchers, more than half of the cores are idle, and
-the ack p99 still nearly doubles. That suggests the disk: the history's flushes and compactions share it with the matchers' syncs. This is an inference. No run put the gateway on another disk, and none had 4 matchers
-without a gateway.
+the ack p99 still nearly doubles. That suggests the disk: the history's flushes and compactions share it with the matchers' syncs.
 
-The history's single writer thread uses 10 µs per order, so by extrapolation it saturates near 100,000 orders/s, and a higher sustained rate would leave gaps. At 270 bytes per order, journal included, the
+To test that, I repeated measurement 4 with the gateway's `data` directory linked to a RAM disk. This third machine was slower, and its host was busy (9 to 60 s of CPU wait per run), which could hide a small difference.
+
+| Gateway on a RAM disk | Before | After |
+|---|--:|--:|
+| Ack p50 | 22; 22; 17 | 23; 19; 18 |
+| Ack p99 | 43; 42; 29 | 47; 35; 34 |
+| Final p50 | 62; 61; 52 | 63; 57; 55 |
+| Final p99 | 93; 92; 77 | 96; 83; 82 |
+| A matcher, cores | 2.50; 2.49; 2.51 | 2.56; 2.56; 2.58 |
+| Gateway, cores | 1.48; 1.46; 1.42 | 2.88; 2.80; 2.84 |
+| Its `gateway-history` thread | | 0.80; 0.79; 0.79 |
+
+The latency difference is gone, which supports the disk as the cause, and there was again no miss and no gap. A matcher uses 3% more CPU time. The run with 12 matchers was not repeated this way.
+
+The history's single writer thread uses 10 to 13 µs per order, so by extrapolation it saturates at 75,000 to 100,000 orders/s, and a higher sustained rate would leave gaps. At 270 bytes per order, journal included, the
 history grows by 58 GB an hour, so at this load the default limit of 16 GiB holds minutes, not hours.
 
 ## Not measured
