@@ -94,3 +94,9 @@ Correct changes removed the trigger of these scripts, or the format that they ed
 
 It compared a cancel's expiry with the true time only. In seeds 2027020432 and 2027021380 with `--session-clients`, the matchers' clocks had stepped ahead, and two of them answered `Expired`
 with a log time past `expires_at`. No client can execute such a request, so the check now also accepts an expiry that the final order log has reached. An independent model reviewed the change, and asked that the margin of 1 s not apply to log time. Seed 2027014254, a real drop, still fails without its fix.
+
+## Two flaky tests under rules version 4
+
+- The fault test's mutations `drop_receipts` and `replay_receipts_in_new_batch` changed a block's first batch. If that only renewed the lease, they changed nothing, and CI failed once. They now take a batch with receipts.
+- `overloaded-gateway-stays-ready` failed once although the gateway had logged its lag, probably because it was starved too far to answer two calls in a row. The throttle now starts again each minute, for up to four
+  minutes instead of 90 s, and `/health` and the metric may report the cause in different polls.

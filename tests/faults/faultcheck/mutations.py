@@ -78,9 +78,14 @@ def replace_final_block(history: History) -> Change:
     return get_header(find_settled_block(history)), {"view": 0}
 
 
+def find_nonempty_batch(history: History) -> Any:
+    """A batch that only renews the ledger lease has no receipt to change."""
+    return next(batch for batch in find_settled_block(history)["payloads"] if batch["body"])
+
+
 @expect_violation("payloads")
 def drop_receipts(history: History) -> Change:
-    return find_settled_block(history)["payloads"][0], {"body": b""}
+    return find_nonempty_batch(history), {"body": b""}
 
 
 @expect_violation("at_most_once")
@@ -91,7 +96,7 @@ def settle_batches_twice(history: History) -> Change:
 
 @expect_violation("at_most_once")
 def replay_receipts_in_new_batch(history: History) -> Change:
-    batch = find_settled_block(history)["payloads"][0]
+    batch = find_nonempty_batch(history)
     return batch, {"body": batch["body"] * 2}
 
 

@@ -14,6 +14,8 @@ from support import Cluster, require_condition, run_script, wait_until
 NODE_NAME = "gateway-0"
 CAUSE = "order_log_behind"
 PERIOD_S = 0.05
+# A process with too small a share answers no call, so the share starts again.
+CYCLE_S = 60
 
 
 def throttle_process(pid: int, stop_signal: threading.Event) -> None:
@@ -26,7 +28,7 @@ def throttle_process(pid: int, stop_signal: threading.Event) -> None:
         os.kill(pid, signal.SIGSTOP)
         time.sleep(PERIOD_S)
         os.kill(pid, signal.SIGCONT)
-        time.sleep(PERIOD_S * 0.9 ** (time.monotonic() - start_time))
+        time.sleep(PERIOD_S * 0.9 ** ((time.monotonic() - start_time) % CYCLE_S))
     for thread_id in os.listdir(f"/proc/{pid}/task"):
         os.sched_setaffinity(int(thread_id), os.sched_getaffinity(0))
 
@@ -40,14 +42,18 @@ def run_scenario(is_control: bool) -> tuple[bool, str]:
         if not is_control:
             throttle.start()
 
+        reported_paths: set[str] = set()
+
         def is_reported() -> bool:
             health = cluster.get_health(NODE_NAME)
-            if CAUSE not in health.get("unready_causes", []) or health["is_ready"]:
-                return False
-            return f'bexley_unready{{cause="{CAUSE}"}} 1' in cluster.fetch_metrics_path(NODE_NAME, "/metrics")
+            if CAUSE in health.get("unready_causes", []) and not health["is_ready"]:
+                reported_paths.add("/health")
+            if f'bexley_unready{{cause="{CAUSE}"}} 1' in cluster.fetch_metrics_path(NODE_NAME, "/metrics"):
+                reported_paths.add("/metrics")
+            return len(reported_paths) == 2
 
         try:
-            has_report = wait_until(is_reported, 10 if is_control else 90)
+            has_report = wait_until(is_reported, 10 if is_control else 4 * CYCLE_S)
         finally:
             stop_signal.set()
         is_ready_again = wait_until(lambda: cluster.is_current(NODE_NAME), 60)
