@@ -8,27 +8,29 @@ import os
 import signal
 import threading
 import time
+from collections.abc import Callable
 
 from support import Cluster, require_condition, run_script, wait_until
 
 NODE_NAME = "gateway-0"
 CAUSE = "order_log_behind"
 PERIOD_S = 0.05
-# A process with too small a share answers no call, so the share starts again.
-CYCLE_S = 60
 
 
-def throttle_process(pid: int, stop_signal: threading.Event) -> None:
-    """Gives the process one core for a share of each period, which shrinks by a tenth each second."""
+def throttle_process(pid: int, stop_signal: threading.Event, is_behind: Callable[[], bool]) -> None:
+    """Gives the process one core for a share of each period, which shrinks by a tenth each second until it
+    `is_behind`. With a smaller share it could answer no call."""
     cores = {min(os.sched_getaffinity(0))}
     for thread_id in os.listdir(f"/proc/{pid}/task"):
         os.sched_setaffinity(int(thread_id), cores)
-    start_time = time.monotonic()
+    start_time, share = time.monotonic(), 1.0
     while not stop_signal.is_set():
+        if not is_behind():
+            share = 0.9 ** (time.monotonic() - start_time)
         os.kill(pid, signal.SIGSTOP)
         time.sleep(PERIOD_S)
         os.kill(pid, signal.SIGCONT)
-        time.sleep(PERIOD_S * 0.9 ** ((time.monotonic() - start_time) % CYCLE_S))
+        time.sleep(PERIOD_S * share)
     for thread_id in os.listdir(f"/proc/{pid}/task"):
         os.sched_setaffinity(int(thread_id), os.sched_getaffinity(0))
 
@@ -38,22 +40,20 @@ def run_scenario(is_control: bool) -> tuple[bool, str]:
         cluster.start_nodes()
         require_condition(lambda: cluster.is_current(NODE_NAME), 60, "the gateway is ready")
         stop_signal = threading.Event()
-        throttle = threading.Thread(target=throttle_process, args=[cluster.processes[NODE_NAME].pid, stop_signal])
+        arguments = [cluster.processes[NODE_NAME].pid, stop_signal, lambda: CAUSE in cluster.read_log(NODE_NAME)]
+        throttle = threading.Thread(target=throttle_process, args=arguments)
         if not is_control:
             throttle.start()
 
-        reported_paths: set[str] = set()
-
         def is_reported() -> bool:
             health = cluster.get_health(NODE_NAME)
-            if CAUSE in health.get("unready_causes", []) and not health["is_ready"]:
-                reported_paths.add("/health")
-            if f'bexley_unready{{cause="{CAUSE}"}} 1' in cluster.fetch_metrics_path(NODE_NAME, "/metrics"):
-                reported_paths.add("/metrics")
-            return len(reported_paths) == 2
+            print("unready_causes:", health.get("unready_causes", "no answer"))
+            if CAUSE not in health.get("unready_causes", []) or health["is_ready"]:
+                return False
+            return f'bexley_unready{{cause="{CAUSE}"}} 1' in cluster.fetch_metrics_path(NODE_NAME, "/metrics")
 
         try:
-            has_report = wait_until(is_reported, 10 if is_control else 4 * CYCLE_S)
+            has_report = wait_until(is_reported, 10 if is_control else 90)
         finally:
             stop_signal.set()
         is_ready_again = wait_until(lambda: cluster.is_current(NODE_NAME), 60)
