@@ -43,6 +43,6 @@ so rules version 2 records a request that meets a settlement backlog in the log.
 
 - A Byzantine matcher can reorder requests that it takes or proposes. [Signed sessions](signed-sessions.md) closed that in rules version 4.
 - On a gateway, a request whose key is not valid yet can follow one of another key and another connection, for which no order is
-  promised. See [invalid-key-request-executes-late](invalid-key-request-executes-late.md).
+  promised. See [invalid-key-request-executes-late](bugs/invalid-key-request-executes-late.md).
 
 Rules version 4 has since added the signed sequence. See [the client's side](client-session.md).

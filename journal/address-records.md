@@ -25,4 +25,4 @@ Byzantine members could have sent every validator 5,000 frames a second.
 
 ## Limits
 
-A node that listens on `0.0.0.0` [infers its new host](wildcard-listener-announces-nothing.md) from its interfaces. Behind a NAT, a move needs the two settings.
+A node that listens on `0.0.0.0` [infers its new host](bugs/wildcard-listener-announces-nothing.md) from its interfaces. Behind a NAT, a move needs the two settings.

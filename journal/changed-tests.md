@@ -10,7 +10,7 @@ A test that is changed after a failure could hide a bug. A model that wrote none
 | `71d4eec` | The adapter's test of proceeds | An unfilled answer before the documented 5 s still fails. |
 | `8b1bc40` | The first order may be refused too in `slow_submission_task_refuses_the_overdue_orders_ahead_of_a_cancel`. | The original assertion is restored. The test repeats its setup if that was slow, before any order is sent. |
 | `60f42d2` | `releases.rs` waits for the replay. | The exact count is still asserted. |
-| `2a6a917` | Two tests of Python's lookup batches became tests of one round of lookups. | They were weaker, and the reader extended them. The old case of 22 requests over HTTP is restored. The bound of 10 calls cannot hold if every execution must be found, so each request must have exactly one lookup, pipelined on one WebSocket. The [delay](busy-stream-lookups-expire-resends.md) that this adds has its own fix. |
+| `2a6a917` | Two tests of Python's lookup batches became tests of one round of lookups. | They were weaker, and the reader extended them. The old case of 22 requests over HTTP is restored. The bound of 10 calls cannot hold if every execution must be found, so each request must have exactly one lookup, pipelined on one WebSocket. The [delay](bugs/busy-stream-lookups-expire-resends.md) that this adds has its own fix. |
 | `d53c547` | The simulator checks an ack or a batch share once some node stores the block that its sender had committed. | It was weaker, and the reader [tightened it](simulator-findings.md#model-review-of-that-change): it also waited for a voter's block. Now only a block that the sender committed while it did not vote may be stored later. |
 
 `an_order_log_archive_that_knows_only_stopped_nodes_catches_up` meant to stop the matchers, but the simulated operator started them again at once. They now stay down, which is stricter.
@@ -19,7 +19,7 @@ After seed 2705014576, the simulator's check of a new epoch's first vote also ac
 Another model developer read that change: it exempts only a block that was durable when a read found its damage. A new planted bug fails the same 33 of 150 seeds with it.
 That was looser than needed, because it outlasted a restart and another append of the block. `afd8927` ends it at either, and two other models read that change.
 
-The fuzz target `gateway_calls` hung once a timeout [awaited a current log](lookup-on-cut-off-gateway-denies-executed-request.md). Its backend compared the mock's fixed log with
+The fuzz target `gateway_calls` hung once a timeout [awaited a current log](bugs/lookup-on-cut-off-gateway-denies-executed-request.md). Its backend compared the mock's fixed log with
 the real clock, and was never stale. It now uses the mock's clock, as the gateway's tests do.
 
 The suites also ran beside other work, at load averages of 100 to 200. Two tests failed. `flood_passes` coincided with a suspension of the virtual
@@ -39,8 +39,8 @@ An audit found further changes with no recorded check. Another model, which wrot
 |---|---|---|
 | `739c8c8` | Once the archives are being replaced, any honest one may hold a block before it is pruned, instead of the first. | Accepted. The ledger then lists twice as many archives as must confirm, and the guarantee names one honest archive. Seeds without a replacement keep the old check, and every archive must still end with every block. It was looser than needed after the old archives had retired. `6445f35c` names the first again then. |
 | `7e1a5aa` | A wiped validator needs no floor in an epoch after that of its proof. | Accepted. The exemption applies only if the checker's own record has no lost vote of that epoch, so it cannot hide a double vote. It trusts the proof's record, as it does a readiness nonce: a false proof shows only when the node had voted. |
-| `85198c5`, `338f288` | The fault test's model computes the ledger's age as rules version 3 does. | Needed for an exact comparison of acks, but **not independent**. The algorithm and its constants are copied from `LedgerAge`, and no document specifies them. The model detects a node that diverges, but not a wrong rule. Only the matching tests [of that rule](fills-expire-early-when-settlement-time-is-ahead.md) do. The copy has since been deleted, and a separate checker judges [the lease](ledger-lease.md). |
-| `fe4a729` | An archive may lack the ancestors of a destroyed block in a sealed epoch. | Accepted [again](lost-sealed-block-stops-refill.md). It needs a forced closure and no honest copy, and ends at the epoch's start or a block that the archive holds. |
+| `85198c5`, `338f288` | The fault test's model computes the ledger's age as rules version 3 does. | Needed for an exact comparison of acks, but **not independent**. The algorithm and its constants are copied from `LedgerAge`, and no document specifies them. The model detects a node that diverges, but not a wrong rule. Only the matching tests [of that rule](bugs/fills-expire-early-when-settlement-time-is-ahead.md) do. The copy has since been deleted, and a separate checker judges [the lease](ledger-lease.md). |
+| `fe4a729` | An archive may lack the ancestors of a destroyed block in a sealed epoch. | Accepted [again](bugs/lost-sealed-block-stops-refill.md). It needs a forced closure and no honest copy, and ends at the epoch's start or a block that the archive holds. |
 | `fa48c2e` | Two tests of a matcher stall exempt the blocks that were proposed before the pause. | Accepted. Their ledger was current when they were proposed. Voters refuse an old timestamp, so a later block cannot claim the exemption, and some later block must still hold an order. |
 | `1f4ae15` | The ping test's limit is 2 a second instead of 100, and the gateway's tests use `/dev/shm`. | Accepted. A client that awaits each pong could not exceed 100 on a loaded machine. The same closure is asserted, now with a timeout. |
 | `7c15af8` | `adapter_calls` reconnects its market stream. | The old target was wrong, but the new one is **looser than needed**. It reconnects after any error, even if no forged response was delivered. A message that closes the stream only after earlier subscriptions thus passes. One that closes every connection still fails. Since tightened: a closure needs a delivered forgery, and the connection's messages must then succeed without one. |

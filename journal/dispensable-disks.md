@@ -2,7 +2,7 @@
 
 ## Problem
 
-A rotation [cannot copy](joining-validator-skips-unarchived-blocks.md) a block that only stopped members hold. The runbook still said that the new set holds every block that the
+A rotation [cannot copy](bugs/joining-validator-skips-unarchived-blocks.md) a block that only stopped members hold. The runbook still said that the new set holds every block that the
 archives lack, and the commands reported plain success. The block was lost only when an operator believed that, and erased the disk.
 
 ## Options

@@ -44,7 +44,7 @@ These were made by reasoning, without building the alternatives.
 MinIO finds a flipped bit itself, and answers with a server error instead of wrong bytes. So an object also counts as damaged if its
 read fails while the server answers another request. A false verdict costs only a fetch from a peer, or lasts until the next check.
 
-The proof of an old fill needs a working store or another archive. That of a new fill [does not](fill-proof-needs-old-blocks.md).
+The proof of an old fill needs a working store or another archive. That of a new fill [does not](bugs/fill-proof-needs-old-blocks.md).
 
 ## Audit
 

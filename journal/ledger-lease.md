@@ -25,7 +25,7 @@ No rule gives zero exposure without asking the validators about each order. So t
 | An idle exchange | It closes an empty batch after a second, or a tenth of a shorter lease. |
 | One renewal at a time, or several | With one, the ledger's age peaks at two round trips, so a round trip of 5 s would stop orders. Up to ten overlap, and a round trip of 8 s refuses no order in the engine's test. An outage of any length leaves ten empty batches. |
 | The first lease | At genesis it counts from the genesis time. At the activation it takes over version 3's estimate, because waiting for a round trip would fail the orders in flight. That one value depends on the validators' clocks. |
-| A forced closure | The new set cannot know how long ago it was activated, so it waits for its first batch. [That delay](empty-first-batch-delays-orders.md) was a known issue, and is now the rule. |
+| A forced closure | The new set cannot know how long ago it was activated, so it waits for its first batch. [That delay](bugs/empty-first-batch-delays-orders.md) was a known issue, and is now the rule. |
 | The old log after a closure | Its ledger passes the same batch sequences with another log's batches, so a renewal compares digests. |
 | A Byzantine leader | It cannot forge a round trip. It can date a batch ahead and an order behind, each by `clock_tolerance_us`. |
 | The replica's guesses | `StallRecovery` no longer runs, so a stall of a few seconds holds no order. The hold for blocks that are known to be missing stays. |

@@ -24,4 +24,4 @@ f to R − f − 1, so a node must not apply it unless an operator has counted t
 
 - A quorum of keys must remain. Lost keys need the second option.
 - The rule is tested in the exhaustive model, the consensus harness, one scripted simulation and with real processes.
-- It applies only to the epoch that the operator names ([restart-in-a-retired-epoch.md](restart-in-a-retired-epoch.md)).
+- It applies only to the epoch that the operator names ([restart-in-a-retired-epoch.md](bugs/restart-in-a-retired-epoch.md)).

@@ -21,4 +21,4 @@ without it. No option was timed.
 | In a sealed epoch, insert only ancestors of the sealed block | It closes the gap for sealed epochs. But if the epoch's last blocks are destroyed, the archive could never take the earlier ones that survive. Not built. |
 | Replace a stored block that its child does not name | If the child is the forgery, this rewrites true history. It is safe only downward from a seal, which needs a durable cursor per epoch. Not built. |
 
-[Two limits remained](forged-blocks-of-sealed-epochs.md): a lagging node stored forged blocks, and an archive could fill a gap with them.
+[Two limits remained](bugs/forged-blocks-of-sealed-epochs.md): a lagging node stored forged blocks, and an archive could fill a gap with them.

@@ -2,7 +2,7 @@
 
 ## Problem
 
-Retired matcher keys can finalize any block of their epoch, so an archive [took a sealed epoch's block](forged-blocks-of-sealed-epochs.md) only as the parent of a trusted one.
+Retired matcher keys can finalize any block of their epoch, so an archive [took a sealed epoch's block](bugs/forged-blocks-of-sealed-epochs.md) only as the parent of a trusted one.
 The only trust anchor was the sealed block. One block that was lost on every disk thus kept all its ancestors, up to a whole epoch, from being copied or repaired.
 An earlier entry called a fix impossible. That is true only for the blocks just below the lost one.
 

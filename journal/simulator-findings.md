@@ -213,7 +213,7 @@ Five of the seeds from 2701200000 failed.
 
 | Seeds | Cause |
 |---|---|
-| 2701262145 | A product bug: [refetched blocks were not durable](refetched-blocks-not-durable.md). |
+| 2701262145 | A product bug: [refetched blocks were not durable](bugs/refetched-blocks-not-durable.md). |
 | 2701204495, 2701212392, 2701217596 | After a forced closure, the simulated operator restarted the holders of the lowest block that the archive lacked. The archive needs the highest first. A first attempt kept such holders running, which was more lenient, and was removed. |
 | 2701279731 | A recovering matcher signed the batch of a final block before any node had stored that block, which is how the checker learns of blocks. Such a node's shares are now checked at the end of the run. |
 
@@ -251,7 +251,7 @@ A temporary variant, in which read errors were frequent and always restarted who
 
 | Seed | Cause |
 |---|---|
-| 2705010620 | A product bug, in the first fix of [skipped-snapshots-halt-chain](skipped-snapshots-halt-chain.md). |
+| 2705010620 | A product bug, in the first fix of [skipped-snapshots-halt-chain](bugs/skipped-snapshots-halt-chain.md). |
 | 2705014576 | A checker error. An archive synced an epoch's last block and joined the next epoch. The simulator then damaged that block, and a read removed it before the archive's first vote. The check now also accepts a block that was durable when a read found its damage. The new planted bug `vote-before-epoch-sync` fails the same 33 of seeds 0 to 149 before and after. That exemption outlasted a restart and another append of the block, which both need a new sync. It now ends at either: `a_damaged_block_counts_as_synced_only_until_its_next_append_or_a_start`. |
 
 **A seed did not determine a run with read errors.** Two runs of seeds 0 to 59 gave different trace hashes. A starting matcher loads its two snapshots on two threads, and both

@@ -19,7 +19,7 @@ Faults on a running 0.1.0 cluster showed three ways in which a gateway presented
 A node cannot tell a halted chain from a minority partition. Refusing every read on a stale node would stop cancels during a
 settlement halt, because a client reads its account first. So a gateway judges each chain by itself: an advancing order log that
 includes no later settlement block shows that the ledger is current. A client port refuses reads only if the node also has no peer.
-The `is_ready` flag on that port [followed later](partitioned-node-serves-old-reads.md).
+The `is_ready` flag on that port [followed later](bugs/partitioned-node-serves-old-reads.md).
 
 The error is the existing `unavailable` with a new reason, since the released Python client retries that code and no new one.
 

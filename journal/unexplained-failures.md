@@ -33,7 +33,7 @@ Four matchers shared two cores with each other and with other work. `fill-heavy`
 | 100,000 | 34,000 | 2.4; 7.1 s | 0 |
 
 So **cancels can still be missed**, and their [latency target](cancels-under-overload.md) is far off on starved matchers. No action ended as `Syncing`.
-The run with misses also had a gap of 4.4 s between final fills, with one skipped view. Its logs were not kept. [A starved client](missed-cancels.md) later repeated the symptoms.
+The run with misses also had a gap of 4.4 s between final fills, with one skipped view. Its logs were not kept. [A starved client](bugs/missed-cancels.md) later repeated the symptoms.
 
 ## Short stalls, and a validator's memory
 
@@ -94,7 +94,7 @@ The first download began after 2.5 to 10 s. Six wipes that could reach the archi
 
 By the code, a syncing node sends every second history request to an archive and the others to a random peer, and waits 1.25 s for each that is silent.
 Three of this cluster's four validators are archives, so one request in eight reaches the fourth. The order log then starts the same search.
-The bug is [open](wiped-matcher-asks-silent-archives.md).
+The bug is [open](bugs/wiped-matcher-asks-silent-archives.md).
 
 ## Six simulator seeds
 
@@ -130,7 +130,7 @@ A third run, on 0.3.1 before its last fixes, had its data on tmpfs, and the matc
 unchanged, and **passed**: 200,582 receipts were in flight at the seal, and all 753,858 orders got an ack.
 
 A fourth run, on 0.3.2 and an otherwise idle machine, had its data on the disk and no raised priority. It **failed** the same check: 75 of 861,081 orders got
-`Overloaded`, all in one second. Every receipt settled once, and the audit passed. [A later run](stale-ledger-looks-like-overload.md) showed two causes.
+`Overloaded`, all in one second. Every receipt settled once, and the audit passed. [A later run](bugs/stale-ledger-looks-like-overload.md) showed two causes.
 
 A fifth run, on 0.3.3 with one of those causes fixed, repeated the fourth's conditions. It **passed**: all 811,697 orders got an ack. That is one run, and the other cause remains.
 The three scenarios with 1,000 validators also passed once more on 0.3.3, with their audits, in 115, 35 and 157 s.

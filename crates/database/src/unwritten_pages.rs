@@ -1,7 +1,7 @@
 //! Removes the part of a journal that a failed sync never wrote.
 //!
 //! Once the kernel has evicted such pages, ext4 fails their reads until the next mount, after which
-//! they read as zeros. See `journal/failed-sync-damages-gateway-index.md`.
+//! they read as zeros. See `journal/bugs/failed-sync-damages-gateway-index.md`.
 
 use std::{
     fs::File,

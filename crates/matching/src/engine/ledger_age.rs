@@ -3,7 +3,7 @@
 //!
 //! A chain that is ahead runs at half speed. So the estimate follows the steps of settlement time,
 //! and is corrected only after a window in which both chains ran at plausible speeds. The constants
-//! are consensus rules. See `journal/fills-expire-early-when-settlement-time-is-ahead.md`.
+//! are consensus rules. See `journal/bugs/fills-expire-early-when-settlement-time-is-ahead.md`.
 
 use std::ops::RangeInclusive;
 

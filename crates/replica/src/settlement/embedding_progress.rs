@@ -1,7 +1,7 @@
 //! Tells a validator which settlement blocks the order log has embedded, so that it keeps the others.
 //!
 //! A batch's deadline is the clock of the log's ledger plus `receipt_ttl_us`. With the ledger lease,
-//! even an idle log issues batches. See `journal/progress-needs-an-archive.md`.
+//! even an idle log issues batches. See `journal/bugs/progress-needs-an-archive.md`.
 
 use bexley_types::{BlockHeight, LedgerTime, SettlementBlock};
 

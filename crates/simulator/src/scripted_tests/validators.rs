@@ -316,7 +316,7 @@ fn reports_from_before_a_third_outage_do_not_end_the_epoch() {
     });
 }
 
-/// Only the operators know the next set's survivors: see `journal/restart-with-pending-change-halts-again.md`.
+/// Only the operators know the next set's survivors: see `journal/bugs/restart-with-pending-change-halts-again.md`.
 #[test]
 fn a_restart_does_not_extend_to_the_epoch_after_its_notarized_last_block() {
     run_script(false, |simulation| {

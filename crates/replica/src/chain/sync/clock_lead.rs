@@ -3,7 +3,7 @@
 //! A block above a member's tip was not final on that member when the follower asked for the tip. So
 //! the time of the request minus the block's timestamp is the lead of the follower's clock, however late
 //! the block arrives. A halted chain has no such block, and one that resumes may first finalize old
-//! proposals, so a later block counts instead. See `journal/fast-clock-gateway-refuses-reads.md`.
+//! proposals, so a later block counts instead. See `journal/bugs/fast-clock-gateway-refuses-reads.md`.
 
 use std::collections::BTreeMap;
 
