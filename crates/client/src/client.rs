@@ -155,7 +155,7 @@ impl Client {
     /// `Refused` instead of waiting for a retry. That applies only if it contains no cancel, has no
     /// unanswered attempt, and is its account's last pending request with this `source_id`.
     /// With an unanswered attempt, it is instead treated as if a cancel waited behind it.
-    pub fn enqueue_withdrawable_request(
+    pub fn enqueue_abortable_request(
         &self,
         request: SignedRequest,
         source_id: u64,

@@ -17,7 +17,7 @@ const FULL_SHARE: u16 = 1 << 15;
 /// Each certificate has the inverse of this weight in a share.
 const SHARE_SAMPLE_COUNT: u16 = 32;
 /// Of the mean share. Leaders below it took a sixth longer than the others for a block
-/// (journal/slow-leaders.md).
+/// (journal/slow-validators.md).
 const SLOW_SHARE_PERCENT: u64 = 80;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

@@ -218,7 +218,7 @@ impl NodeBackend {
     }
 
     /// The request holds its part of its account's share even if the caller stops waiting. Dropping
-    /// the future withdraws it, so the SDK does not retry a refused order of a closed connection.
+    /// the future aborts it, so the SDK does not retry a refused order of a closed connection.
     fn enqueue_request(
         &self,
         signed: SignedRequest,
@@ -233,9 +233,9 @@ impl NodeBackend {
         let identity =
             Request { actions: vec![Action::CancelAll { market: None }], ..signed.request };
         let ((sender, receiver), queued_at) = (oneshot::channel(), Instant::now());
-        let withdrawal = CancellationToken::new();
-        let (withdrawal_guard, queue_withdrawal) =
-            (withdrawal.clone().drop_guard(), withdrawal.clone());
+        let cancellation_token = CancellationToken::new();
+        let (abort_guard, queue_token) =
+            (cancellation_token.clone().drop_guard(), cancellation_token.clone());
         let relay = move |key_permit: Option<KeyPermit>| {
             let share_permit = shares.acquire_permit(&signed.request);
             if key_permit.is_none()
@@ -247,30 +247,30 @@ impl NodeBackend {
             }
             // The engine orders a session's requests, so no later request needs to wait for this one.
             let key_permit = key_permit.filter(|_| signed.request.get_session().is_none());
-            client.enqueue_withdrawable_request(signed, source_id, withdrawal, move |outcome| {
-                drop((share_permit, key_permit));
-                _ = sender.send(outcome);
-            });
+            client.enqueue_abortable_request(
+                signed,
+                source_id,
+                cancellation_token,
+                move |outcome| {
+                    drop((share_permit, key_permit));
+                    _ = sender.send(outcome);
+                },
+            );
         };
-        let change = self.key_queues.enqueue_relay(
-            queue_id,
-            key,
-            expires_at,
-            queue_withdrawal,
-            Box::new(relay),
-        );
+        let change =
+            self.key_queues.enqueue_relay(queue_id, key, expires_at, queue_token, Box::new(relay));
         Ok(async move {
-            let _withdrawal_guard = withdrawal_guard;
+            let _abort_guard = abort_guard;
             let check_keys = async {
                 if let Some(change) = change {
                     let check = self.check_key_change(identity, change.clone());
-                    let withdraw_orders = async {
+                    let abort_orders = async {
                         if has_cancel {
                             tokio::time::sleep(MAX_CANCEL_DELAY).await;
-                            self.key_queues.withdraw_predecessors(&change);
+                            self.key_queues.abort_predecessors(&change);
                         }
                     };
-                    join(check, withdraw_orders).boxed().await;
+                    join(check, abort_orders).boxed().await;
                 }
                 std::future::pending().await
             };

@@ -4,7 +4,7 @@
 //! it has sent for the same source and account. Anyone can replay an owner's signed request, so a
 //! request waits here, unsent, until the connection's earlier ones of other keys have ended, or
 //! the gateway has found the keys valid. The SDK would retry refused orders until they expire, so a
-//! cancel that keeps waiting withdraws them.
+//! cancel that keeps waiting aborts them.
 
 use std::{
     collections::{HashMap, VecDeque, hash_map::Entry},
@@ -31,8 +31,8 @@ struct Queue {
     key: Option<Ed25519PublicKey>,
     permit_count: usize,
     next_permit_number: u64,
-    /// By permit number, those of the relayed requests that this queue has not withdrawn.
-    withdrawals: HashMap<u64, CancellationToken>,
+    /// By permit number, those of the relayed requests that this queue has not aborted.
+    cancellation_tokens: HashMap<u64, CancellationToken>,
     waiting: VecDeque<WaitingRelay>,
     max_expires_at: Timestamp,
     /// Set while a thread runs relays without the lock. No other may then, so they keep their order.
@@ -44,7 +44,7 @@ struct WaitingRelay {
     /// Set unless the request could be relayed at once.
     overlap_keys: Option<OverlapKeys>,
     /// `None` once this queue has cancelled it.
-    withdrawal: Option<CancellationToken>,
+    cancellation_token: Option<CancellationToken>,
     relay: Relay,
 }
 
@@ -77,7 +77,7 @@ impl KeyQueues {
         id: QueueId,
         key: Ed25519PublicKey,
         expires_at: Timestamp,
-        withdrawal: CancellationToken,
+        cancellation_token: CancellationToken,
         relay: Relay,
     ) -> Option<KeyChange> {
         let mut change = None;
@@ -93,7 +93,7 @@ impl KeyQueues {
             queue.waiting.push_back(WaitingRelay {
                 key,
                 overlap_keys,
-                withdrawal: Some(withdrawal),
+                cancellation_token: Some(cancellation_token),
                 relay,
             });
         });
@@ -119,14 +119,14 @@ impl KeyQueues {
         }
     }
 
-    /// Withdraws the requests before that of `change`, if it still waits.
-    pub fn withdraw_predecessors(&self, change: &KeyChange) {
+    /// Aborts the requests before that of `change`, if it still waits.
+    pub fn abort_predecessors(&self, change: &KeyChange) {
         self.update_queue(change.id, |queue| {
             if let Some(index) = queue.waiting.iter().position(|it| it.is_for_change(change)) {
                 let waiting =
-                    queue.waiting.range_mut(..index).filter_map(|it| it.withdrawal.take());
-                let relayed = std::mem::take(&mut queue.withdrawals).into_values();
-                waiting.chain(relayed).for_each(|withdrawal| withdrawal.cancel());
+                    queue.waiting.range_mut(..index).filter_map(|it| it.cancellation_token.take());
+                let relayed = std::mem::take(&mut queue.cancellation_tokens).into_values();
+                waiting.chain(relayed).for_each(|cancellation_token| cancellation_token.cancel());
             }
         });
     }
@@ -155,17 +155,19 @@ impl KeyQueues {
 impl Queue {
     /// Returns the next relay that may run, and the number of its permit.
     fn pop_ready(&mut self) -> Option<(Relay, u64)> {
-        let WaitingRelay { key, withdrawal, relay, .. } = self.waiting.pop_front_if(|next| {
-            self.permit_count == 0
-                || self.key == Some(next.key)
-                || (next.overlap_keys.as_ref().and_then(|keys| keys.get()).zip(self.key))
-                    .is_some_and(|(keys, key)| keys.contains(&key))
-        })?;
+        let WaitingRelay { key, cancellation_token, relay, .. } =
+            self.waiting.pop_front_if(|next| {
+                self.permit_count == 0
+                    || self.key == Some(next.key)
+                    || (next.overlap_keys.as_ref().and_then(|keys| keys.get()).zip(self.key))
+                        .is_some_and(|(keys, key)| keys.contains(&key))
+            })?;
         self.key = Some(key);
         self.permit_count += 1;
         let number = self.next_permit_number;
         self.next_permit_number += 1;
-        self.withdrawals.extend(withdrawal.map(|withdrawal| (number, withdrawal)));
+        self.cancellation_tokens
+            .extend(cancellation_token.map(|cancellation_token| (number, cancellation_token)));
         Some((relay, number))
     }
 }
@@ -174,7 +176,7 @@ impl Drop for KeyPermit {
     fn drop(&mut self) {
         self.queues.update_queue(self.id, |queue| {
             queue.permit_count -= 1;
-            queue.withdrawals.remove(&self.number);
+            queue.cancellation_tokens.remove(&self.number);
         });
     }
 }
@@ -241,22 +243,25 @@ mod tests {
     }
 
     #[test]
-    fn a_waiting_request_withdraws_only_its_predecessors() {
+    fn a_waiting_request_aborts_only_its_predecessors() {
         let (queues, (sender, receiver)) = (KeyQueues::default(), std::sync::mpsc::channel());
         let requests = [1, 2, 3, 3].map(|key| {
             let (sender, key) = (sender.clone(), Ed25519PublicKey([key; 32]));
-            let (id, withdrawal) = ((0, AccountId(0)), CancellationToken::new());
+            let (id, cancellation_token) = ((0, AccountId(0)), CancellationToken::new());
             let relay = Box::new(move |permit| sender.send(permit).unwrap());
-            (queues.enqueue_relay(id, key, Timestamp(0), withdrawal.clone(), relay), withdrawal)
+            (
+                queues.enqueue_relay(id, key, Timestamp(0), cancellation_token.clone(), relay),
+                cancellation_token,
+            )
         });
-        let withdraw_before = |index: usize| {
-            queues.withdraw_predecessors(requests[index].0.as_ref().unwrap());
-            requests.each_ref().map(|(_, withdrawal)| withdrawal.is_cancelled())
+        let abort_before = |index: usize| {
+            queues.abort_predecessors(requests[index].0.as_ref().unwrap());
+            requests.each_ref().map(|(_, cancellation_token)| cancellation_token.is_cancelled())
         };
-        assert_eq!(withdraw_before(2), [true, true, false, false]);
+        assert_eq!(abort_before(2), [true, true, false, false]);
         (0..2).for_each(|_| drop(receiver.try_recv().unwrap()));
         // The last two have their permits now.
-        assert_eq!(withdraw_before(3), [true, true, false, false]);
+        assert_eq!(abort_before(3), [true, true, false, false]);
     }
 
     #[test]

@@ -30,12 +30,12 @@ pub(crate) struct EpochRegistry {
     first_sealed_sequence: u64,
     /// The batches that seals list. It is emptied once the ledger has consumed all of them.
     sealed_batches: Vec<(Epoch, Digest)>,
-    closure: Option<Closure>,
+    closure: Option<ForcedClosure>,
 }
 
 /// A forced closure whose generation has not ended.
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-struct Closure {
+struct ForcedClosure {
     epoch: Epoch,
     drain_deadline: LedgerTime,
     was_sealed: bool,
@@ -218,8 +218,11 @@ impl EpochRegistry {
         self.scheduled_set = None;
         self.epochs[epoch.0 as usize].status = EpochStatus::Draining;
         self.void_epochs_from(if drain_period_us == 0 { epoch } else { epoch.next() });
-        self.closure =
-            Some(Closure { epoch, drain_deadline: clock.add_us(drain_period_us), was_sealed });
+        self.closure = Some(ForcedClosure {
+            epoch,
+            drain_deadline: clock.add_us(drain_period_us),
+            was_sealed,
+        });
         Ok(())
     }
 

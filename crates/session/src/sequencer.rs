@@ -18,7 +18,7 @@ use std::collections::BTreeMap;
 
 use bexley_types::{
     AccountId, Action,
-    client_protocol::{MAX_PREDECESSOR_COUNT, compute_open_copy_marker},
+    client_protocol::{MAX_PREDECESSOR_COUNT, compute_unacked_attempt_marker},
 };
 use foldhash::HashMap;
 
@@ -174,7 +174,7 @@ impl Sequencer {
             && pending.may_have_executed()
             && request_ids.len() < MAX_PREDECESSOR_COUNT
         {
-            request_ids.push(compute_open_copy_marker(pending.get_request().request_id));
+            request_ids.push(compute_unacked_attempt_marker(pending.get_request().request_id));
         }
         Some(request_ids)
     }

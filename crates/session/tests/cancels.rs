@@ -273,7 +273,7 @@ fn an_unanswered_order_that_a_cancel_has_passed_gets_its_result_above_the_allowa
     let mut fixture = Fixture::new();
     let order = fixture.add_request(ORDER, true);
     fixture.add_request(CANCEL_ALL, true);
-    let marker = compute_open_copy_marker(order);
+    let marker = compute_unacked_attempt_marker(order);
     // The order's matcher answers only after the cancel's ack.
     fixture.run_for_ms(400, |attempt| {
         (attempt.request_id != order).then(|| match attempt.predecessor_ids[..] {

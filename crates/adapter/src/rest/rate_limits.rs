@@ -6,12 +6,12 @@ use axum::{
     middleware::Next,
     response::Response,
 };
-use bexley_types::{ALLOWED_WORK_PER_SECOND, MAX_ALLOWANCE_DEBT_US, SECOND_US};
+use bexley_types::{ALLOWED_WORK_PER_SECOND, MAX_ALLOWANCE_DEFICIT_US, SECOND_US};
 use serde_json::{Value, json};
 
 use crate::{catalog::Catalog, state::SharedState, time::get_time_us};
 
-const ORDER_INTERVAL_S: u64 = MAX_ALLOWANCE_DEBT_US / SECOND_US;
+const ORDER_INTERVAL_S: u64 = MAX_ALLOWANCE_DEFICIT_US / SECOND_US;
 const ORDER_COUNT_HEADER: &str = "x-mbx-order-count-10m";
 const _: () = assert!(ORDER_INTERVAL_S == 10 * 60, "ORDER_COUNT_HEADER names the interval");
 const WEIGHT_HEADERS: [&str; 2] = ["x-mbx-used-weight", "x-mbx-used-weight-1m"];
@@ -35,7 +35,7 @@ pub async fn add_usage_headers(
         && matches!(request.uri().path(), "/api/v3/order" | "/api/v3/order/cancelReplace");
     let mut response = next.run(request).await;
     if is_order && response.status().is_success() {
-        let index = get_time_us() / MAX_ALLOWANCE_DEBT_US;
+        let index = get_time_us() / MAX_ALLOWANCE_DEFICIT_US;
         let (counted_index, count) = &mut *state.order_count.lock();
         *count = if std::mem::replace(counted_index, index) == index { *count + 1 } else { 1 };
         response.headers_mut().insert(ORDER_COUNT_HEADER, (*count).into());

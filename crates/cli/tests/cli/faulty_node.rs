@@ -11,7 +11,7 @@ use bexley_types::{
     AccountId, Action, ActionError, Amount, AssetId, BlockHeight, ClientOrderId, Epoch,
     EpochStatus, MarketId, NewOrder, RequestError, RulesVersion, SECOND_US, Side, SignedRequest,
     TimeInForce,
-    client_protocol::{CallError, Query, Response, Subscription, compute_open_copy_marker},
+    client_protocol::{CallError, Query, Response, Subscription, compute_unacked_attempt_marker},
     encode_value,
 };
 use serde_json::Value;
@@ -283,7 +283,7 @@ fn check_cancel_in_settlement_stall(rules_version: u16, is_expected: fn(ActionEr
 }
 
 /// Sends `actions` of account 0 until the matchers answer with an error that passes `is_expected`.
-fn check_cancel_behind_open_copy(
+fn check_cancel_behind_unacked_attempt(
     test: &TestCluster,
     actions: &[Action],
     is_expected: fn(RequestError) -> bool,
@@ -326,7 +326,7 @@ const UNLOCK: Action = Action::Unlock { asset: AssetId(0), amount: Amount(0) };
 fn cancels_above_the_allowance_behind_an_order_that_a_paused_matcher_holds() {
     let test = TestCluster::start("--allowance-multiplier 1");
     test.place_order(0, "buy", 1);
-    check_cancel_behind_open_copy(
+    check_cancel_behind_unacked_attempt(
         &test,
         &[UNLOCK; 256],
         |error| matches!(error, RequestError::AllowanceExceeded { retry_after_us } if retry_after_us > SECOND_US),
@@ -348,11 +348,13 @@ fn start_with_low_disk_space(roles: &[NodeRole]) -> TestCluster {
 #[test]
 fn cancels_with_low_disk_space_behind_an_order_that_a_paused_matcher_holds() {
     let test = start_with_low_disk_space(&[NodeRole::Matcher, NodeRole::Validator]);
-    check_cancel_behind_open_copy(&test, &[UNLOCK], |error| error == RequestError::DiskSpaceLow);
+    check_cancel_behind_unacked_attempt(&test, &[UNLOCK], |error| {
+        error == RequestError::DiskSpaceLow
+    });
 }
 
 #[test]
-fn only_valid_requests_count_toward_the_limit_on_open_copies() {
+fn only_valid_requests_count_toward_the_limit_on_unacked_attempts() {
     for role in [NodeRole::Matcher, NodeRole::Validator] {
         let test = start_with_low_disk_space(&[role]);
         test.call("order cancel-all --account 0");
@@ -364,9 +366,9 @@ fn only_valid_requests_count_toward_the_limit_on_open_copies() {
             let trader =
                 Trader::new(client, AccountId(0), NativeCrypto.create_ed25519_signer(&seed))
                     .with_request_lifetime(Duration::from_secs(50));
-            let find_refusal = async |signed: SignedRequest, is_marked: bool| loop {
+            let find_refusal = async |signed: SignedRequest, has_marker: bool| loop {
                 let marker =
-                    is_marked.then_some(compute_open_copy_marker(signed.request.request_id));
+                    has_marker.then_some(compute_unacked_attempt_marker(signed.request.request_id));
                 let (signed, predecessor_ids) = (signed.clone(), Vec::from_iter(marker));
                 match node.query(Query::SubmitRequestAfter { signed, predecessor_ids }).await {
                     Ok(Response::Request(Err(RequestError::Syncing | RequestError::NoQuorum)))

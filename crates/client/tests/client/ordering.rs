@@ -388,22 +388,22 @@ fn relay_request(
 }
 
 /// Relays a request of account 0.
-fn relay_withdrawable(
+fn relay_abortable(
     client: &Client,
     (request_id, actions): (u64, &[Action]),
     source_id: u64,
-    withdrawal: &CancellationToken,
+    cancellation_token: &CancellationToken,
 ) -> impl Future<Output = Result<RequestAck, SubmitError>> + use<> {
     let (mut signed, (sender, receiver)) =
         (create_request(0, request_id), tokio::sync::oneshot::channel());
     signed.request.actions = actions.to_vec();
     let on_outcome = |outcome| drop(sender.send(outcome));
-    client.enqueue_withdrawable_request(signed, source_id, withdrawal.clone(), on_outcome);
+    client.enqueue_abortable_request(signed, source_id, cancellation_token.clone(), on_outcome);
     async { limit_time(receiver).await.unwrap() }
 }
 
 #[tokio::test]
-async fn withdrawal_ends_refused_orders_but_not_the_copy_of_another_source() {
+async fn an_abort_ends_refused_orders_but_not_the_copy_of_another_source() {
     for fault in [
         Fault::RefusesOrders(RequestError::SettlementBacklog),
         Fault::RefusesRequests(RequestError::NoQuorum),
@@ -411,12 +411,12 @@ async fn withdrawal_ends_refused_orders_but_not_the_copy_of_another_source() {
         let cluster = MockCluster::start().await;
         let client = connect_without_refusals(&cluster).await;
         cluster.set_fault(MATCHERS, fault);
-        let withdrawals = [(); 2].map(|()| CancellationToken::new());
+        let cancellation_tokens = [(); 2].map(|()| CancellationToken::new());
         let [first, second, copy] = [(0, 0), (1, 0), (0, 1)].map(|(id, source_id)| {
-            let withdrawal = &withdrawals[source_id as usize];
-            relay_withdrawable(&client, (id, &[create_place(id)]), source_id, withdrawal)
+            let cancellation_token = &cancellation_tokens[source_id as usize];
+            relay_abortable(&client, (id, &[create_place(id)]), source_id, cancellation_token)
         });
-        withdrawals[0].cancel();
+        cancellation_tokens[0].cancel();
         for outcome in [first.await, second.await] {
             assert!(matches!(outcome, Err(SubmitError::Refused(_))), "{fault:?}: {outcome:?}");
         }
@@ -427,16 +427,16 @@ async fn withdrawal_ends_refused_orders_but_not_the_copy_of_another_source() {
 }
 
 #[tokio::test]
-async fn withdrawal_keeps_a_cancel_and_the_order_before_it_in_an_outage() {
+async fn an_abort_keeps_a_cancel_and_the_order_before_it_in_an_outage() {
     for cancel_actions in [&[CANCEL_ALL][..], &[create_cancel(0), create_place(1)]] {
         let cluster = MockCluster::start().await;
         let client = connect_without_refusals(&cluster).await;
         cluster.set_fault(MATCHERS, Fault::RefusesRequests(RequestError::NoQuorum));
-        let withdrawal = CancellationToken::new();
-        withdrawal.cancel();
+        let cancellation_token = CancellationToken::new();
+        cancellation_token.cancel();
         let [order, cancel, last_order] =
             [(0, &[create_place(0)][..]), (1, cancel_actions), (2, &[create_place(2)])]
-                .map(|request| relay_withdrawable(&client, request, 0, &withdrawal));
+                .map(|request| relay_abortable(&client, request, 0, &cancellation_token));
         assert!(matches!(last_order.await, Err(SubmitError::Refused(_))));
         cluster.set_fault(MATCHERS, Fault::None);
         cancel.await.unwrap();
@@ -446,18 +446,18 @@ async fn withdrawal_keeps_a_cancel_and_the_order_before_it_in_an_outage() {
 }
 
 #[tokio::test]
-async fn withdrawal_keeps_an_order_with_an_unanswered_attempt() {
+async fn an_abort_keeps_an_order_with_an_unanswered_attempt() {
     let cluster = MockCluster::start().await;
     let client = connect_without_refusals(&cluster).await;
     cluster.set_fault(MATCHERS, Fault::RefusesOrders(RequestError::SettlementBacklog));
     cluster.set_fault([0], Fault::AbandonsRequests);
-    let withdrawal = CancellationToken::new();
-    withdrawal.cancel();
-    let order = relay_withdrawable(&client, (0, &[create_place(0)]), 0, &withdrawal);
+    let cancellation_token = CancellationToken::new();
+    cancellation_token.cancel();
+    let order = relay_abortable(&client, (0, &[create_place(0)]), 0, &cancellation_token);
     // Account 4 also starts on matcher 0, so its ack follows that matcher's answer to `order`.
     limit_time(client.submit_request(create_request(4, 0))).await.unwrap();
     cluster.set_fault([0], Fault::RefusesOrders(RequestError::SettlementBacklog));
-    let next_order = relay_withdrawable(&client, (1, &[create_place(1)]), 0, &withdrawal);
+    let next_order = relay_abortable(&client, (1, &[create_place(1)]), 0, &cancellation_token);
     assert!(matches!(next_order.await, Err(SubmitError::Refused(_))));
     cluster.set_fault(MATCHERS, Fault::None);
     order.await.unwrap();

@@ -18,7 +18,7 @@ use super::{
     hub::{Content, Delivery, MAX_LAG},
     item::Item,
     replay::{ReplayPage, read_replay_page},
-    socket::{Closure, Socket},
+    socket::{CloseCause, Socket},
     submissions::Submissions,
 };
 use crate::{
@@ -70,13 +70,13 @@ pub async fn serve_connection(state: SharedState, client: Arc<ClientConnection>,
         page_read: None,
         next_replay_at: None,
     };
-    let Err(closure) = connection.run_loop(deliveries).await;
+    let Err(close_cause) = connection.run_loop(deliveries).await;
     // This withdraws the refused orders, which must not wait for the close frame's timeout.
     drop(connection.submissions);
     for &topic in connection.positions.keys() {
         connection.state.feeds.hub.remove_subscriber(topic, &connection.queue);
     }
-    if let Closure::Refused { reason } = closure {
+    if let CloseCause::Refused { reason } = close_cause {
         tracing::debug!(reason, "dropping a WebSocket client");
         connection.socket.close(reason).await;
     }
@@ -86,7 +86,7 @@ impl Connection<'_> {
     async fn run_loop(
         &mut self,
         mut queue: UnboundedReceiver<Delivery>,
-    ) -> Result<std::convert::Infallible, Closure> {
+    ) -> Result<std::convert::Infallible, CloseCause> {
         let mut ping_timer = interval_at(Instant::now() + PING_INTERVAL, PING_INTERVAL);
         let mut deliveries = Vec::new();
         loop {
@@ -107,12 +107,12 @@ impl Connection<'_> {
         }
     }
 
-    async fn handle_message(&mut self, message: Message) -> Result<(), Closure> {
+    async fn handle_message(&mut self, message: Message) -> Result<(), CloseCause> {
         match message {
             Message::Text(_) | Message::Binary(_) => {}
             // Each ping queues a pong, even if the client does not read.
             Message::Ping(_) if self.limits.pings.take_weight(1).is_err() => {
-                return Err(Closure::Refused { reason: "rate_limited" });
+                return Err(CloseCause::Refused { reason: "rate_limited" });
             }
             _ => return Ok(()),
         }
@@ -160,7 +160,7 @@ impl Connection<'_> {
         &mut self,
         topic: Option<Topic>,
         result: ApiResult<()>,
-    ) -> Result<(), Closure> {
+    ) -> Result<(), CloseCause> {
         topic.inspect(|topic| self.remove_subscription(*topic));
         let body = result.map_or_else(MessageBody::Error, |()| MessageBody::Unsubscribed);
         self.write_items([Item::for_notice(topic, body)]).await
@@ -174,7 +174,7 @@ impl Connection<'_> {
             Some(limits.run_read(REPLAY_PAGE_WEIGHT, read).map(Result::flatten).boxed());
     }
 
-    async fn send_page(&mut self, result: ApiResult<LimitedPage>) -> Result<(), Closure> {
+    async fn send_page(&mut self, result: ApiResult<LimitedPage>) -> Result<(), CloseCause> {
         (self.page_read, self.next_replay_at) = (None, None);
         if result.as_ref().is_err_and(|error| error.code == ErrorCode::RateLimited) {
             let delay = self.limits.reads.get_delay() + REPLAY_RETRY_DELAY;
@@ -200,7 +200,7 @@ impl Connection<'_> {
         self.write_items(confirmation.into_iter().chain(page.items)).await
     }
 
-    async fn send_deliveries(&mut self, deliveries: &mut Vec<Delivery>) -> Result<(), Closure> {
+    async fn send_deliveries(&mut self, deliveries: &mut Vec<Delivery>) -> Result<(), CloseCause> {
         let (deadline, mut messages) = (deliveries[0].deadline, Vec::new());
         for Delivery { topic, content, .. } in deliveries.drain(..) {
             // A pending replay reads these items from the history.
@@ -230,7 +230,10 @@ impl Connection<'_> {
         self.socket.write_messages(messages, deadline).await
     }
 
-    async fn write_items(&mut self, items: impl IntoIterator<Item = Item>) -> Result<(), Closure> {
+    async fn write_items(
+        &mut self,
+        items: impl IntoIterator<Item = Item>,
+    ) -> Result<(), CloseCause> {
         let messages: Vec<_> = items.into_iter().map(|item| Message::Text(item.text)).collect();
         self.write_messages(messages).await
     }
@@ -238,7 +241,7 @@ impl Connection<'_> {
     async fn write_messages(
         &mut self,
         messages: impl IntoIterator<Item = Message>,
-    ) -> Result<(), Closure> {
+    ) -> Result<(), CloseCause> {
         self.socket.write_messages(messages, Instant::now() + MAX_LAG).await
     }
 }

@@ -28,7 +28,7 @@ const READ_BUFFER_BYTES: usize = 4 << 10;
 const FRAGMENT_BYTES: usize = 32 << 10;
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 
-pub enum Closure {
+pub enum CloseCause {
     Disconnected,
     Refused { reason: &'static str },
 }
@@ -49,15 +49,15 @@ impl Socket {
     }
 
     /// It is cancel-safe.
-    pub async fn read_message(&mut self) -> Result<Message, Closure> {
-        self.0.next().await.and_then(Result::ok).ok_or(Closure::Disconnected)
+    pub async fn read_message(&mut self) -> Result<Message, CloseCause> {
+        self.0.next().await.and_then(Result::ok).ok_or(CloseCause::Disconnected)
     }
 
     pub async fn write_messages(
         &mut self,
         messages: impl IntoIterator<Item = Message>,
         deadline: Instant,
-    ) -> Result<(), Closure> {
+    ) -> Result<(), CloseCause> {
         let write = async {
             for message in messages {
                 match message {
@@ -69,8 +69,8 @@ impl Socket {
         };
         match timeout_at(deadline, write).await {
             Ok(Ok(())) if Instant::now() < deadline => Ok(()),
-            Ok(Err(_)) => Err(Closure::Disconnected),
-            _ => Err(Closure::Refused { reason: "slow_client" }),
+            Ok(Err(_)) => Err(CloseCause::Disconnected),
+            _ => Err(CloseCause::Refused { reason: "slow_client" }),
         }
     }
 

@@ -1,4 +1,4 @@
-//! A token bucket that can go into debt, for calls whose cost is known only afterward.
+//! A token bucket whose balance can be negative, for calls whose cost is known only afterward.
 
 use std::{
     num::NonZeroU32,
@@ -27,7 +27,7 @@ impl RateLimit {
         self.full_at.lock().saturating_duration_since(Instant::now() + MAX_BURST)
     }
 
-    /// Fails only if the bucket is in debt, so that no call is too heavy to ever succeed.
+    /// Fails only if the bucket has a negative balance, so that no call is too heavy to ever succeed.
     pub fn take_weight(&self, weight: u32) -> ApiResult<()> {
         let delay = self.get_delay();
         if !delay.is_zero() {

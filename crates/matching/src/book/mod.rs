@@ -1,11 +1,11 @@
 //! The engine's second stage: an order book for each market, with price-time priority and no
 //! knowledge of funds. It reports each change as a [`MatchEvent`].
 //!
-//! A book is never crossed. Only `slots`, `closures` and `earlier_statuses` are part of a snapshot;
+//! A book is never crossed. Only `slots`, `deferred_cancels` and `earlier_statuses` are part of a snapshot;
 //! every index is derived from them.
 
 mod account_index;
-mod closures;
+mod deferred_cancels;
 mod events;
 mod levels;
 mod matching;
@@ -22,8 +22,8 @@ use bexley_types::{
     AccountId, ClientOrderId, MarketId, NewOrder, Side, Timestamp,
     client_protocol::{OrderStatus, PriceLevelView},
 };
-pub(crate) use closures::StatusKey;
-use closures::{Closure, ClosureKey};
+pub(crate) use deferred_cancels::StatusKey;
+use deferred_cancels::{DeferredCancel, DeferredCancelKey};
 pub use events::MatchEvent;
 use levels::PriceLevels;
 pub use order::{MatchPolicy, Order, Sweep};
@@ -52,8 +52,8 @@ pub struct OrderBooks {
     accounts: AccountIndex,
     /// Good-till-time orders by `(expires_at, priority)`.
     expiries: BTreeMap<(Timestamp, u64), OrderSlot>,
-    closures: BTreeMap<ClosureKey, Closure>,
-    /// The status of a closure's orders below a priority, where the later ones have another.
+    deferred_cancels: BTreeMap<DeferredCancelKey, DeferredCancel>,
+    /// The status of a deferred cancel's orders below a priority, where the later ones have another.
     pub(crate) earlier_statuses: BTreeMap<StatusKey, OrderStatus>,
     undo_log: UndoLog<BookChange>,
 }
@@ -135,7 +135,7 @@ impl OrderBooks {
         self.levels.find_lowest_slot(market, min_price_ticks)
     }
 
-    /// Removes a resting order. If a closure holds it, that one's status replaces `reason`.
+    /// Removes a resting order. If a deferred cancel holds it, that one's status replaces `reason`.
     pub fn close_order(
         &mut self,
         slot: OrderSlot,

@@ -4,7 +4,7 @@
 
 use bexley_types::client_protocol::OrderStatus;
 
-use super::{Closure, ClosureKey, Order, OrderBooks, OrderSlot, StatusKey};
+use super::{DeferredCancel, DeferredCancelKey, Order, OrderBooks, OrderSlot, StatusKey};
 
 #[derive(Clone, Copy)]
 pub(super) enum BookChange {
@@ -24,9 +24,9 @@ pub(super) enum BookChange {
         slot: OrderSlot,
         previous: Order,
     },
-    ClosureChanged {
-        key: ClosureKey,
-        previous: Option<Closure>,
+    DeferredCancelChanged {
+        key: DeferredCancelKey,
+        previous: Option<DeferredCancel>,
     },
     EarlierStatusChanged {
         key: StatusKey,
@@ -60,7 +60,9 @@ impl OrderBooks {
                 let remaining_lots = self.slots.replace_order(slot, previous).remaining_lots;
                 self.levels.add_lots(slot, previous.remaining_lots - remaining_lots);
             }
-            BookChange::ClosureChanged { key, previous } => self.set_closure(key, previous),
+            BookChange::DeferredCancelChanged { key, previous } => {
+                self.set_deferred_cancel(key, previous)
+            }
             BookChange::EarlierStatusChanged { key, previous } => {
                 self.set_earlier_status(key, previous)
             }

@@ -49,7 +49,7 @@ impl MatchingEngine {
         reason: CloseReason,
     ) {
         if self.post_trade.feed.is_some() {
-            let slots = self.books.iter_unmarked_slots(scope);
+            let slots = self.books.iter_open_slots(scope);
             self.events.extend(slots.map(|slot| self.books.create_deferral(slot, reason)));
         }
     }
@@ -83,7 +83,7 @@ impl MatchingEngine {
         for executed in settlement.block.get_transactions() {
             accounts.extend(executed.transaction.get_owner_operation().map(|(account, _)| account));
             if let Transaction::Governance { .. } = executed.transaction {
-                markets.extend(self.halted_markets.iter().chain(self.risk.halt_closures.keys()));
+                markets.extend(self.halted_markets.iter().chain(self.risk.halt_cancels.keys()));
             }
         }
         accounts.retain(|account| self.risk.find_account_close_reason(*account).is_some());

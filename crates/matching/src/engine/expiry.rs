@@ -16,7 +16,7 @@ enum DueWork {
     Account(AccountId),
     Order(crate::book::OrderSlot),
     Market(MarketId),
-    HaltClosure(MarketId),
+    HaltCancel(MarketId),
     DueSwitch(SessionKey),
     FiredSwitch(SessionKey),
 }
@@ -62,7 +62,7 @@ impl MatchingEngine {
         let switches = &self.risk.sessions.switches;
         let has_order = |market: &MarketId| self.books.find_market_slot(*market).is_some();
         (self.halted_markets.iter().copied().find(has_order).map(DueWork::Market))
-            .or_else(|| self.risk.halt_closures.keys().next().copied().map(DueWork::HaltClosure))
+            .or_else(|| self.risk.halt_cancels.keys().next().copied().map(DueWork::HaltCancel))
             .or_else(|| switches.find_due_switch(log_time).map(DueWork::DueSwitch))
             .or_else(|| switches.find_fired_switch().map(DueWork::FiredSwitch))
     }
@@ -75,8 +75,8 @@ impl MatchingEngine {
             self.expiry_budget -= match work {
                 DueWork::Account(account) => self.close_due_account(account, budget).max(1),
                 DueWork::Market(market) => self.close_market_orders(market, budget),
-                DueWork::HaltClosure(market) => {
-                    self.advance_halt_closure(market);
+                DueWork::HaltCancel(market) => {
+                    self.advance_halt_cancel(market);
                     1
                 }
                 DueWork::DueSwitch(key) => {

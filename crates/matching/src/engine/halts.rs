@@ -14,16 +14,16 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::MatchingEngine;
 use crate::{CloseReason, book::Order};
 
-pub type HaltClosures = BTreeMap<MarketId, HaltClosure>;
+pub type HaltCancels = BTreeMap<MarketId, HaltCancel>;
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub struct HaltClosure {
+pub struct HaltCancel {
     first_open_priority: u64,
     /// No level with a lower price has a closed order.
     min_price_ticks: u64,
 }
 
-impl HaltClosure {
+impl HaltCancel {
     pub fn contains_order(&self, order: &Order) -> bool {
         order.priority < self.first_open_priority
     }
@@ -48,37 +48,36 @@ impl MatchingEngine {
             self.close_market_orders(market, usize::MAX);
         } else if self.books.find_market_slot(market).is_some() {
             let first_open_priority = self.books.slots.get_next_priority();
-            let closure = HaltClosure { first_open_priority, min_price_ticks: 0 };
-            self.risk.halt_closures.insert(market, closure);
+            let cancel = HaltCancel { first_open_priority, min_price_ticks: 0 };
+            self.risk.halt_cancels.insert(market, cancel);
         }
     }
 
-    /// Moves the account's orders of each `HaltClosure` to a closure of its own, from which its actions
+    /// Moves the account's orders of each `HaltCancel` to a deferred cancel of its own, from which its actions
     /// can remove them. It precedes each new order, so all of a list's orders are closed, or it has moved.
     #[inline]
     pub(super) fn adopt_halted_orders(&mut self, account: AccountId) {
         let Self { books, risk, .. } = self;
-        for (&market, closure) in &risk.halt_closures {
+        for (&market, cancel) in &risk.halt_cancels {
             let scope = (account, Some(market));
             let newest_slot = books.iter_account_slots(account, Some(market)).next();
-            if newest_slot.is_some_and(|slot| closure.contains_order(books.get_order(slot))) {
+            if newest_slot.is_some_and(|slot| cancel.contains_order(books.get_order(slot))) {
                 books.retain_closed_statuses(scope, OrderStatus::Cancelled);
                 books.mark_orders_closed(scope, OrderStatus::Cancelled, Timestamp(0));
             }
         }
     }
 
-    /// Removes one closed order, skips one level that has none, or ends the closure.
-    pub(super) fn advance_halt_closure(&mut self, market: MarketId) {
-        let closure = self.risk.halt_closures.get_mut(&market).expect("the market has one");
-        let slot = self.books.find_lowest_slot(market, closure.min_price_ticks);
-        if let Some(slot) = slot.filter(|slot| closure.contains_order(self.books.get_order(*slot)))
-        {
+    /// Removes one closed order, skips one level that has none, or ends the deferred cancel.
+    pub(super) fn advance_halt_cancel(&mut self, market: MarketId) {
+        let cancel = self.risk.halt_cancels.get_mut(&market).expect("the market has one");
+        let slot = self.books.find_lowest_slot(market, cancel.min_price_ticks);
+        if let Some(slot) = slot.filter(|slot| cancel.contains_order(self.books.get_order(*slot))) {
             return self.books.close_order(slot, CloseReason::Halted, &mut self.events);
         }
         match slot.and_then(|slot| self.books.get_order(slot).terms.price_ticks.checked_add(1)) {
-            Some(price_ticks) => closure.min_price_ticks = price_ticks,
-            None => _ = self.risk.halt_closures.remove(&market),
+            Some(price_ticks) => cancel.min_price_ticks = price_ticks,
+            None => _ = self.risk.halt_cancels.remove(&market),
         }
     }
 }

@@ -20,9 +20,9 @@ const KINDS: [(Section, u8); 10] = [
     (Section::UnresolvedBatches, 4),
     (Section::RetainedResults, 5),
     (Section::ClosedOrders, 6),
-    (Section::Closures, 8),
+    (Section::DeferredCancels, 8),
     (Section::EarlierStatuses, 9),
-    (Section::HaltClosures, 10),
+    (Section::HaltCancels, 10),
     (Section::LedgerAge, 11),
 ];
 

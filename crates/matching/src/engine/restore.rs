@@ -163,10 +163,12 @@ impl MatchingEngine {
             Section::ClosedOrders => {
                 self.post_trade.closed_orders.restore_records(&decode_items(body, Record::decode)?);
             }
-            Section::Closures => {
-                for (key, closure) in decode_items(body, BorshDeserialize::deserialize)? {
-                    if !self.books.restore_closure(key, closure) {
-                        return Err(create_error(format!("the closure of {key:?} is invalid")));
+            Section::DeferredCancels => {
+                for (key, cancel) in decode_items(body, BorshDeserialize::deserialize)? {
+                    if !self.books.restore_deferred_cancel(key, cancel) {
+                        return Err(create_error(format!(
+                            "the deferred cancel of {key:?} is invalid"
+                        )));
                     }
                 }
             }
@@ -175,10 +177,10 @@ impl MatchingEngine {
                     .earlier_statuses
                     .extend(decode_items(body, <(StatusKey, _)>::deserialize)?);
             }
-            Section::HaltClosures => {
-                for (market, closure) in decode_items(body, BorshDeserialize::deserialize)? {
+            Section::HaltCancels => {
+                for (market, cancel) in decode_items(body, BorshDeserialize::deserialize)? {
                     self.risk.find_market(market).map_err(create_error)?;
-                    self.risk.halt_closures.insert(market, closure);
+                    self.risk.halt_cancels.insert(market, cancel);
                 }
             }
             Section::UnfilledSides => {

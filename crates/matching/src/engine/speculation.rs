@@ -7,7 +7,7 @@ use bexley_types::{BatchHeader, Block, BlockHeight, LogPayload};
 
 use super::{
     LogBlockResult, MatchingEngine,
-    halts::HaltClosures,
+    halts::HaltCancels,
     post_trade::{PostTrade, batcher::BatcherSavepoint},
     risk::{
         PreTradeRisk,
@@ -23,7 +23,7 @@ pub(super) struct Savepoint {
     batcher: BatcherSavepoint,
     reference_prices: ReferencePrices,
     unfilled_sides: UnfilledSides,
-    halt_closures: HaltClosures,
+    halt_cancels: HaltCancels,
 }
 
 impl MatchingEngine {
@@ -59,7 +59,7 @@ impl MatchingEngine {
             sessions,
             reference_prices,
             unfilled_sides,
-            halt_closures,
+            halt_cancels,
             template,
             // Only settlement changes it.
             ledger: _,
@@ -83,7 +83,7 @@ impl MatchingEngine {
             batcher: batcher.create_savepoint(),
             reference_prices: reference_prices.clone(),
             unfilled_sides: unfilled_sides.clone(),
-            halt_closures: halt_closures.clone(),
+            halt_cancels: halt_cancels.clone(),
         };
         funds.start_speculation();
         timers.start_speculation();
@@ -109,12 +109,12 @@ impl MatchingEngine {
             batcher,
             reference_prices,
             unfilled_sides,
-            halt_closures,
+            halt_cancels,
         } = self.finish_speculation(true);
         (self.log_height, self.risk.template) = (log_height, template);
         self.risk.reference_prices = reference_prices;
         self.risk.unfilled_sides = unfilled_sides;
-        self.risk.halt_closures = halt_closures;
+        self.risk.halt_cancels = halt_cancels;
         self.post_trade.batcher.restore_savepoint(batcher);
         self.set_event_recording(self.post_trade.feed.is_some());
     }

@@ -9,7 +9,7 @@ use std::{collections::HashMap, sync::Arc};
 use bexley_replica::{Caller, Input};
 use bexley_types::{
     BlockHeight, RequestError,
-    client_protocol::{CallError, Query, Response, has_open_copy_marker},
+    client_protocol::{CallError, Query, Response, has_unacked_attempt_marker},
 };
 use parking_lot::Mutex;
 use tokio::{sync::oneshot, time::Instant};
@@ -111,7 +111,7 @@ impl QueryRouter {
             {
                 probes.push(destination);
             } else if pending.has_capacity(&context.config.limits, connection_id, &query)
-                && (!lacks_disk_space || has_open_copy(&query))
+                && (!lacks_disk_space || has_unacked_attempt(&query))
             {
                 // The matcher limits such requests once it has checked their signatures.
                 if lacks_disk_space && context.config.role == NodeRole::Matcher {
@@ -238,9 +238,9 @@ fn is_new_order(query: &Query) -> bool {
     query.get_request().is_some_and(|signed| !signed.request.is_cancel_only())
 }
 
-fn has_open_copy(query: &Query) -> bool {
+fn has_unacked_attempt(query: &Query) -> bool {
     matches!(query, Query::SubmitRequestAfter { signed, predecessor_ids }
-        if has_open_copy_marker(&signed.request, predecessor_ids))
+        if has_unacked_attempt_marker(&signed.request, predecessor_ids))
 }
 
 /// Weighs a query by its memory and its time on the replica thread, in single-action requests.

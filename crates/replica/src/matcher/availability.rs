@@ -49,9 +49,10 @@ impl Availability {
         &self,
         now: MonotonicTime,
         request: &Request,
-        has_open_copy: bool,
+        has_unacked_attempt: bool,
     ) -> Result<(), RequestError> {
-        let is_refused = self.has_disk_pressure(now) && !has_open_copy && !request.is_cancel_only();
+        let is_refused =
+            self.has_disk_pressure(now) && !has_unacked_attempt && !request.is_cancel_only();
         self.refusal.or(is_refused.then_some(RequestError::DiskSpaceLow)).map_or(Ok(()), Err)
     }
 
@@ -71,14 +72,14 @@ impl Availability {
         chains: &Chains,
         membership: &Membership,
     ) -> Option<RequestError> {
-        self.is_ledger_stale = chains.books.is_engine_ledger_stale(context);
+        self.is_ledger_stale = chains.order_log_application.is_engine_ledger_stale(context);
         self.refusal = self.find_refusal(context, chains, membership);
         self.report_lease(context, chains);
         self.refusal
     }
 
     fn report_lease(&mut self, context: &mut Context<'_>, chains: &Chains) {
-        let view = chains.books.get_view();
+        let view = chains.order_log_application.get_view();
         let Some(lease_end) = view.lease_end else { return };
         let remaining_us = (lease_end.add_us(chains.order_log.get_clock_lead_us()))
             .get_us_since(context.wall_time.max(view.position.log_time));

@@ -25,10 +25,10 @@ pub(super) type OrderLogChain = Chain<OrderLogApplication>;
 pub(super) struct Chains {
     pub settlement: SettlementChain,
     /// The application of `settlement`.
-    pub ledger: SettlementApplication,
+    pub settlement_application: SettlementApplication,
     pub order_log: OrderLogChain,
     /// The application of `order_log`.
-    pub books: OrderLogApplication,
+    pub order_log_application: OrderLogApplication,
     stall_recovery: StallRecovery,
 }
 
@@ -58,20 +58,27 @@ impl Chains {
         if archived_generation.is_some_and(|max| get_book_generation(&loaded_ledger.0) > max) {
             loaded_ledger = load_ledger(environment, archived_generation)?;
         }
-        let (mut settlement, mut ledger) =
+        let (mut settlement, mut settlement_application) =
             create_settlement_chain(context, loaded_ledger, true, Vec::new())?;
         if let Some(generation) = archived_generation {
             settlement.require_book_starts_after(generation);
         }
         let (header, engine) = match restored {
             Some(restored) => restored,
-            None => create_genesis_engine(context, &mut ledger)?,
+            None => create_genesis_engine(context, &mut settlement_application)?,
         };
-        let validators = ledger.get_tracker().get_history().clone();
-        let mut books = OrderLogApplication::new(context, &header, engine, validators);
-        let order_log = Chain::new(context, config, &mut books, header, records);
+        let validators = settlement_application.get_tracker().get_history().clone();
+        let mut order_log_application =
+            OrderLogApplication::new(context, &header, engine, validators);
+        let order_log = Chain::new(context, config, &mut order_log_application, header, records);
         let stall_recovery = StallRecovery::new(context.now);
-        Ok(Self { settlement, ledger, order_log, books, stall_recovery })
+        Ok(Self {
+            settlement,
+            settlement_application,
+            order_log,
+            order_log_application,
+            stall_recovery,
+        })
     }
 
     pub fn is_starting(&self) -> bool {
@@ -80,22 +87,28 @@ impl Chains {
 
     /// Replays both chains at once, each on its executor's thread.
     pub fn poll_startup(&mut self, context: &mut Context<'_>) {
-        self.settlement.poll_startup(context, &mut self.ledger);
-        self.order_log.poll_startup(context, &mut self.books);
+        self.settlement.poll_startup(context, &mut self.settlement_application);
+        self.order_log.poll_startup(context, &mut self.order_log_application);
     }
 
     /// Returns whether the active epoch or the last seal authenticates the committed log block.
     pub fn is_log_trusted(&self) -> bool {
-        self.books.is_readable_tip(self.order_log.get_committed())
+        self.order_log_application.is_readable_tip(self.order_log.get_committed())
     }
 
     /// Tells the order log which settlement height its ledger should reach.
     pub fn update_ledger_freshness(&mut self, context: &Context<'_>) {
-        let Self { settlement, ledger, order_log, books, stall_recovery } = self;
-        let executed = ledger.get_view().finalized_block.get_header();
+        let Self {
+            settlement,
+            settlement_application,
+            order_log,
+            order_log_application,
+            stall_recovery,
+        } = self;
+        let executed = settlement_application.get_view().finalized_block.get_header();
         // A log that is ahead of the clocks does not show how long a stall has lasted.
         let max_log_time = context.wall_time.add_us(context.environment.config.clock_tolerance_us);
-        let view = books.get_view();
+        let view = order_log_application.get_view();
         let has_lease = view.lease_end.is_some() && view.position.log_time <= max_log_time;
         let estimate = match has_lease {
             true => None,
@@ -105,7 +118,7 @@ impl Chains {
         };
         let freshness = estimate
             .unwrap_or_else(|| LedgerFreshness::from_known_blocks(context, settlement, executed));
-        books.set_ledger_freshness(freshness);
+        order_log_application.set_ledger_freshness(freshness);
     }
 
     /// A node that starts while the validators are down gets no recent settlement block. Its ledger is
@@ -122,7 +135,7 @@ impl Chains {
     }
 
     pub fn find_last_settlement_proposer(&self) -> Option<NodeKey> {
-        self.ledger.find_proposer(self.settlement.get_committed().get_header())
+        self.settlement_application.find_proposer(self.settlement.get_committed().get_header())
     }
 
     /// Passes a final settlement block to the order log, as a payload.
@@ -133,7 +146,7 @@ impl Chains {
         is_proposed: bool,
     ) {
         self.order_log.offer_payload(&LogPayload::Settlement(block.clone()));
-        self.books.add_settlement_block(context.now, block, is_proposed);
+        self.order_log_application.add_settlement_block(context.now, block, is_proposed);
     }
 
     /// Passes a batch that this node closed to the settlement chain, as a payload.
@@ -141,7 +154,13 @@ impl Chains {
         let node_key = context.environment.node_key;
         self.settlement.offer_payload(&batch);
         let source = BatchSource { is_indirect: false, sender: node_key, origin: node_key };
-        self.ledger.get_batch_pool().insert_batch(context.now, source, batch, None, false);
+        self.settlement_application.get_batch_pool().insert_batch(
+            context.now,
+            source,
+            batch,
+            None,
+            false,
+        );
     }
 
     /// Verifies a settlement block from the leader's proposal, as if the leader had announced it.
@@ -150,7 +169,12 @@ impl Chains {
         let is_skipped = header.height <= self.settlement.get_height();
         // A state sync has skipped it or may do so, and the validators may have pruned it.
         if (is_skipped || !self.settlement.is_ready())
-            && self.ledger.get_tracker().get_history().verify_finality(header, &block.proof).is_ok()
+            && self
+                .settlement_application
+                .get_tracker()
+                .get_history()
+                .verify_finality(header, &block.proof)
+                .is_ok()
         {
             self.add_settlement_block(context, Arc::new(block.clone()), true);
             context.schedule_poll(context.now);
@@ -161,20 +185,20 @@ impl Chains {
             payloads: block.payloads.clone(),
             sent_at: context.wall_time,
         };
-        self.settlement.handle_message(context, &self.ledger, leader, announcement);
+        self.settlement.handle_message(context, &self.settlement_application, leader, announcement);
     }
 
     /// Fetches the committed settlement blocks that a voter needs for the order log and lacks, and
     /// keeps them from pruning.
     pub fn fetch_missing_settlement(&mut self, context: &mut Context<'_>) {
         let is_voter = self.order_log.get_voting_committee().is_some();
-        let next_height = self.books.get_view().position.settlement_height.next();
+        let next_height = self.order_log_application.get_view().position.settlement_height.next();
         self.settlement.set_retained_height(is_voter.then_some(next_height));
         if is_voter
-            && let Some(height) = self.books.find_missing_settlement_height()
+            && let Some(height) = self.order_log_application.find_missing_settlement_height()
             && height <= self.settlement.get_height()
         {
-            self.settlement.request_history(context, &mut self.ledger, height);
+            self.settlement.request_history(context, &mut self.settlement_application, height);
         }
     }
 
@@ -187,7 +211,12 @@ impl Chains {
         if start.anchor.height > self.order_log.get_height() {
             self.order_log.stop_voting();
             let engine = MatchingEngine::new(start.ledger, &start.anchor);
-            self.order_log.install_state(context, &mut self.books, start.anchor, engine);
+            self.order_log.install_state(
+                context,
+                &mut self.order_log_application,
+                start.anchor,
+                engine,
+            );
         }
     }
 }

@@ -135,7 +135,8 @@ impl Disseminator {
         let oldest = certifier.iter_certified().next();
         let oldest_sequence = oldest.as_ref().map(get_sequence);
         // A committed block resolves its batches only once it is executed.
-        let final_timestamp = chains.ledger.get_view().finalized_block.get_header().timestamp;
+        let final_timestamp =
+            chains.settlement_application.get_view().finalized_block.get_header().timestamp;
         let turn = context.wall_time.0 / interval_us;
         if std::mem::replace(&mut self.oldest_sequence, oldest_sequence) != oldest_sequence {
             self.restart_timeout(context, final_timestamp, interval_us);

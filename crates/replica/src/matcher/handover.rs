@@ -127,7 +127,7 @@ impl Handover {
                 MatcherMessage::CaughtUp { schedule_digest },
             );
         }
-        inputs.chains.books.get_view().unresolved_batch_count
+        inputs.chains.order_log_application.get_view().unresolved_batch_count
             <= context.environment.config.max_seal_batch_count
             && has_quorum(context.now, &self.caught_up, inputs.schedule, &inputs.schedule_digest)
     }
@@ -144,7 +144,7 @@ impl Handover {
 
     fn poll_seal(&mut self, context: &mut Context<'_>, inputs: &HandoverInputs<'_>) {
         let is_executed = inputs.chains.order_log.count_queued_blocks() == 0;
-        let end = inputs.chains.books.get_view().epoch_end.as_ref();
+        let end = inputs.chains.order_log_application.get_view().epoch_end.as_ref();
         let Some(end) = end.filter(|_| is_executed) else { return };
         let final_log_digest = inputs.chains.order_log.get_committed().get_digest();
         let current = self.progress.take().filter(|progress| {

@@ -11,7 +11,7 @@ use bexley_matching::{PayloadResults, PayloadUsage};
 use bexley_types::{
     BlockHeader, Digest, MAX_REQUEST_BATCH_BYTES, MILLISECOND_US, MonotonicTime, NodeKey, Request,
     RequestBatch, RequestError, SignedRequest,
-    client_protocol::{CallError, Response, has_open_copy_marker},
+    client_protocol::{CallError, Response, has_unacked_attempt_marker},
 };
 use rand::Rng;
 
@@ -19,11 +19,11 @@ use super::{
     admission::{
         Admission, DeferredRequests, EXPIRY_INTERVAL_US, Inspection, PipelineWork, WaitingRequest,
     },
-    open_copies::OpenCopyLimit,
     predecessors::BatchedRequests,
     request_pool::{
         CheckState, MAX_BATCH_ACTION_COUNT, RequestPool, find_invalid_signatures, has_orders,
     },
+    unacked_attempts::UnackedAttemptLimit,
 };
 use crate::{
     Caller, JobPriority, MatcherMessage, PeerMessage, budget::Budget,
@@ -85,7 +85,7 @@ pub(super) struct Ingress {
     unsent_count: usize,
     next_resend_at: MonotonicTime,
     invalid_signatures: Budget<u64>,
-    open_copies: OpenCopyLimit,
+    unacked_attempts: UnackedAttemptLimit,
 }
 
 pub(super) fn refuse_request(context: &mut Context<'_>, caller: Caller, error: RequestError) {
@@ -109,13 +109,13 @@ impl Ingress {
             unsent_count: 0,
             next_resend_at: MonotonicTime(0),
             invalid_signatures: Budget::new(INVALID_SIGNATURES_PER_SECOND),
-            open_copies: OpenCopyLimit::new(),
+            unacked_attempts: UnackedAttemptLimit::new(),
         }
     }
 
-    /// Precedes each order that passes despite low disk space, because it has an open copy.
-    pub fn limit_open_copies(&mut self, now: MonotonicTime) {
-        self.open_copies.enable_limit(now);
+    /// Precedes each order that passes despite low disk space, because it has an unacked attempt.
+    pub fn limit_unacked_attempts(&mut self, now: MonotonicTime) {
+        self.unacked_attempts.enable_limit(now);
     }
 
     pub fn add_request(
@@ -130,9 +130,10 @@ impl Ingress {
         }
         self.admission.prefetch_account(signed.request.account);
         let mut waiting = WaitingRequest::new(now, caller, signed);
-        waiting.has_open_copy = has_open_copy_marker(&waiting.signed.request, &predecessor_ids);
+        waiting.has_unacked_attempt =
+            has_unacked_attempt_marker(&waiting.signed.request, &predecessor_ids);
         waiting.predecessor_ids = predecessor_ids;
-        if waiting.has_open_copy {
+        if waiting.has_unacked_attempt {
             waiting.predecessor_ids.pop();
         }
         self.arrivals.push_back(waiting);
@@ -284,21 +285,22 @@ impl Ingress {
         }
     }
 
-    /// `waiting` has a valid key and signature, so no forgery uses up `open_copies`.
+    /// `waiting` has a valid key and signature, so no forgery uses up `unacked_attempts`.
     fn record_as_batched(
         &mut self,
         now: MonotonicTime,
         waiting: &WaitingRequest,
     ) -> Result<(), RequestError> {
         let request = &waiting.signed.request;
-        let is_limited =
-            waiting.has_open_copy && self.open_copies.is_enabled(now) && !request.is_cancel_only();
-        if is_limited && !self.open_copies.has_allowance(now, request.account) {
+        let is_limited = waiting.has_unacked_attempt
+            && self.unacked_attempts.is_enabled(now)
+            && !request.is_cancel_only();
+        if is_limited && !self.unacked_attempts.has_allowance(now, request.account) {
             return Err(RequestError::DiskSpaceLow);
         }
         self.batched.add_request(now, request, &waiting.predecessor_ids)?;
         if is_limited {
-            self.open_copies.charge_account(now, request.account, waiting.count_actions());
+            self.unacked_attempts.charge_account(now, request.account, waiting.count_actions());
         }
         Ok(())
     }
@@ -510,16 +512,16 @@ mod tests {
     }
 
     #[test]
-    fn one_account_cannot_use_up_the_limit_on_open_copies() {
+    fn one_account_cannot_use_up_the_limit_on_unacked_attempts() {
         let (fixture, mut ingress) = (Fixture::new(), Ingress::new());
-        ingress.limit_open_copies(START);
+        ingress.limit_unacked_attempts(START);
         let results =
             [(1, 256), (1, 1), (2, 1), (3, 256), (4, 1)].map(|(account, action_count)| {
                 let mut signed = sign_request(&fixture, vec![create_amend(0); action_count]);
                 signed.request.account = AccountId(account);
                 let caller = Caller { connection_id: account.into(), call_id: 0 };
                 let mut waiting = WaitingRequest::new(START, caller, signed);
-                waiting.has_open_copy = true;
+                waiting.has_unacked_attempt = true;
                 ingress.record_as_batched(START, &waiting)
             });
         assert_eq!(results.map(|result| result.is_ok()), [true, false, true, true, false]);

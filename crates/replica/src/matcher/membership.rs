@@ -87,7 +87,7 @@ impl Membership {
     /// Returns the set in which this node resends batches. After a forced closure the last set may be
     /// gone, so the scheduled and the earlier sets deliver an earlier seal's backlog.
     pub fn find_resending_committee(&self, chains: &Chains) -> Option<&Arc<Committee>> {
-        let view = chains.ledger.get_last_epoch();
+        let view = chains.settlement_application.get_last_epoch();
         let last = self.epochs.get(&view.matcher_set.epoch).filter(|epoch| epoch.signer.is_some());
         let scheduled = (self.schedule.as_ref())
             .filter(|it| it.has_complete_vote_log.is_some() && view.status != EpochStatus::Active);
@@ -115,7 +115,7 @@ impl Membership {
         nonce: Digest,
         view: (Epoch, View),
     ) {
-        self.vote_log_proof.handle_view(&chains.ledger, sender, nonce, view);
+        self.vote_log_proof.handle_view(&chains.settlement_application, sender, nonce, view);
     }
 
     pub fn reappend_records(&self, context: &mut Context<'_>) {
@@ -127,7 +127,7 @@ impl Membership {
         if self.next_key_retry_at.is_some_and(|deadline| context.is_due(deadline)) {
             self.refresh_epochs(context, chains);
         }
-        self.vote_log_proof.poll(context, &chains.ledger);
+        self.vote_log_proof.poll(context, &chains.settlement_application);
         Self::update_active_epoch(chains);
         Self::compare_log_with_seal(chains);
         self.update_voting(context, chains);
@@ -138,11 +138,11 @@ impl Membership {
     pub fn refresh_epochs(&mut self, context: &mut Context<'_>, chains: &mut Chains) {
         let node_key = context.environment.node_key;
         let mut lacks_key = false;
-        let head = chains.ledger.get_view().finalized.clone();
+        let head = chains.settlement_application.get_view().finalized.clone();
         for view in head.get_epochs() {
             let set = &view.matcher_set;
             let epoch = self.epochs.entry(set.epoch).or_insert_with(|| EpochCommittee {
-                committee: chains.ledger.get_matcher_committee(set),
+                committee: chains.settlement_application.get_matcher_committee(set),
                 signer: None,
             });
             if epoch.signer.is_none() {
@@ -151,10 +151,10 @@ impl Membership {
             lacks_key |= view.status == EpochStatus::Active
                 && epoch.signer.is_none()
                 && set.find_member(&node_key).is_some();
-            chains.books.add_committee(epoch.committee.clone());
+            chains.order_log_application.add_committee(epoch.committee.clone());
         }
         self.schedule = head.get_scheduled_set().map(|set| {
-            let committee = chains.ledger.get_matcher_committee(set);
+            let committee = chains.settlement_application.get_matcher_committee(set);
             let key = context.load_epoch_key(&committee);
             let has_complete_vote_log = key.map(|key| key.has_complete_vote_log);
             lacks_key |= has_complete_vote_log.is_none() && set.find_member(&node_key).is_some();
@@ -167,21 +167,21 @@ impl Membership {
         });
         self.next_key_retry_at = lacks_key.then(|| context.now.add_us(KEY_RETRY_INTERVAL_US));
         self.next_key_retry_at.inspect(|deadline| context.schedule_poll(*deadline));
-        let next_epoch = chains.ledger.get_last_epoch().matcher_set.epoch.next();
+        let next_epoch = chains.settlement_application.get_last_epoch().matcher_set.epoch.next();
         self.vote_log_proof.check_key(context, next_epoch);
         self.register_peers(context, chains);
     }
 
     pub fn register_peers(&mut self, context: &mut Context<'_>, chains: &mut Chains) {
-        let Chains { settlement, ledger, order_log, .. } = chains;
-        let last_set = &ledger.get_last_epoch().matcher_set;
+        let Chains { settlement, settlement_application, order_log, .. } = chains;
+        let last_set = &settlement_application.get_last_epoch().matcher_set;
         context.set_gauge("matcher_epoch", last_set.epoch.0);
-        let current_sets = [Some(last_set), ledger.get_scheduled_set()];
+        let current_sets = [Some(last_set), settlement_application.get_scheduled_set()];
         let node_key = context.environment.node_key;
         let is_member =
             current_sets.iter().flatten().any(|set| set.find_member(&node_key).is_some());
         self.matchers.clear();
-        for set in ledger.list_recent_sets() {
+        for set in settlement_application.list_recent_sets() {
             for member in &set.members {
                 let is_persistent = is_member && set.epoch >= last_set.epoch;
                 context.register_peer(member.node_key, &member.peer_address, is_persistent);
@@ -190,7 +190,10 @@ impl Membership {
         }
         let mut history_peers = Vec::new();
         if context.environment.config.order_log.is_archive {
-            let members = ledger.get_epochs().iter().flat_map(|view| &view.matcher_set.members);
+            let members = settlement_application
+                .get_epochs()
+                .iter()
+                .flat_map(|view| &view.matcher_set.members);
             let members = members.chain(current_sets[1].iter().flat_map(|set| &set.members));
             // A member's newest address counts.
             let addresses: BTreeMap<_, _> =
@@ -198,11 +201,16 @@ impl Membership {
             addresses.iter().for_each(|(key, address)| context.register_peer(*key, address, false));
             history_peers.extend(addresses.into_keys());
         }
-        order_log
-            .set_epochs(ledger.get_epochs().iter().map(|view| view.start).collect(), history_peers);
-        let validators = ledger.get_validators();
-        let scheduled =
-            ledger.get_tracker().get_schedule().into_iter().flat_map(|it| &it.0.change.added);
+        order_log.set_epochs(
+            settlement_application.get_epochs().iter().map(|view| view.start).collect(),
+            history_peers,
+        );
+        let validators = settlement_application.get_validators();
+        let scheduled = settlement_application
+            .get_tracker()
+            .get_schedule()
+            .into_iter()
+            .flat_map(|it| &it.0.change.added);
         let joining = scheduled.filter(|it| validators.find_member(&it.node_key).is_none());
         for validator in validators.get_members().iter().chain(joining).filter(|_| is_member) {
             context.register_peer(validator.node_key, &validator.peer_address, true);
@@ -216,7 +224,7 @@ impl Membership {
         // After a forced closure the last set may be gone, and the scheduled set still needs the
         // order log up to the last seal, to deliver its backlog. So the archives are sync peers too.
         let mut sync_peers = self.last_set_keys.clone();
-        if ledger.get_last_epoch().status != EpochStatus::Active {
+        if settlement_application.get_last_epoch().status != EpochStatus::Active {
             sync_peers.extend(order_log.list_archive_keys());
         }
         order_log.set_sync_peers(sync_peers);
@@ -224,7 +232,7 @@ impl Membership {
 
     /// Tells the order log whose snapshots it may load, and whose blocks clients may read.
     fn update_active_epoch(chains: &mut Chains) {
-        let view = chains.ledger.get_last_epoch();
+        let view = chains.settlement_application.get_last_epoch();
         let is_active = chains.settlement.is_current() && view.status == EpochStatus::Active;
         let active_epoch = is_active.then(|| ActiveEpoch {
             is_recent: chains.settlement.is_ready(),
@@ -235,14 +243,15 @@ impl Membership {
                 EpochStart::EmptyBooks { .. } => None,
             },
         });
-        chains.books.set_active_epoch(active_epoch);
+        chains.order_log_application.set_active_epoch(active_epoch);
     }
 
     /// Retired keys can extend the log of a lagging node. Only the seal exposes that.
     fn compare_log_with_seal(chains: &mut Chains) {
         let committed = chains.order_log.get_committed();
         let header = committed.get_header();
-        if let Some(successor) = chains.ledger.get_epochs().get(header.epoch.0 as usize + 1)
+        if let Some(successor) =
+            chains.settlement_application.get_epochs().get(header.epoch.0 as usize + 1)
             && let EpochStart::Handover { final_log_height, final_log_digest } = successor.start
             && committed.get_digest() != final_log_digest
             && (header.ends_epoch() || header.height >= final_log_height)
@@ -254,7 +263,7 @@ impl Membership {
     /// Votes in the active epoch, once the log has reached the state from which the epoch starts, and
     /// a restart could rebuild that state.
     fn update_voting(&mut self, context: &mut Context<'_>, chains: &mut Chains) {
-        let view = chains.ledger.get_last_epoch();
+        let view = chains.settlement_application.get_last_epoch();
         let (epoch, is_active) = (view.matcher_set.epoch, view.status == EpochStatus::Active);
         let voting_epoch = chains.order_log.get_voting_committee().map(|set| set.get_epoch());
         if is_active && voting_epoch == Some(epoch) {
@@ -277,7 +286,13 @@ impl Membership {
         {
             key.has_complete_vote_log |= self.vote_log_proof.covers_epoch(context, epoch);
             let topology = Topology::new(committee.clone());
-            chains.order_log.start_voting(context, &chains.books, &topology, key, false);
+            chains.order_log.start_voting(
+                context,
+                &chains.order_log_application,
+                &topology,
+                key,
+                false,
+            );
             (self.voting_started_at, self.joining_obstacle) = (context.now, None);
         }
     }
@@ -285,7 +300,8 @@ impl Membership {
     /// Returns whether this node can vote from the first view of the scheduled epoch, and holds the
     /// order log blocks that would be lost with the active set.
     fn qualify_as_successor(&self, context: &mut Context<'_>, chains: &mut Chains) -> bool {
-        let is_active = chains.ledger.get_last_epoch().status == EpochStatus::Active;
+        let is_active =
+            chains.settlement_application.get_last_epoch().status == EpochStatus::Active;
         let can_vote = self.schedule.as_ref().filter(|_| is_active).and_then(|schedule| {
             let is_marked = schedule.has_complete_vote_log?;
             Some(is_marked || self.vote_log_proof.covers_epoch(context, schedule.set.epoch))
@@ -306,7 +322,7 @@ impl Membership {
         is_all_certified: bool,
     ) {
         let is_successor = self.qualify_as_successor(context, chains);
-        let view = chains.ledger.get_last_epoch();
+        let view = chains.settlement_application.get_last_epoch();
         let active =
             self.epochs.get(&view.matcher_set.epoch).filter(|_| view.status == EpochStatus::Active);
         let may_end_epoch = self.schedule.as_ref().zip(active).is_some_and(|(schedule, active)| {
@@ -320,6 +336,6 @@ impl Membership {
             };
             self.handover.poll(context, &inputs)
         });
-        chains.books.set_may_end_epoch(may_end_epoch);
+        chains.order_log_application.set_may_end_epoch(may_end_epoch);
     }
 }

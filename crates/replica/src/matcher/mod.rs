@@ -15,7 +15,6 @@ mod handover;
 mod ingress;
 mod machine;
 mod membership;
-mod open_copies;
 mod order_path;
 mod origin_shares;
 mod predecessors;
@@ -23,6 +22,7 @@ mod queries;
 mod request_pool;
 #[cfg(test)]
 mod tests;
+mod unacked_attempts;
 
 use bexley_types::{
     AggregateCertificate, BlockHeight, Digest, LogPayload, NodeKey, SignedRequest,
@@ -75,7 +75,7 @@ impl Matcher {
             availability: Availability::new(),
             ingress: Ingress::new(),
             certifier: Certifier::new(certificates),
-            disseminator: Disseminator::new(chains.ledger.get_validators()),
+            disseminator: Disseminator::new(chains.settlement_application.get_validators()),
             membership: Membership::new(context.now, proof),
             chains,
         };
@@ -98,7 +98,7 @@ impl Matcher {
         sender: NodeKey,
         message: MatcherMessage,
     ) {
-        let validators = self.chains.ledger.get_validators();
+        let validators = self.chains.settlement_application.get_validators();
         let is_matcher = self.membership.get_matchers().contains(&sender);
         match message {
             MatcherMessage::GetCertificates { batch_sequences } => {
@@ -135,9 +135,9 @@ impl Matcher {
 
     /// Commits settlement blocks, and applies what they mean for the order log.
     fn follow_settlement(&mut self, context: &mut Context<'_>) {
-        let Chains { settlement, ledger, order_log, .. } = &mut self.chains;
+        let Chains { settlement, settlement_application, order_log, .. } = &mut self.chains;
         settlement.set_subscribes_to_payloads(!order_log.is_ready());
-        settlement.poll(context, ledger);
+        settlement.poll(context, settlement_application);
         self.handle_ledger_events(context);
         self.chains.fetch_missing_settlement(context);
         self.chains.detect_settlement_halt(context);
@@ -145,17 +145,20 @@ impl Matcher {
     }
 
     fn handle_ledger_events(&mut self, context: &mut Context<'_>) {
-        let Chains { settlement, ledger, books, .. } = &mut self.chains;
-        if ledger.get_tracker_mut().poll(context, settlement) {
-            books.set_validators(ledger.get_tracker().get_history().clone());
-            self.disseminator.set_validators(ledger.get_validators());
+        let Chains { settlement, settlement_application, order_log_application, .. } =
+            &mut self.chains;
+        if settlement_application.get_tracker_mut().poll(context, settlement) {
+            order_log_application
+                .set_validators(settlement_application.get_tracker().get_history().clone());
+            self.disseminator.set_validators(settlement_application.get_validators());
             self.membership.register_peers(context, &mut self.chains);
         }
-        while let Some(event) = self.chains.ledger.take_event() {
+        while let Some(event) = self.chains.settlement_application.take_event() {
             match event {
                 SettlementEvent::ArchivesChanged => {
-                    let Chains { settlement, order_log, ledger, .. } = &mut self.chains;
-                    let lists = ledger.get_view().finalized.get_archives();
+                    let Chains { settlement, order_log, settlement_application, .. } =
+                        &mut self.chains;
+                    let lists = settlement_application.get_view().finalized.get_archives();
                     settlement.set_listed_archives(context, lists);
                     order_log.set_listed_archives(context, lists);
                 }
@@ -173,7 +176,8 @@ impl Matcher {
             }
         }
         self.chains.update_ledger_freshness(context);
-        self.certifier.discard_resolved(self.chains.ledger.get_next_batch_sequence());
+        self.certifier
+            .discard_resolved(self.chains.settlement_application.get_next_batch_sequence());
     }
 }
 
@@ -183,20 +187,23 @@ impl RoleLogic for Matcher {
     }
 
     fn handle_message(&mut self, context: &mut Context<'_>, sender: NodeKey, message: PeerMessage) {
-        let Chains { settlement, ledger, order_log, books, .. } = &mut self.chains;
-        ledger.get_tracker_mut().handle_message(context, settlement, sender, &message);
+        let Chains { settlement, settlement_application, order_log, order_log_application, .. } =
+            &mut self.chains;
+        settlement_application
+            .get_tracker_mut()
+            .handle_message(context, settlement, sender, &message);
         match message {
             PeerMessage::Settlement(ChainMessage::CurrentView { epoch, nonce, view }) => {
                 self.membership.handle_view(&self.chains, sender, nonce, (epoch, view));
             }
             PeerMessage::Settlement(message) => {
-                settlement.handle_message(context, ledger, sender, message);
+                settlement.handle_message(context, settlement_application, sender, message);
             }
             // A retired member stays registered, so its epoch comes only from the sync peers.
             PeerMessage::OrderLog(ChainMessage::Announcement { block, .. })
-                if books.is_retired(block.block.get_header().epoch) => {}
+                if order_log_application.is_retired(block.block.get_header().epoch) => {}
             PeerMessage::OrderLog(message) => {
-                order_log.handle_message(context, books, sender, message)
+                order_log.handle_message(context, order_log_application, sender, message)
             }
             PeerMessage::Matcher(message) => self.handle_matcher_message(context, sender, message),
             _ => {}
@@ -209,47 +216,49 @@ impl RoleLogic for Matcher {
         peer: &NodeKey,
         is_connected: bool,
     ) {
-        let Chains { settlement, ledger, order_log, books, .. } = &mut self.chains;
-        settlement.handle_link_change(context, ledger, peer, is_connected);
-        order_log.handle_link_change(context, books, peer, is_connected);
+        let Chains { settlement, settlement_application, order_log, order_log_application, .. } =
+            &mut self.chains;
+        settlement.handle_link_change(context, settlement_application, peer, is_connected);
+        order_log.handle_link_change(context, order_log_application, peer, is_connected);
     }
 
     fn handle_low_disk_space(&mut self, context: &mut Context<'_>) {
-        self.ingress.limit_open_copies(context.now);
+        self.ingress.limit_unacked_attempts(context.now);
     }
 
     fn handle_vote_log_sync(&mut self, context: &mut Context<'_>) {
-        self.chains.order_log.handle_vote_log_sync(context, &self.chains.books);
+        self.chains.order_log.handle_vote_log_sync(context, &self.chains.order_log_application);
         self.send_request_batches(context, false);
         self.certifier.send_held_shares(context);
     }
 
     fn handle_completion(&mut self, context: &mut Context<'_>, completion: Completion) {
         let is_starting = self.chains.is_starting();
-        let Chains { settlement, ledger, order_log, books, .. } = &mut self.chains;
+        let Chains { settlement, settlement_application, order_log, order_log_application, .. } =
+            &mut self.chains;
         match completion {
             Completion::Settlement(completion) if is_starting => {
-                settlement.handle_completion(context, ledger, completion);
+                settlement.handle_completion(context, settlement_application, completion);
             }
             Completion::OrderLog(completion) if is_starting => {
-                order_log.handle_completion(context, books, completion);
+                order_log.handle_completion(context, order_log_application, completion);
             }
             Completion::Settlement(completion) => {
-                settlement.handle_completion(context, ledger, completion);
+                settlement.handle_completion(context, settlement_application, completion);
                 self.handle_ledger_events(context);
             }
             Completion::Tracker(completion) => {
-                ledger.get_tracker_mut().handle_completion(context, completion)
+                settlement_application.get_tracker_mut().handle_completion(context, completion)
             }
             Completion::OrderLog(completion) => {
-                order_log.handle_completion(context, books, completion);
+                order_log.handle_completion(context, order_log_application, completion);
                 self.handle_order_log_events(context);
             }
             Completion::Matcher(MatcherCompletion::RequestsChecked(checked)) => {
                 self.ingress.finish_check(context, checked);
             }
             Completion::Matcher(MatcherCompletion::BatchesChecked(checked)) => {
-                books.get_request_pool().finish_checks(context.now, checked);
+                order_log_application.get_request_pool().finish_checks(context.now, checked);
             }
             Completion::Matcher(MatcherCompletion::CertificateFormed(formed)) => {
                 self.disseminate_batch(context, formed);
@@ -300,7 +309,7 @@ impl RoleLogic for Matcher {
     }
 
     fn get_ledger(&self) -> &SettlementApplication {
-        &self.chains.ledger
+        &self.chains.settlement_application
     }
 
     fn is_pruning_blocked(&self) -> bool {
@@ -308,11 +317,12 @@ impl RoleLogic for Matcher {
     }
 
     fn get_readiness(&self) -> Readiness {
-        let Chains { settlement, ledger, order_log, books, .. } = &self.chains;
+        let Chains { settlement, settlement_application, order_log, order_log_application, .. } =
+            &self.chains;
         Readiness {
             is_settlement_ready: settlement.is_ready()
-                || settlement.check_readable(ledger, BlockHeight(0)).is_ok(),
-            is_log_ready: order_log.check_readable(books, BlockHeight(0)).is_ok()
+                || settlement.check_readable(settlement_application, BlockHeight(0)).is_ok(),
+            is_log_ready: order_log.check_readable(order_log_application, BlockHeight(0)).is_ok()
                 || self.get_status().is_ready,
             is_settlement_indirect: settlement.is_tip_from_fallback(),
             settlement_clock_lead_us: settlement.get_clock_lead_us(),
@@ -322,18 +332,18 @@ impl RoleLogic for Matcher {
     }
 
     fn get_status(&self) -> NodeStatus {
-        let Chains { settlement, order_log, books, .. } = &self.chains;
+        let Chains { settlement, order_log, order_log_application, .. } = &self.chains;
         let voting_epoch = order_log.get_voting_committee().map(|set| set.get_epoch());
         let log_epoch = order_log.get_committed().get_header().epoch;
         NodeStatus {
             is_ready: settlement.is_current()
                 && order_log.is_ready()
-                && (self.chains.is_log_trusted() || !books.is_retired(log_epoch)),
+                && (self.chains.is_log_trusted() || !order_log_application.is_retired(log_epoch)),
             order_log: Some(order_log.get_status()),
-            log_position: Some(books.get_view().position),
+            log_position: Some(order_log_application.get_view().position),
             accepts_requests: self.availability.accepts_requests()
                 && voting_epoch == Some(log_epoch),
-            unresolved_receipt_count: books.get_view().unresolved_receipt_count,
+            unresolved_receipt_count: order_log_application.get_view().unresolved_receipt_count,
             ..create_status(settlement)
         }
     }

@@ -3,7 +3,7 @@
 
 use bexley_types::{
     Digest, EpochStatus, LogPayload, NodeKey, RequestBatch, RequestError, SignedRequest,
-    client_protocol::has_open_copy_marker,
+    client_protocol::has_unacked_attempt_marker,
 };
 
 use super::{
@@ -26,13 +26,15 @@ impl Matcher {
         signed: SignedRequest,
         predecessor_ids: Vec<u64>,
     ) {
-        self.chains.ledger.get_keys().prefetch_account(signed.request.account);
-        let has_open_copy = has_open_copy_marker(&signed.request, &predecessor_ids);
-        if has_open_copy && self.availability.has_disk_pressure(context.now) {
-            self.ingress.limit_open_copies(context.now);
+        self.chains.settlement_application.get_keys().prefetch_account(signed.request.account);
+        let has_unacked_attempt = has_unacked_attempt_marker(&signed.request, &predecessor_ids);
+        if has_unacked_attempt && self.availability.has_disk_pressure(context.now) {
+            self.ingress.limit_unacked_attempts(context.now);
         }
         let now = context.now;
-        if let Err(error) = self.availability.check_request(now, &signed.request, has_open_copy) {
+        if let Err(error) =
+            self.availability.check_request(now, &signed.request, has_unacked_attempt)
+        {
             refuse_request(context, caller, error);
         } else if self.availability.is_ledger_stale() && !signed.request.is_cancel_only() {
             refuse_request(context, caller, RequestError::LedgerStale);
@@ -48,13 +50,14 @@ impl Matcher {
         if !self.availability.accepts_requests() {
             return;
         }
-        let (keys, books) = (self.chains.ledger.get_keys(), &self.chains.books);
-        let (rule, now) = (books.get_view().admission_rule, context.wall_time);
+        let (keys, order_log_application) =
+            (self.chains.settlement_application.get_keys(), &self.chains.order_log_application);
+        let (rule, now) = (order_log_application.get_view().admission_rule, context.wall_time);
         let undecided = self
             .ingress
             .validate_requests(context, |request| rule.admits_request(keys, request, now));
         if let Some(requests) = undecided {
-            let executor = books.get_executor();
+            let executor = order_log_application.get_executor();
             executor.submit_task(context, move |machine| machine.inspect_requests(requests, now));
         }
         let is_vote_syncing = self.chains.order_log.is_first_vote_syncing();
@@ -67,8 +70,10 @@ impl Matcher {
         context: &mut Context<'_>,
         is_vote_syncing: bool,
     ) {
-        let (pool, matchers) =
-            (self.chains.books.get_request_pool(), self.membership.get_last_set_keys());
+        let (pool, matchers) = (
+            self.chains.order_log_application.get_request_pool(),
+            self.membership.get_last_set_keys(),
+        );
         self.ingress.send_new_batches(context, pool, matchers, is_vote_syncing);
     }
 
@@ -82,22 +87,24 @@ impl Matcher {
     ) {
         self.chains.order_log.offer_payload(&LogPayload::Requests(batch.clone()));
         if self.chains.order_log.get_voting_committee().is_some() {
-            let pool = self.chains.books.get_request_pool();
+            let pool = self.chains.order_log_application.get_request_pool();
             pool.add_batch(context.now, sender, batch, previous, CheckState::Queued);
         }
     }
 
     /// Order: proposes, votes and commits. A committed block goes to the executor.
     pub(super) fn order_requests(&mut self, context: &mut Context<'_>) {
-        self.chains.order_log.poll(context, &mut self.chains.books);
+        self.chains.order_log.poll(context, &mut self.chains.order_log_application);
         self.handle_order_log_events(context);
         self.speculate_next_block(context);
         let refusal = self.availability.poll(context, &self.chains, &self.membership);
         if self.availability.is_ledger_stale() {
             self.ingress.abandon_held_orders(context);
         }
-        let (leader, pool) =
-            (self.chains.order_log.get_leader(), self.chains.books.get_request_pool());
+        let (leader, pool) = (
+            self.chains.order_log.get_leader(),
+            self.chains.order_log_application.get_request_pool(),
+        );
         match (refusal, leader) {
             (Some(refusal), _) => self.ingress.refuse_all(context, refusal),
             (None, Some(leader)) => self.ingress.resend_batches(context, pool, leader),
@@ -113,23 +120,24 @@ impl Matcher {
 
     /// Execute: starts on the next block while the votes for it are under way.
     fn speculate_next_block(&mut self, context: &mut Context<'_>) {
-        let Chains { order_log, books, .. } = &mut self.chains;
-        books.get_executor().release_overdue_requests(context);
+        let Chains { order_log, order_log_application, .. } = &mut self.chains;
+        order_log_application.get_executor().release_overdue_requests(context);
         // An executor that is behind has no idle time to use, and the undo log would slow it.
         if order_log.is_ready()
             && order_log.count_queued_blocks() <= 1
-            && let Some(child) = order_log.find_voted_child(books.get_last_speculated_digest())
+            && let Some(child) =
+                order_log.find_voted_child(order_log_application.get_last_speculated_digest())
         {
-            books.speculate_block(context, child);
+            order_log_application.speculate_block(context, child);
         }
     }
 
     /// Execute: acks the executor's results, and passes its receipt batches to the certifier.
     pub(super) fn handle_order_log_events(&mut self, context: &mut Context<'_>) {
-        while let Some(event) = self.chains.books.take_event() {
+        while let Some(event) = self.chains.order_log_application.take_event() {
             match event {
                 OrderLogEvent::UsageReported(block, usage) => {
-                    let view = self.chains.books.get_view();
+                    let view = self.chains.order_log_application.get_view();
                     if let Some(multipliers) = &view.allowances {
                         self.ingress.refresh_accounts(view.account_count, multipliers);
                     }
@@ -167,7 +175,7 @@ impl Matcher {
     /// matcher or archive is asked for the certificates of an earlier seal's backlog.
     pub(super) fn certify_batches(&mut self, context: &mut Context<'_>) {
         let epochs = self.membership.get_epochs();
-        if self.chains.ledger.get_last_epoch().status == EpochStatus::Active {
+        if self.chains.settlement_application.get_last_epoch().status == EpochStatus::Active {
             self.certifier.poll(context, epochs, self.membership.get_last_set_keys());
         } else {
             let matchers = self.membership.get_matchers().iter().copied();
@@ -195,7 +203,7 @@ impl Matcher {
 
     /// Disseminate: resends the batches that the ledger has not resolved in time.
     pub(super) fn resend_overdue_batches(&mut self, context: &mut Context<'_>) {
-        let book_generation = self.chains.books.get_view().position.book_generation;
+        let book_generation = self.chains.order_log_application.get_view().position.book_generation;
         if let Some(committee) = self.membership.find_resending_committee(&self.chains)
             && book_generation == create_status(&self.chains.settlement).book_generation
         {

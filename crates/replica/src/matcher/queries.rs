@@ -17,8 +17,11 @@ fn read_engine(
     min_log_height: BlockHeight,
     read: impl FnOnce(&MatchingEngine) -> Response + Send + 'static,
 ) -> Result<Option<Response>, CallError> {
-    chains.order_log.check_readable(&chains.books, min_log_height)?;
-    chains.books.get_executor().submit_read(context, caller, |machine| read(machine.get_engine()));
+    chains.order_log.check_readable(&chains.order_log_application, min_log_height)?;
+    chains
+        .order_log_application
+        .get_executor()
+        .submit_read(context, caller, |machine| read(machine.get_engine()));
     Ok(None)
 }
 
@@ -73,6 +76,12 @@ pub(super) fn answer_matcher_query(
         Query::GetStoredHeights { tier: Tier::OrderLog } => {
             chains.order_log.answer_heights_query(context).map(Some)
         }
-        query => answer_ledger_query(context, &chains.settlement, &chains.ledger, caller, query),
+        query => answer_ledger_query(
+            context,
+            &chains.settlement,
+            &chains.settlement_application,
+            caller,
+            query,
+        ),
     }
 }

@@ -1,7 +1,7 @@
-//! Each account's debt against its allowance of transactions.
+//! Each account's deficit against its allowance of transactions.
 //!
 //! Only final transactions are charged, in block time, so every validator knows an account's use of
-//! all validators. The meter is not replicated: a validator that restarts forgets the debts.
+//! all validators. The meter is not replicated: a validator that restarts forgets the deficits.
 
 use std::collections::BTreeMap;
 
@@ -15,13 +15,13 @@ const CLEANUP_INTERVAL_US: u64 = 10 * SECOND_US;
 
 #[derive(Default)]
 pub(super) struct TransactionMeter {
-    /// The block time at which each debt is 0, and the cost at which it was incurred.
-    debts: BTreeMap<AccountId, (Timestamp, u64)>,
+    /// The block time at which each deficit is 0, and the cost at which it was incurred.
+    deficits: BTreeMap<AccountId, (Timestamp, u64)>,
     block_time: Timestamp,
     next_cleanup_at: Timestamp,
 }
 
-/// Returns the debt of one transaction, which is 0 on a chain without allowances.
+/// Returns the deficit of one transaction, which is 0 on a chain without allowances.
 fn compute_cost_us(ledger: &Ledger, account: AccountId) -> u64 {
     ledger.get_allowances().map_or(0, |allowances| {
         SECOND_US / ALLOWED_TRANSACTIONS_PER_SECOND / u64::from(allowances.get_multiplier(account))
@@ -43,11 +43,11 @@ fn find_charged_account(executed: &ExecutedTransaction) -> Option<AccountId> {
 }
 
 impl TransactionMeter {
-    /// Returns the debt after `added_count` more transactions. A changed multiplier clears it.
-    pub fn compute_debt_us(&self, ledger: &Ledger, account: AccountId, added_count: u64) -> u64 {
+    /// Returns the deficit after `added_count` more transactions. A changed multiplier clears it.
+    pub fn compute_deficit_us(&self, ledger: &Ledger, account: AccountId, added_count: u64) -> u64 {
         let cost_us = compute_cost_us(ledger, account);
-        let debt = self.debts.get(&account).filter(|debt| debt.1 == cost_us);
-        debt.map_or(0, |debt| debt.0.get_us_since(self.block_time)) + added_count * cost_us
+        let deficit = self.deficits.get(&account).filter(|deficit| deficit.1 == cost_us);
+        deficit.map_or(0, |deficit| deficit.0.get_us_since(self.block_time)) + added_count * cost_us
     }
 
     pub fn record_block(&mut self, ledger: &Ledger, block: &Block) {
@@ -55,13 +55,13 @@ impl TransactionMeter {
         self.block_time = block_time;
         for executed in block.get_transactions() {
             if let Some(account) = find_charged_account(executed) {
-                let drained_at = block_time.add_us(self.compute_debt_us(ledger, account, 1));
-                self.debts.insert(account, (drained_at, compute_cost_us(ledger, account)));
+                let drained_at = block_time.add_us(self.compute_deficit_us(ledger, account, 1));
+                self.deficits.insert(account, (drained_at, compute_cost_us(ledger, account)));
             }
         }
         if block_time >= self.next_cleanup_at {
             self.next_cleanup_at = block_time.add_us(CLEANUP_INTERVAL_US);
-            self.debts.retain(|_, debt| debt.0 > block_time);
+            self.deficits.retain(|_, deficit| deficit.0 > block_time);
         }
     }
 }

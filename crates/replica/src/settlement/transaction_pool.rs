@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 
 use bexley_ledger::{Ledger, SignatureVerifier};
 use bexley_types::{
-    Block, Digest, MAX_ALLOWANCE_DEBT_US, MAX_BLOCK_TRANSACTION_BYTES, MAX_TRANSACTIONS_PER_BLOCK,
-    MonotonicTime, NodeKey, SECOND_US, Sender, Transaction, TransactionError,
+    Block, Digest, MAX_ALLOWANCE_DEFICIT_US, MAX_BLOCK_TRANSACTION_BYTES,
+    MAX_TRANSACTIONS_PER_BLOCK, MonotonicTime, NodeKey, SECOND_US, Sender, Transaction,
+    TransactionError,
     client_protocol::{CallError, Response},
 };
 
@@ -21,9 +22,9 @@ const MAX_SEQUENCE_LEAD: u64 = 512;
 const MAX_UNORDERED_COUNT: u64 = 2 * MAX_TRANSACTIONS_PER_BLOCK as u64;
 /// At most one of them can execute.
 const MAX_ENTRIES_PER_SEQUENCE: usize = 4;
-/// An account with more debt against its allowance gets only spare room in the pool and in a block,
+/// An account with more deficit against its allowance gets only spare room in the pool and in a block,
 /// apart from its next transaction.
-const MAX_NORMAL_DEBT_US: u64 = 16 * SECOND_US;
+const MAX_NORMAL_DEFICIT_US: u64 = 16 * SECOND_US;
 const MAX_EXCESS_TRANSACTIONS_PER_BLOCK: usize = 128;
 const ENTRY_LIFETIME_US: u64 = 30 * SECOND_US;
 /// A check against speculative state is trusted once it has failed for this many commits.
@@ -181,17 +182,17 @@ impl TransactionPool {
             Counter::Unordered(sender) => self.count_unordered(sender),
             _ => lead,
         });
-        let debt_us = lead.map(|lead| self.compute_debt_us(ledger, key.0, lead));
+        let deficit_us = lead.map(|lead| self.compute_deficit_us(ledger, key.0, lead));
         if let Some(retry_after_us @ 1..) =
-            debt_us.map(|us| us.saturating_sub(MAX_ALLOWANCE_DEBT_US))
+            deficit_us.map(|us| us.saturating_sub(MAX_ALLOWANCE_DEFICIT_US))
         {
             return Err(refuse(TransactionError::AllowanceExceeded { retry_after_us }));
         }
         // Entries that are not next in sequence may never execute, so they get a part of the pool.
         let is_next = lead == Some(0);
-        let capacity_divisor = match debt_us {
+        let capacity_divisor = match deficit_us {
             _ if is_next => 1,
-            Some(..=MAX_NORMAL_DEBT_US) => 2,
+            Some(..=MAX_NORMAL_DEFICIT_US) => 2,
             _ => 8,
         };
         let byte_count = borsh::object_length(transaction).unwrap_or(usize::MAX);
@@ -223,11 +224,11 @@ impl TransactionPool {
         Ok(())
     }
 
-    /// Returns the debt of the counter's account after `lead` more transactions.
-    fn compute_debt_us(&self, ledger: &Ledger, counter: Counter, lead: u64) -> u64 {
+    /// Returns the deficit of the counter's account after `lead` more transactions.
+    fn compute_deficit_us(&self, ledger: &Ledger, counter: Counter, lead: u64) -> u64 {
         match counter {
             Counter::Account(account) | Counter::Unordered(Sender::Account(account)) => {
-                self.meter.compute_debt_us(ledger, account, lead)
+                self.meter.compute_deficit_us(ledger, account, lead)
             }
             Counter::Seal
             | Counter::Readiness(_)
@@ -290,10 +291,10 @@ impl TransactionPool {
             (key.0 > Counter::Governance, *depth, entry.added_at)
         });
         let (mut byte_count, mut excess_count) = (0, 0);
-        // Debt grows with depth, so a skipped transaction's successors are skipped too.
+        // Deficit grows with depth, so a skipped transaction's successors are skipped too.
         candidates.retain(|&(depth, key, _)| {
-            let is_excess =
-                depth > 0 && self.compute_debt_us(ledger, key.0, depth as u64) > MAX_NORMAL_DEBT_US;
+            let is_excess = depth > 0
+                && self.compute_deficit_us(ledger, key.0, depth as u64) > MAX_NORMAL_DEFICIT_US;
             excess_count += usize::from(is_excess);
             !is_excess || excess_count <= MAX_EXCESS_TRANSACTIONS_PER_BLOCK
         });

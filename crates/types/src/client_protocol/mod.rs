@@ -137,19 +137,19 @@ pub enum Query {
     GetLastLedger,
 }
 
-/// As the last of a request's `predecessor_ids`, this says that an earlier copy has no answer and
+/// As the last of a request's `predecessor_ids`, this says that an earlier attempt has no answer and
 /// blocks a cancel. A matcher then logs the request despite a settlement backlog, and within limits
-/// despite its account's debt or low disk space.
-pub fn compute_open_copy_marker(request_id: u64) -> u64 {
+/// despite its account's deficit or low disk space.
+pub fn compute_unacked_attempt_marker(request_id: u64) -> u64 {
     !request_id
 }
 
-pub fn has_open_copy_marker(request: &Request, predecessor_ids: &[u64]) -> bool {
-    predecessor_ids.last() == Some(&compute_open_copy_marker(request.request_id))
+pub fn has_unacked_attempt_marker(request: &Request, predecessor_ids: &[u64]) -> bool {
+    predecessor_ids.last() == Some(&compute_unacked_attempt_marker(request.request_id))
 }
 
-/// A matcher's limit on marked orders while disk space is low, since any client can set the marker.
-pub const OPEN_COPY_ACTIONS_PER_SECOND: u64 = 64;
+/// A matcher's limit on orders with the marker while disk space is low, since any client can set it.
+pub const UNACKED_ATTEMPT_ACTIONS_PER_SECOND: u64 = 64;
 
 impl Query {
     /// Returns the request that the query submits, if any.

@@ -14,7 +14,7 @@ use funds::{BalanceKey, Funds, compute_payment, get_paid_asset};
 use order_limits::{ReferencePrices, UnfilledSides};
 use scan_budget::ScanBudget;
 
-use super::{halts::HaltClosures, removals::SweepBudget, sessions::Sessions, timers::Timers};
+use super::{halts::HaltCancels, removals::SweepBudget, sessions::Sessions, timers::Timers};
 use crate::{
     CloseReason,
     book::{MatchEvent, MatchPolicy, Order, Sweep},
@@ -30,7 +30,7 @@ pub struct PreTradeRisk {
     pub sessions: Sessions,
     pub reference_prices: ReferencePrices,
     pub unfilled_sides: UnfilledSides,
-    pub halt_closures: HaltClosures,
+    pub halt_cancels: HaltCancels,
     /// How many fills settlement has capacity for, at the start of the executing action. It is the
     /// only input that this stage takes from post-trade processing.
     pub fill_capacity: usize,
@@ -50,7 +50,7 @@ impl PreTradeRisk {
             sessions: Sessions::default(),
             reference_prices: ReferencePrices::default(),
             unfilled_sides: UnfilledSides::new(),
-            halt_closures: HaltClosures::default(),
+            halt_cancels: HaltCancels::default(),
             fill_capacity: 0,
             scan_budget: ScanBudget::default(),
             sweep_budget: SweepBudget::default(),
@@ -143,7 +143,7 @@ impl PreTradeRisk {
 
 impl MatchPolicy for PreTradeRisk {
     fn find_close_reason(&self, order: &Order) -> Option<CloseReason> {
-        if self.halt_closures.get(&order.terms.market).is_some_and(|it| it.contains_order(order)) {
+        if self.halt_cancels.get(&order.terms.market).is_some_and(|it| it.contains_order(order)) {
             return Some(CloseReason::Halted);
         }
         if order.get_expiry().is_some_and(|expires_at| expires_at < self.get_log_time()) {

@@ -1,25 +1,25 @@
-//! Each account's debt against its allowance.
+//! Each account's deficit against its allowance.
 //!
 //! Only executed requests are charged, in log time. So every matcher knows an account's use of all
 //! matchers, and a forged or replayed request costs the account that it names nothing. The meter is
-//! not replicated: a matcher that restarts forgets both debts and credits.
+//! not replicated: a matcher that restarts forgets both deficits and credits.
 
 use std::sync::Arc;
 
 use bexley_ledger::AllowanceMultipliers;
 use bexley_matching::PayloadUsage;
 use bexley_types::{
-    ALLOWED_WORK_PER_SECOND, AccountId, MAX_ALLOWANCE_DEBT_US, SECOND_US, Timestamp,
+    ALLOWED_WORK_PER_SECOND, AccountId, MAX_ALLOWANCE_DEFICIT_US, SECOND_US, Timestamp,
     prefetch_address,
 };
 
 use super::Lane;
 
 const MICROSECOND_NS: u64 = 1_000;
-/// The debt of one unit of work at a multiplier of 1.
+/// The deficit of one unit of work at a multiplier of 1.
 const BASE_WORK_NS: u64 = SECOND_US * MICROSECOND_NS / ALLOWED_WORK_PER_SECOND;
-/// An account with more debt gets only spare capacity. It covers one request of 256 actions.
-const MAX_NORMAL_DEBT_NS: u64 = 6 * SECOND_US * MICROSECOND_NS;
+/// An account with more deficit gets only spare capacity. It covers one request of 256 actions.
+const MAX_NORMAL_DEFICIT_NS: u64 = 6 * SECOND_US * MICROSECOND_NS;
 /// A larger multiplier earns no larger part of a full queue, so no account can fill it.
 const MAX_QUEUE_MULTIPLIER: u64 = 16;
 /// The limit on the work that an account's fees have paid for in advance.
@@ -27,17 +27,17 @@ const MAX_CREDIT: u32 = 1_000_000;
 
 #[derive(Clone, Copy, Default)]
 struct AccountUsage {
-    /// The log time at which the debt is 0.
+    /// The log time at which the deficit is 0.
     drained_at_ns: u64,
     credit: u32,
-    /// The debt of one unit of work, or 0 for the default.
+    /// The deficit of one unit of work, or 0 for the default.
     work_ns: u32,
 }
 
 /// An account's use of its allowance at one instant.
 #[derive(Clone, Copy)]
 pub(super) struct Standing {
-    debt_ns: u64,
+    deficit_ns: u64,
     credit: u64,
     work_ns: u64,
 }
@@ -45,21 +45,21 @@ pub(super) struct Standing {
 impl Standing {
     /// Returns the lane of an account that is about to cause `work`.
     pub fn select_lane(self, work: usize) -> Lane {
-        let debt_ns = self.debt_ns + (work as u64).saturating_sub(self.credit) * self.work_ns;
-        if debt_ns > MAX_NORMAL_DEBT_NS { Lane::Excess } else { Lane::Normal }
+        let deficit_ns = self.deficit_ns + (work as u64).saturating_sub(self.credit) * self.work_ns;
+        if deficit_ns > MAX_NORMAL_DEFICIT_NS { Lane::Excess } else { Lane::Normal }
     }
 
     /// Returns 0 within the allowance, and 1 more each time that the use doubles.
     pub fn compute_level(self, work: usize) -> u32 {
         let work_ns = self.work_ns.max(BASE_WORK_NS / MAX_QUEUE_MULTIPLIER);
-        let ratio = (self.debt_ns + work as u64 * work_ns) / MAX_NORMAL_DEBT_NS;
+        let ratio = (self.deficit_ns + work as u64 * work_ns) / MAX_NORMAL_DEFICIT_NS;
         u64::BITS - ratio.leading_zeros()
     }
 
     /// Returns how long the account is refused, if it is.
     pub fn find_refusal_us(self) -> Option<u64> {
-        (self.debt_ns / MICROSECOND_NS)
-            .checked_sub(MAX_ALLOWANCE_DEBT_US)
+        (self.deficit_ns / MICROSECOND_NS)
+            .checked_sub(MAX_ALLOWANCE_DEFICIT_US)
             .map(|delay_us| delay_us + 1)
     }
 }
@@ -78,7 +78,7 @@ fn compute_work_ns(multiplier: u32) -> u32 {
 }
 
 impl UsageMeter {
-    /// Follows the ledger's accounts and multipliers. A changed multiplier clears the debt.
+    /// Follows the ledger's accounts and multipliers. A changed multiplier clears the deficit.
     pub fn refresh_accounts(
         &mut self,
         account_count: u32,
@@ -117,12 +117,12 @@ impl UsageMeter {
     pub fn get_standing(&self, account: AccountId) -> Standing {
         match self.accounts.get(account.0 as usize) {
             Some(usage) => Standing {
-                debt_ns: usage.drained_at_ns.saturating_sub(self.log_time_ns),
+                deficit_ns: usage.drained_at_ns.saturating_sub(self.log_time_ns),
                 credit: usage.credit.into(),
                 work_ns: if usage.work_ns == 0 { self.default_work_ns } else { usage.work_ns }
                     .into(),
             },
-            None => Standing { debt_ns: 0, credit: u64::MAX, work_ns: BASE_WORK_NS },
+            None => Standing { deficit_ns: 0, credit: u64::MAX, work_ns: BASE_WORK_NS },
         }
     }
 
@@ -138,21 +138,21 @@ impl UsageMeter {
             self.add_work(account, -i64::from(work));
         }
         let charge_account = |&(account, work): &(AccountId, u32)| {
-            let is_excess = self.get_standing(account).debt_ns > MAX_NORMAL_DEBT_NS;
+            let is_excess = self.get_standing(account).deficit_ns > MAX_NORMAL_DEFICIT_NS;
             self.add_work(account, work.into());
             if is_excess { u64::from(work) } else { 0 }
         };
         usage.charges.iter().map(charge_account).sum()
     }
 
-    /// A negative `work` pays the debt first. A positive one spends the credit first.
+    /// A negative `work` pays the deficit first. A positive one spends the credit first.
     fn add_work(&mut self, account: AccountId, work: i64) {
-        let Standing { debt_ns, work_ns, .. } = self.get_standing(account);
+        let Standing { deficit_ns, work_ns, .. } = self.get_standing(account);
         let Some(usage) = self.accounts.get_mut(account.0 as usize) else { return };
         let added_ns = (work - i64::from(usage.credit)) * work_ns as i64;
-        let balance_ns = (debt_ns as i64).saturating_add(added_ns);
+        let balance_ns = (deficit_ns as i64).saturating_add(added_ns);
         (usage.drained_at_ns, usage.credit) = match u64::try_from(balance_ns) {
-            Ok(debt_ns) => (self.log_time_ns.saturating_add(debt_ns), 0),
+            Ok(deficit_ns) => (self.log_time_ns.saturating_add(deficit_ns), 0),
             Err(_) => (0, (balance_ns.unsigned_abs() / work_ns).min(MAX_CREDIT.into()) as u32),
         };
     }

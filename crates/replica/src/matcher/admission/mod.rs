@@ -21,7 +21,7 @@ use std::{collections::VecDeque, sync::Arc};
 use bexley_ledger::AllowanceMultipliers;
 use bexley_matching::PayloadUsage;
 use bexley_types::{
-    AccountId, Action, MAX_ALLOWANCE_DEBT_US, MILLISECOND_US, MonotonicTime, RequestError,
+    AccountId, Action, MAX_ALLOWANCE_DEFICIT_US, MILLISECOND_US, MonotonicTime, RequestError,
     RequestResult, SECOND_US, SessionHeader, SignedRequest, Timestamp,
 };
 
@@ -100,8 +100,8 @@ pub(super) struct WaitingRequest {
     pub signed: SignedRequest,
     /// The requests of its account that must enter a batch first.
     pub predecessor_ids: Vec<u64>,
-    /// See `compute_open_copy_marker`.
-    pub has_open_copy: bool,
+    /// See `compute_unacked_attempt_marker`.
+    pub has_unacked_attempt: bool,
     pub received_at: MonotonicTime,
     pub released_at: MonotonicTime,
     /// Set by the release.
@@ -116,7 +116,7 @@ impl WaitingRequest {
             caller,
             signed,
             predecessor_ids: Vec::new(),
-            has_open_copy: false,
+            has_unacked_attempt: false,
             received_at: now,
             released_at: now,
             pipeline_work,
@@ -223,7 +223,7 @@ impl Admission {
             self.schedule_request(now, waiting, false);
             return None;
         };
-        let needs_record = waiting.has_open_copy && inspection.is_refusal_recordable;
+        let needs_record = waiting.has_unacked_attempt && inspection.is_refusal_recordable;
         if let Some(result) = inspection.verdict.clone().transpose().filter(|_| !needs_record) {
             self.answered.push((waiting.caller, result));
         } else if inspection.may_expire && self.is_log_flooded(now) {
@@ -254,10 +254,10 @@ impl Admission {
             && self.queue.find_last_predecessor(waiting).is_some()
     }
 
-    /// Any client can claim `has_open_copy`, so it only doubles the limit on the debt.
-    fn check_debt(&self, waiting: &WaitingRequest) -> Result<(), RequestError> {
+    /// Any client can claim `has_unacked_attempt`, so it only doubles the limit on the deficit.
+    fn check_deficit(&self, waiting: &WaitingRequest) -> Result<(), RequestError> {
         let standing = self.meter.get_standing(waiting.signed.request.account);
-        let tolerance_us = if waiting.has_open_copy { MAX_ALLOWANCE_DEBT_US } else { 0 };
+        let tolerance_us = if waiting.has_unacked_attempt { MAX_ALLOWANCE_DEFICIT_US } else { 0 };
         match standing.find_refusal_us() {
             Some(retry_after_us)
                 if retry_after_us > tolerance_us && !self.may_only_remove_orders(waiting) =>
@@ -285,7 +285,7 @@ impl Admission {
             || (waiting.signed.request.is_cancel_only() && self.trusts_cancel(lane))
         {
             self.add_cancel(now, waiting, lane);
-        } else if let Err(error) = self.check_debt(&waiting)
+        } else if let Err(error) = self.check_deficit(&waiting)
             && !self.is_cancel_of_queued_order(&waiting)
         {
             self.answered.push((waiting.caller, Err(error)));
@@ -301,7 +301,7 @@ impl Admission {
 
     /// The requests that the cancel must follow enter with it if there is room. Otherwise they are
     /// refused, or else a cancel would be a way around the queue. Its client cannot give up a request
-    /// with an open copy, so the cancel then waits behind that one.
+    /// with an unacked attempt, so the cancel then waits behind that one.
     fn add_cancel(&mut self, now: MonotonicTime, cancel: WaitingRequest, lane: Lane) {
         if let Some(last_sequence) = self.queue.find_last_predecessor(&cancel) {
             let is_refused = lane == Lane::Excess
@@ -309,7 +309,8 @@ impl Admission {
                     && self.pipeline.normal >= self.window.get_size() * 3 / 2);
             let key = cancel.get_flow_key();
             while is_refused || self.has_cancel_capacity() {
-                if is_refused && self.queue.get_oldest(key).is_some_and(|it| it.has_open_copy) {
+                if is_refused && self.queue.get_oldest(key).is_some_and(|it| it.has_unacked_attempt)
+                {
                     break;
                 }
                 match self.queue.pop_oldest(&self.meter, key, last_sequence) {
@@ -396,7 +397,7 @@ impl Admission {
             && self.has_capacity(now, lane)
             && let Some(waiting) = self.queue.pop_oldest(&self.meter, key, u64::MAX)
         {
-            match self.check_debt(&waiting) {
+            match self.check_deficit(&waiting) {
                 Err(error) => self.answered.push((waiting.caller, Err(error))),
                 Ok(()) => self.release_request(now, waiting, lane),
             }

@@ -149,7 +149,7 @@ impl FairQueue {
         iter_order_ids(request).filter_map(find_sequence).map(|(.., sequence)| *sequence).max()
     }
 
-    /// Ranks every flow again, because debts drain. Returns each with its lane and oldest arrival.
+    /// Ranks every flow again, because deficits drain. Returns each with its lane and oldest arrival.
     pub fn refresh_flows(&mut self, meter: &UsageMeter) -> Vec<(FlowKey, Lane, MonotonicTime)> {
         let has_stale_rank = |(key, ((lane, level, _), flow)): &(&FlowKey, &(Rank, Flow))| {
             let standing = meter.get_standing(key.account);

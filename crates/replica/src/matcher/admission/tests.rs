@@ -213,7 +213,7 @@ fn accounts_above_their_allowance_get_a_rate_that_more_matchers_do_not_multiply(
 }
 
 #[test]
-fn refuses_an_account_until_time_or_fees_pay_its_debt() {
+fn refuses_an_account_until_time_or_fees_pay_its_deficit() {
     let mut matcher = TestMatcher::new();
     let find_refusal = |matcher: &mut TestMatcher, account| {
         matcher.send_actions(account, vec![create_amend(0)]);
@@ -406,7 +406,7 @@ fn an_account_without_allowance_renews_its_scheduled_cancel_at_a_limited_rate() 
 }
 
 #[test]
-fn a_changed_default_multiplier_clears_the_debts_that_it_covers() {
+fn a_changed_default_multiplier_clears_the_deficits_that_it_covers() {
     let mut matcher = TestMatcher::new();
     matcher.record_usage(FLOODER, 100_000, 0);
     matcher.record_usage(MAKER, 100_000_000, 0);
@@ -460,20 +460,22 @@ fn a_cancel_of_an_unexecuted_order_is_not_refused_for_the_allowance() {
 }
 
 #[test]
-fn a_cancel_follows_a_queued_order_with_an_open_copy_up_to_twice_the_debt_limit() {
-    for (debt_work, resting_count, expected_count) in
+fn a_cancel_follows_a_queued_order_with_an_unacked_attempt_up_to_twice_the_deficit_limit() {
+    for (deficit_work, resting_count, expected_count) in
         [(59_000, 0, 2), (59_000, 1, 2), (61_000, 0, 0)]
     {
         let mut matcher = TestMatcher::new();
         matcher.rest_orders(if resting_count > 0 { FLOODER } else { TRADER }, 1);
-        matcher.record_usage(FLOODER, debt_work, 0);
+        matcher.record_usage(FLOODER, deficit_work, 0);
         let work = matcher.fill_pipeline(create_amend(0), MIN_BURST_WORK);
         matcher.send_actions(TRADER, vec![create_amend(0)]);
         let order = matcher.create_waiting(FLOODER, vec![create_bid(1)]);
-        assert!(matcher.offer_request(WaitingRequest { has_open_copy: true, ..order }).is_none());
+        assert!(
+            matcher.offer_request(WaitingRequest { has_unacked_attempt: true, ..order }).is_none()
+        );
         matcher.send_actions(FLOODER, vec![CANCEL_ALL]);
         matcher.admission.finish_work(START, work);
-        assert_eq!(matcher.take_released_ids().len(), 1 + expected_count, "{debt_work}");
+        assert_eq!(matcher.take_released_ids().len(), 1 + expected_count, "{deficit_work}");
     }
 }
 

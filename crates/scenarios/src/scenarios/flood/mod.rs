@@ -15,7 +15,7 @@ use bexley_cluster::accounts::QUOTE_ASSET;
 use bexley_node::NodeRole;
 use bexley_types::{
     ALLOWED_TRANSACTIONS_PER_SECOND, ALLOWED_WORK_PER_SECOND, Action, Amount, BlockHeight,
-    ClientOrderId, GovernanceOperation, MAX_ALLOWANCE_DEBT_US, NewOrder, SECOND_US, Side,
+    ClientOrderId, GovernanceOperation, MAX_ALLOWANCE_DEFICIT_US, NewOrder, SECOND_US, Side,
     TimeInForce, client_protocol::Query,
 };
 use clap::ValueEnum;
@@ -188,7 +188,8 @@ impl FloodScenario<'_> {
 
     /// Returns the work or the transactions that `account_count` allowances permit in `duration`.
     fn compute_limit(&self, kind: FloodKind, account_count: u64, duration: Duration) -> u64 {
-        let seconds = account_count * (MAX_ALLOWANCE_DEBT_US / SECOND_US + duration.as_secs() + 1);
+        let seconds =
+            account_count * (MAX_ALLOWANCE_DEFICIT_US / SECOND_US + duration.as_secs() + 1);
         let matcher_count = self.harness.list_nodes(NodeRole::Matcher).len() as u64;
         match kind {
             FloodKind::Transfers | FloodKind::ColludingTransfers => {

@@ -9,12 +9,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::{BookChange, MatchEvent, MatchPolicy, Order, OrderBooks, OrderSlot};
 use crate::CloseReason;
 
-pub(crate) type ClosureKey = (AccountId, MarketId);
-/// A closure, and the first priority that lacks the status.
-pub(crate) type StatusKey = (ClosureKey, u64);
+pub(crate) type DeferredCancelKey = (AccountId, MarketId);
+/// A deferred cancel, and the first priority that lacks the status.
+pub(crate) type StatusKey = (DeferredCancelKey, u64);
 
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Closure {
+pub(crate) struct DeferredCancel {
     status: OrderStatus,
     /// The `expires_at` of the closing request, or 0.
     request_expires_at: Timestamp,
@@ -24,7 +24,7 @@ pub(crate) struct Closure {
     newest_slot: OrderSlot,
 }
 
-/// A closure stores only a status, for which this returns one of the possible reasons. The feed has
+/// A deferred cancel stores only a status, for which this returns one of the possible reasons. The feed has
 /// the exact one from `MatchEvent::RemovalDeferred`.
 fn get_generic_reason(status: OrderStatus) -> CloseReason {
     if status == OrderStatus::Expired { CloseReason::Expired } else { CloseReason::UserCancel }
@@ -32,7 +32,7 @@ fn get_generic_reason(status: OrderStatus) -> CloseReason {
 
 impl OrderBooks {
     /// Yields the orders that `mark_orders_closed` would close, in the order of `iter_account_slots`.
-    pub(crate) fn iter_unmarked_slots(
+    pub(crate) fn iter_open_slots(
         &self,
         (account, market): (AccountId, Option<MarketId>),
     ) -> impl Iterator<Item = OrderSlot> {
@@ -49,15 +49,15 @@ impl OrderBooks {
         status: OrderStatus,
     ) {
         for list in self.accounts.iter_lists(account, market).collect::<Vec<_>>() {
-            if let Some(&closure) = self.closures.get(&list.key)
-                && closure.status != status
-                && closure.order_count < list.order_count
+            if let Some(&cancel) = self.deferred_cancels.get(&list.key)
+                && cancel.status != status
+                && cancel.order_count < list.order_count
             {
                 self.set_earlier_status(
-                    (list.key, closure.first_open_priority),
-                    Some(closure.status),
+                    (list.key, cancel.first_open_priority),
+                    Some(cancel.status),
                 );
-                self.set_closure(list.key, Some(Closure { status, ..closure }));
+                self.set_deferred_cancel(list.key, Some(DeferredCancel { status, ..cancel }));
             }
         }
     }
@@ -73,38 +73,38 @@ impl OrderBooks {
         let mut closed_count = 0;
         for list in self.accounts.iter_lists(account, market).collect::<Vec<_>>() {
             let (newest_slot, order_count) = (list.newest_slot, list.order_count);
-            let mut closure = Closure {
+            let mut cancel = DeferredCancel {
                 status,
                 request_expires_at,
                 first_open_priority,
                 order_count,
                 newest_slot,
             };
-            let previous = self.closures.get(&list.key);
+            let previous = self.deferred_cancels.get(&list.key);
             closed_count += order_count - previous.map_or(0, |previous| previous.order_count);
             if let Some(previous) = previous {
-                closure.request_expires_at = request_expires_at.max(previous.request_expires_at);
+                cancel.request_expires_at = request_expires_at.max(previous.request_expires_at);
                 // An order whose cancel was acked must not become `Expired`, and a call that closes
                 // no order changes no status.
                 if previous.status == OrderStatus::Cancelled || previous.order_count == order_count
                 {
-                    closure.status = previous.status;
+                    cancel.status = previous.status;
                 }
             }
-            self.set_closure(list.key, Some(closure));
+            self.set_deferred_cancel(list.key, Some(cancel));
         }
         closed_count as usize
     }
 
-    fn get_closed_status(&self, order: &Order, closure: &Closure) -> OrderStatus {
+    fn get_closed_status(&self, order: &Order, cancel: &DeferredCancel) -> OrderStatus {
         let key = (order.account, order.terms.market);
         self.find_earlier_status(key, order.priority + 1)
-            .map_or(closure.status, |(_, status)| status)
+            .map_or(cancel.status, |(_, status)| status)
     }
 
     fn find_earlier_status(
         &self,
-        key: ClosureKey,
+        key: DeferredCancelKey,
         min_priority: u64,
     ) -> Option<(StatusKey, OrderStatus)> {
         let mut entries = self.earlier_statuses.range((key, min_priority)..=(key, u64::MAX));
@@ -126,29 +126,29 @@ impl OrderBooks {
         order: &Order,
         policy: &impl MatchPolicy,
     ) -> Option<CloseReason> {
-        match self.find_closure(order) {
-            Some(closure) => Some(get_generic_reason(self.get_closed_status(order, closure))),
+        match self.find_deferred_cancel(order) {
+            Some(cancel) => Some(get_generic_reason(self.get_closed_status(order, cancel))),
             None => policy.find_close_reason(order),
         }
     }
 
     #[inline]
-    fn find_closure(&self, order: &Order) -> Option<&Closure> {
-        (self.closures.get(&(order.account, order.terms.market)))
-            .filter(|closure| order.priority < closure.first_open_priority)
+    fn find_deferred_cancel(&self, order: &Order) -> Option<&DeferredCancel> {
+        (self.deferred_cancels.get(&(order.account, order.terms.market)))
+            .filter(|cancel| order.priority < cancel.first_open_priority)
     }
 
-    pub(crate) fn count_closed_orders(&self, key: ClosureKey) -> u32 {
-        self.closures.get(&key).map_or(0, |closure| closure.order_count)
+    pub(crate) fn count_closed_orders(&self, key: DeferredCancelKey) -> u32 {
+        self.deferred_cancels.get(&key).map_or(0, |cancel| cancel.order_count)
     }
 
     pub(crate) fn has_closed_orders(&self, market: MarketId) -> bool {
-        self.closures.keys().any(|key| key.1 == market)
+        self.deferred_cancels.keys().any(|key| key.1 == market)
     }
 
     /// Returns an account with a closed order.
     pub(crate) fn find_closed_account(&self) -> Option<AccountId> {
-        self.closures.first_key_value().map(|((account, _), _)| *account)
+        self.deferred_cancels.first_key_value().map(|((account, _), _)| *account)
     }
 
     /// Removes up to `max_count` closed orders, in the order of `iter_account_slots`, and returns
@@ -162,57 +162,68 @@ impl OrderBooks {
         let [first, last] = [0, u16::MAX].map(|id| (account, market.unwrap_or(MarketId(id))));
         let mut count = 0;
         while count < max_count
-            && let Some((_, &closure)) = self.closures.range(first..=last).next()
+            && let Some((_, &cancel)) = self.deferred_cancels.range(first..=last).next()
         {
-            self.close_order(closure.newest_slot, get_generic_reason(closure.status), events);
+            self.close_order(cancel.newest_slot, get_generic_reason(cancel.status), events);
             count += 1;
         }
         count
     }
 
     /// Precedes the removal of `slot`. If its order is closed, returns a reason with its status and the
-    /// closure's `request_expires_at`.
+    /// deferred cancel's `request_expires_at`.
     #[inline]
     pub(super) fn detach_from_closure(
         &mut self,
         slot: OrderSlot,
     ) -> Option<(CloseReason, Timestamp)> {
         let order = self.get_order(slot);
-        let (key, mut closure) = ((order.account, order.terms.market), *self.find_closure(order)?);
-        let status = self.get_closed_status(order, &closure);
-        closure.order_count -= 1;
-        if closure.newest_slot == slot {
-            closure.newest_slot = self.accounts.get_older_slot(slot);
+        let (key, mut cancel) =
+            ((order.account, order.terms.market), *self.find_deferred_cancel(order)?);
+        let status = self.get_closed_status(order, &cancel);
+        cancel.order_count -= 1;
+        if cancel.newest_slot == slot {
+            cancel.newest_slot = self.accounts.get_older_slot(slot);
         }
-        self.set_closure(key, (closure.order_count > 0).then_some(closure));
-        while closure.order_count == 0
+        self.set_deferred_cancel(key, (cancel.order_count > 0).then_some(cancel));
+        while cancel.order_count == 0
             && let Some((status_key, _)) = self.find_earlier_status(key, 0)
         {
             self.set_earlier_status(status_key, None);
         }
-        Some((get_generic_reason(status), closure.request_expires_at))
+        Some((get_generic_reason(status), cancel.request_expires_at))
     }
 
-    pub(super) fn set_closure(&mut self, key: ClosureKey, closure: Option<Closure>) {
-        let previous = match closure {
-            Some(closure) => self.closures.insert(key, closure),
-            None => self.closures.remove(&key),
+    pub(super) fn set_deferred_cancel(
+        &mut self,
+        key: DeferredCancelKey,
+        cancel: Option<DeferredCancel>,
+    ) {
+        let previous = match cancel {
+            Some(cancel) => self.deferred_cancels.insert(key, cancel),
+            None => self.deferred_cancels.remove(&key),
         };
-        self.undo_log.record_change(|| BookChange::ClosureChanged { key, previous });
+        self.undo_log.record_change(|| BookChange::DeferredCancelChanged { key, previous });
     }
 
-    pub(crate) fn capture_closures(&self) -> impl Iterator<Item = (ClosureKey, Closure)> + use<> {
-        self.closures.clone().into_iter()
+    pub(crate) fn capture_deferred_cancels(
+        &self,
+    ) -> impl Iterator<Item = (DeferredCancelKey, DeferredCancel)> + use<> {
+        self.deferred_cancels.clone().into_iter()
     }
 
-    /// Adds an item of `capture_closures`. Returns `false` if it contradicts the restored orders.
-    pub(crate) fn restore_closure(&mut self, key: ClosureKey, closure: Closure) -> bool {
-        self.closures.insert(key, closure);
+    /// Adds an item of `capture_deferred_cancels`. Returns `false` if it contradicts the restored orders.
+    pub(crate) fn restore_deferred_cancel(
+        &mut self,
+        key: DeferredCancelKey,
+        cancel: DeferredCancel,
+    ) -> bool {
+        self.deferred_cancels.insert(key, cancel);
         let mut slots = (self.iter_account_slots(key.0, Some(key.1)))
-            .filter(|slot| self.find_closure(self.get_order(*slot)).is_some());
-        matches!(closure.status, OrderStatus::Cancelled | OrderStatus::Expired)
-            && closure.first_open_priority <= self.slots.get_next_priority()
-            && slots.next() == Some(closure.newest_slot)
-            && slots.count() + 1 == closure.order_count as usize
+            .filter(|slot| self.find_deferred_cancel(self.get_order(*slot)).is_some());
+        matches!(cancel.status, OrderStatus::Cancelled | OrderStatus::Expired)
+            && cancel.first_open_priority <= self.slots.get_next_priority()
+            && slots.next() == Some(cancel.newest_slot)
+            && slots.count() + 1 == cancel.order_count as usize
     }
 }

@@ -1,20 +1,20 @@
 //! Limits the orders that pass despite low disk space because an earlier attempt has no answer.
 //!
 //! Only a client without a session needs this, and any client can claim it; see
-//! `compute_open_copy_marker`.
+//! `compute_unacked_attempt_marker`.
 
 use bexley_types::{
-    AccountId, MonotonicTime, SECOND_US, client_protocol::OPEN_COPY_ACTIONS_PER_SECOND,
+    AccountId, MonotonicTime, SECOND_US, client_protocol::UNACKED_ATTEMPT_ACTIONS_PER_SECOND,
 };
 
 use crate::budget::Budget;
 
 /// Above a request's longest wait for admission.
 const LIMIT_DURATION_US: u64 = 3 * SECOND_US;
-/// An account below this rate may also use `OpenCopyLimit::reserve`.
-const RESERVE_ACTIONS_PER_SECOND_PER_ACCOUNT: u64 = OPEN_COPY_ACTIONS_PER_SECOND / 8;
+/// An account below this rate may also use `UnackedAttemptLimit::reserve`.
+const RESERVE_ACTIONS_PER_SECOND_PER_ACCOUNT: u64 = UNACKED_ATTEMPT_ACTIONS_PER_SECOND / 8;
 
-pub(super) struct OpenCopyLimit {
+pub(super) struct UnackedAttemptLimit {
     enabled_until: MonotonicTime,
     shared: Budget<()>,
     /// Used while `shared` is exhausted, so that one account cannot block the others.
@@ -22,12 +22,12 @@ pub(super) struct OpenCopyLimit {
     accounts: Budget<AccountId>,
 }
 
-impl OpenCopyLimit {
+impl UnackedAttemptLimit {
     pub fn new() -> Self {
         Self {
             enabled_until: MonotonicTime(0),
-            shared: Budget::new(OPEN_COPY_ACTIONS_PER_SECOND),
-            reserve: Budget::new(OPEN_COPY_ACTIONS_PER_SECOND),
+            shared: Budget::new(UNACKED_ATTEMPT_ACTIONS_PER_SECOND),
+            reserve: Budget::new(UNACKED_ATTEMPT_ACTIONS_PER_SECOND),
             accounts: Budget::new(RESERVE_ACTIONS_PER_SECOND_PER_ACCOUNT),
         }
     }
