@@ -181,7 +181,7 @@ impl VoteSignature {
 impl RecoveryResponse {
     pub(crate) fn is_within_limits(&self, grid: &Grid) -> bool {
         self.nonces.len() <= MAX_NONCES_PER_BATCH
-            && self.answers.len() <= grid.list_rows()[0].len()
+            && self.answers.len() <= grid.get_max_row_length()
             && self.certificates.len() <= MAX_CERTIFICATES_PER_RESPONSE
     }
 }

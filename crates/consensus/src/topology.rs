@@ -3,20 +3,30 @@
 use std::sync::Arc;
 
 use bexley_crypto::Committee;
+use bexley_types::EpochRegions;
 
-use crate::{Grid, LeaderSchedule};
+use crate::{Grid, LeaderSchedule, Regions};
 
 /// Who links to whom, and who leads. Consensus, block fetching and batch dissemination all route by
-/// it, so it depends only on the committee, which is equal on every node. It affects only liveness.
+/// it, so it depends only on the committee and on the regions that the ledger fixed for its epoch,
+/// which are equal on every node. It affects only liveness.
 pub struct Topology {
     pub committee: Arc<Committee>,
+    pub regions: Regions,
     pub grid: Grid,
     pub leader_schedule: LeaderSchedule,
 }
 
 impl Topology {
+    /// Returns the topology of a committee whose members declare no region.
     pub fn new(committee: Arc<Committee>) -> Arc<Self> {
-        let (grid, leader_schedule) = (Grid::new(&committee), LeaderSchedule::new(&committee));
-        Arc::new(Self { committee, grid, leader_schedule })
+        Self::with_regions(committee, &EpochRegions::default())
+    }
+
+    pub fn with_regions(committee: Arc<Committee>, declared: &EpochRegions) -> Arc<Self> {
+        let regions = Regions::new(&committee, declared);
+        let grid = Grid::new(&committee, &regions);
+        let leader_schedule = LeaderSchedule::new(&committee);
+        Arc::new(Self { committee, regions, grid, leader_schedule })
     }
 }

@@ -1,9 +1,11 @@
 //! Five regions on three continents. The consensus crate's test harness includes this file too.
 
+use bexley_types::RegionName;
 use rand::{SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 
-/// The rows and columns are Virginia, Frankfurt, Oregon, Tokyo and Singapore.
+const NAMES: [&str; 5] = ["virginia", "frankfurt", "oregon", "tokyo", "singapore"];
+/// The rows and columns are in the order of `NAMES`.
 const ROUND_TRIPS_MS: [[u64; 5]; 5] = [
     [0, 92, 64, 146, 215],
     [92, 0, 142, 225, 155],
@@ -18,6 +20,11 @@ const VALIDATOR_PERCENTS: [usize; 5] = [28, 30, 15, 17, 10];
 pub struct Region(usize);
 
 impl Region {
+    #[allow(dead_code, reason = "only the consensus harness declares regions")]
+    pub fn get_name(self) -> RegionName {
+        NAMES[self.0].parse().expect("NAMES are valid")
+    }
+
     /// One way, and 0 within a region.
     pub fn get_delay_us(self, other: Self) -> u64 {
         ROUND_TRIPS_MS[self.0][other.0] * 500

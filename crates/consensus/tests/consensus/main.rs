@@ -11,3 +11,4 @@ mod random_faults;
 mod recovery;
 mod restart;
 mod single_node;
+mod topology;

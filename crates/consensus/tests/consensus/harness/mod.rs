@@ -11,7 +11,7 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use bexley_consensus::{Consensus, Input, Message, Topology};
 use bexley_crypto::{FakeCrypto, SharedCrypto};
-use bexley_types::{MemberIndex, SECOND_US, Tier, View};
+use bexley_types::{EpochRegions, MemberIndex, SECOND_US, Tier, View};
 use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 
@@ -133,11 +133,25 @@ impl Cluster {
             Box::new(move |sender, recipient| delays_us[(sender % 3).abs_diff(recipient % 3)]);
     }
 
-    /// Uses the simulator's delay matrix and shares.
+    /// Uses the simulator's delay matrix and shares, and declares each member's region. No node has
+    /// started yet.
     pub fn set_five_regions(&mut self) {
         let regions = regions::assign_regions(self.neighbors.len(), self.seed);
+        let names = regions.iter().map(|region| region.get_name());
+        self.declare_regions(&EpochRegions {
+            validators: self.keys.committee.iter_node_keys().zip(names).collect(),
+            matcher_region: Some(regions::Region::default().get_name()),
+        });
         self.get_region_delay_us =
             Box::new(move |sender, recipient| regions[sender].get_delay_us(regions[recipient]));
+    }
+
+    /// Replaces the topology, and leaves the delays as they are. No node has started yet.
+    pub fn declare_regions(&mut self, declared: &EpochRegions) {
+        self.topology = Topology::with_regions(self.keys.committee.clone(), declared);
+        for (neighbors, index) in self.neighbors.iter_mut().zip(0..) {
+            *neighbors = self.topology.grid.list_neighbors(MemberIndex(index));
+        }
     }
 
     pub fn start_stopped_nodes(&mut self) {
