@@ -96,7 +96,20 @@ pub(crate) struct BorrowedRecord<'a> {
     pub locked: &'a [AssetAmount],
 }
 
+/// That of an account without trading keys and amounts.
+pub(crate) const EMPTY_RECORD_BYTES: usize = 61;
+
 impl BorrowedRecord<'_> {
+    /// Returns the length of what `append_encoding` appends.
+    #[inline]
+    pub fn count_bytes(&self) -> usize {
+        let count_key_bytes = |keys| borsh::object_length(keys).expect("it has an encoding");
+        EMPTY_RECORD_BYTES
+            + self.credentials.trading_keys.0.as_ref().map_or(0, count_key_bytes)
+            + size_of_val(self.available)
+            + size_of_val(self.locked)
+    }
+
     /// Appends the Borsh encoding of an `AccountRecord`. Constant-length copies make it several
     /// times faster than the derived code.
     #[inline]
@@ -125,6 +138,11 @@ impl From<BorrowedRecord<'_>> for AccountRecord {
 }
 
 impl AccountRecord {
+    pub fn as_borrowed(&self) -> BorrowedRecord<'_> {
+        let Self { credentials, lock, available, locked } = self;
+        BorrowedRecord { credentials, lock: *lock, available, locked }
+    }
+
     pub fn is_well_formed(&self, asset_count: usize) -> bool {
         let is_canonical = |amounts: &[AssetAmount]| {
             amounts.is_sorted_by(|left, right| left.asset.0 < right.asset.0)
@@ -182,7 +200,7 @@ impl AccountRecord {
 #[cfg(test)]
 mod tests {
     use bexley_types::{
-        AssetId, KeyLimit, MAX_ASSET_COUNT, MAX_LIMITS_PER_KEY, MAX_SNAPSHOT_CHUNK_BYTES, MarketId,
+        AssetId, KeyLimit, MAX_LIMITS_PER_KEY, MAX_SNAPSHOT_CHUNK_BYTES, MarketId, RulesVersion,
     };
 
     use super::*;
@@ -195,15 +213,22 @@ mod tests {
             vec![KeyLimit { market: MarketId(0), max_quantity_lots: 1 }; MAX_LIMITS_PER_KEY];
         let key = TradingKey { public_key, expires_at: Some(Timestamp(1)), limits };
         let trading_keys = TradingKeys::new(vec![key; MAX_TRADING_KEYS_PER_ACCOUNT]);
-        let amounts = vec![AssetAmount { asset: AssetId(0), amount: Amount(1) }; MAX_ASSET_COUNT];
-        let record = AccountRecord {
-            credentials: Credentials { trading_keys, ..Credentials::new(public_key) },
-            lock: LockStatus::default(),
-            available: amounts.clone(),
-            locked: amounts,
-        };
         // One more record stands for the chunk's header.
-        let record_count = ACCOUNTS_PER_CHUNK as usize + 1;
-        assert!(borsh::object_length(&record).unwrap() * record_count <= MAX_SNAPSHOT_CHUNK_BYTES);
+        for (version, record_count) in
+            [(RulesVersion::V1, ACCOUNTS_PER_CHUNK as usize + 1), (RulesVersion::NEWEST, 2)]
+        {
+            let entry = AssetAmount { asset: AssetId(0), amount: Amount(1) };
+            let amounts = vec![entry; version.get_config().max_asset_count];
+            let trading_keys = trading_keys.clone();
+            let record = AccountRecord {
+                credentials: Credentials { trading_keys, ..Credentials::new(public_key) },
+                lock: LockStatus::default(),
+                available: amounts.clone(),
+                locked: amounts,
+            };
+            let byte_count = borsh::object_length(&record).unwrap();
+            assert_eq!(record.as_borrowed().count_bytes(), byte_count);
+            assert!(byte_count * record_count <= MAX_SNAPSHOT_CHUNK_BYTES);
+        }
     }
 }

@@ -8,7 +8,7 @@ use bexley_types::{AccountId, Amount, AssetId, Ed25519PublicKey, OverlayVector};
 use borsh::BorshSerialize;
 
 use crate::{
-    LockStatus, MAX_ASSET_COUNT,
+    LockStatus,
     account_record::{AccountRecord, BorrowedRecord, Credentials},
     account_table::{AccountTable, AssetAmount},
     lock_row::LockRow,
@@ -70,6 +70,7 @@ pub(crate) struct AccountStore {
     /// Lock status with locked amounts.
     locks: OverlayVector<LockRow, SEGMENT_LENGTH>,
     owner_index: OwnerIndex,
+    /// Indexed by asset. It ends after the highest asset that has been stored.
     asset_totals: Vec<u128>,
     /// The stored amounts, available and locked.
     amount_count: u64,
@@ -82,7 +83,7 @@ impl AccountStore {
             available: AccountTable::default(),
             locks: OverlayVector::default(),
             owner_index: OwnerIndex::default(),
-            asset_totals: vec![0; MAX_ASSET_COUNT],
+            asset_totals: Vec::new(),
             amount_count: 0,
         }
     }
@@ -166,11 +167,20 @@ impl AccountStore {
             }
             BalanceKind::Locked => self.locks[account.0 as usize].update_amount(asset, update),
         }?;
-        let total = &mut self.asset_totals[usize::from(asset.0)];
+        let total = self.get_total_mut(asset);
         *total = *total + u128::from(new_amount.0) - u128::from(old_amount.0);
         self.amount_count =
             self.amount_count + u64::from(new_amount.0 != 0) - u64::from(old_amount.0 != 0);
         Some((old_amount, new_amount))
+    }
+
+    #[inline(always)]
+    fn get_total_mut(&mut self, asset: AssetId) -> &mut u128 {
+        let index = usize::from(asset.0);
+        if index >= self.asset_totals.len() {
+            self.asset_totals.resize(index + 1, 0);
+        }
+        &mut self.asset_totals[index]
     }
 
     /// Returns the write that undoes `write`.
@@ -214,7 +224,7 @@ impl AccountStore {
     /// Appends a well-formed account without indexing it; `build_owner_index` follows the last.
     pub fn push_record(&mut self, record: AccountRecord) {
         for entry in record.available.iter().chain(&record.locked) {
-            self.asset_totals[usize::from(entry.asset.0)] += u128::from(entry.amount.0);
+            *self.get_total_mut(entry.asset) += u128::from(entry.amount.0);
         }
         self.amount_count += (record.available.len() + record.locked.len()) as u64;
         self.credentials.push(record.credentials);

@@ -18,7 +18,7 @@ use crate::{
     extended_state::ExtendedState,
     ledger::Globals,
     listings::{AssetRecord, Listings},
-    snapshot::{encode_chunks, encode_genesis_accounts},
+    snapshot::{encode_chunks, encode_genesis_group, split_genesis_group},
 };
 
 #[derive(Clone, Default)]
@@ -28,7 +28,7 @@ pub struct GenesisLedgerBuilder {
     /// Indexed by asset. A sum that saturates fails the restorer's supply check.
     supplies: Vec<u64>,
     account_count: u32,
-    account_chunks: Vec<Vec<u8>>,
+    account_groups: Vec<Vec<u8>>,
     pending_records: Vec<AccountRecord>,
     extended: ExtendedState,
     ledger_lease_us: Option<u64>,
@@ -124,7 +124,7 @@ impl GenesisLedgerBuilder {
         let records = std::mem::take(&mut self.pending_records);
         if !records.is_empty() {
             let first_account = AccountId(self.account_count - records.len() as u32);
-            self.account_chunks.push(encode_genesis_accounts(first_account, &records));
+            self.account_groups.push(encode_genesis_group(first_account, &records));
         }
     }
 
@@ -144,7 +144,9 @@ impl GenesisLedgerBuilder {
                 globals.encryption_keys.set(AssetId(index), Some(record.asset.issuer_key));
             }
         }
-        encode_chunks(None, globals, Default::default(), self.account_chunks.into_iter())
+        let (groups, config) = (self.account_groups.into_iter(), globals.get_protocol_config());
+        let account_chunks = groups.flat_map(move |group| split_genesis_group(group, config));
+        encode_chunks(None, globals, Default::default(), account_chunks)
     }
 }
 

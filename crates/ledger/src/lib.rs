@@ -47,8 +47,8 @@ pub use genesis::GenesisLedgerBuilder;
 pub use ledger::{KeyRole, Ledger};
 pub use replay_record::{ReplayPosition, ReplayRecord};
 pub use snapshot::{
-    ACCOUNTS_PER_CHUNK, LedgerRestorer, decode_account_from_chunk, get_account_chunk_index,
-    is_sectioned_snapshot,
+    ACCOUNTS_PER_CHUNK, LedgerRestorer, decode_account_from_chunk, find_account_chunk,
+    get_account_chunk_index, is_sectioned_snapshot,
 };
 pub use validators::ValidatorRegistry;
 pub use verifier::{SignatureVerifier, append_signature_checks};

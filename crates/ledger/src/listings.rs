@@ -1,10 +1,10 @@
 //! Assets with their supplies, and markets. An ID is an index, and no entry is ever removed.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use bexley_types::{
-    Amount, Asset, AssetId, ErrorCode, FeeRates, MAX_ASSET_COUNT, MAX_MARKET_COUNT,
-    MAX_SYMBOL_BYTES, Market, MarketId, RulesVersion, TransactionError,
+    Amount, Asset, AssetId, ErrorCode, FeeRates, MAX_SYMBOL_BYTES, Market, MarketId, RulesVersion,
+    TransactionError,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -42,18 +42,10 @@ impl Listings {
             .ok_or(TransactionError::UnknownMarket { market })
     }
 
-    pub fn add_asset(&mut self, asset: Asset) -> Result<AssetId, Failure> {
-        let (asset_count, symbol) = (self.assets.len(), &asset.symbol);
-        require_argument(asset_count < MAX_ASSET_COUNT, ErrorCode::AssetLimitReached, || {
-            format!("{MAX_ASSET_COUNT} assets are already listed")
-        })?;
-        require_argument(asset.has_valid_symbol(), ErrorCode::InvalidSymbol, || {
-            format!("symbol is not 1 to {MAX_SYMBOL_BYTES} ASCII capitals and digits")
-        })?;
-        let is_unique = self.assets.iter().all(|listed| listed.asset.symbol != *symbol);
-        require_argument(is_unique, ErrorCode::DuplicateSymbol, || {
-            format!("symbol {symbol} is already listed")
-        })?;
+    pub fn add_asset(&mut self, asset: Asset, version: RulesVersion) -> Result<AssetId, Failure> {
+        let asset_count = self.assets.len();
+        let is_unique = self.assets.iter().all(|listed| listed.asset.symbol != asset.symbol);
+        check_asset(&asset, asset_count, is_unique, version)?;
         let listed = AssetRecord { asset, supply: Amount::ZERO, next_deposit_sequence: 0 };
         Arc::make_mut(&mut self.assets).push(listed);
         Ok(AssetId(asset_count as u16))
@@ -65,9 +57,9 @@ impl Listings {
         max_fee_rate_ppm: u32,
         version: RulesVersion,
     ) -> Result<MarketId, Failure> {
-        let market_count = self.markets.len();
-        require_argument(market_count < MAX_MARKET_COUNT, ErrorCode::MarketLimitReached, || {
-            format!("{MAX_MARKET_COUNT} markets are already listed")
+        let (market_count, limit) = (self.markets.len(), version.get_config().max_market_count);
+        require_argument(market_count < limit, ErrorCode::MarketLimitReached, || {
+            format!("{limit} markets are already listed")
         })?;
         self.get_asset(market.base_asset)?;
         self.get_asset(market.quote_asset)?;
@@ -91,10 +83,11 @@ impl Listings {
 
     /// Applies the listing rules to decoded listings.
     pub fn check_rules(&self, max_fee_rate_ppm: u32, version: RulesVersion) -> Result<(), Failure> {
-        let mut listings = Self::default();
-        for listed in self.assets.iter() {
-            listings.add_asset(listed.asset.clone())?;
+        let mut symbols = BTreeSet::new();
+        for (index, AssetRecord { asset, .. }) in self.assets.iter().enumerate() {
+            check_asset(asset, index, symbols.insert(&asset.symbol), version)?;
         }
+        let mut listings = Self { assets: self.assets.clone(), markets: Arc::default() };
         for market in self.markets.iter() {
             listings.add_market(*market, max_fee_rate_ppm, version)?;
         }
@@ -110,10 +103,29 @@ impl Listings {
             |(listed, total): (&AssetRecord, u128)| u128::from(listed.supply.0) != total;
         self.assets
             .iter()
-            .zip(asset_totals)
+            .zip(asset_totals.into_iter().chain(std::iter::repeat(0)))
             .position(is_mismatch)
             .map(|index| AssetId(index as u16))
     }
+}
+
+/// Checks `asset` as the one that follows `asset_count` listed assets.
+fn check_asset(
+    asset: &Asset,
+    asset_count: usize,
+    is_unique: bool,
+    version: RulesVersion,
+) -> Result<(), Failure> {
+    let limit = version.get_config().max_asset_count;
+    require_argument(asset_count < limit, ErrorCode::AssetLimitReached, || {
+        format!("{limit} assets are already listed")
+    })?;
+    require_argument(asset.has_valid_symbol(), ErrorCode::InvalidSymbol, || {
+        format!("symbol is not 1 to {MAX_SYMBOL_BYTES} ASCII capitals and digits")
+    })?;
+    require_argument(is_unique, ErrorCode::DuplicateSymbol, || {
+        format!("symbol {} is already listed", asset.symbol)
+    })
 }
 
 pub(crate) fn check_fee_rates(

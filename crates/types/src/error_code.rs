@@ -27,13 +27,13 @@ framed_enum! {
         TradingKeyLimitReached,
         #[error("drain_period_us exceeds receipt_ttl_us")]
         DrainPeriodTooLong,
-        #[error("{MAX_ASSET_COUNT} assets are already listed")]
+        #[error("{MAX_ASSET_COUNT} assets are already listed, or 768 before rules version 4")]
         AssetLimitReached,
         #[error("symbol is not 1 to {MAX_SYMBOL_BYTES} ASCII capitals and digits")]
         InvalidSymbol,
         #[error("symbol is already listed")]
         DuplicateSymbol,
-        #[error("{MAX_MARKET_COUNT} markets are already listed")]
+        #[error("{MAX_MARKET_COUNT} markets are already listed, or 4096 before rules version 4")]
         MarketLimitReached,
         #[error("base_asset equals quote_asset")]
         IdenticalAssets,

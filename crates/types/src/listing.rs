@@ -2,10 +2,10 @@
 
 use crate::{Amount, AssetId, Ed25519PublicKey, FeeRates, wire_types};
 
-/// A chunk of 256 accounts, at 20 bytes per asset, then fits `MAX_SNAPSHOT_CHUNK_BYTES`.
-pub const MAX_ASSET_COUNT: usize = 768;
-/// Bounds the replay record at about 32 KiB.
-pub const MAX_MARKET_COUNT: usize = 4_096;
+/// The highest `ProtocolConfig::max_asset_count`. No asset has the ID `u16::MAX`.
+pub const MAX_ASSET_COUNT: usize = u16::MAX as usize;
+/// The highest `ProtocolConfig::max_market_count`. The ID `u16::MAX` is `MarketId::UNLOCK`.
+pub const MAX_MARKET_COUNT: usize = u16::MAX as usize;
 pub const MAX_SYMBOL_BYTES: usize = 16;
 /// With 9 decimals, 2^64 - 1 atoms are 18 billion units. With 18, they are 18 units.
 pub const MAX_DECIMALS_WITHOUT_TERMS: u8 = 9;

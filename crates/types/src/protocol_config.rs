@@ -3,7 +3,9 @@
 //! Execution reads a field of [`ProtocolConfig`], and never compares a [`RulesVersion`]. The values
 //! of a released version never change, because its blocks must replay exactly.
 
-use crate::{MAX_BATCH_BODY_BYTES, RulesVersion};
+use crate::{
+    MAX_ASSET_COUNT, MAX_BATCH_BODY_BYTES, MAX_MARKET_COUNT, MAX_SNAPSHOT_CHUNK_BYTES, RulesVersion,
+};
 
 /// Declares each field with its value under rules version 1, and each later `VERSION => value`.
 macro_rules! define_protocol_config {
@@ -57,6 +59,11 @@ define_protocol_config! {
     has_encryption_keys: bool = false, 4 => true;
     /// `state_digest` covers the writes of the globals that the frozen formats lack.
     hashes_global_writes: bool = false, 4 => true;
+    /// With 768 assets, any 256 accounts fit `MAX_SNAPSHOT_CHUNK_BYTES`.
+    max_asset_count: usize = 768, 4 => MAX_ASSET_COUNT;
+    max_market_count: usize = 4_096, 4 => MAX_MARKET_COUNT;
+    /// An account chunk ends before a record that takes its records past this size, unless that is its first.
+    full_account_chunk_bytes: usize = MAX_SNAPSHOT_CHUNK_BYTES, 4 => 256 << 10;
 
     // Requests and orders
 

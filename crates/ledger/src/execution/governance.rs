@@ -162,7 +162,8 @@ impl Executor<'_> {
 
     fn list_asset(&mut self, asset: &Asset) -> Result<AssetId, Failure> {
         self.check_public_key("issuer_key", &asset.issuer_key)?;
-        let id = self.globals.listings.add_asset(asset.clone())?;
+        let version = self.globals.extended.rules.version;
+        let id = self.globals.listings.add_asset(asset.clone(), version)?;
         if self.globals.get_protocol_config().has_encryption_keys {
             self.globals.encryption_keys.set(id, Some(asset.issuer_key));
         }

@@ -1,8 +1,8 @@
-//! The ledger as a sequence of chunks: one that opens it, one per `ACCOUNTS_PER_CHUNK` accounts,
+//! The ledger as a sequence of chunks: one that opens it, the account chunks,
 //! and then the state outside the accounts.
 //!
 //! The state's own rules version selects the format: `sections` from version 4 on, and `legacy`
-//! before. Both have the same account chunks at the same indexes, which balance proofs expose.
+//! before. Both have the same account chunks, which balance proofs expose.
 //!
 //! The encoding is canonical: it depends on the state, not on the layout in memory. Each chunk
 //! opens with a magic. A block header opens with an epoch, which never reaches a magic's value.
@@ -14,11 +14,16 @@ mod sections;
 
 use bexley_types::{AccountId, ChainId};
 
-pub(crate) use self::{accounts::encode_genesis_accounts, sections::Section};
 pub use self::{
-    accounts::{ACCOUNTS_PER_CHUNK, decode_account_from_chunk, get_account_chunk_index},
+    accounts::{
+        ACCOUNTS_PER_CHUNK, decode_account_from_chunk, find_account_chunk, get_account_chunk_index,
+    },
     restore::LedgerRestorer,
     sections::is_sectioned_snapshot,
+};
+pub(crate) use self::{
+    accounts::{encode_genesis_group, split_genesis_group},
+    sections::Section,
 };
 use crate::{Ledger, account_store::AccountStore, idempotency::IdempotencyKeys, ledger::Globals};
 
@@ -41,7 +46,8 @@ impl Ledger {
     pub fn into_chunks(mut self) -> impl Iterator<Item = Vec<u8>> + Send {
         let create_chunks = move || {
             self.revert_speculative_blocks();
-            let account_chunks = accounts::encode_all(self.accounts);
+            let account_chunks =
+                accounts::encode_all(self.accounts, self.globals.get_protocol_config());
             encode_chunks(
                 Some(self.chain.chain_id),
                 self.globals,
@@ -54,9 +60,7 @@ impl Ledger {
 
     /// Returns the chunk of `into_chunks` that holds `account`. The ledger has no speculative block.
     pub fn encode_account_chunk(&self, account: AccountId) -> Option<Vec<u8>> {
-        let first_account = AccountId(account.0 - account.0 % ACCOUNTS_PER_CHUNK);
-        (account.0 < self.globals.account_count)
-            .then(|| accounts::encode_chunk(&self.accounts, first_account))
+        accounts::encode_chunk_of(&self.accounts, account, self.get_protocol_config())
     }
 
     /// Frees the accounts of a ledger that a snapshot will replace. Afterwards no account exists,

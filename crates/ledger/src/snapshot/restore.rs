@@ -35,6 +35,15 @@ enum Decoder {
     Legacy(LegacyDecoder),
 }
 
+impl Decoder {
+    /// A chunk never extends past its group, and in the legacy format it is the whole group.
+    fn allows_record_count(&self, count: usize, first: AccountId, missing_count: u32) -> bool {
+        let max_count = missing_count.min(ACCOUNTS_PER_CHUNK - first.0 % ACCOUNTS_PER_CHUNK);
+        let min_count = if matches!(self, Self::Legacy(_)) { max_count.max(1) } else { 1 };
+        (min_count as usize..=max_count as usize).contains(&count)
+    }
+}
+
 /// Takes genesis chunks or snapshot chunks, which the caller authenticates against a Merkle root.
 pub struct LedgerRestorer {
     chain: Arc<ChainContext>,
@@ -90,10 +99,9 @@ impl LedgerRestorer {
             self.state.as_ref().map_or(0, |it| it.1.globals.account_count - first_account.0);
         match (accounts::decode_chunk(chunk)?, &mut self.state) {
             (None, None) => self.state = Some(self.open_snapshot(chunk)?),
-            (Some((first, records)), Some((_, opening)))
+            (Some((first, records)), Some((decoder, opening)))
                 if first == first_account
-                    && !records.is_empty()
-                    && records.len() == ACCOUNTS_PER_CHUNK.min(missing_count) as usize =>
+                    && decoder.allows_record_count(records.len(), first, missing_count) =>
             {
                 add_accounts(&mut self.accounts, records, opening.asset_count)?;
             }

@@ -7,7 +7,7 @@ use bexley_ledger::{
 use bexley_types::{
     AccountId, Approval, Asset, AssetId, Ed25519PublicKey, ErrorCode, FeeRates,
     GovernanceOperation::*, GovernanceProposal, Market, MarketId, MarketStatus, ReceiptOutcome,
-    Transaction, TransactionEffect, TransactionError::*,
+    RulesVersion, Transaction, TransactionEffect, TransactionError::*,
 };
 
 use crate::support::*;
@@ -89,10 +89,17 @@ fn refuses_invalid_listings() {
 }
 
 #[test]
-fn refuses_an_asset_above_the_limit() {
-    let config = TestConfig { market_count: MAX_ASSET_COUNT as u16 - 1, ..create_config() };
-    let mut chain = TestChain::new(create_crypto(), config);
-    assert_reason(run_proposal(&mut chain, ListAsset(create_asset("NEW"))), "768 assets");
+fn refuses_an_asset_above_the_limit_of_its_rules_version() {
+    for (rules_version, limit) in [(RulesVersion(3), 768), (RulesVersion::NEWEST, MAX_ASSET_COUNT)]
+    {
+        let config =
+            TestConfig { market_count: limit as u16 - 2, rules_version, ..create_config() };
+        let mut chain = TestChain::new(create_crypto(), config);
+        let listed = TransactionEffect::AssetListed { asset: AssetId(limit as u16 - 1) };
+        assert_eq!(run_proposal(&mut chain, ListAsset(create_asset("LAST"))), Ok(listed));
+        let outcome = run_proposal(&mut chain, ListAsset(create_asset("NEW")));
+        assert_eq!(outcome, Err(ErrorCode::AssetLimitReached.into()));
+    }
 }
 
 #[test]

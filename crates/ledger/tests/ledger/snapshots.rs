@@ -1,8 +1,8 @@
 //! Chunks, restoration and balance proofs.
 
 use bexley_ledger::{
-    GenesisLedgerBuilder, LedgerRestorer, MAX_ASSET_COUNT, SnapshotError,
-    decode_account_from_chunk,
+    GenesisLedgerBuilder, LedgerRestorer, SnapshotError, decode_account_from_chunk,
+    find_account_chunk,
     fixtures::{TestChain, TestConfig, TestGenesis},
     get_account_chunk_index, is_sectioned_snapshot,
 };
@@ -224,11 +224,7 @@ fn refuses_an_invalid_genesis() {
 
 #[test]
 fn chunks_fit_their_limit_with_every_asset_and_the_longest_seal() {
-    let config = TestConfig {
-        account_count: 256,
-        market_count: MAX_ASSET_COUNT as u16 - 1,
-        ..create_config()
-    };
+    let config = TestConfig { account_count: 256, market_count: 767, ..create_config() };
     let mut chain = TestChain::new(create_crypto(), config);
     schedule_matchers(&mut chain, 0..4);
     let mut seal = chain.genesis.matchers.create_seal(&chain.matchers[&Epoch(1)].set, &[], 0);
@@ -247,4 +243,42 @@ fn chunks_fit_their_limit_with_every_asset_and_the_longest_seal() {
         restorer.add_chunk(chunk).unwrap();
     }
     assert!(encode_state(&restorer.finish().unwrap()) == chunks);
+}
+
+#[test]
+fn splits_the_groups_of_large_accounts_and_finds_each_account() {
+    let config = TestConfig { account_count: 1, market_count: 10_000, ..create_config() };
+    let genesis = TestGenesis::new(create_crypto(), config);
+    let mut builder = genesis.config.create_builder(&genesis.crypto);
+    for account in (0..600).map(AccountId) {
+        // 200 kB, 100 kB, or 20 bytes.
+        let asset_count = match account.0 {
+            255 => 10_001,
+            0..4 | 300..306 | 599 => 5_000,
+            _ => 1,
+        };
+        let create_balance =
+            |index| BalanceView { asset: AssetId(index), available: Amount(1), locked: Amount(2) };
+        let balances: Vec<_> = (0..asset_count).map(create_balance).collect();
+        let seed = bexley_crypto::derive_test_seed(1, account);
+        let owner_key = genesis.crypto.create_ed25519_signer(&seed).get_public_key();
+        builder.add_account(owner_key, LedgerTime::MAX, &balances);
+    }
+    let genesis_chunks: Vec<_> = builder.build().collect();
+    let ledger = genesis.restore_ledger(&genesis_chunks).unwrap();
+    let chunks = encode_state(&ledger);
+    let full_bytes = RulesVersion::NEWEST.get_config().full_account_chunk_bytes;
+    let mut indexes = std::collections::BTreeSet::new();
+    for account in (0..601).map(AccountId) {
+        let read_chunk = |index: u32| Some(chunks[index as usize].clone());
+        let found = find_account_chunk(account, chunks.len() as u32, read_chunk);
+        assert_eq!(found.clone().map(|it| it.1), ledger.encode_account_chunk(account));
+        let Some((index, chunk)) = found else { continue };
+        assert!(chunk == genesis_chunks[index as usize] && chunk.len() <= full_bytes + 17);
+        let view = decode_account_from_chunk(&chunk, account, LedgerTime(0));
+        assert_eq!(view, ledger.get_account_view(AccountSelector::Id(account)));
+        indexes.insert(index);
+    }
+    assert_eq!(Vec::from_iter(indexes), Vec::from_iter(1..=7));
+    assert!(encode_state(&genesis.restore_ledger(&chunks).unwrap()) == chunks);
 }

@@ -1,12 +1,12 @@
 //! Answers clients' questions about the finalized ledger.
 
-use bexley_ledger::get_account_chunk_index;
+use bexley_ledger::find_account_chunk;
 use bexley_types::{
     AccountId, BalanceProof, BlockHeight, CheckpointHeader, PROOF_FORMAT_VERSION, SnapshotId,
     Store, Tier,
     client_protocol::{CallError, Query, Response},
     decode_value,
-    merkle::MerkleTree,
+    merkle::{MerkleTree, hash_leaf},
 };
 
 use super::{SettlementApplication, SettlementChain, unstored_checkpoints::UnstoredCheckpoint};
@@ -125,20 +125,24 @@ fn read_balance_proof(
 ) -> Option<BalanceProof> {
     let header = tip.block.get_header().clone();
     let id = SnapshotId { tier: Tier::Settlement, height: header.checkpoints.published?.height };
-    let chunk_index = get_account_chunk_index(account) + u32::from(id != SnapshotId::GENESIS);
-    let chunk = match unstored {
-        Some(checkpoint) => checkpoint.ledger.encode_account_chunk(account)?,
-        None => store.read_snapshot_chunk(id, chunk_index)?,
+    let (manifest, chunk_index, chunk) = match unstored {
+        Some(checkpoint) => {
+            let chunk = checkpoint.ledger.encode_account_chunk(account)?;
+            let (manifest, digest) = (checkpoint.compute_manifest(), hash_leaf(&chunk));
+            let index = manifest.iter().position(|leaf| *leaf == digest)?;
+            (manifest, index as u32, chunk)
+        }
+        None => {
+            // A checkpoint's header precedes the ledger's own chunks.
+            let (manifest, offset) =
+                (store.read_snapshot_manifest(id)?, u32::from(id != SnapshotId::GENESIS));
+            let chunk_count = (manifest.len() as u32).saturating_sub(offset);
+            let read_chunk = |index| store.read_snapshot_chunk(id, index + offset);
+            let (index, chunk) = find_account_chunk(account, chunk_count, read_chunk)?;
+            (manifest, index + offset, chunk)
+        }
     };
-    bexley_ledger::decode_account_from_chunk(
-        &chunk,
-        account,
-        header.as_settlement()?.ledger_clock,
-    )?;
-    let tree = MerkleTree::new(match unstored {
-        Some(checkpoint) => checkpoint.compute_manifest(),
-        None => store.read_snapshot_manifest(id)?,
-    });
+    let tree = MerkleTree::new(manifest);
     let checkpoint_header = if id == SnapshotId::GENESIS {
         None
     } else {

@@ -17,7 +17,13 @@ fn list_changes(version: u16) -> Value {
 
 #[test]
 fn rules_version_1_is_unchanged() {
-    assert_eq!(list_changes(1), json!({ "full_batch_bytes": 262_144 }));
+    let expected = json!({
+        "max_asset_count": 768,
+        "max_market_count": 4_096,
+        "full_account_chunk_bytes": 5_242_880,
+        "full_batch_bytes": 262_144,
+    });
+    assert_eq!(list_changes(1), expected);
 }
 
 #[test]
