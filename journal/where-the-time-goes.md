@@ -2,3 +2,65 @@
 
 **Question for the cluster.** One machine holds 100 validators, with a third of a core each and no network between neighbors. Which phase of a block takes
 the time with 1,000 validators on 132 machines, are those machines computing or waiting, and who is last? The smallest cluster that answers it is the target's own.
+
+## Method
+
+`scripts/stress-test --trace-validators` and `scripts/phase-profile`. There are 12 matchers with 4 cores each, 993 validators on 125 two-core machines, 7 single-core
+archives, and one 8-core load machine. The regions, their shares and their round trips are [the emulation's](../docs/benchmarking.md#five-regions-on-one-machine), with 2 ms inside a
+region and an MTU of 60,000. The load is `fill-heavy` at 60,100 actions/s, with 2,000,000 accounts and 300 markets, for 5 + 60 s, and the audit passes. The machines are virtual, on shared
+hosts, and their packets cross a user-space tunnel that uses their own cores.
+
+Each validator logs each consensus event. Times count from the moment at which the leader has built the block, on clocks corrected by the fastest of 20 round trips to one machine.
+A cell gives the median block and the 99th percentile. A quorum is 67%.
+
+**The limit is about 160 ms.** Two all-to-all vote rounds from Virginia back to Virginia take 149 ms: the quorum needs Virginia, Frankfurt and Oregon (73%), Frankfurt has it
+after 103 ms and Oregon after 117, and their second votes arrive at 149. Add eight hops of 1 ms from the client through the matchers to the leader and back, and three syncs under 1 ms.
+Computing adds little if it overlaps: a validator needs 4% of a core to apply the fills.
+
+## Before any work on regions: `c16e4370`
+
+One run. **Order to final: 954 ms at p50 and 1,401 at p99, which is 6.0 and 8.8 times the limit.** The ack takes 64 / 140 ms. No order was refused. None of the 145 machines had AVX-512.
+
+| Stage of a fill | Mean, ms | Limit |
+|---|--:|--:|
+| Matchers: ingress 14, order log 52, match 6, certify 16 (they partly overlap) | 87 | 8 |
+| To a validator, mean over all of them | 105 | 1, to a leader nearby |
+| Wait for a proposal, at 3.0 blocks/s | 179 | 0 |
+| Proposal to final | 612 | 149 |
+| To the matchers | 41 | 1 |
+
+| Validators that have finished, ms (107 blocks) | 50% | 67% | 90% | Last |
+|---|--:|--:|--:|--:|
+| Proposal received | 108 / 126 | 127 / 166 | 190 / 586 | 249 / 918 |
+| Notarize vote durable | 129 / 200 | 153 / 219 | 197 / 590 | 313 / 934 |
+| Block validated | 138 / 232 | 159 / 261 | 202 / 578 | 400 / 909 |
+| Notarization received | 423 / 513 | 444 / 540 | 503 / 612 | 566 / 883 |
+| Finalize vote durable | 431 / 526 | 456 / 550 | 510 / 625 | 616 / 961 |
+| Finalization received | 714 / 852 | 734 / 874 | 795 / 921 | 861 / 1,120 |
+| Block committed | 724 / 862 | 751 / 885 | 800 / 940 | 947 / 1,366 |
+
+| A validator's time, until 90% have committed | Mean, ms | % |
+|---|--:|--:|
+| Waiting for the proposal | 117 | 15.9 |
+| Validating the block, or waiting for its batches | 32 | 4.3 |
+| Waiting for the notarization | 282 | 38.3 |
+| Waiting for the finalization | 286 | 38.9 |
+| Checking certificates, with the wait for a core | 16 | 2.2 |
+| Disk syncs that nothing overlaps | 3 | 0.4 |
+
+| % of the machines' cores | User | Kernel | Disk wait | Stolen by the host | Idle |
+|---|--:|--:|--:|--:|--:|
+| Matchers | 44 | 20 | 0.7 | 9.5 | 26 |
+| Validators | 28 | 20 | 0.4 | 3.6 | 48 |
+
+Sending is not timed by itself. A validator sends 0.95 MB/s, so the wire takes no time, but its CPU does: the nodes use 0.64 of a machine's 0.96 busy cores, and most of the rest must be the tunnel.
+
+**The tail** from 90% to the last is 147 ms. It follows no region, since every row spans all of them. Three machines were last in 68% of the blocks. Their host
+took 24% to 45% of their cores' time, against a mean of 3.6%; their processors were 1.1 to 1.2 times slower than the median. A quorum does not wait for them, unless one is a relay or the leader.
+
+**Conclusions.**
+
+- Validators wait for messages 93% of the time, so they must coordinate differently: rows by region, fewer crossings, and no round trip in the block interval.
+- Their machines are already half busy at three blocks a second. Anything that multiplies the blocks must first cut the cost of one.
+- The matchers are busy, and their 87 ms would be a quarter of the goal. Without AVX-512, signatures take 1.13 of a matcher's 4 cores, or 19 µs each, and those threads wait 0.88 s a second for a core. The order log makes
+  only 54 blocks a second. They need less to do.
