@@ -61,6 +61,7 @@ impl Fixture {
             name: "archive".into(),
             role: NodeRole::Validator,
             host: String::new(),
+            region: None,
             node_key: genesis.validators.set.members[0].node_key,
             peer_address: String::new(),
             client_address: String::new(),

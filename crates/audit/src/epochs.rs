@@ -92,7 +92,8 @@ impl EpochChecker {
         match transaction {
             Transaction::Seal { seal, certificate } => return self.apply_seal(seal, certificate),
             Transaction::Governance { proposal, .. } => match proposal.operation {
-                GovernanceOperation::ScheduleMatchers(ref set) => {
+                GovernanceOperation::ScheduleMatchers(ref set)
+                | GovernanceOperation::ScheduleMatchersWithRegions { ref set, .. } => {
                     self.scheduled_set = Some(set.clone())
                 }
                 GovernanceOperation::CloseEpoch { epoch, drain_period_us, .. } => {

@@ -8,8 +8,8 @@ use anyhow::{Error, Result};
 use bexley_crypto::{ValidatorHistory, verify_new_validators};
 use bexley_ledger::Ledger;
 use bexley_types::{
-    BlockHeader, Epoch, GenesisHeader, GovernanceOperation, SettlementBlock, SettlementContent,
-    Transaction, ValidatorChange, ValidatorHandover,
+    BlockHeader, Epoch, GenesisHeader, SettlementBlock, SettlementContent, Transaction,
+    ValidatorChange, ValidatorHandover,
 };
 
 use super::{Check, Violation, chain::BlockChecker, report::require};
@@ -81,7 +81,7 @@ impl BlockChecker for HandoverChecker {
         for executed in block.block.get_transactions().iter().filter(|it| it.outcome.is_ok()) {
             match &executed.transaction {
                 Transaction::Governance { proposal, .. } => {
-                    if let GovernanceOperation::ScheduleValidators(change) = &proposal.operation {
+                    if let Some(change) = proposal.operation.get_validator_change() {
                         self.scheduled_change = Some(change.clone());
                     }
                 }

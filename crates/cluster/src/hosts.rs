@@ -3,7 +3,7 @@
 //! ```text
 //! # NAME [KEY=VALUE ...]
 //! node[0-11]    matchers=1
-//! node[12-136]  validators=8 cores=2
+//! node[12-136]  validators=8 cores=2 region=frankfurt
 //! archive[0-6]  archive-validators=1 data-directory=/mnt/history
 //! ```
 //!
@@ -21,6 +21,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use bexley_node::NodeRole;
 use bexley_terminal::files::read_text;
+use bexley_types::RegionName;
 
 const MAX_RANGE_LENGTH: u32 = 10_000;
 const MAX_HOST_NAME_BYTES: usize = 240;
@@ -35,6 +36,7 @@ pub struct Host {
     /// The parent of this host's data directories.
     pub data_directory: Option<PathBuf>,
     pub core_count: Option<NonZeroUsize>,
+    pub region: Option<RegionName>,
     /// `None` if the line has no count, so that the host takes the nodes that fit nowhere else.
     slot_counts: Option<[usize; SLOT_KEYS.len()]>,
 }
@@ -65,12 +67,14 @@ impl Host {
             self.slot_counts.get_or_insert_default()[index] = parse_count(key, value)?;
         } else if key == "cores" {
             self.core_count = Some(parse_count(key, value)?);
+        } else if key == "region" {
+            self.region = Some(value.parse()?);
         } else if key == "data-directory" {
             ensure!(value.starts_with('/'), "data-directory {value:?} is not an absolute path");
             self.data_directory = Some(value.into());
         } else {
             bail!(
-                "unknown key {key:?}; expected {}, cores or data-directory",
+                "unknown key {key:?}; expected {}, cores, region or data-directory",
                 SLOT_KEYS.join(", ")
             );
         }

@@ -75,6 +75,7 @@ fn write_cluster(options: &InitOptions, layouts: &[NodeLayout]) -> Result<()> {
         governance,
         validators: list_members(NodeRole::Validator),
         matchers: list_members(NodeRole::Matcher),
+        regions: nodes.iter().filter_map(|it| Some((it.node_key, it.region.clone()?))).collect(),
         ledger: ledger.build_ledger(
             account_seed,
             issuer_key,

@@ -250,6 +250,7 @@ impl NodeLayout {
             name: self.name.clone(),
             role: self.role,
             host: self.host.name.clone(),
+            region: self.host.region.clone(),
             node_key: keys.ensure_node_key()?,
             peer_address: self.host.format_address(self.first_port),
             client_address: self.host.format_address(self.first_port + 1),

@@ -18,7 +18,10 @@ use anyhow::{Context, Result, ensure};
 use bexley_client::{Client, ClientOptions, NodeEndpoint};
 use bexley_node::{NodeConfig, NodeRole, read_genesis};
 use bexley_terminal::files::{read_json, read_text};
-use bexley_types::{ArchiveNode, GenesisHeader, NodeKey, client_protocol::LedgerView};
+use bexley_types::{
+    ArchiveNode, GenesisHeader, Member, MemberRegion, NodeKey, RegionName,
+    client_protocol::LedgerView,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::AnchorFile;
@@ -57,6 +60,8 @@ pub struct NodeEntry {
     pub role: NodeRole,
     /// The name that `cluster start --host` selects.
     pub host: String,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub region: Option<RegionName>,
     pub node_key: NodeKey,
     pub peer_address: String,
     pub client_address: String,
@@ -105,6 +110,15 @@ impl Cluster {
         Ok(Self { directory, manifest, genesis })
     }
 
+    /// Returns the regions that the hosts file gave `members`.
+    pub fn list_regions(&self, members: &[Member]) -> Vec<MemberRegion> {
+        let find_region = |&Member { node_key, .. }: &Member| {
+            let node = self.manifest.nodes.iter().find(|node| node.node_key == node_key)?;
+            Some(MemberRegion { node_key, region: node.region.clone()? })
+        };
+        members.iter().filter_map(find_region).collect()
+    }
+
     /// Describes any network by the members in genesis and in the anchor file, and the archives and
     /// matchers in `ledger`, for reading its history over the network.
     /// Each is a candidate archive, and is named by its client address. There is no test account.
@@ -139,6 +153,7 @@ impl Cluster {
             name: member.client_address.clone(),
             role,
             host: String::new(),
+            region: None,
             node_key: member.node_key,
             peer_address: member.peer_address,
             client_address: member.client_address,

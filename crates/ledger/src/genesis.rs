@@ -7,8 +7,8 @@
 use std::sync::Arc;
 
 use bexley_types::{
-    AccountId, Amount, Asset, AssetId, Ed25519PublicKey, LedgerTime, Market, MarketId,
-    RulesVersion, client_protocol::BalanceView,
+    AccountId, Amount, Asset, AssetId, Ed25519PublicKey, LedgerTime, Market, MarketId, Member,
+    MemberRegions, RulesVersion, client_protocol::BalanceView,
 };
 
 use crate::{
@@ -18,6 +18,7 @@ use crate::{
     extended_state::ExtendedState,
     ledger::Globals,
     listings::{AssetRecord, Listings},
+    regions::RegionRegistry,
     snapshot::{encode_chunks, encode_genesis_group, split_genesis_group},
 };
 
@@ -32,6 +33,7 @@ pub struct GenesisLedgerBuilder {
     pending_records: Vec<AccountRecord>,
     extended: ExtendedState,
     ledger_lease_us: Option<u64>,
+    regions: RegionRegistry,
 }
 
 impl GenesisLedgerBuilder {
@@ -51,6 +53,16 @@ impl GenesisLedgerBuilder {
     /// It needs rules version 4.
     pub fn set_ledger_lease_us(&mut self, lease_us: u64) {
         self.ledger_lease_us = Some(lease_us);
+    }
+
+    /// Ignores a region of any other node. It needs rules version 4.
+    pub fn set_regions(
+        &mut self,
+        validators: &[Member],
+        matchers: &[Member],
+        regions: &MemberRegions,
+    ) {
+        self.regions = RegionRegistry::for_genesis(validators, matchers, regions);
     }
 
     /// States the reference price of every market so far. It needs rules version 2.
@@ -138,7 +150,7 @@ impl GenesisLedgerBuilder {
         let listings = Listings { assets: Arc::new(assets), markets: Arc::new(self.markets) };
         let (account_count, extended) = (self.account_count, self.extended);
         let mut globals = Globals { listings, account_count, extended, ..Globals::default() };
-        globals.ledger_lease_us = self.ledger_lease_us;
+        (globals.ledger_lease_us, globals.regions) = (self.ledger_lease_us, self.regions);
         if globals.get_protocol_config().has_encryption_keys {
             for (record, index) in globals.listings.assets.iter().zip(0..) {
                 globals.encryption_keys.set(AssetId(index), Some(record.asset.issuer_key));

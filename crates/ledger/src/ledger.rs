@@ -29,6 +29,7 @@ use crate::{
     idempotency::{IdempotencyKeys, KeyUndoLog},
     listings::Listings,
     open_withdrawals::OpenWithdrawals,
+    regions::RegionRegistry,
     tracked_map::TrackedMap,
     write_set::SpareBuffers,
 };
@@ -75,6 +76,7 @@ pub(crate) struct Globals {
     pub encryption_keys: TrackedMap<AssetId, Ed25519PublicKey>,
     /// The `timeout_us` of each account's `SetCancelAfterClosure`.
     pub closure_cancels: TrackedMap<AccountId, u64>,
+    pub regions: RegionRegistry,
 }
 
 impl Globals {
@@ -145,7 +147,7 @@ impl Globals {
 
     /// Moves the block's writes of the fields that the frozen formats lack to `bytes`. The pattern
     /// is exhaustive, so a new field cannot be left out.
-    pub fn flush_writes(&mut self, bytes: &mut Vec<u8>) {
+    pub fn flush_writes(&mut self, parent: &Self, bytes: &mut Vec<u8>) {
         let Self {
             height: _,
             timestamp: _,
@@ -162,17 +164,21 @@ impl Globals {
             last_unrecorded_payouts,
             encryption_keys,
             closure_cancels,
+            regions,
         } = self;
         bytes.extend(encode_value(ledger_lease_us));
         open_withdrawals.flush_writes(bytes);
         last_unrecorded_payouts.flush_writes(bytes);
         encryption_keys.flush_writes(bytes);
         closure_cancels.flush_writes(bytes);
+        if *regions != parent.regions {
+            bytes.extend(encode_value(regions));
+        }
     }
 
     /// Returns the name of a field that is set although only a block may set it. In a genesis ledger,
     /// it would override the header that the operators have checked. The pattern is exhaustive.
-    pub fn find_post_genesis_field(&self) -> Option<&'static str> {
+    pub fn find_post_genesis_field(&self, genesis: &GenesisHeader) -> Option<&'static str> {
         let Self {
             height,
             timestamp: _,
@@ -189,6 +195,7 @@ impl Globals {
             last_unrecorded_payouts,
             encryption_keys,
             closure_cancels,
+            regions,
         } = self;
         let is_foreign_key = |(asset, key): (&AssetId, &Ed25519PublicKey)| {
             !listings.get_asset(*asset).is_ok_and(|listed| listed.asset.issuer_key == *key)
@@ -201,6 +208,10 @@ impl Globals {
                 encryption_keys.get_entries().iter().any(is_foreign_key),
             ),
             ("closure_cancels", !closure_cancels.get_entries().is_empty()),
+            (
+                "regions other than its members'",
+                !regions.is_genesis_state(&genesis.validators, &genesis.matchers.members),
+            ),
             ("height", height.0 != 0),
             ("next_governance_nonce", *next_governance_nonce != 0),
             ("replay_record", *replay_record != ReplayRecord::default()),

@@ -26,6 +26,7 @@ mod open_withdrawals;
 mod owner_index;
 mod payouts;
 mod quota;
+mod regions;
 mod replay_record;
 mod rules;
 mod snapshot;

@@ -108,7 +108,7 @@ impl ValidatorRegistry {
         check_member_list(Tier::Settlement, &set.members)
             .map_err(|_| ErrorCode::InvalidValidatorSet)?;
         let schedule = ValidatorSchedule { change: change.clone(), set, governance_nonce };
-        self.schedule = (!change.is_empty()).then(|| Arc::new(schedule));
+        self.schedule = Some(Arc::new(schedule));
         (self.scheduled_reports, self.report_round) = Default::default();
         Ok(())
     }

@@ -10,9 +10,9 @@ use std::{
 
 use bexley_crypto::{Committee, Ed25519Check, SharedCrypto, verify_members};
 use bexley_types::{
-    AggregateCertificate, ChainId, Digest, GovernanceOperation, HashDomain, MatcherSet,
-    OwnerOperation, SigningMessage, Tier, Transaction, TransactionError, create_batch_message,
-    create_owner_key_message, hash_value,
+    AggregateCertificate, ChainId, Digest, HashDomain, MatcherSet, OwnerOperation, SigningMessage,
+    Tier, Transaction, TransactionError, create_batch_message, create_owner_key_message,
+    hash_value,
 };
 
 use crate::Ledger;
@@ -199,7 +199,7 @@ impl SignatureVerifier {
         transaction: &Transaction,
     ) -> Result<(), TransactionError> {
         let Transaction::Governance { proposal, .. } = transaction else { return Ok(()) };
-        let GovernanceOperation::ScheduleMatchers(set) = &proposal.operation else { return Ok(()) };
+        let Some(set) = proposal.operation.get_matcher_set() else { return Ok(()) };
         let verify_set = || {
             self.pairing_count += set.members.len() as u64;
             verify_members(&*self.crypto, &self.chain_id, Tier::OrderLog, set.epoch, &set.members)

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bexley_types::{
     AccountId, ArchiveNode, BatchHeader, Block, BlockHeight, Digest, Ed25519PublicKey, Epoch,
-    LedgerTime, MatcherSet, RulesVersion, Timestamp,
+    EpochRegions, LedgerTime, MatcherSet, MemberRegions, RegionName, RulesVersion, Timestamp,
     client_protocol::{EpochView, LedgerView},
     encode_value,
 };
@@ -50,6 +50,25 @@ impl LedgerHead {
 
     pub fn get_validators(&self) -> &ValidatorRegistry {
         &self.globals.extended.validators
+    }
+
+    /// Returns `None` unless `epoch` is the current validator epoch or the scheduled one.
+    pub fn get_epoch_regions(&self, epoch: Epoch) -> Option<&Arc<EpochRegions>> {
+        let (validators, regions) = (self.get_validators(), &self.globals.regions);
+        let is_scheduled = validators.get_schedule().is_some_and(|it| it.set.epoch == epoch);
+        (epoch == validators.get_epoch())
+            .then(|| regions.get_active())
+            .or(is_scheduled.then(|| regions.get_scheduled()))
+    }
+
+    /// Covers the members of the last matcher epoch and of the scheduled set.
+    pub fn get_matcher_regions(&self) -> &MemberRegions {
+        self.globals.regions.get_matchers()
+    }
+
+    /// Returns the region with the most members of the last matcher epoch.
+    pub fn find_matcher_region(&self) -> Option<&RegionName> {
+        self.globals.regions.find_matcher_region(&self.globals.epoch_registry)
     }
 
     /// Indexed by `Tier`. A list is empty until governance sets it.

@@ -20,7 +20,6 @@ const VALIDATOR_PERCENTS: [usize; 5] = [28, 30, 15, 17, 10];
 pub struct Region(usize);
 
 impl Region {
-    #[allow(dead_code, reason = "only the consensus harness declares regions")]
     pub fn get_name(self) -> RegionName {
         NAMES[self.0].parse().expect("NAMES are valid")
     }

@@ -7,7 +7,7 @@ use bexley_ledger::fixtures::{TestConfig, TradingTerms};
 use bexley_replica::{ChainConfig, ReplicaConfig, Role};
 use bexley_types::{
     AccountId, Amount, ChainParameters, FeeRates, FeeTier, MILLISECOND_US, MarketLimits,
-    RulesVersion, SECOND_US, Tier,
+    RegionName, RulesVersion, SECOND_US, Tier,
 };
 
 use crate::{
@@ -219,6 +219,18 @@ impl Scenario {
         scenario
     }
 
+    pub fn has_regions(&self) -> bool {
+        self.validator_regions.len() > 1
+    }
+
+    fn list_genesis_regions(&self) -> [Vec<RegionName>; 2] {
+        if !self.has_regions() {
+            return Default::default();
+        }
+        let matchers = vec![Region::default().get_name(); self.matcher_count as usize];
+        [self.validator_regions.iter().map(|region| region.get_name()).collect(), matchers]
+    }
+
     pub fn create_genesis_config(&self) -> TestConfig {
         TestConfig {
             parameters: self.parameters,
@@ -230,6 +242,7 @@ impl Scenario {
             locked: self.genesis_amount,
             trading_terms: (self.first_rules_version.get_config().has_order_limits)
                 .then(create_trading_terms),
+            regions: self.list_genesis_regions(),
             ..TestConfig::default()
         }
     }

@@ -160,5 +160,7 @@ framed_enum! {
         ZeroTimeout,
         #[error("{MAX_CLOSURE_CANCEL_COUNT} accounts already have a cancel after a closure")]
         ClosureCancelLimitReached,
+        #[error("regions name a node_key twice, or one that is no member")]
+        InvalidRegions,
     }
 }

@@ -9,8 +9,8 @@ use crate::{
     AccountId, ArchiveNode, Asset, AssetId, AssetTerms, ChainId, Ed25519PublicKey,
     Ed25519Signature, Epoch, EpochStatus, ErrorCode, FeeRates, FeeTier, GovernanceKeys,
     MAX_DECIMALS_WITHOUT_TERMS, Market, MarketId, MarketLimits, MarketStatus, MatcherSet,
-    RulesActivation, RulesVersion, SECOND_US, SigningDomain, SigningMessage, Tier, Timestamp,
-    ValidatorChange,
+    MemberRegion, RulesActivation, RulesVersion, SECOND_US, SigningDomain, SigningMessage, Tier,
+    Timestamp, ValidatorChange,
     archives::check_archives,
     expiry::{deserialize_expiring, serialize_expiring},
     framing::framed_enum,
@@ -92,6 +92,11 @@ framed_enum! {
         ListMarketWithPrice { market: Market, reference_price_ticks: u64 },
         /// Sets how old the ledger on which an order executes may be.
         SetLedgerLease { lease_us: u64 },
+        /// Like `ScheduleMatchers`. A member without an entry in `regions` keeps its region.
+        ScheduleMatchersWithRegions { set: MatcherSet, regions: Vec<MemberRegion> },
+        /// Like `ScheduleValidators`, but with any `regions` an empty change starts an epoch too.
+        /// They may also name matchers.
+        ScheduleValidatorsWithRegions { change: ValidatorChange, regions: Vec<MemberRegion> },
     }
 }
 
@@ -109,7 +114,9 @@ impl GovernanceProposal {
         use GovernanceOperation::*;
         match self.operation {
             ActivateRules(_) => RulesVersion::V1,
-            SetLedgerLease { .. } => RulesVersion::V4,
+            SetLedgerLease { .. }
+            | ScheduleMatchersWithRegions { .. }
+            | ScheduleValidatorsWithRegions { .. } => RulesVersion::V4,
             ListAsset(_)
             | ListMarket(_)
             | SetFeeRates { .. }
@@ -126,6 +133,49 @@ impl GovernanceProposal {
 }
 
 impl GovernanceOperation {
+    /// It needs rules version 4 only if there are `regions`.
+    pub fn for_matcher_set(set: MatcherSet, regions: Vec<MemberRegion>) -> Self {
+        match regions.is_empty() {
+            true => Self::ScheduleMatchers(set),
+            false => Self::ScheduleMatchersWithRegions { set, regions },
+        }
+    }
+
+    /// It needs rules version 4 only if there are `regions`.
+    pub fn for_validator_change(change: ValidatorChange, regions: Vec<MemberRegion>) -> Self {
+        match regions.is_empty() {
+            true => Self::ScheduleValidators(change),
+            false => Self::ScheduleValidatorsWithRegions { change, regions },
+        }
+    }
+
+    /// Returns the set that this operation schedules.
+    pub fn get_matcher_set(&self) -> Option<&MatcherSet> {
+        match self {
+            Self::ScheduleMatchers(set) | Self::ScheduleMatchersWithRegions { set, .. } => {
+                Some(set)
+            }
+            _ => None,
+        }
+    }
+
+    /// Returns the change that this operation schedules.
+    pub fn get_validator_change(&self) -> Option<&ValidatorChange> {
+        match self {
+            Self::ScheduleValidators(change)
+            | Self::ScheduleValidatorsWithRegions { change, .. } => Some(change),
+            _ => None,
+        }
+    }
+
+    pub fn get_regions(&self) -> &[MemberRegion] {
+        match self {
+            Self::ScheduleMatchersWithRegions { regions, .. }
+            | Self::ScheduleValidatorsWithRegions { regions, .. } => regions,
+            _ => &[],
+        }
+    }
+
     /// Applies the rules of version 2 that need no state but the listed `markets`.
     pub fn check_arguments(&self, markets: &[Market]) -> Result<(), ErrorCode> {
         match self {

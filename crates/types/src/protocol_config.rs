@@ -64,6 +64,8 @@ define_protocol_config! {
     max_market_count: usize = 4_096, 4 => MAX_MARKET_COUNT;
     /// An account chunk ends before a record that takes its records past this size, unless that is its first.
     full_account_chunk_bytes: usize = MAX_SNAPSHOT_CHUNK_BYTES, 4 => 256 << 10;
+    /// Members can declare regions, which the validators' topology follows.
+    has_regions: bool = false, 4 => true;
 
     // Requests and orders
 

@@ -24,6 +24,11 @@ pub struct InvalidRegionName(String);
 pub type MemberRegions = BTreeMap<NodeKey, RegionName>;
 
 wire_types! {
+    pub struct MemberRegion {
+        pub node_key: NodeKey,
+        pub region: RegionName,
+    }
+
     /// The regions from which every node derives the topology of one validator epoch.
     #[derive(Default)]
     pub struct EpochRegions {

@@ -5,13 +5,14 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use bexley_cluster::{
     keys::parse_public_key,
-    operator::{create_lease_parser, read_members},
+    operator::{create_lease_parser, read_members, read_regions},
 };
 use bexley_types::{
     AccountId, Amount, Asset, AssetId, AssetTerms, BlockHeight, Ed25519PublicKey, Epoch,
     EpochStatus, FeeRates, FeeTier, GovernanceKeys, GovernanceOperation, MAX_ALLOWANCE_MULTIPLIER,
     MAX_DECIMALS_WITHOUT_TERMS, MILLISECOND_US, Market, MarketId, MarketLimits, MarketStatus,
-    MatcherSet, RulesActivation, RulesVersion, Tier, ValidatorChange, client_protocol::LedgerView,
+    MatcherSet, MemberRegion, RulesActivation, RulesVersion, Tier, ValidatorChange,
+    client_protocol::LedgerView,
 };
 use clap::{Args, Subcommand, ValueEnum, value_parser};
 
@@ -82,7 +83,8 @@ pub enum OperationOptions {
         #[arg(long, value_name = "FILE", num_args = 1.., required = true)]
         members: Vec<PathBuf>,
     },
-    /// Set or replace the next change of the validators. Without --add and --remove, cancel it
+    /// Set or replace the next change of the validators. Without --add, --remove and --regions,
+    /// cancel it
     ScheduleValidators {
         /// One more than the `validator_epoch` that `bexley ledger` shows
         #[arg(long)]
@@ -94,6 +96,9 @@ pub enum OperationOptions {
         /// The node keys of the members that leave
         #[arg(long, value_name = "HEX", num_args = 1.., value_parser = parse_public_key)]
         remove: Vec<Ed25519PublicKey>,
+        /// New regions for validators and matchers that keep their keys. Any other keeps its region
+        #[arg(long, value_name = "HEX=NAME", num_args = 1.., value_parser = parse_member_region)]
+        regions: Vec<MemberRegion>,
     },
     /// Close an epoch by force. This discards the books, and voids later epochs and the schedule
     CloseEpoch {
@@ -390,10 +395,8 @@ impl OperationOptions {
                 GovernanceOperation::SetMarketStatus { market, status: status.into() }
             }
             Self::ScheduleMatchers { epoch, members } => {
-                GovernanceOperation::ScheduleMatchers(MatcherSet {
-                    epoch,
-                    members: read_members(&members)?,
-                })
+                let set = MatcherSet { epoch, members: read_members(&members)? };
+                GovernanceOperation::for_matcher_set(set, read_regions(&members)?)
             }
             Self::SetAllowance { account, multiplier } => {
                 GovernanceOperation::SetAllowance { account, multiplier }
@@ -422,9 +425,10 @@ impl OperationOptions {
                 archives: read_members(&members)?.into_iter().map(Into::into).collect(),
             },
             Self::DelistMarket { market } => GovernanceOperation::DelistMarket { market },
-            Self::ScheduleValidators { epoch, add, remove } => {
+            Self::ScheduleValidators { epoch, add, remove, mut regions } => {
                 let change = ValidatorChange { epoch, removed: remove, added: read_members(&add)? };
-                GovernanceOperation::ScheduleValidators(change)
+                regions.extend(read_regions(&add)?);
+                GovernanceOperation::for_validator_change(change, regions)
             }
             Self::CloseEpoch { epoch, sealed, drain_period_ms } => {
                 GovernanceOperation::CloseEpoch {
@@ -435,6 +439,12 @@ impl OperationOptions {
             }
         })
     }
+}
+
+fn parse_member_region(text: &str) -> Result<MemberRegion> {
+    let (node_key, region) =
+        text.split_once('=').context("expected a node key, `=` and a region")?;
+    Ok(MemberRegion { node_key: parse_public_key(node_key)?, region: region.parse()? })
 }
 
 impl From<MarketOptions> for Market {

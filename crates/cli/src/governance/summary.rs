@@ -81,10 +81,10 @@ fn describe_replaced_state(operation: &GovernanceOperation, ledger: &LedgerView)
         SetIssuer { asset, issuer_key: Some(_) } => {
             ledger.assets.get(usize::from(asset.0))?.is_frozen.then(|| "Ends the freeze".into())
         }
-        ScheduleMatchers(_) => {
+        ScheduleMatchers(_) | ScheduleMatchersWithRegions { .. } => {
             ledger.scheduled_set.as_ref().map(|_| "Replaces the scheduled matchers".into())
         }
-        ScheduleValidators(_) => {
+        ScheduleValidators(_) | ScheduleValidatorsWithRegions { .. } => {
             ledger.scheduled_validators.map(|_| "Replaces the scheduled validators".into())
         }
         ActivateRules(_) => ledger.scheduled_rules.map(|old| {

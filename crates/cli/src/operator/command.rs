@@ -16,7 +16,7 @@ use bexley_terminal::{
     output::Output,
 };
 use bexley_types::{
-    ChainParameters, Ed25519PublicKey, Epoch, GovernanceKeys, LedgerTime, MarketId,
+    ChainParameters, Ed25519PublicKey, Epoch, GovernanceKeys, LedgerTime, MarketId, RegionName,
     client_protocol::AccountSelector, compute_genesis_registration_id,
 };
 use clap::{Args, Subcommand, ValueEnum, value_parser};
@@ -24,7 +24,7 @@ use serde_json::json;
 
 use bexley_cluster::operator::{
     GenesisDraft, MemberRecord, NodeKeys, ParameterOptions, RotationOptions, UpgradeOptions,
-    ValidatorRotationOptions, check_disks, get_tier, read_members, rotate_matchers,
+    ValidatorRotationOptions, check_disks, get_tier, read_members, read_regions, rotate_matchers,
     rotate_validators, upgrade_rules, verify_genesis_files,
 };
 
@@ -114,6 +114,10 @@ pub struct CreateMember {
     /// Where clients reach this node
     #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
     client_address: String,
+    /// A name shared by the members within a few milliseconds of this one, such as `frankfurt`.
+    /// Routes follow it. It needs rules version 4
+    #[arg(long, value_name = "NAME")]
+    region: Option<RegionName>,
     /// Also write the record to this new file
     #[arg(long, value_name = "FILE")]
     output: Option<PathBuf>,
@@ -207,12 +211,13 @@ impl CreateMember {
         };
         install_initial_data(&self.config, &config)?;
         let keys = NodeKeys::for_config(&config);
-        let mut record = MemberRecord::from(keys.create_member(
+        let member = keys.create_member(
             &registration_id,
             get_tier(config.role),
             Epoch(self.epoch.unwrap_or(0)),
             (self.peer_address, self.client_address),
-        )?);
+        )?;
+        let mut record = MemberRecord::new(member, self.region);
         // Only such a record can replace a member.
         if self.epoch.is_some() && config.role == NodeRole::Validator {
             let signer = NativeCrypto.create_ed25519_signer(&keys.key_directory.read_node_seed()?);
@@ -241,6 +246,9 @@ impl AssembleGenesis {
             },
             validators: read_members(&self.validators)?,
             matchers: read_members(&self.matchers)?,
+            regions: (read_regions(&[self.validators, self.matchers].concat())?.into_iter())
+                .map(|it| (it.node_key, it.region))
+                .collect(),
             ledger,
         };
         create_directory(&self.directory)?;
@@ -286,7 +294,10 @@ fn describe_genesis_ledger(ledger: &Ledger) -> serde_json::Value {
     let reference_prices: Vec<_> =
         (0..view.markets.len() as u16).map(|id| ledger.get_stated_price(MarketId(id))).collect();
     let allowances = ledger.get_allowances();
+    let head = ledger.create_head();
     json!({
+        "validator_regions": head.get_epoch_regions(Epoch(0)).map(|it| &it.validators),
+        "matcher_regions": head.get_matcher_regions(),
         "rules_version": view.rules_version,
         "ledger_lease_us": ledger.get_settings_view().ledger_lease_us,
         "account_count": view.account_count,

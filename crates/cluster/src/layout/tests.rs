@@ -60,6 +60,7 @@ fn requires_no_more_archives_than_a_small_cluster_has() {
         name: String::new(),
         role,
         host: String::new(),
+        region: None,
         node_key: bexley_types::NodeKey::ZERO,
         peer_address: String::new(),
         client_address: String::new(),

@@ -13,7 +13,7 @@ use bexley_storage::{SnapshotFile, write_snapshot_file};
 use bexley_terminal::{files::create_json_file, progress::create_spinner};
 use bexley_types::{
     ChainParameters, Epoch, GENESIS_FORMAT_VERSION, GenesisHeader, GovernanceKeys, MatcherSet,
-    Member, RulesVersion,
+    Member, MemberRegions, RulesVersion,
     merkle::{MerkleTree, hash_leaf},
 };
 use rayon::prelude::*;
@@ -30,6 +30,7 @@ pub struct GenesisDraft {
     pub governance: GovernanceKeys,
     pub validators: Vec<Member>,
     pub matchers: Vec<Member>,
+    pub regions: MemberRegions,
     pub ledger: GenesisLedgerBuilder,
 }
 
@@ -49,6 +50,11 @@ impl GenesisDraft {
             );
             self.ledger.set_ledger_lease_us(lease_us);
         }
+        ensure!(
+            self.regions.is_empty() || self.rules_version.get_config().has_regions,
+            "a member's region needs rules version 4"
+        );
+        self.ledger.set_regions(&self.validators, &self.matchers, &self.regions);
         let chunks: Vec<_> = self.ledger.build().collect();
         let leaf_digests = chunks.par_iter().map(|chunk| hash_leaf(chunk)).collect();
         let header = Arc::new(GenesisHeader {

@@ -6,25 +6,27 @@ use anyhow::{Result, anyhow, ensure};
 use bexley_crypto::{Committee, CryptoProvider, Ed25519Check, Ed25519Signer, NativeCrypto};
 use bexley_node::check_public_address;
 use bexley_terminal::files::read_versioned_file;
-use bexley_types::{ChainId, Ed25519Signature, Member, SigningDomain, SigningMessage};
+use bexley_types::{
+    ChainId, Ed25519Signature, Member, MemberRegion, RegionName, SigningDomain, SigningMessage,
+};
 use serde::{Deserialize, Serialize};
 
 #[derive(Deserialize, Serialize)]
 pub struct MemberRecord {
     #[serde(flatten)]
     member: Member,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    region: Option<RegionName>,
     /// By `node_key`, since the proof of possession shows only who holds `bls_key`.
     #[serde(skip_serializing_if = "Option::is_none")]
     node_signature: Option<Ed25519Signature>,
 }
 
-impl From<Member> for MemberRecord {
-    fn from(member: Member) -> Self {
-        Self { member, node_signature: None }
-    }
-}
-
 impl MemberRecord {
+    pub fn new(member: Member, region: Option<RegionName>) -> Self {
+        Self { member, region, node_signature: None }
+    }
+
     fn create_signing_message(&self, chain_id: &ChainId) -> SigningMessage {
         SigningMessage::new(SigningDomain::MemberRecord, chain_id, &self.member)
     }
@@ -52,6 +54,15 @@ pub fn read_members(paths: &[PathBuf]) -> Result<Vec<Member>> {
         Ok(member)
     };
     paths.iter().map(read_member).collect()
+}
+
+/// Omits the records without a region.
+pub fn read_regions(paths: &[PathBuf]) -> Result<Vec<MemberRegion>> {
+    let read_region = |path: &PathBuf| {
+        let MemberRecord { member, region, .. } = read_versioned_file(path)?;
+        Ok(region.map(|region| MemberRegion { node_key: member.node_key, region }))
+    };
+    paths.iter().map(read_region).filter_map(Result::transpose).collect()
 }
 
 /// Fails if a record would replace one of `validators` without the signature of its node key.

@@ -13,7 +13,7 @@ mod validator_rotation;
 
 pub use disk_check::{DiskReport, RequiredDisk, check_disks};
 pub use genesis::{GenesisDraft, verify_genesis_files};
-pub use member_record::{MemberRecord, check_replacements, read_members};
+pub use member_record::{MemberRecord, check_replacements, read_members, read_regions};
 pub use node_keys::{NodeKeys, get_tier};
 pub use parameters::{ParameterOptions, create_lease_parser};
 pub use proposal::{ProposalFile, check_matcher_set};

@@ -49,12 +49,12 @@ impl ProposalFile {
         {
             ensure!(asset.has_valid_symbol(), "{}: {:?}", ErrorCode::InvalidSymbol, asset.symbol);
         }
-        if let GovernanceOperation::ScheduleValidators(change) = &self.proposal.operation {
+        if let Some(change) = self.proposal.operation.get_validator_change() {
             verify_new_validators(&NativeCrypto, &self.chain_id, change).with_context(|| {
                 format!("the added records, counted from 0, are invalid for epoch {}", change.epoch)
             })?;
         }
-        if let GovernanceOperation::ScheduleMatchers(set) = &self.proposal.operation {
+        if let Some(set) = self.proposal.operation.get_matcher_set() {
             check_matcher_set(&self.chain_id, set)?;
         }
         Ok(())
@@ -91,12 +91,8 @@ impl ProposalFile {
         ledger: &LedgerView,
         validators: &Committee,
     ) -> Result<()> {
-        let change = match &self.proposal.operation {
-            GovernanceOperation::ScheduleValidators(change)
-                if self.proposal.nonce == ledger.next_governance_nonce =>
-            {
-                change
-            }
+        let change = match self.proposal.operation.get_validator_change() {
+            Some(change) if self.proposal.nonce == ledger.next_governance_nonce => change,
             _ => return Ok(()),
         };
         let (epoch, next_epoch) = (change.epoch, ledger.validator_epoch.next());

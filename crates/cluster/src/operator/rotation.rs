@@ -190,7 +190,8 @@ async fn schedule_rotation(
         recorded_at_us: get_wall_time().0,
     };
     replace_json_file(pending_path, &pending)?;
-    execute_governance(cluster, client, GovernanceOperation::ScheduleMatchers(set)).await?;
+    let regions = cluster.list_regions(&set.members);
+    execute_governance(cluster, client, GovernanceOperation::for_matcher_set(set, regions)).await?;
     Ok(pending)
 }
 

@@ -155,7 +155,9 @@ async fn execute_change(
     timeout: Duration,
 ) -> Result<()> {
     let epoch = change.epoch;
-    execute_governance(cluster, client, GovernanceOperation::ScheduleValidators(change)).await?;
+    let regions = cluster.list_regions(&change.added);
+    execute_governance(cluster, client, GovernanceOperation::for_validator_change(change, regions))
+        .await?;
     let _spinner = create_spinner(format!("Waiting for validator epoch {epoch}"));
     wait_for_validator_epoch(client, epoch, timeout).await?;
     cluster.open_anchor().store_anchor(client);

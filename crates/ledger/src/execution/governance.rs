@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use bexley_types::{
     Asset, AssetId, ChainParameters, ErrorCode, GovernanceOperation, GovernanceProposal, Market,
-    MarketId, MarketLimits, MarketStatus, RulesActivation, TransactionEffect,
+    MarketId, MarketLimits, MarketStatus, MatcherSet, MemberRegion, RulesActivation,
+    TransactionEffect, ValidatorChange,
 };
 
 use super::transactions::Executor;
@@ -48,8 +49,9 @@ impl Executor<'_> {
                 }
                 self.globals.listings.get_market_mut(market)?.status = status;
             }
-            GovernanceOperation::ScheduleMatchers(ref set) => {
-                Arc::make_mut(&mut self.globals.epoch_registry).schedule_set(set)?;
+            GovernanceOperation::ScheduleMatchers(ref set) => self.schedule_matchers(set, &[])?,
+            GovernanceOperation::ScheduleMatchersWithRegions { ref set, ref regions } => {
+                self.schedule_matchers(set, regions)?;
             }
             GovernanceOperation::CloseEpoch { epoch, expected_status, drain_period_us } => {
                 let limit = parameters.receipt_ttl_us;
@@ -70,8 +72,10 @@ impl Executor<'_> {
                     .set_multiplier(account, multiplier)?;
             }
             GovernanceOperation::ScheduleValidators(ref change) => {
-                let validators = &mut self.globals.extended.validators;
-                validators.schedule_change(&self.chain.genesis, change, proposal.nonce)?;
+                self.schedule_validators(change, &[], proposal.nonce)?;
+            }
+            GovernanceOperation::ScheduleValidatorsWithRegions { ref change, ref regions } => {
+                self.schedule_validators(change, regions, proposal.nonce)?;
             }
             GovernanceOperation::SetGovernors(ref governance) => {
                 governance
@@ -141,6 +145,34 @@ impl Executor<'_> {
             }
         }
         Ok(TransactionEffect::Applied)
+    }
+
+    fn schedule_matchers(
+        &mut self,
+        set: &MatcherSet,
+        regions: &[MemberRegion],
+    ) -> Result<(), Failure> {
+        let mut epochs = self.globals.epoch_registry.clone();
+        Arc::make_mut(&mut epochs).schedule_set(set)?;
+        self.globals.regions.schedule_matchers(&epochs, regions)?;
+        self.globals.epoch_registry = epochs;
+        Ok(())
+    }
+
+    /// An empty `change` cancels the schedule, unless there are `regions`.
+    fn schedule_validators(
+        &mut self,
+        change: &ValidatorChange,
+        regions: &[MemberRegion],
+        nonce: u64,
+    ) -> Result<(), Failure> {
+        let mut validators = self.globals.extended.validators.clone();
+        validators.schedule_change(&self.chain.genesis, change, nonce)?;
+        validators.schedule.take_if(|_| change.is_empty() && regions.is_empty());
+        let set = validators.get_schedule().map(|schedule| &schedule.set);
+        self.globals.regions.schedule_validators(set, &self.globals.epoch_registry, regions)?;
+        self.globals.extended.validators = validators;
+        Ok(())
     }
 
     fn get_settings_mut(&mut self) -> &mut Settings {

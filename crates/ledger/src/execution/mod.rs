@@ -197,7 +197,7 @@ impl Ledger {
         let write_byte_count = bytes.len() as u64;
         legacy::append_changes(&self.globals, parent, bytes);
         if self.get_protocol_config().hashes_global_writes {
-            self.globals.flush_writes(bytes);
+            self.globals.flush_writes(parent, bytes);
             self.idempotency_keys.append_additions(bytes);
         }
         // The trailing length separates the writes from what follows them.

@@ -243,6 +243,7 @@ impl Executor<'_> {
             }
             Transaction::Handover(proof) => {
                 self.globals.extended.validators.apply_handover(proof);
+                self.globals.regions.apply_handover();
                 Ok(TransactionEffect::Applied)
             }
             Transaction::Seal { seal, .. } => {

@@ -194,7 +194,7 @@ fn add_accounts(
 
 /// Adds what the genesis header, which hashes the chunks, determines.
 fn complete_genesis(globals: &mut Globals, genesis: &GenesisHeader) -> Result<(), SnapshotError> {
-    if let Some(field) = globals.find_post_genesis_field() {
+    if let Some(field) = globals.find_post_genesis_field(genesis) {
         return Err(create_error(format!("a genesis ledger must not set {field}")));
     }
     globals.timestamp = genesis.timestamp;

@@ -92,6 +92,7 @@ fn list_sections<'a>(
         last_unrecorded_payouts,
         encryption_keys,
         closure_cancels,
+        regions,
     } = globals;
     vec![
         (SectionId::new(1, 1), assets),
@@ -113,6 +114,7 @@ fn list_sections<'a>(
         (SectionId::new(17, 1), last_unrecorded_payouts),
         (SectionId::new(18, 1), encryption_keys),
         (SectionId::new(19, 1), closure_cancels),
+        (SectionId::new(30, 1), regions),
     ]
 }
 

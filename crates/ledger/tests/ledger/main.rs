@@ -15,6 +15,7 @@ mod preexecution;
 mod properties;
 mod races;
 mod receipts;
+mod regions;
 mod rotation;
 mod rules;
 mod settings;

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use bexley_consensus::Topology;
-use bexley_types::{BlockHeight, MemberIndex, NodeKey};
+use bexley_types::{BlockHeight, Epoch, MemberIndex, NodeKey};
 
 use crate::{ProvenBlock, context::Environment};
 
@@ -26,6 +26,10 @@ impl BatchRoutes {
             leaders: topology.leader_schedule.predict_leaders(None),
             topology,
         }
+    }
+
+    pub fn get_epoch(&self) -> Epoch {
+        self.topology.committee.get_epoch()
     }
 
     /// Ignores a block of another committee, or one that is not above the last.

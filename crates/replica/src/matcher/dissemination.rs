@@ -29,6 +29,8 @@ const PULLED_BYTES_PER_SECOND: u64 = 512 << 10;
 
 pub(super) struct Disseminator {
     routes: BatchRoutes,
+    /// `false` while the ledger lags the newest validators, so `routes` lack their regions.
+    has_final_topology: bool,
     /// The oldest unresolved certified batch.
     oldest_sequence: Option<u64>,
     /// A final block with a later timestamp had time to include the oldest batch.
@@ -49,6 +51,7 @@ impl Disseminator {
     pub fn new(validators: &Arc<Committee>) -> Self {
         Self {
             routes: BatchRoutes::new(Topology::new(validators.clone())),
+            has_final_topology: false,
             oldest_sequence: None,
             overdue_at: Timestamp(0),
             earliest_resend_at: MonotonicTime(0),
@@ -58,7 +61,10 @@ impl Disseminator {
     }
 
     pub fn set_validators(&mut self, validators: &Arc<Committee>) {
-        self.routes = BatchRoutes::new(Topology::new(validators.clone()));
+        if self.routes.get_epoch() != validators.get_epoch() {
+            self.routes = BatchRoutes::new(Topology::new(validators.clone()));
+            self.has_final_topology = false;
+        }
     }
 
     /// Sends a batch that has just been certified, if it is this member's turn.
@@ -79,6 +85,13 @@ impl Disseminator {
     }
 
     fn update_routes(&mut self, chains: &Chains) {
+        let ledger = &chains.settlement_application;
+        if !self.has_final_topology
+            && ledger.get_tracker().is_current(ledger.get_view().finalized_block.get_header())
+            && let Some(topology) = ledger.create_topology(ledger.get_validators())
+        {
+            (self.routes, self.has_final_topology) = (BatchRoutes::new(topology), true);
+        }
         if let Some(tip) = chains.settlement.get_tip() {
             self.routes.observe_block(tip);
         }

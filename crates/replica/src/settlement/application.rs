@@ -3,6 +3,7 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
+use bexley_consensus::Topology;
 use bexley_crypto::{Committee, SharedCrypto, ValidatorHistory};
 use bexley_ledger::{BlockError, KeyDirectory, Ledger, LedgerRestorer, SignatureVerifier};
 use bexley_types::{
@@ -150,6 +151,12 @@ impl SettlementApplication {
     /// Returns the newest validators that this node knows, which its ledger may not have reached.
     pub fn get_validators(&self) -> &Arc<Committee> {
         self.tracker.get_history().get_newest()
+    }
+
+    /// Returns `None` unless `validators` are the finalized ledger's current or scheduled ones.
+    pub fn create_topology(&self, validators: &Arc<Committee>) -> Option<Arc<Topology>> {
+        let regions = self.get_view().finalized.get_epoch_regions(validators.get_epoch())?;
+        Some(Topology::with_regions(validators.clone(), regions))
     }
 
     /// Returns `None` for a block of retired validators.

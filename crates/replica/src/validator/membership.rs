@@ -2,7 +2,6 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use bexley_consensus::Topology;
 use bexley_crypto::{Committee, verify_new_validators};
 use bexley_types::{
     Epoch, MILLISECOND_US, MonotonicTime, NodeKey, ReadinessReport, Tier, Transaction,
@@ -122,7 +121,7 @@ impl Membership {
         key.has_complete_vote_log |=
             is_log_older || reported.is_some_and(|it| self.logged_nonces.contains_key(&it));
         let is_first_start = self.process_nonce.take_if(|it| Some(it.nonce) == reported).is_some();
-        let topology = Topology::new(committee.clone());
+        let topology = ledger.create_topology(committee).expect("the ledger has reached the epoch");
         let row = topology.grid.get_row(member);
         self.row = row.iter().map(|peer| committee.get_node_key(*peer)).collect();
         self.joining_obstacle = None;
@@ -187,7 +186,7 @@ impl Membership {
         if self.candidacy.as_ref().is_none_or(|it| it.governance_nonce != governance_nonce) {
             let key = chain.is_ready().then(|| self.retry_loading_key(context, committee))??;
             self.vote_log_proof.start_query(context, &key);
-            self.start_candidacy(context, ledger.get_validators(), schedule, committee);
+            self.start_candidacy(context, ledger, schedule, committee);
         }
         let (candidacy, own) = self.candidacy.as_mut().zip(self.process_nonce.as_ref())?;
         let registry = ledger.get_view().finalized.get_validators();
@@ -227,12 +226,13 @@ impl Membership {
     fn start_candidacy(
         &mut self,
         context: &mut Context<'_>,
-        current: &Arc<Committee>,
+        ledger: &SettlementApplication,
         schedule: &Arc<ValidatorSchedule>,
         committee: &Arc<Committee>,
     ) {
         let index = committee.find_member(&context.environment.node_key).expect("it is a member");
-        for neighbor in Topology::new(committee.clone()).grid.list_neighbors(index) {
+        let (current, topology) = (ledger.get_validators(), ledger.create_topology(committee));
+        for neighbor in topology.iter().flat_map(|it| it.grid.list_neighbors(index)) {
             let member = &committee.get_members()[usize::from(neighbor.0)];
             let known = current.find_member(&member.node_key);
             let member = known.map_or(member, |it| &current.get_members()[usize::from(it.0)]);

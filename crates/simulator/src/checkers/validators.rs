@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use bexley_crypto::Committee;
-use bexley_types::{Epoch, GovernanceOperation, SettlementBlock, Tier, Transaction, ValidatorSet};
+use bexley_types::{Epoch, SettlementBlock, Tier, Transaction, ValidatorSet};
 
 use super::{Checkers, chains::is_quorum};
 use crate::{
@@ -63,7 +63,7 @@ impl Checkers {
     fn apply_transaction(&mut self, transaction: &Transaction, current: &Committee) -> CheckResult {
         match transaction {
             Transaction::Governance { proposal, .. } => {
-                if let GovernanceOperation::ScheduleValidators(change) = &proposal.operation {
+                if let Some(change) = proposal.operation.get_validator_change() {
                     let members = current.get_members().to_vec();
                     let mut set = ValidatorSet { epoch: current.get_epoch(), members };
                     change.apply_to(&mut set).expect("the operator proposes valid changes");

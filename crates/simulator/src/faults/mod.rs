@@ -284,7 +284,10 @@ impl Simulation {
     }
 
     fn choose_grid_line(&mut self) -> Vec<NodeId> {
-        let topology = Topology::new(self.checkers.get_validators());
+        let (validators, head) =
+            (self.checkers.get_validators(), self.checkers.ledger.create_head());
+        let regions = head.get_epoch_regions(validators.get_epoch()).cloned().unwrap_or_default();
+        let topology = Topology::with_regions(validators, &regions);
         let grid = &topology.grid;
         let member = self.random.choose_item(&grid.list_rows().concat());
         let is_row = self.random.draw_bool(50);

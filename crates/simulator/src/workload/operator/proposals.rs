@@ -2,8 +2,8 @@
 
 use bexley_replica::Role;
 use bexley_types::{
-    BlockHeight, Epoch, EpochStatus, GovernanceOperation, GovernanceProposal, RulesActivation,
-    RulesVersion, client_protocol::Query, compute_fault_limit,
+    BlockHeight, Epoch, EpochStatus, GovernanceOperation, GovernanceProposal, MemberRegion,
+    RulesActivation, RulesVersion, client_protocol::Query, compute_fault_limit,
 };
 
 use crate::{checkers::RecordSummary, cluster::NodeId, simulation::Simulation};
@@ -12,6 +12,16 @@ impl Simulation {
     pub fn set_proposal(&mut self, operation: GovernanceOperation) {
         let nonce = self.checkers.ledger.get_view().next_governance_nonce;
         self.operator.proposal = Some(GovernanceProposal::new(nonce, operation));
+    }
+
+    /// Returns no entry unless the scenario and the rules in force have regions.
+    pub fn list_declared_regions(&self, members: &[NodeId]) -> Vec<MemberRegion> {
+        if !(self.scenario.has_regions() && self.checkers.ledger.get_protocol_config().has_regions)
+        {
+            return Vec::new();
+        }
+        let nodes = members.iter().map(|member| &self.nodes[*member]);
+        nodes.map(|it| MemberRegion { node_key: it.key, region: it.region.get_name() }).collect()
     }
 
     /// Returns whether the proposal has executed.
@@ -76,7 +86,8 @@ impl Simulation {
             true => self.deploy_members(&members),
             false => self.coverage.record_path("epoch.set_never_started"),
         }
-        self.set_proposal(GovernanceOperation::ScheduleMatchers(committee.set.clone()));
+        let regions = self.list_declared_regions(&members);
+        self.set_proposal(GovernanceOperation::for_matcher_set(committee.set.clone(), regions));
         self.operator.record_proposed_set(committee, members);
     }
 

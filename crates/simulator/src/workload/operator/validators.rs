@@ -54,8 +54,9 @@ impl Simulation {
             true => self.deploy_members(&members),
             false => self.coverage.record_path("validators.set_never_started"),
         }
+        let regions = self.list_declared_regions(&members);
         self.operator.validator_sets.push((epoch, members));
-        self.set_proposal(GovernanceOperation::ScheduleValidators(change));
+        self.set_proposal(GovernanceOperation::for_validator_change(change, regions));
     }
 
     pub fn create_record(&self, node: NodeId, epoch: Epoch) -> bexley_types::Member {
