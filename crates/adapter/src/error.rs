@@ -10,15 +10,10 @@ use axum::{
     http::{StatusCode, header::RETRY_AFTER},
     response::{AppendHeaders, IntoResponse, Response},
 };
-use bexley_api::ErrorCode;
 use bexley_client::{ClientError, RefusalReason, SubmitError};
+use bexley_oms::{OrderError, RENEWAL_ADVICE, orders::StoreError};
 use bexley_types::{ActionError, RequestError, SECOND_US};
 use serde::Serialize;
-
-use crate::orders::StoreError;
-
-pub const RENEWAL_ADVICE: &str = "Renew it with `bexley account set-lock-deadline` and the owner \
-    key, or start the adapter with --owner-key. After the deadline, run `bexley account lock`.";
 
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
@@ -26,17 +21,8 @@ pub enum StartError {
     Bind { address: SocketAddr, source: io::Error },
     #[error("cannot use credentials file {path}: {source}")]
     Credentials { path: PathBuf, source: io::Error },
-    #[error("cannot use order database {path}: {reason}")]
-    Database { path: PathBuf, reason: String },
-    #[error("cannot use gateway {reason}")]
-    Gateway { reason: String },
-    /// At least one gateway is unreachable, syncing, stale or overloaded, so a later attempt may succeed.
-    #[error("cannot yet use gateway {reason}")]
-    GatewayNotReady { reason: String },
-    #[error("the owner key of account {account} is {expected_key}, not {key}")]
-    OwnerKey { account: u32, key: String, expected_key: String },
-    #[error("cannot read the markets: {0}")]
-    Ledger(#[from] ClientError),
+    #[error(transparent)]
+    Manager(#[from] bexley_oms::StartError),
 }
 
 /// The codes of Binance's `errors.md`.
@@ -84,7 +70,6 @@ pub enum Code {
     WrongClientOrderId = -2039,
 }
 
-pub type BoxedError = Box<dyn std::error::Error + Send + Sync>;
 pub type ApiResult<T> = Result<T, ApiError>;
 
 #[derive(Clone, Debug, Serialize, thiserror::Error)]
@@ -97,12 +82,6 @@ pub struct ApiError {
     message: String,
     #[serde(skip)]
     retry_after_s: Option<u64>,
-    /// The code with which a gateway answered.
-    #[serde(skip)]
-    pub gateway_code: Option<ErrorCode>,
-    /// Whether the gateway call may succeed later without a change of configuration.
-    #[serde(skip)]
-    pub is_transient: bool,
 }
 
 impl ApiError {
@@ -117,11 +96,7 @@ impl ApiError {
             _ => StatusCode::BAD_REQUEST,
         };
         let (code, message) = (code as i32, message.to_string());
-        Self { status, code, message, retry_after_s: None, gateway_code: None, is_transient: false }
-    }
-
-    pub fn for_gateway(reason: impl Display) -> Self {
-        Self::new(Code::Disconnected, format!("The gateway call failed: {reason}"))
+        Self { status, code, message, retry_after_s: None }
     }
 
     pub fn for_filter(filter_name: &str, detail: impl Display) -> Self {
@@ -138,25 +113,12 @@ impl ApiError {
             "Timestamp for this request is outside of the recvWindow.",
         )
     }
-
-    /// Whether the call may have executed.
-    pub fn is_ambiguous(&self) -> bool {
-        [Code::Timeout, Code::Unknown].iter().any(|code| *code as i32 == self.code)
-    }
 }
 
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
         let retry_after = self.retry_after_s.map(|delay_s| (RETRY_AFTER, delay_s));
         (self.status, AppendHeaders(retry_after), Json(self)).into_response()
-    }
-}
-
-impl From<bexley_api::ApiError> for ApiError {
-    fn from(error: bexley_api::ApiError) -> Self {
-        use ErrorCode::{RateLimited, Syncing, Unavailable};
-        let is_transient = matches!(error.code, RateLimited | Syncing | Unavailable);
-        Self { gateway_code: Some(error.code), is_transient, ..Self::for_gateway(error.message) }
     }
 }
 
@@ -190,47 +152,79 @@ impl From<ActionError> for ApiError {
     }
 }
 
+impl From<OrderError> for ApiError {
+    fn from(error: OrderError) -> Self {
+        const AMEND_INCREASE: &str = "Order amend (quantity increase) is not supported.";
+        let (code, message) = match &error {
+            OrderError::Internal(reason) => (Code::Unknown, reason.as_str()),
+            _ if error.is_ambiguous() => (Code::Timeout, &*error.to_string()),
+            OrderError::OutcomeUnknown(reason) => (Code::Timeout, reason.as_str()),
+            OrderError::Client(error) => return convert_definite_error(error),
+            OrderError::Gateway { .. } | OrderError::NotStarted | OrderError::NotSynced => {
+                (Code::Disconnected, &*error.to_string())
+            }
+            OrderError::Busy(reason) => (Code::ServerBusy, reason.as_str()),
+            OrderError::Expired => return Self::for_receive_window(),
+            OrderError::UnknownSymbol => (Code::BadSymbol, "Invalid symbol."),
+            OrderError::UnknownOrder => return Self::for_unknown_order(),
+            OrderError::DuplicateName => (Code::NewOrderRejected, "Duplicate order sent."),
+            OrderError::EmptyBook => (Code::NoDepth, "No orders on book for symbol."),
+            OrderError::InvalidQuoteAmount { quantity } => {
+                let detail = format!("quoteOrderQty trades a quantity of {quantity}");
+                return Self::for_filter("MARKET_LOT_SIZE", detail);
+            }
+            OrderError::OrderUnfilled => {
+                (Code::CancelRejected, "Order was not canceled due to cancel restrictions.")
+            }
+            OrderError::AmendRaisesQuantity { max_quantity_lots: None } => {
+                (Code::AmendRejected, AMEND_INCREASE)
+            }
+            OrderError::AmendRaisesQuantity { max_quantity_lots: Some(lots) } => {
+                (Code::AmendRejected, &*format!("{AMEND_INCREASE} newQty exceeds {lots} lots."))
+            }
+            OrderError::AmendKeepsQuantity => {
+                (Code::AmendRejected, "The requested action would change no state; rejecting")
+            }
+            OrderError::AmendDuplicatesName => (Code::AmendRejected, "Duplicate order sent."),
+        };
+        Self::new(code, message)
+    }
+}
+
+/// `error` proves that nothing has executed.
+fn convert_definite_error(error: &ClientError) -> ApiError {
+    let code = match error {
+        ClientError::Action(error) => return (*error).into(),
+        ClientError::Submit(SubmitError::Refused(RefusalReason::Request(
+            RequestError::AllowanceExceeded { retry_after_us },
+        ))) => {
+            let retry_after_s = Some(retry_after_us.div_ceil(SECOND_US));
+            return ApiError {
+                retry_after_s,
+                ..ApiError::new(Code::TooManyOrders, "Too many new orders.")
+            };
+        }
+        ClientError::Submit(SubmitError::Refused(_)) => Code::ServerBusy,
+        ClientError::Submit(SubmitError::Rejected(rejection)) => match rejection {
+            RequestError::UnauthorizedKey { .. } => Code::RejectedApiKey,
+            RequestError::ExpiryTooFar { .. } => Code::InvalidTimestamp,
+            RequestError::UnsupportedAction { .. } => Code::UnsupportedOperation,
+            _ => return ApiError::for_receive_window(),
+        },
+        _ => Code::Disconnected,
+    };
+    ApiError::new(code, error)
+}
+
 impl From<ClientError> for ApiError {
     fn from(error: ClientError) -> Self {
-        let code = match &error {
-            ClientError::Action(error) => return (*error).into(),
-            ClientError::Submit(SubmitError::Refused(RefusalReason::Request(
-                RequestError::AllowanceExceeded { retry_after_us },
-            ))) => {
-                let retry_after_s = Some(retry_after_us.div_ceil(SECOND_US));
-                return Self {
-                    retry_after_s,
-                    ..Self::new(Code::TooManyOrders, "Too many new orders.")
-                };
-            }
-            ClientError::Submit(SubmitError::Refused(_)) => Code::ServerBusy,
-            ClientError::Submit(SubmitError::Rejected(RequestError::UnauthorizedKey {
-                ..
-            })) => Code::RejectedApiKey,
-            ClientError::Submit(SubmitError::Rejected(RequestError::ExpiryTooFar { .. })) => {
-                Code::InvalidTimestamp
-            }
-            ClientError::Submit(SubmitError::Rejected(RequestError::UnsupportedAction {
-                ..
-            })) => Code::UnsupportedOperation,
-            // The SDK reports an expiry after an unanswered attempt as a timeout instead.
-            ClientError::Submit(SubmitError::Rejected(RequestError::Expired { .. })) => {
-                return Self::for_receive_window();
-            }
-            // Any other failure of a request may follow an executed copy.
-            ClientError::Submit(_) | ClientError::UnexpectedResponse { .. } => Code::Timeout,
-            _ => Code::Disconnected,
-        };
-        Self::new(code, error)
+        OrderError::from(error).into()
     }
 }
 
 impl From<StoreError> for ApiError {
     fn from(error: StoreError) -> Self {
-        match error {
-            StoreError::DuplicateName => Self::new(Code::NewOrderRejected, "Duplicate order sent."),
-            error => Self::new(Code::Unknown, error),
-        }
+        OrderError::from(error).into()
     }
 }
 
@@ -242,8 +236,9 @@ mod tests {
     fn exceeded_allowance_is_a_rate_limit_with_a_retry_time() {
         let refusal = RequestError::AllowanceExceeded { retry_after_us: 1_200_000 };
         let error = ClientError::Submit(SubmitError::Refused(RefusalReason::Request(refusal)));
+        assert!(!OrderError::from(error.clone()).is_ambiguous());
         let error = ApiError::from(error);
-        assert_eq!((error.code, error.is_ambiguous()), (-1015, false));
+        assert_eq!(error.code, -1015);
         let response = error.into_response();
         assert_eq!(response.status(), StatusCode::TOO_MANY_REQUESTS);
         assert_eq!(response.headers()[RETRY_AFTER], "2");

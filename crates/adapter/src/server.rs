@@ -12,50 +12,21 @@ use axum::{
     routing::get,
     serve::Listener,
 };
-use bexley_api::Account;
-use bexley_client::{Client, Trader};
-use bexley_crypto::Ed25519Signer;
-use bexley_types::AccountId;
-use tokio::{sync::watch, task::JoinSet};
+use bexley_client::Client;
+use bexley_oms::{AccountKeys, ManagerOptions, OrderManager};
+use tokio::task::JoinSet;
 
 use crate::{
-    cancel_switch::{CancelSwitch, maintain_switch},
-    catalog::Catalog,
     connections::{ConnectionLimit, LimitedListener},
     credentials::Credentials,
     error::{ApiError, ApiResult, Code, StartError},
-    gateway::GatewayClient,
-    lock::maintain_lock,
-    orders::{OrderStore, Recovery, StoreError, follow_account, prune_repeatedly, sync_repeatedly},
     rest,
     state::{AdapterState, SharedState},
     streams,
-    submitter::{Submitter, derive_session_id},
 };
 
-const SELECTION_INTERVAL: Duration = Duration::from_millis(500);
 /// How long calls wait in the listen backlog for the start to end. Cancels are then served without it.
 const START_TIMEOUT: Duration = Duration::from_secs(3);
-const CATALOG_REFRESH_INTERVAL: Duration = Duration::from_secs(5);
-
-pub struct AccountKeys {
-    pub account: AccountId,
-    /// A trading key or the owner key. It signs the orders.
-    pub signer: Arc<dyn Ed25519Signer>,
-    /// The owner key, if `signer` is not. It only renews the lock deadline.
-    pub owner_signer: Option<Arc<dyn Ed25519Signer>>,
-}
-
-impl AccountKeys {
-    fn find_owner(&self, view: &Account) -> Result<Option<Arc<dyn Ed25519Signer>>, StartError> {
-        let signer = self.owner_signer.as_ref().unwrap_or(&self.signer);
-        let (key, expected_key) = (signer.get_public_key().to_string(), view.owner_key.clone());
-        if key != expected_key && self.owner_signer.is_some() {
-            return Err(StartError::OwnerKey { account: view.account, key, expected_key });
-        }
-        Ok((key == expected_key).then(|| signer.clone()))
-    }
-}
 
 pub struct AdapterOptions {
     pub listen_address: SocketAddr,
@@ -74,6 +45,16 @@ pub struct AdapterOptions {
 impl AdapterOptions {
     pub fn get_credentials_path(&self) -> PathBuf {
         self.state_directory.join("credentials.json")
+    }
+
+    fn to_manager_options(&self) -> ManagerOptions {
+        ManagerOptions {
+            gateway_urls: self.gateway_urls.clone(),
+            state_directory: self.state_directory.clone(),
+            max_slippage_bps: self.max_slippage_bps,
+            cancel_timeout: self.cancel_timeout,
+            max_closed_order_count: self.max_closed_order_count,
+        }
     }
 
     fn load_credentials(&self) -> Result<Credentials, StartError> {
@@ -98,72 +79,24 @@ impl Adapter {
         client: Client,
         keys: AccountKeys,
     ) -> Result<Self, StartError> {
-        let (chain_id, account) = (client.get_chain_id().to_string(), keys.account.0);
-        let (credentials, path) =
-            (options.load_credentials()?, options.state_directory.join("orders"));
-        let convert_error = |error: StoreError| StartError::Database {
-            path: path.clone(),
-            reason: error.to_string(),
-        };
-        let orders = OrderStore::open(&path, &chain_id, account).map_err(convert_error)?;
-        let new_session_id =
-            derive_session_id(keys.signer.get_public_key(), &options.state_directory);
-        let session_id = orders.load_session_id(new_session_id).await.map_err(convert_error)?;
+        let (credentials, manager_options) =
+            (options.load_credentials()?, options.to_manager_options());
+        let manager = OrderManager::open(&manager_options, client, &keys).await?;
         let (address, connections) =
             (options.listen_address, ConnectionLimit::from_descriptor_limit());
         let (local_address, listener) = LimitedListener::bind(address, connections.clone())
             .and_then(|listener| Ok((listener.local_addr()?, listener)))
             .map_err(|source| StartError::Bind { address, source })?;
-        let gateway = GatewayClient::new(&options.gateway_urls)?;
-        let permissions = client.get_trading_permissions(keys.account).await?;
-        let switch = CancelSwitch::load(&orders, options.cancel_timeout).map_err(convert_error)?;
         let state = Arc::new(AdapterState {
-            switch,
+            manager: manager.clone(),
+            credentials,
             listen_key: Default::default(),
-            is_owner_key: permissions
-                .is_some_and(|it| it.owner_key == keys.signer.get_public_key()),
-            gateway,
-            submitter: Submitter::new(
-                client.clone(),
-                keys.account,
-                keys.signer.clone(),
-                session_id,
-            ),
-            sequencer: Default::default(),
-            fill_reader: Default::default(),
-            run_cache: Default::default(),
-            balance_sheet: Default::default(),
-            catalog: Arc::new(Catalog::new(&client.get_trading_ledger().await?)).into(),
-            symbol_changes: Default::default(),
-            unanswered_orders: Default::default(),
             order_count: Default::default(),
             connections,
-            max_slippage_bps: options.max_slippage_bps,
-            has_started: watch::Sender::new(false),
-            is_synced: watch::Sender::new(false),
-            account,
-            client,
-            credentials,
-            orders,
         });
         let mut server_tasks = JoinSet::new();
-        server_tasks.spawn(serve_routes(listener, state.clone()));
-        let view = connect_gateway(&state.gateway, &chain_id, account).await?;
-        let create_trader = |owner| Trader::new(state.client.clone(), keys.account, owner);
-        let owner = keys.find_owner(&view)?.map(create_trader);
-        // The wait for a gateway has no limit, so the markets and the generation may have changed.
-        let catalog = Catalog::new(&state.client.get_trading_ledger().await?);
-        *state.catalog.write() = Arc::new(catalog);
-        tokio::spawn(follow_account(state.clone()));
-        _ = state.is_synced.subscribe().wait_for(|is_synced| *is_synced).await;
-        let recovery = read_recovery(&state, &view).await;
-        state.orders.finish_recovery(&recovery).map_err(convert_error)?;
-        tokio::spawn(sync_repeatedly(state.clone()));
-        tokio::spawn(maintain_lock(state.clone(), owner));
-        tokio::spawn(maintain_switch(state.clone()));
-        tokio::spawn(prune_repeatedly(state.clone(), options.max_closed_order_count));
-        tokio::spawn(follow_catalog(state.clone()));
-        state.has_started.send_replace(true);
+        server_tasks.spawn(serve_routes(listener, state));
+        manager.start_tracking(&manager_options, &keys).await?;
         Ok(Self { local_address, server_tasks })
     }
 
@@ -176,36 +109,8 @@ impl Adapter {
     }
 }
 
-async fn connect_gateway(
-    gateway: &GatewayClient,
-    chain_id: &str,
-    account: u32,
-) -> Result<Account, StartError> {
-    loop {
-        match gateway.select_gateway(chain_id, account).await {
-            Err(error @ StartError::GatewayNotReady { .. }) => tracing::warn!("{error}"),
-            result => return result,
-        }
-        tokio::time::sleep(SELECTION_INTERVAL).await;
-    }
-}
-
-async fn read_recovery(state: &AdapterState, view: &Account) -> Recovery {
-    while state.client.has_sessions() {
-        match state.get_session().await {
-            Ok(session) => {
-                let native_ids = session.orders.iter().map(|order| order.client_order_id.0);
-                return Recovery::SessionOrders(native_ids.collect());
-            }
-            Err(error) => tracing::warn!(%error, "cannot read the session's orders"),
-        }
-        tokio::time::sleep(SELECTION_INTERVAL).await;
-    }
-    Recovery::WithoutSessions { has_schedule: view.cancel_all_time_us.is_some() }
-}
-
 async fn serve_routes(listener: LimitedListener, state: SharedState) -> io::Result<()> {
-    let mut has_started = state.has_started.subscribe();
+    let mut has_started = state.manager.has_started.subscribe();
     _ = tokio::time::timeout(START_TIMEOUT, has_started.wait_for(|value| *value)).await;
     let refuse_call =
         async || ApiError::new(Code::UnsupportedOperation, "This operation is not supported.");
@@ -232,16 +137,6 @@ async fn check_route_available(
     match (request.method().as_str(), request.uri().path()) {
         ("DELETE", "/api/v3/order" | "/api/v3/openOrders")
         | ("GET", "/api/v3/time" | "/api/v3/exchangeInfo") => Ok(request),
-        _ => state.check_started().map(|()| request),
-    }
-}
-
-/// Governance lists markets, and changes fees, while the adapter runs.
-async fn follow_catalog(state: SharedState) {
-    loop {
-        tokio::time::sleep(CATALOG_REFRESH_INTERVAL).await;
-        if let Err(error) = state.refresh_catalog().await {
-            tracing::debug!(%error, "cannot read the markets");
-        }
+        _ => Ok(state.manager.check_started().map(|()| request)?),
     }
 }

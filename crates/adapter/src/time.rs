@@ -1,13 +1,10 @@
 //! Times are Unix microseconds inside the adapter. A client sends either unit, and chooses the
 //! unit of the responses.
 
-use bexley_client::get_wall_time;
+use bexley_oms::time::{MIN_MICROSECOND_TIME, get_time_us};
 use bexley_types::MILLISECOND_US;
 
 use crate::error::{ApiError, ApiResult, Code};
-
-/// September 2001 in microseconds, and the year 33,658 in milliseconds.
-pub const MIN_MICROSECOND_TIME: u64 = 10u64.pow(15);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub enum TimeUnit {
@@ -50,10 +47,6 @@ impl TimeUnit {
     }
 }
 
-pub fn get_time_us() -> u64 {
-    get_wall_time().0
-}
-
 /// Returns the first microsecond of `time`, which is in either unit.
 pub fn get_first_us(time: u64) -> u64 {
     time * TimeUnit::infer_from(time).get_length_us()
@@ -62,26 +55,4 @@ pub fn get_first_us(time: u64) -> u64 {
 /// Returns the last microsecond of `time`, which is in either unit.
 pub fn get_last_us(time: u64) -> u64 {
     get_first_us(time) + (TimeUnit::infer_from(time).get_length_us() - 1)
-}
-
-/// Converts this machine's `time_us`. A log that is ahead of `now_us` advances at half speed.
-pub fn convert_to_log_time(time_us: u64, now_us: u64, log_now_us: u64) -> u64 {
-    if log_now_us <= now_us {
-        return time_us;
-    }
-    time_us.max((time_us.saturating_add(2 * log_now_us) - now_us) / 2)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn deadline_follows_a_log_that_is_ahead() {
-        assert_eq!(convert_to_log_time(110, 100, 100), 110);
-        assert_eq!(convert_to_log_time(90, 100, 100), 90);
-        assert_eq!(convert_to_log_time(110, 100, 500), 505);
-        assert_eq!(convert_to_log_time(90, 100, 500), 495);
-        assert_eq!(convert_to_log_time(110, 100, 102), 110);
-    }
 }

@@ -3,6 +3,15 @@
 use std::sync::Arc;
 
 use axum::{Json, extract::State};
+use bexley_oms::{
+    balances::BalanceSheet,
+    can_trade,
+    catalog::Listing,
+    history::{PairTrade, limit_items},
+    orders::{OrderRecord, StoreResult},
+    trading::OrderSelector,
+    wait_for_fills,
+};
 use bexley_types::FeeRates;
 use serde_json::json;
 
@@ -12,14 +21,11 @@ use super::{
     market_data::select_listings,
 };
 use crate::{
-    balances::BalanceSheet,
-    catalog::Listing,
     error::{ApiError, ApiResult, Code},
-    history::{PairTrade, TradeQuery, limit_items},
-    lock::can_trade,
-    orders::{OrderRecord, OwnFill, StoreResult, wait_for_fills},
-    parameters::{Parameters, Signed},
-    state::{AdapterState, SharedState},
+    extractors::Signed,
+    parameters::Parameters,
+    reports::{FormatOrder, OwnFill},
+    state::SharedState,
     time::TimeUnit,
 };
 
@@ -34,11 +40,12 @@ pub async fn get_account(
 ) -> JsonResult {
     let omits_zeros = parameters.take("omitZeroBalances")?.unwrap_or(false);
     parameters.finish()?;
-    let (account, BalanceSheet { mut balances, updated_us }) = state.read_balances().await?;
-    let can_trade = can_trade(&state, &account, &state.gateway.get_status().await?);
+    let (account, BalanceSheet { mut balances, updated_us }) =
+        state.manager.read_balances().await?;
+    let can_trade = can_trade(&state.manager, &account, &state.manager.gateway.get_status().await?);
     let is_zero = |text: &str| text.trim_matches(['0', '.']).is_empty();
     balances.retain(|balance| !(omits_zeros && is_zero(&balance.free) && is_zero(&balance.locked)));
-    let catalog = state.get_catalog();
+    let catalog = state.manager.get_catalog();
     let rates =
         catalog.list_current_listings().into_iter().map(|it| get_account_rates(&it, &account));
     let highest = rates.reduce(|left, right| FeeRates {
@@ -54,61 +61,22 @@ pub async fn get_account(
         "canTrade": can_trade, "canWithdraw": false, "canDeposit": false, "brokered": false,
         "requireSelfTradePrevention": true, "updateTime": unit.convert_time(updated_us), "preventSor": false,
         "accountType": "SPOT",
-        "balances": balances, "permissions": ["SPOT"], "uid": state.account,
+        "balances": balances, "permissions": ["SPOT"], "uid": state.manager.account,
     })))
 }
 
-/// An order's ID, its name, or both.
-pub struct OrderSelector {
+pub fn take_selector(
     listings: Vec<Arc<Listing>>,
-    order_id: Option<u64>,
-    pub name: Option<String>,
-}
-
-impl OrderSelector {
-    pub fn take_parameters(
-        listings: Vec<Arc<Listing>>,
-        parameters: &mut Parameters,
-        [id_key, name_key]: [&str; 2],
-    ) -> ApiResult<Self> {
-        let (order_id, name) = (parameters.take(id_key)?, take_order_name(parameters, name_key)?);
-        if order_id.is_none() && name.is_none() {
-            let message =
-                format!("Param '{name_key}' or '{id_key}' must be sent, but both were empty/null!");
-            return Err(ApiError::new(Code::MalformedParameter, message));
-        }
-        Ok(Self { listings, order_id, name })
+    parameters: &mut Parameters,
+    [id_key, name_key]: [&str; 2],
+) -> ApiResult<OrderSelector> {
+    let (order_id, name) = (parameters.take(id_key)?, take_order_name(parameters, name_key)?);
+    if order_id.is_none() && name.is_none() {
+        let message =
+            format!("Param '{name_key}' or '{id_key}' must be sent, but both were empty/null!");
+        return Err(ApiError::new(Code::MalformedParameter, message));
     }
-
-    /// Returns `None` if the order with the ID does not have the name.
-    pub fn find_record(
-        &self,
-        state: &AdapterState,
-    ) -> ApiResult<Option<(OrderRecord, Arc<Listing>)>> {
-        let mut orders = Vec::new();
-        for listing in &self.listings {
-            orders.extend(self.find_in_market(state, listing.id)?.map(|it| (it, listing.clone())));
-        }
-        // A rejected retry does not hide the order that executed in an earlier market.
-        Ok(orders.into_iter().max_by_key(|(it, _)| (it.is_accepted || it.is_open(), it.key.1)))
-    }
-
-    fn find_in_market(
-        &self,
-        state: &AdapterState,
-        market: u16,
-    ) -> StoreResult<Option<OrderRecord>> {
-        let Some(order_id) = self.order_id else {
-            return state
-                .orders
-                .find_named_record(market, self.name.as_deref().unwrap_or_default());
-        };
-        Ok(state.orders.find_record((market, order_id))?.filter(|record| {
-            self.name.is_none()
-                || record.terms.as_ref().map(|terms| &terms.name) == self.name.as_ref()
-                || record.iter_pending_names().any(|name| Some(name) == self.name.as_ref())
-        }))
-    }
+    Ok(OrderSelector { listings, order_id, name })
 }
 
 /// An empty value counts as absent.
@@ -134,12 +102,12 @@ pub async fn get_order(
     unit: TimeUnit,
     Signed { mut parameters, .. }: Signed,
 ) -> JsonResult {
-    state.check_synced()?;
+    state.manager.check_synced()?;
     let listings = state.take_pair_listings(&mut parameters)?;
     let keys = ["orderId", "origClientOrderId"];
-    let selector = OrderSelector::take_parameters(listings, &mut parameters, keys)?;
+    let selector = take_selector(listings, &mut parameters, keys)?;
     parameters.finish()?;
-    match selector.find_record(&state)? {
+    match selector.find_record(&state.manager)? {
         Some((record, listing)) if record.is_accepted => {
             Ok(Json(record.format_query_result(&listing, unit)))
         }
@@ -164,11 +132,11 @@ pub async fn list_open_orders(
     unit: TimeUnit,
     Signed { mut parameters, .. }: Signed,
 ) -> JsonResult {
-    state.check_synced()?;
-    let catalog = state.get_catalog();
+    state.manager.check_synced()?;
+    let catalog = state.manager.get_catalog();
     let listings = select_listings(&catalog, &mut parameters)?;
     parameters.finish()?;
-    let records = state.orders.list_open_records()?;
+    let records = state.manager.orders.list_open_records()?;
     let orders = records.iter().filter(|record| record.is_accepted).filter_map(|record| {
         let listing = catalog.listings.get(&record.key.0)?;
         let is_selected = listings.iter().any(|selected| selected.symbol == listing.symbol);
@@ -183,7 +151,7 @@ pub async fn list_all_orders(
     unit: TimeUnit,
     Signed { mut parameters, .. }: Signed,
 ) -> JsonResult {
-    state.check_synced()?;
+    state.manager.check_synced()?;
     let (listings, first_id) =
         (state.take_pair_listings(&mut parameters)?, parameters.take("orderId")?);
     let ((start_us, end_us), limit) = (parameters.take_times()?, parameters.take_limit()?);
@@ -194,7 +162,8 @@ pub async fn list_all_orders(
     let (is_forward, mut orders) = (first_id.or(start_us).is_some(), Vec::new());
     for listing in &listings {
         let records: Vec<OrderRecord> = tokio::task::block_in_place(|| {
-            let records = state.orders.iter_records(listing.id, first_id.unwrap_or(0)..=u64::MAX);
+            let records =
+                state.manager.orders.iter_records(listing.id, first_id.unwrap_or(0)..=u64::MAX);
             let records = records.filter(|record| record.as_ref().map_or(true, is_selected));
             match is_forward {
                 true => records.take(limit).collect::<StoreResult<_>>(),
@@ -214,23 +183,25 @@ pub async fn list_own_trades(
     Signed { mut parameters, .. }: Signed,
 ) -> JsonResult {
     let listings = state.take_pair_listings(&mut parameters)?;
-    let mut query = TradeQuery::take_parameters(&mut parameters)?;
+    let mut query = parameters.take_trade_query()?;
     let (order_id, mut record) = (parameters.take("orderId")?, None);
     parameters.finish()?;
-    query.account = Some(state.account);
+    query.account = Some(state.manager.account);
     if order_id.is_some() {
-        state.check_synced()?;
+        state.manager.check_synced()?;
         let selector = OrderSelector { listings: listings.clone(), order_id, name: None };
-        let Some((order, _)) = selector.find_record(&state)? else { return Ok(Json(json!([]))) };
+        let Some((order, _)) = selector.find_record(&state.manager)? else {
+            return Ok(Json(json!([])));
+        };
         record = Some(order);
     }
-    let fills = query.list_pair_fills(&state, &listings, record.as_ref()).await?;
+    let fills = query.list_pair_fills(&state.manager, &listings, record.as_ref()).await?;
     // This assigns each of those fills to its order, and waits until its proceeds can be spent.
     let height = fills.iter().filter_map(|trade| trade.fill.height).map(|height| height.0).max();
-    wait_for_fills(&state, height.unwrap_or(0)).await?;
+    wait_for_fills(&state.manager, height.unwrap_or(0)).await?;
     let trades = fills.iter().map(|PairTrade { id, fill, listing }| {
-        let order_id = state.orders.get_fill_order_id(fill)?;
-        Ok(OwnFill::new(fill, state.account).format_trade(listing, *id, order_id, unit))
+        let order_id = state.manager.orders.get_fill_order_id(fill)?;
+        Ok(OwnFill::new(fill, state.manager.account).format_trade(listing, *id, order_id, unit))
     });
     trades.collect::<ApiResult<_>>().map(Json)
 }

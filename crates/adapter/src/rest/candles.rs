@@ -8,18 +8,20 @@ use std::{
 
 use axum::{Json, extract::State};
 use bexley_api::{Candle, ErrorCode, Status};
+use bexley_oms::{
+    catalog::{Listing, ZERO},
+    history::{CandleSearch, TradeQuery},
+    time::get_time_us,
+};
 use bexley_types::SECOND_US;
 use serde_json::{Value, json};
 
 use super::{JsonResult, kline_grid::KlineGrid};
 use crate::{
-    candle_search::CandleSearch,
-    catalog::{Listing, ZERO},
     error::{ApiError, ApiResult, Code},
-    history::TradeQuery,
     parameters::{MAX_LIMIT, Parameters},
     state::SharedState,
-    time::{TimeUnit, get_time_us},
+    time::TimeUnit,
 };
 
 pub const AVERAGE_PRICE_MINUTES: u64 = 5;
@@ -111,7 +113,7 @@ pub async fn list_candles(
     let grid = KlineGrid::new(interval_us, parameters.take::<String>("timeZone")?.as_deref())?;
     let ((start_us, end_us), limit) = (parameters.take_times()?, parameters.take_limit()? as u64);
     parameters.finish()?;
-    let search = CandleSearch { gateway: &state.gateway, market: listing.id };
+    let search = CandleSearch { gateway: &state.manager.gateway, market: listing.id };
     let open_index = find_open_index(&state, grid).await?;
     let first_candle = search.find_first_candle(grid.get_start_us(open_index)).await?;
     let first_index = first_candle.map_or(open_index, |it| grid.get_index(it.start_time_us.0));
@@ -128,7 +130,7 @@ pub async fn list_candles(
     }
     let mut candles = read_klines(&state, listing.id, grid, &indexes).await?;
     if indexes.contains(&open_index)
-        && grid.get_index(state.gateway.get_status().await?.server_time_us.0) > open_index
+        && grid.get_index(state.manager.gateway.get_status().await?.server_time_us.0) > open_index
     {
         indexes = select_indexes(open_index.saturating_sub(1));
         candles = read_klines(&state, listing.id, grid, &indexes).await?;
@@ -154,7 +156,8 @@ pub async fn get_average_price(
     let listing = state.take_listing(&mut parameters)?;
     parameters.finish()?;
     let second_count = AVERAGE_PRICE_MINUTES * 60;
-    let now_us = get_time_us().max(state.gateway.get_status().await?.candles_closed_before_us.0);
+    let now_us =
+        get_time_us().max(state.manager.gateway.get_status().await?.candles_closed_before_us.0);
     let start_index = (now_us / SECOND_US).saturating_sub(second_count - 1);
     let candles = read_candles(&state, listing.id, SECOND_US, start_index, second_count).await?;
     let (last_ticks, time_us) = find_last_trade(&state, listing.id).await?.unwrap_or_default();
@@ -171,14 +174,14 @@ pub async fn get_average_price(
 /// Returns the first interval that can still get a fill. It waits briefly for the ended ones.
 async fn find_open_index(state: &SharedState, grid: KlineGrid) -> ApiResult<u64> {
     let get_open_index = |status: &Status| grid.get_index(status.candles_closed_before_us.0);
-    let current_index = grid.get_index(state.gateway.get_status().await?.server_time_us.0);
+    let current_index = grid.get_index(state.manager.gateway.get_status().await?.server_time_us.0);
     let deadline = Instant::now() + CLOSE_TIMEOUT;
     let is_done = |status: &Status| {
         get_open_index(status) >= current_index
             || status.is_settlement_stale
             || Instant::now() > deadline
     };
-    Ok(get_open_index(&state.gateway.wait_for_status(is_done).await?))
+    Ok(get_open_index(&state.manager.gateway.wait_for_status(is_done).await?))
 }
 
 pub fn parse_interval_us(text: &str) -> ApiResult<u64> {
@@ -190,9 +193,10 @@ pub fn parse_interval_us(text: &str) -> ApiResult<u64> {
 
 /// Returns its price and time. The time of a deleted fill is rounded down to a second.
 async fn find_last_trade(state: &SharedState, market: u16) -> ApiResult<Option<(u64, u64)>> {
-    let (gateway, query) = (&state.gateway, TradeQuery { market, limit: 1, ..Default::default() });
+    let (gateway, query) =
+        (&state.manager.gateway, TradeQuery { market, limit: 1, ..Default::default() });
     match query.list_fills(gateway).await {
-        Err(error) if error.gateway_code == Some(ErrorCode::FillPruned) => {
+        Err(error) if error.get_gateway_code() == Some(ErrorCode::FillPruned) => {
             let end_us = gateway.get_status().await?.candles_closed_before_us.0;
             let candle = CandleSearch { gateway, market }.find_last_candle(end_us).await?;
             Ok(candle.map(|candle| (candle.close_ticks.0, candle.start_time_us.0)))
@@ -232,6 +236,6 @@ pub async fn read_candles(
     let path = format!(
         "/markets/{market}/candles?interval_s={interval_s}&start_time_us={start_us}&limit={limit}"
     );
-    let candles: Vec<Candle> = state.gateway.get_json(&path).await?;
+    let candles: Vec<Candle> = state.manager.gateway.get_json(&path).await?;
     Ok(candles.iter().map(|candle| (candle.start_time_us.0 / interval_us, candle.into())).collect())
 }

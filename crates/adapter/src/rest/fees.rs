@@ -2,15 +2,12 @@
 
 use axum::{Json, extract::State};
 use bexley_api::Account;
+use bexley_oms::catalog::{Listing, ZERO, format_ratio};
 use bexley_types::{FEE_RATE_DENOMINATOR, FeeRates, FeeTier};
 use serde_json::{Value, json};
 
 use super::{JsonResult, market_data::select_listings};
-use crate::{
-    catalog::{Listing, ZERO, format_ratio},
-    parameters::Signed,
-    state::SharedState,
-};
+use crate::{extractors::Signed, state::SharedState};
 
 pub fn get_account_rates(listing: &Listing, account: &Account) -> FeeRates {
     listing.market.fee_rates.apply_tier(account.fee_tier.map(|tier| FeeTier {
@@ -29,10 +26,10 @@ pub async fn get_commission(
     State(state): State<SharedState>,
     Signed { mut parameters, .. }: Signed,
 ) -> JsonResult {
-    state.refresh_catalog().await?;
+    state.manager.refresh_catalog().await?;
     let listing = state.take_listing(&mut parameters)?;
     parameters.finish()?;
-    let account = state.get_account(state.submitter.get_min_log_height()).await?;
+    let account = state.manager.get_account(state.manager.get_min_log_height()).await?;
     let zero_rates = format_rates(FeeRates::default());
     Ok(Json(json!({
         "symbol": listing.symbol, "standardCommission": format_rates(get_account_rates(&listing, &account)),
@@ -45,9 +42,9 @@ pub async fn list_trade_fees(
     State(state): State<SharedState>,
     Signed { mut parameters, .. }: Signed,
 ) -> JsonResult {
-    let listings = select_listings(&*state.refresh_catalog().await?, &mut parameters)?;
+    let listings = select_listings(&*state.manager.refresh_catalog().await?, &mut parameters)?;
     parameters.finish()?;
-    let account = state.get_account(state.submitter.get_min_log_height()).await?;
+    let account = state.manager.get_account(state.manager.get_min_log_height()).await?;
     let fees = listings.iter().map(|listing| {
         let rates = format_rates(get_account_rates(listing, &account));
         json!({ "symbol": listing.symbol, "makerCommission": rates["maker"], "takerCommission": rates["taker"] })

@@ -4,11 +4,7 @@ use axum::{Json, extract::State};
 use serde_json::json;
 
 use super::JsonResult;
-use crate::{
-    error::ApiResult,
-    parameters::{Keyed, Parameters},
-    state::SharedState,
-};
+use crate::{error::ApiResult, extractors::Keyed, parameters::Parameters, state::SharedState};
 
 pub async fn create_key(State(state): State<SharedState>, Keyed(parameters): Keyed) -> JsonResult {
     parameters.finish()?;

@@ -4,15 +4,18 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use axum::{Json, extract::State};
 use bexley_api::{BookSnapshot, Fill, PriceBands, Side};
+use bexley_oms::{
+    catalog::{Catalog, Listing, format_atoms, format_ratio},
+    history::PairTrade,
+    orders::{OrderType, PreventionMode, get_tick_lots},
+};
 use bexley_types::{FEE_RATE_DENOMINATOR, MarketStatus, client_protocol::MAX_BOOK_LEVEL_COUNT};
 use serde_json::{Value, json};
 
 use super::{JsonResult, candles::AVERAGE_PRICE_MINUTES, rate_limits::format_rate_limits};
 use crate::{
-    catalog::{Catalog, Listing, format_atoms, format_ratio},
+    enums::SymbolStatus,
     error::{ApiError, ApiResult, Code},
-    history::{PairTrade, TradeQuery},
-    orders::{OrderType, PreventionMode, SymbolStatus, get_tick_lots},
     parameters::{Parameters, describe_malformed},
     state::{AdapterState, SharedState},
     time::TimeUnit,
@@ -42,7 +45,7 @@ pub fn select_listings(
         let message = "Symbol is present multiple times in the list.";
         return Err(ApiError::new(Code::DuplicateSymbols, message));
     }
-    symbols.iter().map(|symbol| catalog.find_listing(symbol)).collect()
+    symbols.iter().map(|symbol| Ok(catalog.find_listing(symbol)?)).collect()
 }
 
 /// Like `select_listings`, and takes `symbolStatus`. A single `symbol` must have that status.
@@ -51,10 +54,10 @@ pub async fn select_listings_by_status(
     parameters: &mut Parameters,
 ) -> ApiResult<Vec<Arc<Listing>>> {
     let Some(status) = parameters.take_enum("symbolStatus", Code::InvalidSymbolStatus)? else {
-        return select_listings(&state.get_catalog(), parameters);
+        return select_listings(&state.manager.get_catalog(), parameters);
     };
     let is_single = parameters.0.contains_key("symbol");
-    let mut listings = select_listings(&*state.refresh_catalog().await?, parameters)?;
+    let mut listings = select_listings(&*state.manager.refresh_catalog().await?, parameters)?;
     listings.retain(|listing| get_symbol_status(listing) == status);
     if is_single && listings.is_empty() {
         let message = "The symbol's status does not match the requested symbolStatus.";
@@ -68,7 +71,7 @@ pub async fn get_exchange_info(
     unit: TimeUnit,
     mut parameters: Parameters,
 ) -> JsonResult {
-    let catalog = state.refresh_catalog().await?;
+    let catalog = state.manager.refresh_catalog().await?;
     let mut listings = select_listings(&catalog, &mut parameters)?;
     if let Some(status) = parameters.take_enum("symbolStatus", Code::InvalidSymbolStatus)? {
         listings.retain(|listing| get_symbol_status(listing) == status);
@@ -80,10 +83,11 @@ pub async fn get_exchange_info(
     }
     let shows_permission_sets = parameters.take("showPermissionSets")?.unwrap_or(true);
     parameters.finish()?;
-    let get_key_lots = state.read_key_limits().await?;
+    let get_key_lots = state.manager.read_key_limits().await?;
     let symbols = listings.iter().map(|listing| {
         let key_lots = get_key_lots(listing.id);
-        let filters = format_filters(listing, key_lots, listing.get_band_ppm(state.is_owner_key));
+        let filters =
+            format_filters(listing, key_lots, listing.get_band_ppm(state.manager.is_owner_key));
         format_symbol(listing, filters, shows_permission_sets)
     });
     Ok(Json(json!({
@@ -168,7 +172,7 @@ pub async fn get_reference_price(
     let listing = state.take_listing(&mut parameters)?;
     parameters.finish()?;
     let bands: PriceBands =
-        state.gateway.get_json(&format!("/markets/{}/price-bands", listing.id)).await?;
+        state.manager.gateway.get_json(&format!("/markets/{}/price-bands", listing.id)).await?;
     let price = bands.reference_price_ticks.map(|ticks| listing.format_price(ticks.0));
     Ok(Json(
         json!({ "symbol": listing.symbol, "referencePrice": price, "timestamp": unit.get_current_time() }),
@@ -185,9 +189,9 @@ pub async fn get_depth(State(state): State<SharedState>, mut parameters: Paramet
     let limit = parameters.take("limit")?.unwrap_or(DEFAULT_DEPTH);
     parameters.finish()?;
     let depth = limit.clamp(1, MAX_BOOK_LEVEL_COUNT);
-    let (market, log_height) = (listing.id, state.submitter.get_min_log_height());
+    let (market, log_height) = (listing.id, state.manager.get_min_log_height());
     let path = format!("/markets/{market}/book?depth={depth}&min_log_height={log_height}");
-    let book: BookSnapshot = state.gateway.get_json(&path).await?;
+    let book: BookSnapshot = state.manager.gateway.get_json(&path).await?;
     // A client takes a side that is shorter than `limit` for the whole of it.
     if limit > depth && book.bids.len().max(book.asks.len()) == depth as usize {
         let message = format!(
@@ -235,9 +239,9 @@ async fn list_fills(
     format_fill: impl Fn(&PairTrade<'_>) -> Value,
 ) -> JsonResult {
     let listings = state.take_pair_listings(&mut parameters)?;
-    let query = TradeQuery::take_parameters(&mut parameters)?;
+    let query = parameters.take_trade_query()?;
     parameters.finish()?;
-    let fills = query.list_pair_fills(state, &listings, None).await?;
+    let fills = query.list_pair_fills(&state.manager, &listings, None).await?;
     Ok(Json(fills.iter().map(format_fill).collect()))
 }
 

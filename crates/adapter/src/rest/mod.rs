@@ -7,7 +7,6 @@ mod fees;
 mod kline_grid;
 mod listen_key;
 mod market_data;
-mod market_order;
 mod new_order;
 mod rate_limits;
 mod tickers;
@@ -23,11 +22,7 @@ pub use rate_limits::add_usage_headers;
 use serde_json::{Value, json};
 pub use tickers::format_day_ticker;
 
-use crate::{
-    error::{ApiError, ApiResult, Code},
-    state::SharedState,
-    time::TimeUnit,
-};
+use crate::{error::ApiResult, state::SharedState, time::TimeUnit};
 
 type JsonResult = ApiResult<Json<Value>>;
 
@@ -69,13 +64,6 @@ fn create_spot_router() -> Router<SharedState> {
         .route("/order/amend/keepPriority", put(amend::amend_order))
         .route("/order/test", post(trading::test_order))
         .route("/order/cancelReplace", post(trading::replace_order))
-}
-
-/// Runs `call` to its end even if the client disconnects, which drops the handler.
-async fn run_detached<T: Send + 'static>(
-    call: impl Future<Output = ApiResult<T>> + Send + 'static,
-) -> ApiResult<T> {
-    tokio::spawn(call).await.map_err(|error| ApiError::new(Code::Unknown, error))?
 }
 
 async fn get_server_time(unit: TimeUnit) -> Json<Value> {

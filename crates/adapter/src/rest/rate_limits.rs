@@ -6,10 +6,11 @@ use axum::{
     middleware::Next,
     response::Response,
 };
+use bexley_oms::{catalog::Catalog, time::get_time_us};
 use bexley_types::{ALLOWED_WORK_PER_SECOND, MAX_ALLOWANCE_DEFICIT_US, SECOND_US};
 use serde_json::{Value, json};
 
-use crate::{catalog::Catalog, state::SharedState, time::get_time_us};
+use crate::state::SharedState;
 
 const ORDER_INTERVAL_S: u64 = MAX_ALLOWANCE_DEFICIT_US / SECOND_US;
 const ORDER_COUNT_HEADER: &str = "x-mbx-order-count-10m";

@@ -2,17 +2,13 @@
 
 use axum::{Json, extract::State};
 use bexley_api::{Level, Ticker, compute_day_start_s};
+use bexley_oms::catalog::{Listing, format_ratio};
 use bexley_types::SECOND_US;
 use serde_json::{Value, json};
 
 use super::{JsonResult, candles::Statistics, market_data::select_listings_by_status};
 use crate::{
-    catalog::{Listing, format_ratio},
-    error::Code,
-    orders::TickerType,
-    parameters::Parameters,
-    state::SharedState,
-    time::TimeUnit,
+    enums::TickerType, error::Code, parameters::Parameters, state::SharedState, time::TimeUnit,
 };
 
 /// The fields of the type `FULL` that the type `MINI` lacks.
@@ -70,10 +66,11 @@ async fn get_tickers(
     let listings = select_listings_by_status(state, &mut parameters).await?;
     parameters.finish()?;
     if is_single {
-        let ticker = state.gateway.get_json(&format!("/markets/{}/ticker", listings[0].id)).await?;
+        let ticker =
+            state.manager.gateway.get_json(&format!("/markets/{}/ticker", listings[0].id)).await?;
         return Ok(Json(format_ticker(&ticker, &listings[0])));
     }
-    let tickers: Vec<Ticker> = state.gateway.get_json("/tickers").await?;
+    let tickers: Vec<Ticker> = state.manager.gateway.get_json("/tickers").await?;
     let values = listings.iter().filter_map(|listing| {
         Some(format_ticker(tickers.iter().find(|ticker| ticker.market == listing.id)?, listing))
     });

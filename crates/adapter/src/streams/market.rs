@@ -14,6 +14,12 @@ use axum::{
     response::Response,
 };
 use bexley_api::{ErrorCode, Level, MessageBody};
+use bexley_oms::{
+    OrderError,
+    catalog::Listing,
+    fill_fields::is_settled,
+    gateway::{CALL_TIMEOUT, GatewayStream, RATE_LIMIT_DELAY},
+};
 use futures_util::{
     StreamExt,
     stream::{AbortHandle, BoxStream, SelectAll, abortable},
@@ -32,10 +38,7 @@ use super::{
     user::{LISTEN_KEY_EXPIRY_EVENT, stream_listen_key},
 };
 use crate::{
-    catalog::Listing,
     error::{ApiError, ApiResult, Code},
-    fill_fields::is_settled,
-    gateway::{CALL_TIMEOUT, GatewayStream, RATE_LIMIT_DELAY},
     parameters::Parameters,
     rest::{format_aggregate_trade, parse_interval_us},
     state::SharedState,
@@ -111,12 +114,12 @@ async fn open_session(
 ) -> ApiResult<Response> {
     let unit = parameters.take_time_unit()?;
     parameters.finish()?;
-    let gateway_selection = state.gateway.selection.subscribe();
-    let symbol_changes = state.symbol_changes.subscribe();
+    let gateway_selection = state.manager.gateway.selection.subscribe();
+    let symbol_changes = state.manager.symbol_changes.subscribe();
     let upstream_permit = state.connections.try_reserve_connection().ok_or_else(|| {
         ApiError::new(Code::ServerBusy, "The adapter is at its limit of connections.")
     })?;
-    let upstream = state.gateway.open_stream().await?;
+    let upstream = state.manager.gateway.open_stream().await?;
     let mut session = Session {
         state,
         upstream,
@@ -141,17 +144,17 @@ async fn open_session(
 
 impl Session {
     async fn serve_socket(&mut self, socket: &mut ClientSocket) -> ApiResult<Infallible> {
-        let mut is_synced = self.state.is_synced.subscribe();
+        let mut is_synced = self.state.manager.is_synced.subscribe();
         loop {
             for message in std::mem::take(&mut self.output) {
                 socket.send_json(message).await?;
             }
             tokio::select! {
                 biased;
-                _ = self.gateway_selection.changed() => return Err(ApiError::for_gateway("it was replaced")),
+                _ = self.gateway_selection.changed() => return Err(OrderError::for_gateway("it was replaced").into()),
                 _ = self.symbol_changes.changed() => return Err(ApiError::new(Code::BadSymbol, "A symbol names another market.")),
                 // A hung gateway sends nothing, like a quiet market. The tracker's calls detect it.
-                _ = is_synced.changed() => self.state.check_synced()?,
+                _ = is_synced.changed() => self.state.manager.check_synced()?,
                 Some((name, event)) = self.events.next() => self.handle_event(&name, event?),
                 call = socket.receive_call() => self.handle_call(call?).await?,
                 message = self.upstream.receive_message() => self.handle_message(message?).await?,
@@ -209,7 +212,7 @@ impl Session {
         let Some((symbol, kind)) = name.split_once('@') else {
             return self.state.listen_key.check_key(name).map(|()| Source::ListenKey);
         };
-        let listing = self.state.get_catalog().find_listing(&symbol.to_uppercase())?;
+        let listing = self.state.manager.get_catalog().find_listing(&symbol.to_uppercase())?;
         let id = listing.id;
         Ok(match (kind, kind.strip_prefix("kline_")) {
             ("depth" | "depth@100ms" | "depth@1000ms" | "bookTicker", _) => {
@@ -283,7 +286,7 @@ impl Session {
             match message {
                 // No other subscription of this connection is unanswered.
                 Err(error)
-                    if error.gateway_code == Some(ErrorCode::RateLimited)
+                    if error.get_gateway_code() == Some(ErrorCode::RateLimited)
                         && Instant::now() < deadline =>
                 {
                     sleep(RATE_LIMIT_DELAY).await;
@@ -314,7 +317,7 @@ impl Session {
         let Some(topic) = self.topics.get_mut(&key) else { return Ok(()) };
         let trade_id = match &body {
             MessageBody::Fill(fill) if is_settled(fill) && !topic.names.is_empty() => {
-                Some(self.state.resolve_trade_id(&topic.listing, fill).await?)
+                Some(self.state.manager.resolve_trade_id(&topic.listing, fill).await?)
             }
             _ => None,
         };
@@ -330,9 +333,10 @@ impl Session {
         match body {
             MessageBody::Subscribed => topic.is_active = key.starts_with("trades"),
             MessageBody::BookSnapshot(_) if topic.is_active => {
-                return Err(ApiError::for_gateway(format!(
+                return Err(OrderError::for_gateway(format!(
                     "topic {key} restarted from a snapshot"
-                )));
+                ))
+                .into());
             }
             MessageBody::BookSnapshot(book) => {
                 (topic.is_active, topic.update_id) = (true, book.sequence.0)

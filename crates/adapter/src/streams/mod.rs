@@ -10,16 +10,14 @@ mod user;
 use std::time::Duration;
 
 use axum::extract::ws::{Message, WebSocket, WebSocketUpgrade};
+use bexley_oms::time::get_time_us;
 pub use market::{open_combined_streams, open_raw_streams};
 use serde::Deserialize;
 use serde_json::Value;
 use tokio::time::{Instant, timeout, timeout_at};
 pub use user::open_user_stream;
 
-use crate::{
-    error::{ApiError, ApiResult, Code},
-    time::get_time_us,
-};
+use crate::error::{ApiError, ApiResult, Code};
 
 const MAX_MESSAGE_BYTES: usize = 64 << 10;
 /// A client that does not read for this long is disconnected.

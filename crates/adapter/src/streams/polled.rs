@@ -3,17 +3,20 @@
 use std::{sync::Arc, time::Duration};
 
 use bexley_api::Ticker;
+use bexley_oms::{
+    catalog::{Listing, ZERO},
+    time::get_time_us,
+};
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use serde_json::{Value, json};
 use tokio::time::{MissedTickBehavior, interval};
 
 use crate::{
-    catalog::{Listing, ZERO},
     error::ApiResult,
     parameters::MAX_LIMIT,
     rest::{Statistics, format_day_ticker, read_candles},
     state::SharedState,
-    time::{TimeUnit, get_time_us},
+    time::TimeUnit,
 };
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -81,7 +84,8 @@ pub fn stream_polled_events(
 
 impl Poller {
     async fn get_ticker(&self) -> ApiResult<Ticker> {
-        self.state.gateway.get_json(&format!("/markets/{}/ticker", self.listing.id)).await
+        let path = format!("/markets/{}/ticker", self.listing.id);
+        Ok(self.state.manager.gateway.get_json(&path).await?)
     }
 
     async fn create_ticker_event(&self, is_mini: bool) -> ApiResult<Value> {
@@ -97,7 +101,7 @@ impl Poller {
 
     /// Each interval from the market's first trade on ends with one closed kline, which is final.
     async fn list_kline_events(&mut self, name: &str, interval_us: u64) -> ApiResult<Vec<Value>> {
-        let status = self.state.gateway.get_status().await?;
+        let status = self.state.manager.gateway.get_status().await?;
         let open_index = status.candles_closed_before_us.0 / interval_us;
         let (start_index, mut close_ticks) = match self.cursor {
             Some(cursor) => cursor,

@@ -1,9 +1,8 @@
 use axum::{Router, routing::get};
 use futures_util::StreamExt;
-use tokio::sync::mpsc;
+use tokio::{net::TcpListener, sync::mpsc};
 
 use super::*;
-use crate::gateway::tests::serve_routes;
 
 #[tokio::test]
 async fn closes_only_a_connection_that_answers_no_ping_for_a_minute() {
@@ -11,8 +10,9 @@ async fn closes_only_a_connection_that_answers_no_ping_for_a_minute() {
     let accept_socket = async move |upgrade: WebSocketUpgrade| {
         upgrade.on_upgrade(async move |socket| sender.send(socket).unwrap())
     };
-    let server = serve_routes(Router::new().route("/", get(accept_socket))).await;
-    let url = server.get_url().replacen("http", "ws", 1);
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("ws://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, Router::new().route("/", get(accept_socket))).into_future());
     for sends_pongs in [false, true] {
         let (mut client, _) = tokio_tungstenite::connect_async(&url).await.unwrap();
         let mut socket = ClientSocket::new(sockets.recv().await.unwrap());

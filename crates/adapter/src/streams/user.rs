@@ -6,6 +6,11 @@ use axum::{
     extract::{State, WebSocketUpgrade},
     response::Response,
 };
+use bexley_oms::{
+    OrderError,
+    balances::{Balance, BalanceSheet},
+    time::get_time_us,
+};
 use futures_util::{
     Stream, StreamExt,
     stream::{self, BoxStream},
@@ -15,11 +20,11 @@ use tokio::time::{sleep, timeout};
 
 use super::{Call, ClientSocket, limit_message_size};
 use crate::{
-    balances::{Balance, BalanceSheet},
     error::{ApiError, ApiResult, Code},
     parameters::Parameters,
+    reports::format_execution_report,
     state::{AdapterState, SharedState},
-    time::{TimeUnit, get_time_us},
+    time::TimeUnit,
 };
 
 pub const LISTEN_KEY_EXPIRY_EVENT: &str = "listenKeyExpired";
@@ -87,7 +92,7 @@ fn execute_call(
                 let message = "User Data Stream subscription already active.";
                 return Err(ApiError::new(Code::SubscriptionActive, message));
             }
-            let result = state.check_synced();
+            let result = state.manager.check_synced().map_err(ApiError::from);
             *events = Some(match result.clone() {
                 Ok(()) => stream_user_events(state.clone(), unit).boxed(),
                 // This closes the socket, on which ccxt would never subscribe again.
@@ -137,13 +142,13 @@ fn verify_call(state: &AdapterState, parameters: &Value) -> ApiResult<()> {
 
 fn stream_user_events(state: SharedState, unit: TimeUnit) -> impl Stream<Item = ApiResult<Value>> {
     // Any change is, or follows, a loss of the gateway.
-    let mut is_synced = state.is_synced.subscribe();
+    let mut is_synced = state.manager.is_synced.subscribe();
     let was_synced = *is_synced.borrow_and_update();
     let failure = stream::once(async move {
         if was_synced {
             _ = is_synced.changed().await;
         }
-        Err(ApiError::for_gateway("the adapter is not synchronized with it"))
+        Err(OrderError::for_gateway("the adapter is not synchronized with it").into())
     });
     let events = stream::select(stream_reports(state.clone(), unit), stream_balances(state, unit));
     stream::select(failure, events)
@@ -172,22 +177,22 @@ fn stream_reports(
     unit: TimeUnit,
 ) -> impl Stream<Item = ApiResult<Value>> + Send {
     stream::unfold(
-        (state.orders.events.subscribe(), state),
+        (state.manager.orders.events.subscribe(), state),
         move |(mut events, state)| async move {
             let report = loop {
                 let event = match events.recv().await {
                     Ok(event) => event,
                     Err(error) => break Err(ApiError::new(Code::Disconnected, error)),
                 };
-                let (market, mut catalog) = (event.record.key.0, state.get_catalog());
+                let (market, mut catalog) = (event.record.key.0, state.manager.get_catalog());
                 if usize::from(market) >= catalog.market_count {
-                    catalog = match state.refresh_catalog().await {
+                    catalog = match state.manager.refresh_catalog().await {
                         Ok(catalog) => catalog,
-                        Err(error) => break Err(error),
+                        Err(error) => break Err(error.into()),
                     };
                 }
                 if let Some(listing) = catalog.listings.get(&market) {
-                    break event.format_execution_report(listing, &state, unit).await;
+                    break format_execution_report(&event, listing, &state, unit).await;
                 }
             };
             Some((report, (events, state)))
@@ -200,13 +205,13 @@ fn stream_balances(
     state: SharedState,
     unit: TimeUnit,
 ) -> impl Stream<Item = ApiResult<Value>> + Send {
-    let initial = (state.orders.changes.subscribe(), Vec::<Balance>::new(), state);
+    let initial = (state.manager.orders.changes.subscribe(), Vec::<Balance>::new(), state);
     stream::unfold(initial, move |(mut changes, previous, state)| async move {
         loop {
             sleep(MIN_BALANCE_INTERVAL).await;
             changes.mark_unchanged();
             // A failed read loses nothing: the next one is compared with `previous`.
-            let sheet = state.read_balances().await.map(|(_, sheet)| sheet);
+            let sheet = state.manager.read_balances().await.map(|(_, sheet)| sheet);
             let BalanceSheet { balances, updated_us } = sheet.unwrap_or_default();
             let changed = balances
                 .iter()

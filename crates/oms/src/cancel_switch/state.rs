@@ -1,0 +1,44 @@
+//! The switch's state, which the renewals, the orders and the clients' countdowns share.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use super::schedule::Schedule;
+use crate::{
+    error::OrderResult,
+    orders::{OrderStore, StoreResult},
+    time::get_time_us,
+};
+
+pub(super) const SCHEDULE_KEY: &str = "cancel_schedule";
+
+pub struct CancelSwitch {
+    pub(super) timeout: Option<Duration>,
+    /// Its holder submits, so that the matchers get the changes in order.
+    pub(super) schedule: Mutex<Schedule>,
+    /// The outcome of the last renewal, for the order that waits for it.
+    pub(super) renewal_outcome: watch::Sender<OrderResult<()>>,
+    /// Held for the whole of a client's call.
+    pub(super) countdown_lock: tokio::sync::Mutex<()>,
+    /// This machine's time at the gateway's last healthy answer.
+    pub(super) last_answer_us: Mutex<u64>,
+}
+
+impl CancelSwitch {
+    pub fn load(orders: &OrderStore, timeout: Option<Duration>) -> StoreResult<Self> {
+        let stored: Option<Schedule> = orders.find_metadata(SCHEDULE_KEY)?;
+        Ok(Self {
+            timeout,
+            schedule: Schedule::restore(stored).into(),
+            renewal_outcome: watch::Sender::new(Ok(())),
+            countdown_lock: Default::default(),
+            last_answer_us: get_time_us().into(),
+        })
+    }
+
+    pub fn record_absent_switch(&self) {
+        self.schedule.lock().record_absent_switch();
+    }
+}

@@ -1,0 +1,175 @@
+//! Cancels and replaces orders. A cancel needs no gateway.
+
+use std::collections::BTreeSet;
+
+use bexley_types::{Action, ActionEffect, ClientOrderId, MarketId};
+
+use super::{OrderRequest, OrderSelector};
+use crate::{
+    error::{OrderError, OrderResult},
+    manager::{OrderManager, SharedManager},
+    orders::{BookState, OrderKey, OrderRecord},
+    sequencer::Slot,
+};
+
+pub struct CancelRequest {
+    pub selector: OrderSelector,
+    /// The name of the cancel itself.
+    pub name: Option<String>,
+    /// Whether only an order with a settled fill is cancelled.
+    pub requires_fill: bool,
+}
+
+/// The results of a replacement's two requests. Neither is ambiguous.
+pub struct Replacement {
+    pub cancelled_key: OrderResult<OrderKey>,
+    /// The result of [`OrderRequest::place_order`], if the order was attempted.
+    pub placement: Option<OrderResult<(OrderKey, u64)>>,
+}
+
+impl CancelRequest {
+    pub async fn cancel_order(
+        self,
+        manager: &OrderManager,
+        slot: Slot,
+        expires_at_us: u64,
+    ) -> OrderResult<OrderKey> {
+        slot.mark_cancel();
+        if !slot.wait_briefly_for_predecessors().await && !self.can_pass_calls(manager, &slot)? {
+            slot.wait_for_predecessors().await;
+        }
+        let (key, action) = self.prepare_action(manager)?;
+        let outcome = manager.submit_action(action, expires_at_us);
+        drop(slot);
+        outcome.await?;
+        Ok(key)
+    }
+
+    /// The actions of one request succeed or fail separately, so this sends two requests. Run it
+    /// with [`run_detached`](super::run_detached), so that it cannot end between them.
+    pub async fn replace_order(
+        self,
+        manager: &SharedManager,
+        slot: Slot,
+        order: &OrderRequest,
+        stops_on_failure: bool,
+        expires_at_us: u64,
+    ) -> OrderResult<Replacement> {
+        slot.mark_cancel();
+        slot.wait_for_barriers(self.selector.name.as_deref()).await;
+        let submission = (self.prepare_action(manager))
+            .map(|(key, action)| (key, manager.submit_action(action, expires_at_us)));
+        slot.let_cancels_pass();
+        let submit_cancel = async {
+            let (key, outcome) = submission?;
+            outcome.await?;
+            Ok(key)
+        };
+        let cancelled_key = raise_ambiguous(submit_cancel.await)?;
+        let mut placement = None;
+        if cancelled_key.is_ok() || !stops_on_failure {
+            let result =
+                order.place_order(manager, slot, expires_at_us, cancelled_key.clone().ok());
+            placement = Some(raise_ambiguous(result.await)?);
+        }
+        Ok(Replacement { cancelled_key, placement })
+    }
+
+    /// Returns whether its order has executed, and no earlier call can place another with its name.
+    fn can_pass_calls(&self, manager: &OrderManager, slot: &Slot) -> OrderResult<bool> {
+        Ok(!slot.is_placed_earlier(self.selector.name.as_deref())
+            && self.selector.find_record(manager)?.is_some_and(|(record, _)| record.is_accepted))
+    }
+
+    /// Call it after any earlier call that may place the order has submitted.
+    fn prepare_action(self, manager: &OrderManager) -> OrderResult<(OrderKey, Action)> {
+        let record = self.selector.find_record(manager)?.map(|(record, _)| record);
+        // Another client may have reused the native ID of an order that is off the book.
+        let record = record.filter(|record| record.is_open() && !record.is_off_book());
+        if record.is_none() {
+            manager.check_started()?;
+        }
+        let OrderRecord { key, native_id, cancel_name, totals, .. } =
+            record.ok_or(OrderError::UnknownOrder)?;
+        if self.requires_fill && totals.settled_lots == 0 {
+            manager.check_synced()?;
+            return Err(OrderError::OrderUnfilled);
+        }
+        if cancel_name != self.name {
+            manager.orders.update_record(key, |record| record.cancel_name = self.name)?;
+        }
+        let (client_order_id, market) = (ClientOrderId(native_id), MarketId(key.0));
+        Ok((key, Action::Cancel { client_order_id, market }))
+    }
+}
+
+/// Cancels all of the account's orders in `market`. Returns those that may have rested.
+pub async fn cancel_market_orders(
+    manager: &OrderManager,
+    slot: Slot,
+    market: u16,
+    expires_at_us: u64,
+) -> OrderResult<BTreeSet<OrderKey>> {
+    slot.mark_cancel();
+    let (mut keys, mut outcomes) = (BTreeSet::new(), Vec::new());
+    let mut submit_cancel = || {
+        keys.extend(list_sent_quotes(manager, market)?);
+        let action = Action::CancelAll { market: Some(MarketId(market)) };
+        outcomes.push(manager.submit_action(action, expires_at_us));
+        OrderResult::Ok(())
+    };
+    // The resting orders do not wait for a delayed call. The second request covers that call's order.
+    if !slot.wait_briefly_for_predecessors().await {
+        submit_cancel()?;
+        slot.wait_for_predecessors().await;
+    }
+    submit_cancel()?;
+    drop(slot);
+    let (mut has_cancelled, mut last_error) = (false, None);
+    for outcome in outcomes {
+        let outcome = outcome.await.map_err(OrderError::from);
+        has_cancelled |= match &outcome {
+            Ok((_, effect)) => *effect != ActionEffect::Cancelled { order_count: 0 },
+            Err(error) => error.is_ambiguous(),
+        };
+        last_error = outcome.err();
+    }
+    if let Some(error) = last_error {
+        // A refusal would deny what the first request may have executed.
+        return Err(if has_cancelled {
+            OrderError::OutcomeUnknown(error.to_string())
+        } else {
+            error
+        });
+    }
+    if !has_cancelled {
+        return Err(OrderError::UnknownOrder);
+    }
+    Ok(keys)
+}
+
+/// Returns the orders of `market` that rest, or that are submitted and still may.
+fn list_sent_quotes(manager: &OrderManager, market: u16) -> OrderResult<Vec<OrderKey>> {
+    // A call stores its order before it is sent.
+    let records = manager.orders.list_open_records()?;
+    let unsent_names = manager.sequencer.list_unsent_names();
+    let is_unsent = |record: &OrderRecord| {
+        record.book_state == BookState::Unknown
+            && record.terms.as_ref().is_some_and(|terms| unsent_names.contains(&terms.name))
+    };
+    let is_selected = |record: &&OrderRecord| {
+        record.key.0 == market
+            && !record.is_off_book()
+            && !record.is_immediate()
+            && !is_unsent(record)
+    };
+    Ok(records.iter().filter(is_selected).map(|record| record.key).collect())
+}
+
+/// Moves an error to the outer result if its call may have executed.
+fn raise_ambiguous<T>(result: OrderResult<T>) -> OrderResult<OrderResult<T>> {
+    match result {
+        Err(error) if error.is_ambiguous() => Err(error),
+        result => Ok(result),
+    }
+}

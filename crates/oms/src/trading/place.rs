@@ -1,0 +1,156 @@
+//! Stores and sends one new order.
+
+use std::{sync::Arc, time::Duration};
+
+use bexley_client::ClientError;
+use bexley_types::{
+    Action, ActionEffect, ActionError, MarketId, MarketStatus, NewOrder, OrderEffect,
+};
+use tokio::time::timeout;
+
+use super::market_order::{find_band_edge, is_within_cap, resolve_market_order};
+use crate::{
+    cancel_switch::wait_for_switch,
+    catalog::Listing,
+    error::{OrderError, OrderResult},
+    manager::{OrderManager, SharedManager},
+    orders::{BookState, OrderKey, OrderRecord, OrderTerms, OrderType, Placement},
+    sequencer::Slot,
+};
+
+#[derive(Clone)]
+pub struct OrderRequest {
+    pub listing: Arc<Listing>,
+    /// A market order has no price until it is placed, and with `quote_tick_lots` no quantity.
+    pub terms: OrderTerms,
+    pub quote_tick_lots: Option<u128>,
+}
+
+impl OrderRequest {
+    /// Applies the limits that the matchers would, to the current state.
+    pub async fn check_filters(&self, manager: &OrderManager) -> OrderResult<()> {
+        let catalog = manager.refresh_catalog().await?;
+        let (listing, mut terms) = (&catalog.listings[&self.listing.id], self.terms.clone());
+        let market = MarketId(listing.id);
+        if listing.market.status != MarketStatus::Open {
+            return Err(ActionError::MarketNotOpen { market }.into());
+        } else if terms.order_type == OrderType::Market {
+            resolve_market_order(manager, listing, &mut terms, self.quote_tick_lots).await?;
+        }
+        let NewOrder { side, price_ticks, quantity_lots, .. } = terms.to_new_order((market.0, 0));
+        listing.check_notional(price_ticks, quantity_lots)?;
+        let max_quantity_lots = manager.read_key_limits().await?(market.0);
+        if quantity_lots > max_quantity_lots {
+            return Err(ActionError::KeyLimitExceeded { market, max_quantity_lots }.into());
+        }
+        let book = manager.client.get_median_order_book(market, 1).await?;
+        match book.and_then(|book| find_band_edge(manager, listing, &book, side)) {
+            Some(edge_ticks) if !is_within_cap(side, price_ticks, edge_ticks) => {
+                Err(ActionError::OutsidePriceBand { edge_ticks }.into())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns the order's key and the lots that it matched at once.
+    pub async fn place_order(
+        &self,
+        manager: &SharedManager,
+        slot: Slot,
+        expires_at_us: u64,
+        replaced_key: Option<OrderKey>,
+    ) -> OrderResult<(OrderKey, u64)> {
+        manager.check_synced()?;
+        let mut terms = self.terms.clone();
+        if terms.order_type == OrderType::Market {
+            let lifetime = Duration::from_micros(
+                expires_at_us.saturating_sub(manager.client.get_log_time().0),
+            );
+            let resolve = async {
+                // Its cap is the last level that it needs, so the book must reflect earlier orders.
+                if self.quote_tick_lots.is_some() {
+                    slot.wait_for_predecessors().await;
+                    wait_for_earlier_orders(manager, &slot).await?;
+                }
+                resolve_market_order(manager, &self.listing, &mut terms, self.quote_tick_lots).await
+            };
+            timeout(lifetime, resolve).await.map_err(|_| OrderError::Expired)??;
+        }
+        let mut envelope = manager.submitter.create_envelope(expires_at_us);
+        let placement = Placement {
+            market: self.listing.id,
+            terms: terms.clone(),
+            expires_at_us,
+            book_generation: envelope.book_generation,
+            has_session: envelope.has_session,
+            replaced_key,
+        };
+        let record = manager.orders.insert_order(placement)?;
+        let key = record.key;
+        manager.orders.sync_to_disk().await;
+        slot.wait_for_predecessors().await;
+        if !record.is_immediate() {
+            let trigger_us = wait_for_switch(manager, envelope).await;
+            let trigger_us = trigger_us.map_err(|error| record_failure(manager, key, error))?;
+            envelope.requires_switch = trigger_us.is_some();
+            // The order must not execute after its switch has fired.
+            if let Some(trigger_us) = trigger_us.filter(|time_us| *time_us < expires_at_us) {
+                envelope.expires_at_us = trigger_us;
+                manager.orders.update_record(key, |it| it.lookup_time_us = Some(trigger_us))?;
+            }
+        }
+        let _guard = manager.unanswered_orders.read().await;
+        let action = Action::Place(terms.to_new_order(key));
+        let outcome = manager.submitter.submit_action(action, envelope);
+        drop(slot);
+        let (book_state, matched_lots, log_height) = match outcome.await {
+            Ok((log_height, ActionEffect::Order(effect))) => {
+                (get_book_state(effect, terms.quantity_lots), effect.filled_lots, log_height)
+            }
+            Ok(_) => return Err(ClientError::UnexpectedResponse { expected: "an order" }.into()),
+            // It counts as an order that expired unfilled.
+            Err(ClientError::Action(ActionError::FokNotFillable)) => (BookState::Ended, 0, 0),
+            Err(error) => {
+                if matches!(error, ClientError::Action(ActionError::SwitchNotArmed)) {
+                    manager.switch.record_absent_switch();
+                }
+                return Err(record_failure(manager, key, error.into()));
+            }
+        };
+        manager.orders.update_record(key, |record| {
+            record.advance_state(book_state, matched_lots, log_height)
+        })?;
+        Ok((key, matched_lots))
+    }
+}
+
+/// After an ambiguous failure, the record stays open until the tracker resolves it.
+fn record_failure(manager: &OrderManager, key: OrderKey, error: OrderError) -> OrderError {
+    if error.is_ambiguous() {
+        return error;
+    }
+    let update = |record: &mut OrderRecord| record.advance_state(BookState::Rejected, 0, 0);
+    manager.orders.update_record(key, update).map_or_else(OrderError::from, |()| error)
+}
+
+fn get_book_state(effect: OrderEffect, quantity_lots: u64) -> BookState {
+    match effect.resting_lots {
+        1.. => BookState::Resting,
+        0 if effect.filled_lots == quantity_lots => BookState::Ended,
+        0 => BookState::Cancelled,
+    }
+}
+
+/// Fails once it delays a cancel, because the matchers may refuse those orders until they expire.
+async fn wait_for_earlier_orders(manager: &OrderManager, slot: &Slot) -> OrderResult<()> {
+    const MAX_CANCEL_DELAY: Duration = Duration::from_secs(1);
+    let mut guard = std::pin::pin!(manager.unanswered_orders.write());
+    while timeout(MAX_CANCEL_DELAY, &mut guard).await.is_err() {
+        if slot.has_later_cancel() {
+            let message =
+                "An earlier order is unanswered and a cancel waits, so the order was not sent.";
+            return Err(OrderError::Busy(message.into()));
+        }
+    }
+    Ok(())
+}
