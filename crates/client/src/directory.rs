@@ -13,7 +13,7 @@ use std::{
 
 use bexley_crypto::AddressBook;
 use bexley_types::{
-    ChainId, GenesisHeader, MatcherSet, Member, NodeKey,
+    ChainId, GenesisHeader, MatcherSet, Member, NodeKey, RulesVersion,
     client_protocol::{CallError, LedgerView, Query, Response},
 };
 use parking_lot::{Mutex, RwLock};
@@ -28,7 +28,6 @@ use crate::{
     log_clock::LogClock,
     options::{compute_backoff, compute_failover_delay},
     order_records::OrderLookups,
-    settings::RulesCache,
     transactions::{RecentBlocks, TransactionWindow},
 };
 
@@ -66,7 +65,8 @@ pub(crate) struct Directory {
     /// The newest timestamp of a header that proved a `ledger`, in microseconds.
     pub ledger_timestamp: AtomicU64,
     pub recent_blocks: RecentBlocks,
-    pub rules_cache: RulesCache,
+    /// The newest rules version that f + 1 validators have reported.
+    pub confirmed_rules: Mutex<Option<RulesVersion>>,
     pub transaction_window: TransactionWindow,
     /// The node and the archive that a block subscription dialed last. The next one starts there.
     pub block_node_index: AtomicUsize,
@@ -97,7 +97,7 @@ impl Directory {
             addresses: RwLock::default(),
             ledger: Mutex::default(),
             recent_blocks: RecentBlocks::default(),
-            rules_cache: RulesCache::default(),
+            confirmed_rules: Mutex::default(),
             transaction_window: TransactionWindow::default(),
             block_node_index: AtomicUsize::new(0),
             archive_index: AtomicUsize::new(0),

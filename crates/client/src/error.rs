@@ -7,7 +7,7 @@ use bexley_types::{
     ActionError, BlockHeight, BookGeneration, Digest, TransactionError, client_protocol::CallError,
 };
 
-use crate::VerificationError;
+use crate::{FinalPayment, PaymentMismatch, VerificationError};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ClientError {
@@ -62,7 +62,7 @@ pub enum ClientError {
     },
     /// The funds have moved, so the payment must not be made again.
     #[error("transaction {} is final, but {mismatch}", payment.digest)]
-    PaymentMismatch { payment: crate::FinalPayment, mismatch: crate::PaymentMismatch },
+    PaymentMismatch { payment: FinalPayment, mismatch: PaymentMismatch },
     #[error(
         "withdrawal {digest} at height {height} has this nonce or idempotency key, asset and amount, but its destination cannot be compared, because it has no commitment or its owner key was replaced; do not withdraw again before you have checked it"
     )]

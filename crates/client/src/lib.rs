@@ -24,6 +24,7 @@ mod order_lookup;
 mod order_records;
 mod payments;
 mod queries;
+mod results;
 mod session_signer;
 mod session_support;
 mod session_switch;
@@ -49,18 +50,14 @@ pub use destinations::*;
 pub use error::*;
 pub use options::*;
 pub use order_lookup::OrderLookup;
-pub use payments::{
-    FinalPayment, Payment, PaymentMismatch, PaymentStore, PendingPayment, SequenceChoice,
-    derive_idempotency_key,
-};
+pub use payments::{Payment, PaymentStore, PendingPayment, SequenceChoice, derive_idempotency_key};
+pub use results::{FinalPayment, FinalTransaction, PaymentMismatch};
 pub use session_switch::SessionSwitch;
 pub use signing::*;
 pub use streams::{EventStream, FillCursor, FillEvent, FillStatus};
 pub use trader::Trader;
 pub use trading_views::TradingPermissions;
-pub use transactions::{
-    FinalTransaction, TransactionRecord, has_consumed_sequence, has_same_sequence,
-};
+pub use transactions::{TransactionRecord, has_consumed_sequence, has_same_sequence};
 pub use verification::*;
 
 /// Compiles the manual's examples.

@@ -6,13 +6,8 @@ use bexley_types::{
     AccountId, AssetId, Ed25519PublicKey, ProtocolConfig, RulesVersion,
     client_protocol::{LedgerSettingsView, Query, Response},
 };
-use parking_lot::Mutex;
 
 use crate::{Client, ClientError, error::match_response};
-
-/// The newest rules version that f + 1 validators have reported.
-#[derive(Default)]
-pub(crate) struct RulesCache(Mutex<Option<RulesVersion>>);
 
 impl Client {
     /// Returns what f + 1 validators report, or `None` before rules version 4.
@@ -62,7 +57,7 @@ impl Client {
         is_current: bool,
     ) -> Result<&'static ProtocolConfig, ClientError> {
         let (cache, claimed) =
-            (&self.directory.rules_cache.0, self.directory.get_cached_ledger().rules_version);
+            (&self.directory.confirmed_rules, self.directory.get_cached_ledger().rules_version);
         let known = *cache.lock();
         if let Some(known) = known
             && (known == RulesVersion::NEWEST || (!is_current && known >= claimed))

@@ -9,14 +9,14 @@ mod terms;
 
 use bexley_crypto::Ed25519Signer;
 use bexley_types::{
-    AccountId, BlockHeight, Digest, ErrorCode, IssuerOperation, KeyedOperation, LedgerTime,
-    SECOND_US, Transaction, TransactionEffect, TransactionError,
+    BlockHeight, Digest, ErrorCode, IssuerOperation, KeyedOperation, SECOND_US, Transaction,
+    TransactionEffect, TransactionError,
 };
 use serde::{Deserialize, Serialize};
 pub use signing::derive_idempotency_key;
 
 use crate::{
-    AccountCredentials, Client, ClientError, FinalTransaction, TransactionRecord,
+    AccountCredentials, Client, ClientError, FinalPayment, PaymentMismatch, TransactionRecord,
     transactions::{Decision, refuse_transaction},
 };
 
@@ -100,30 +100,6 @@ impl PaymentStore for Option<PendingPayment> {
         *self = pending.cloned();
         Ok(())
     }
-}
-
-/// A payment that succeeded.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct FinalPayment {
-    pub transaction: FinalTransaction,
-    /// Of the transaction that executed, which another process may have signed.
-    pub digest: Digest,
-}
-
-/// How a payment that has moved its funds differs from the request.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum PaymentMismatch {
-    #[error(
-        "the funds were locked, but the account's lock_deadline is before {min_deadline}; do not \
-         lock again, but set the deadline, unless the lock has expired"
-    )]
-    ShortLock { min_deadline: LedgerTime },
-    /// Only a deposit that names an owner key can, as each does before rules version 4.
-    #[error(
-        "the deposit credited account {credited}, not account {expected}, whose owner key was \
-         replaced; do not deposit again before you have checked account {credited}"
-    )]
-    OtherAccount { credited: AccountId, expected: AccountId },
 }
 
 /// One call of [`Client::execute_payment`].

@@ -3,8 +3,7 @@
 use std::future::pending;
 
 use bexley_types::{
-    BatchExtract, BlockExtract, BlockHeight, FillId, FillProof, MarketId, PROOF_FORMAT_VERSION,
-    ProvenReceipt, Receipt, ReceiptBatch, SettlementBlock, compute_fault_limit,
+    BlockExtract, BlockHeight, FillId, FillProof, PROOF_FORMAT_VERSION, compute_fault_limit,
 };
 use tokio::{
     sync::watch,
@@ -14,6 +13,7 @@ use tokio::{
 use super::{
     FillCursor,
     blocks::{ChainReader, FIRST_HEIGHT},
+    extracts::extract_market,
     fill_tracker::FillTracker,
     fills::MarketReader,
     outage::OutageSender,
@@ -34,21 +34,6 @@ enum Absence {
 fn has_closed_generation(block: &BlockExtract, fill_id: FillId) -> bool {
     let content = block.header.as_settlement();
     content.is_some_and(|content| content.book_generation > fill_id.book_generation)
-}
-
-pub(super) fn extract_market(block: &SettlementBlock, market: MarketId) -> BlockExtract {
-    let extract_batch = |batch: &ReceiptBatch| {
-        let tree = batch.get_body().build_tree();
-        let receipts = (batch.get_body().iter().zip(0..))
-            .filter(|(bytes, _)| Receipt::decode_id(bytes).is_some_and(|id| id.0 == market))
-            .map(|(bytes, index)| ProvenReceipt {
-                receipt: bytes.into(),
-                path: tree.create_path(index),
-            });
-        BatchExtract { header: *batch.get_header(), receipts: receipts.collect() }
-    };
-    let batches = block.payloads.iter().map(extract_batch).collect();
-    BlockExtract { header: block.block.get_header().clone(), proof: block.proof.clone(), batches }
 }
 
 impl Client {

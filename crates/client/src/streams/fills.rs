@@ -15,7 +15,7 @@ use tokio::{
 use super::{
     EventStream, FillEvent,
     blocks::{ChainReader, FIRST_HEIGHT},
-    fill_proof::extract_market,
+    extracts::extract_market,
     fill_tracker::{FillTracker, MissingReceipt},
     outage::OutageSender,
     subscriber::Subscriber,

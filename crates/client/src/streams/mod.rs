@@ -2,6 +2,7 @@
 
 mod block_range;
 mod blocks;
+mod extracts;
 mod fill_proof;
 mod fill_tracker;
 mod fills;

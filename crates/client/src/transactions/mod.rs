@@ -8,6 +8,7 @@ mod keyed;
 mod lookup;
 mod outcome;
 mod owner;
+mod pending_commands;
 mod recent_blocks;
 mod revocation;
 mod submission;
@@ -15,26 +16,19 @@ mod window;
 
 use bexley_crypto::{CryptoProvider, Ed25519Check, Ed25519Signer, NativeCrypto};
 use bexley_types::{
-    AccountId, BlockHeight, Deposit, IssuerCommand, IssuerOperation, Transaction,
-    TransactionEffect, TransactionError, check_reference,
+    AccountId, BlockHeight, Deposit, IssuerCommand, IssuerOperation, Transaction, TransactionError,
+    check_reference,
     client_protocol::{AccountSelector, CallError, MAX_CLIENT_FRAME_BYTES},
     encode_value,
 };
 pub(crate) use outcome::Decision;
 pub use outcome::{TransactionRecord, has_consumed_sequence, has_same_sequence};
-pub(crate) use owner::PendingCommands;
+pub(crate) use pending_commands::PendingCommands;
 pub(crate) use recent_blocks::RecentBlocks;
 use submission::{Answer, SubmissionReport};
 pub(crate) use window::TransactionWindow;
 
-use crate::{Client, ClientError, sign_deposit, sign_issuer_command};
-
-/// A transaction that succeeded in the verified final block `height`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-pub struct FinalTransaction {
-    pub height: BlockHeight,
-    pub effect: TransactionEffect,
-}
+use crate::{Client, ClientError, FinalTransaction, sign_deposit, sign_issuer_command};
 
 impl Client {
     /// Signs `deposit` with a random `reference`, so that an equal deposit of another process that has

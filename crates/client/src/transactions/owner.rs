@@ -1,6 +1,6 @@
 //! A trader's ledger operations. One that is repeated after an unknown outcome executes once.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 
 use bexley_crypto::Ed25519Signer;
 use bexley_types::{
@@ -8,10 +8,11 @@ use bexley_types::{
     OwnerCommand, OwnerOperation, SECOND_US, Timestamp, TradingKey, Transaction, TransactionError,
     client_protocol::AccountSelector,
 };
-use parking_lot::Mutex;
 
 use super::{
-    has_same_sequence, refuse_transaction,
+    has_same_sequence,
+    pending_commands::{CommandStore, PendingCommand, PendingCommands},
+    refuse_transaction,
     revocation::{is_redundant_revocation, run_alongside},
 };
 use crate::{
@@ -19,54 +20,6 @@ use crate::{
     PendingPayment, SequenceChoice, Trader, get_wall_time, payments::PaymentCall,
     sign_owner_command,
 };
-
-/// The operations of a trader that may have executed.
-#[derive(Default)]
-pub struct PendingCommands(Vec<PendingCommand>);
-
-struct PendingCommand {
-    /// Without its times.
-    operation: OwnerOperation,
-    pending: PendingPayment,
-    /// Of an earlier execution of the operation. No call has returned it.
-    earlier_success: Option<FinalTransaction>,
-}
-
-/// Stores the transaction of one operation in its trader's list.
-struct CommandStore<'a> {
-    commands: &'a mut Vec<PendingCommand>,
-    pending_digests: &'a Mutex<BTreeSet<Digest>>,
-    operation: OwnerOperation,
-    earlier_success: Option<FinalTransaction>,
-}
-
-impl CommandStore<'_> {
-    fn find_command(&self) -> Option<&PendingCommand> {
-        self.commands.iter().find(|command| command.operation == self.operation)
-    }
-}
-
-impl PaymentStore for CommandStore<'_> {
-    type Error = ClientError;
-
-    fn load_pending(&mut self) -> Result<Option<PendingPayment>, ClientError> {
-        Ok(self.find_command().map(|command| command.pending.clone()))
-    }
-
-    fn save_pending(&mut self, pending: Option<&PendingPayment>) -> Result<(), ClientError> {
-        for old in self.commands.extract_if(.., |command| command.operation == self.operation) {
-            let digest = old.pending.transaction.compute_digest();
-            self.pending_digests.lock().remove(&digest);
-        }
-        if let Some(pending) = pending.cloned() {
-            let digest = pending.transaction.compute_digest();
-            self.pending_digests.lock().insert(digest);
-            let (operation, earlier_success) = (self.operation.clone(), self.earlier_success);
-            self.commands.push(PendingCommand { operation, pending, earlier_success });
-        }
-        Ok(())
-    }
-}
 
 /// A caller computes a new lock deadline, or a key's `expires_at`, for each attempt.
 fn remove_times(operation: &OwnerOperation) -> OwnerOperation {
