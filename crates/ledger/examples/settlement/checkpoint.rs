@@ -9,7 +9,7 @@ use std::{
 use bexley_ledger::ACCOUNTS_PER_CHUNK;
 use rustix::time::{ClockId, clock_gettime};
 
-use super::{ACCOUNT_COUNT, Workload, format_memory, hash_chunk};
+use super::{Workload, format_memory, hash_chunk};
 
 const BLOCK_INTERVAL: Duration = Duration::from_millis(100);
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(30);
@@ -30,9 +30,13 @@ fn count_thread_faults() -> u64 {
 }
 
 /// Returns the CPU time that it used.
-fn hash_snapshot(chunks: impl Iterator<Item = Vec<u8>>, scan_duration: Duration) -> Duration {
+fn hash_snapshot(
+    chunks: impl Iterator<Item = Vec<u8>>,
+    chunk_count: u32,
+    scan_duration: Duration,
+) -> Duration {
     rustix::process::nice(15).expect("a thread can lower its priority");
-    let (start, chunk_count) = (Instant::now(), ACCOUNT_COUNT / ACCOUNTS_PER_CHUNK);
+    let start = Instant::now();
     for (chunk, index) in chunks.zip(1_u32..) {
         hash_chunk(chunk);
         if index.is_multiple_of(CHUNKS_PER_SLICE) {
@@ -68,7 +72,8 @@ pub fn report_checkpoints(workload: &mut Workload, scan_duration: Duration) {
         let start_cpu = get_thread_cpu_time();
         let chunks = workload.chain.ledger.clone().into_chunks();
         println!("capture: cpu_ms={:.2}", (get_thread_cpu_time() - start_cpu).as_secs_f64() * 1e3);
-        let scanner = thread::spawn(move || hash_snapshot(chunks, scan_duration));
+        let chunk_count = workload.options.accounts / ACCOUNTS_PER_CHUNK;
+        let scanner = thread::spawn(move || hash_snapshot(chunks, chunk_count, scan_duration));
         report_blocks(workload, "0 to 3 s after it", 30);
         report_blocks(workload, "3 to 18 s after it", 150);
         println!("scan: cpu_ms={}", scanner.join().expect("the scan succeeds").as_millis());

@@ -1,8 +1,7 @@
-//! Measures restore, apply, clone and snapshot costs and the process's memory, with 2 million
-//! accounts and 6 million balances under Zipf traffic. Signatures are fake, so they cost nothing.
+//! Measures restore, apply, clone and snapshot costs and the process's memory under Zipf traffic.
+//! Signatures are fake, so they cost nothing.
 //!
-//! Usage: `cargo run --release -p bexley-ledger --example settlement
-//! [MAX_FILLS_PER_RECEIPT [SEED [SCAN_MS]]]`. With `SCAN_MS` it measures checkpoints in real time.
+//! Usage: `cargo run --release -p bexley-ledger --example settlement -- --help`.
 
 mod checkpoint;
 
@@ -13,7 +12,7 @@ use std::{
 
 use bexley_crypto::FakeCrypto;
 use bexley_ledger::{
-    ACCOUNTS_PER_CHUNK, BlockInput,
+    ACCOUNTS_PER_CHUNK, BlockInput, Ledger,
     fixtures::{
         TestChain, TestConfig, TestGenesis, create_fill, create_fills_receipt, derive_fixture_seed,
         set_first_fill_sequence,
@@ -23,6 +22,7 @@ use bexley_types::{
     Amount, AssetId, Ed25519PublicKey, Fill, MarketId, ReceiptBatch, client_protocol::BalanceView,
     merkle::hash_leaf,
 };
+use clap::Parser;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::Zipf;
@@ -30,35 +30,62 @@ use rand_distr::Zipf;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const ACCOUNT_COUNT: u32 = 2_000_000;
-const MARKET_COUNT: u16 = 300;
-/// These accounts, the busiest, hold every asset. The others hold the quote asset and two more.
+#[derive(Clone, Copy, Parser)]
+struct Options {
+    /// Each holds three assets, except for the market makers
+    #[arg(long, default_value_t = 2_000_000)]
+    accounts: u32,
+    #[arg(long, default_value_t = 300)]
+    markets: u16,
+    #[arg(long, default_value_t = 512, value_parser = clap::value_parser!(u16).range(1..=512))]
+    max_fills_per_receipt: u16,
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+    /// Measure checkpoints in real time, with scans of this duration
+    #[arg(long)]
+    scan_ms: Option<u64>,
+}
+
+impl Options {
+    /// Scatters the ranks with a prime multiplier, so that busy accounts are not adjacent in memory.
+    fn get_account(self, rank: u32) -> u32 {
+        (u128::from(rank) * ((1 << 61) - 1) % u128::from(self.accounts)) as u32
+    }
+}
+
+/// These accounts, the busiest, have every asset locked. The others have the quote asset and two more.
 const MARKET_MAKER_COUNT: u32 = 200;
 /// At 60,000 fills a second, a batch is 10 ms and a block 100 ms.
 const FILLS_PER_BATCH: usize = 600;
 const BATCHES_PER_BLOCK: usize = 10;
 const BLOCK_COUNT: usize = 300;
 
-fn list_base_assets(account: u32) -> Vec<u16> {
-    if account < MARKET_MAKER_COUNT {
-        return (1..=MARKET_COUNT).collect();
+fn list_base_assets(rank: u32, market_count: u16) -> Vec<u16> {
+    if rank < MARKET_MAKER_COUNT {
+        return (1..=market_count).collect();
     }
-    [0, 1].map(|offset| 1 + ((account + offset) % u32::from(MARKET_COUNT)) as u16).to_vec()
+    [0, 1].map(|offset| 1 + ((rank + offset) % u32::from(market_count)) as u16).to_vec()
 }
 
-fn create_genesis() -> TestGenesis {
-    let (crypto, config) = (
-        FakeCrypto::new_shared(),
-        TestConfig { market_count: MARKET_COUNT, ..TestConfig::default() },
-    );
+/// Every account also has an available amount of the quote asset, as in a generated cluster.
+fn create_genesis(options: Options) -> TestGenesis {
+    let crypto = FakeCrypto::new_shared();
+    let config = TestConfig { market_count: options.markets, ..TestConfig::default() };
     let mut builder = config.create_builder(&crypto);
-    let amount = Amount(1_000_000_000_000);
-    for account in 0..ACCOUNT_COUNT {
-        let balances: Vec<_> = (list_base_assets(account).into_iter().chain([0]))
-            .map(|asset| BalanceView { asset: AssetId(asset), available: amount, locked: amount })
-            .collect();
-        let owner_key = Ed25519PublicKey(derive_fixture_seed("owner", account.into()).0);
-        builder.add_account(owner_key, config.lock_deadline, &balances);
+    let mut ranks = vec![0; options.accounts as usize];
+    (0..options.accounts).for_each(|rank| ranks[options.get_account(rank) as usize] = rank);
+    for (rank, account) in ranks.into_iter().zip(0..) {
+        let create_balance = |asset| {
+            let available = Amount(if asset == 0 { 1_000_000_000 } else { 0 });
+            BalanceView { asset: AssetId(asset), available, locked: Amount(1_000_000_000_000) }
+        };
+        let assets = list_base_assets(rank, options.markets).into_iter().chain([0]);
+        let owner_key = Ed25519PublicKey(derive_fixture_seed("owner", account).0);
+        builder.add_account(
+            owner_key,
+            config.lock_deadline,
+            &Vec::from_iter(assets.map(create_balance)),
+        );
     }
     TestGenesis::from_builder(crypto, config, builder)
 }
@@ -66,7 +93,7 @@ fn create_genesis() -> TestGenesis {
 struct Workload {
     chain: TestChain,
     random: ChaCha8Rng,
-    max_fills_per_receipt: usize,
+    options: Options,
     next_fill_sequences: Vec<u64>,
     next_sequences: Vec<u64>,
 }
@@ -78,21 +105,23 @@ impl Workload {
 
     /// The seller holds the base asset. A buyer that does not gets a new balance.
     fn draw_fill(&mut self) -> (u32, Fill) {
-        let (market_count, rank) = (u32::from(MARKET_COUNT), self.draw_rank(ACCOUNT_COUNT - 1_000));
+        let (options, market_count) = (self.options, u32::from(self.options.markets));
+        let rank = self.draw_rank(options.accounts - market_count);
         let market = self.draw_rank(market_count);
         let seller =
             if rank < MARKET_MAKER_COUNT { rank } else { rank - rank % market_count + market };
         let quantity_lots = self.random.random_range(1..100);
-        (market, create_fill(self.draw_rank(ACCOUNT_COUNT), seller, 100_000, quantity_lots))
+        let buyer = options.get_account(self.draw_rank(options.accounts));
+        (market, create_fill(buyer, options.get_account(seller), 100_000, quantity_lots))
     }
 
     /// Groups each market's fills into receipts, as the matchers do.
-    fn create_batch(&mut self) -> ReceiptBatch {
-        let mut fills: Vec<_> = (0..FILLS_PER_BATCH).map(|_| self.draw_fill()).collect();
+    fn create_batch(&mut self, fill_count: usize) -> ReceiptBatch {
+        let mut fills: Vec<_> = (0..fill_count).map(|_| self.draw_fill()).collect();
         fills.sort_by_key(|(market, _)| *market);
         let fee_rates = self.chain.genesis.config.market.fee_rates;
         let receipts: Vec<_> = (fills.chunk_by(|left, right| left.0 == right.0))
-            .flat_map(|market_fills| market_fills.chunks(self.max_fills_per_receipt))
+            .flat_map(|market_fills| market_fills.chunks(self.options.max_fills_per_receipt.into()))
             .map(|part| {
                 let (market, fills) = (part[0].0, part.iter().map(|(_, fill)| *fill).collect());
                 let sequence = &mut self.next_sequences[market as usize];
@@ -108,7 +137,7 @@ impl Workload {
     }
 
     fn create_batches(&mut self) -> Vec<ReceiptBatch> {
-        (0..BATCHES_PER_BLOCK).map(|_| self.create_batch()).collect()
+        (0..BATCHES_PER_BLOCK).map(|_| self.create_batch(FILLS_PER_BATCH)).collect()
     }
 
     fn apply_block(&mut self) -> f64 {
@@ -140,10 +169,46 @@ impl Workload {
         println!("{label}: ns_per_fill p50={median:.0} max={maximum:.0} {}", format_memory());
     }
 
+    /// Reports what a nearly idle chain costs, with the two heads that a replica creates per step.
+    fn report_fixed_costs(&mut self) {
+        for (label, deposit_count, fill_count) in [
+            ("an empty block", 0, 0),
+            ("a block with a deposit", 1, 0),
+            ("a pre-executed fill", 0, 1),
+        ] {
+            let mut durations: Vec<_> =
+                (0..101).map(|_| self.time_small_block(deposit_count, fill_count)).collect();
+            durations.sort();
+            println!("{label}: us={:.1}", durations[50].as_secs_f64() * 1e6);
+        }
+    }
+
+    fn time_small_block(&mut self, deposit_count: usize, fill_count: usize) -> Duration {
+        let batches = &Vec::from_iter((fill_count > 0).then(|| self.create_batch(fill_count)));
+        let chain = &mut self.chain;
+        let deposits = (0..deposit_count)
+            .map(|_| chain.create_deposit(Default::default(), AssetId(1), Amount(1)));
+        let (transactions, batch_runs) = (&Vec::from_iter(deposits), &chain.create_runs(batches));
+        let (ledger, start) = (&mut chain.ledger, Instant::now());
+        let create_heads = |ledger: &Ledger| (ledger.create_head(), ledger.create_finalized_head());
+        for batch in batches {
+            assert!(ledger.preexecute_batch(batch));
+            create_heads(ledger);
+        }
+        let timestamp = ledger.get_timestamp().add_us(1_000);
+        let input = BlockInput { timestamp, transactions, batch_runs, batches };
+        let result = ledger.execute_block(input, &mut chain.verifier).expect("the block is valid");
+        create_heads(ledger);
+        ledger.finalize_block();
+        create_heads(ledger);
+        assert!(result.outcomes.iter().all(Result::is_ok));
+        start.elapsed()
+    }
+
     /// Takes a snapshot over 20 blocks, or 2 s.
     fn report_paced_snapshot(&mut self) {
         let mut chunks = self.chain.ledger.clone_finalized().into_chunks();
-        let chunks_per_block = ACCOUNT_COUNT.div_ceil(ACCOUNTS_PER_CHUNK * 20) as usize;
+        let chunks_per_block = self.options.accounts.div_ceil(ACCOUNTS_PER_CHUNK * 20) as usize;
         while chunks.by_ref().take(chunks_per_block).map(hash_chunk).sum::<usize>() > 0 {
             self.apply_block();
         }
@@ -172,8 +237,8 @@ fn report_duration<T>(label: &str, operation: impl FnOnce() -> T) -> T {
 }
 
 /// Restores from a file, as a node does, so that the chunks do not count as memory.
-fn restore_chain() -> TestChain {
-    let mut genesis = create_genesis();
+fn restore_chain(options: Options) -> TestChain {
+    let mut genesis = create_genesis(options);
     let directory = tempfile::tempdir().expect("a temporary directory is available");
     let paths: Vec<_> =
         (0..genesis.chunks.len()).map(|index| directory.path().join(index.to_string())).collect();
@@ -186,20 +251,17 @@ fn restore_chain() -> TestChain {
 }
 
 fn main() {
-    let mut arguments =
-        std::env::args().skip(1).map(|text| text.parse::<u64>().expect("an integer"));
-    let max_fills_per_receipt = arguments.next().unwrap_or(512).clamp(1, 512) as usize;
-    let random = ChaCha8Rng::seed_from_u64(arguments.next().unwrap_or(0));
-    let next_sequences = vec![0; MARKET_COUNT.into()];
+    let options = Options::parse();
     let mut workload = Workload {
-        chain: restore_chain(),
-        random,
-        max_fills_per_receipt,
-        next_fill_sequences: vec![1; MARKET_COUNT.into()],
-        next_sequences,
+        chain: restore_chain(options),
+        random: ChaCha8Rng::seed_from_u64(options.seed),
+        options,
+        next_fill_sequences: vec![1; options.markets.into()],
+        next_sequences: vec![0; options.markets.into()],
     };
     workload.report_apply_cost("apply", BLOCK_COUNT);
-    if let Some(scan_ms) = arguments.next() {
+    workload.report_fixed_costs();
+    if let Some(scan_ms) = options.scan_ms {
         return checkpoint::report_checkpoints(&mut workload, Duration::from_millis(scan_ms));
     }
 
