@@ -11,6 +11,7 @@ use crate::{
     LockStatus,
     account_record::{AccountRecord, BorrowedRecord, Credentials},
     account_table::{AccountTable, AssetAmount},
+    asset_sums::AssetSums,
     lock_row::LockRow,
     owner_index::OwnerIndex,
 };
@@ -70,8 +71,7 @@ pub(crate) struct AccountStore {
     /// Lock status with locked amounts.
     locks: OverlayVector<LockRow, SEGMENT_LENGTH>,
     owner_index: OwnerIndex,
-    /// Indexed by asset. It ends after the highest asset that has been stored.
-    asset_totals: Vec<u128>,
+    asset_totals: AssetSums,
     /// The stored amounts, available and locked.
     amount_count: u64,
 }
@@ -83,7 +83,7 @@ impl AccountStore {
             available: AccountTable::default(),
             locks: OverlayVector::default(),
             owner_index: OwnerIndex::default(),
-            asset_totals: Vec::new(),
+            asset_totals: AssetSums::default(),
             amount_count: 0,
         }
     }
@@ -96,8 +96,17 @@ impl AccountStore {
         self.locks.len() as u32
     }
 
-    pub fn get_asset_totals(&self) -> &[u128] {
-        &self.asset_totals
+    pub fn get_asset_total(&self, asset: AssetId) -> u128 {
+        self.asset_totals.get_sum(asset)
+    }
+
+    /// Returns the assets of which an amount was stored since the last call.
+    pub fn take_written_assets(&mut self) -> Vec<AssetId> {
+        self.asset_totals.take_written_assets()
+    }
+
+    pub fn mark_asset_written(&mut self, asset: AssetId) {
+        self.asset_totals.get_sum_mut(asset);
     }
 
     pub fn clone_credentials(&self) -> CredentialTable {
@@ -167,20 +176,11 @@ impl AccountStore {
             }
             BalanceKind::Locked => self.locks[account.0 as usize].update_amount(asset, update),
         }?;
-        let total = self.get_total_mut(asset);
+        let total = self.asset_totals.get_sum_mut(asset);
         *total = *total + u128::from(new_amount.0) - u128::from(old_amount.0);
         self.amount_count =
             self.amount_count + u64::from(new_amount.0 != 0) - u64::from(old_amount.0 != 0);
         Some((old_amount, new_amount))
-    }
-
-    #[inline(always)]
-    fn get_total_mut(&mut self, asset: AssetId) -> &mut u128 {
-        let index = usize::from(asset.0);
-        if index >= self.asset_totals.len() {
-            self.asset_totals.resize(index + 1, 0);
-        }
-        &mut self.asset_totals[index]
     }
 
     /// Returns the write that undoes `write`.
@@ -224,7 +224,7 @@ impl AccountStore {
     /// Appends a well-formed account without indexing it; `build_owner_index` follows the last.
     pub fn push_record(&mut self, record: AccountRecord) {
         for entry in record.available.iter().chain(&record.locked) {
-            *self.get_total_mut(entry.asset) += u128::from(entry.amount.0);
+            *self.asset_totals.get_sum_mut(entry.asset) += u128::from(entry.amount.0);
         }
         self.amount_count += (record.available.len() + record.locked.len()) as u64;
         self.credentials.push(record.credentials);

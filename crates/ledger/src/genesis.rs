@@ -145,9 +145,13 @@ impl GenesisLedgerBuilder {
         self.flush_records();
         let supplies = self.supplies.into_iter().chain(std::iter::repeat(0)).map(Amount);
         let assets = (self.assets.into_iter().zip(supplies))
-            .map(|(asset, supply)| AssetRecord { asset, supply, next_deposit_sequence: 0 })
+            .map(|(asset, supply)| AssetRecord {
+                asset: Arc::new(asset),
+                supply,
+                next_deposit_sequence: 0,
+            })
             .collect();
-        let listings = Listings { assets: Arc::new(assets), markets: Arc::new(self.markets) };
+        let listings = Listings { assets, markets: Arc::new(self.markets) };
         let (account_count, extended) = (self.account_count, self.extended);
         let mut globals = Globals { listings, account_count, extended, ..Globals::default() };
         (globals.ledger_lease_us, globals.regions) = (self.ledger_lease_us, self.regions);

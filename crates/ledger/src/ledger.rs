@@ -7,10 +7,10 @@ use std::{collections::VecDeque, sync::Arc};
 
 use bexley_crypto::SharedCrypto;
 use bexley_types::{
-    AccountId, Amount, AssetId, BatchHeader, BlockHeight, BookGeneration, ChainId, ChainParameters,
-    DEFAULT_LEDGER_LEASE_US, Digest, Ed25519PublicKey, GenesisHeader, IdempotencyKey,
-    IdempotencyRecord, LedgerTime, Market, MarketId, MarketLimits, MatcherSet, ProtocolConfig,
-    RulesVersion, Sender, Tier, Timestamp, TradingKey,
+    AccountId, Amount, Asset, AssetId, BatchHeader, BlockHeight, BookGeneration, ChainId,
+    ChainParameters, DEFAULT_LEDGER_LEASE_US, Digest, Ed25519PublicKey, GenesisHeader,
+    IdempotencyKey, IdempotencyRecord, LedgerTime, Market, MarketId, MarketLimits, MatcherSet,
+    ProtocolConfig, RulesVersion, Sender, Tier, Timestamp, TradingKey,
     client_protocol::{
         AccountSelector, AccountSettingsView, AccountView, AssetView, EpochView,
         LedgerSettingsView, LedgerView,
@@ -25,7 +25,7 @@ use crate::{
     account_store::{AccountStore, BalanceKind, Write},
     epochs::EpochRegistry,
     execution::PreexecutedBatches,
-    extended_state::ExtendedState,
+    extended_state::{ExtendedState, append_change},
     idempotency::{IdempotencyKeys, KeyUndoLog},
     listings::Listings,
     open_withdrawals::OpenWithdrawals,
@@ -83,7 +83,7 @@ impl Globals {
     pub fn create_view(&self, genesis: &GenesisHeader) -> LedgerView {
         let (registry, settings) = (&self.epoch_registry, &self.extended.settings);
         let assets = (self.listings.assets.iter().zip(0..)).map(|(record, index)| AssetView {
-            asset: record.asset.clone(),
+            asset: Asset::clone(&record.asset),
             supply: record.supply,
             next_deposit_sequence: record.next_deposit_sequence,
             terms: self.extended.asset_terms.get(&AssetId(index)).copied(),
@@ -145,8 +145,24 @@ impl Globals {
         self.extended.allowances.get_multiplier(account).into()
     }
 
+    /// Appends what `state_digest` covers of the fields that the frozen formats also have.
+    pub fn append_changes(&self, parent: &Self, bytes: &mut Vec<u8>) {
+        let Self { height, timestamp, clock, account_count, next_governance_nonce, .. } = self;
+        let (counters, report_round) = (
+            (height, timestamp, clock, account_count, next_governance_nonce),
+            &self.extended.validators.report_round,
+        );
+        bytes.extend(encode_value(&(parent.state_digest, counters, report_round)));
+        self.replay_record.append_changes(&parent.replay_record, bytes);
+        self.listings.assets.append_changes(&parent.listings.assets, bytes);
+        append_change(&self.listings.markets, &parent.listings.markets, bytes);
+        append_change(&self.epoch_registry, &parent.epoch_registry, bytes);
+        bytes.push((self.extended != parent.extended).into());
+        self.extended.append_changes(&parent.extended, bytes);
+    }
+
     /// Moves the block's writes of the fields that the frozen formats lack to `bytes`. The pattern
-    /// is exhaustive, so a new field cannot be left out.
+    /// is exhaustive, so a new field cannot be left out: `append_changes` covers each ignored one.
     pub fn flush_writes(&mut self, parent: &Self, bytes: &mut Vec<u8>) {
         let Self {
             height: _,

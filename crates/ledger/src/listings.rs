@@ -8,18 +8,22 @@ use bexley_types::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::error::{Failure, require_argument};
+use crate::{
+    error::{Failure, require_argument},
+    paged_vector::PagedVector,
+};
 
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct AssetRecord {
-    pub asset: Asset,
+    /// Shared, so that copying a page of records allocates no symbol.
+    pub asset: Arc<Asset>,
     pub supply: Amount,
     pub next_deposit_sequence: u64,
 }
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Listings {
-    pub assets: Arc<Vec<AssetRecord>>,
+    pub assets: PagedVector<AssetRecord, 21>,
     pub markets: Arc<Vec<Market>>,
 }
 
@@ -29,8 +33,7 @@ impl Listings {
     }
 
     pub fn get_asset_mut(&mut self, asset: AssetId) -> Result<&mut AssetRecord, TransactionError> {
-        (Arc::make_mut(&mut self.assets).get_mut(usize::from(asset.0)))
-            .ok_or(TransactionError::UnknownAsset { asset })
+        self.assets.get_mut(usize::from(asset.0)).ok_or(TransactionError::UnknownAsset { asset })
     }
 
     pub fn get_market(&self, market: MarketId) -> Result<&Market, TransactionError> {
@@ -46,8 +49,9 @@ impl Listings {
         let asset_count = self.assets.len();
         let is_unique = self.assets.iter().all(|listed| listed.asset.symbol != asset.symbol);
         check_asset(&asset, asset_count, is_unique, version)?;
-        let listed = AssetRecord { asset, supply: Amount::ZERO, next_deposit_sequence: 0 };
-        Arc::make_mut(&mut self.assets).push(listed);
+        let listed =
+            AssetRecord { asset: Arc::new(asset), supply: Amount::ZERO, next_deposit_sequence: 0 };
+        self.assets.push(listed);
         Ok(AssetId(asset_count as u16))
     }
 
@@ -94,18 +98,15 @@ impl Listings {
         Ok(())
     }
 
-    /// Returns the first asset whose supply differs from the sum of its balances.
+    /// Returns the first of `assets` that is listed with a supply other than `get_total` of it.
     pub fn find_supply_mismatch(
         &self,
-        asset_totals: impl IntoIterator<Item = u128>,
+        assets: impl IntoIterator<Item = AssetId>,
+        get_total: impl Fn(AssetId) -> u128,
     ) -> Option<AssetId> {
-        let is_mismatch =
-            |(listed, total): (&AssetRecord, u128)| u128::from(listed.supply.0) != total;
-        self.assets
-            .iter()
-            .zip(asset_totals.into_iter().chain(std::iter::repeat(0)))
-            .position(is_mismatch)
-            .map(|index| AssetId(index as u16))
+        assets.into_iter().find(|&asset| {
+            self.get_asset(asset).is_ok_and(|it| u128::from(it.supply.0) != get_total(asset))
+        })
     }
 }
 

@@ -8,7 +8,7 @@ use std::num::NonZeroU64;
 use bexley_types::{BatchHeader, Digest, MarketId, RejectionReason, RulesVersion};
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::BatchError;
+use crate::{BatchError, paged_vector::PagedVector};
 
 /// The end of the chain of batch headers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -22,10 +22,10 @@ pub struct ReplayPosition {
 pub struct ReplayRecord {
     pub(crate) position: ReplayPosition,
     /// The next sequence of `MarketId::UNLOCK`, followed by that of each listed market.
-    pub(crate) next_sequences: Vec<u64>,
+    pub(crate) next_sequences: PagedVector<u64>,
     /// Each market's next `fill_sequence` in this book generation. It is empty before rules version
     /// 3, and `None` in a market that traded before that version, until its next receipt.
-    pub(crate) next_fill_sequences: Vec<Option<NonZeroU64>>,
+    pub(crate) next_fill_sequences: PagedVector<Option<NonZeroU64>>,
 }
 
 impl ReplayRecord {
@@ -33,8 +33,8 @@ impl ReplayRecord {
         let position = ReplayPosition { next_batch_sequence: 0, last_header_digest: Digest::ZERO };
         Self {
             position,
-            next_sequences: vec![0; market_count + 1],
-            next_fill_sequences: Vec::new(),
+            next_sequences: std::iter::repeat_n(0, market_count + 1).collect(),
+            next_fill_sequences: PagedVector::default(),
         }
     }
 
@@ -59,19 +59,27 @@ impl ReplayRecord {
 
     /// Runs when rules version 3 starts.
     pub(crate) fn initialize_fill_sequences(&mut self) {
-        self.next_fill_sequences = (self.next_sequences[1..].iter())
+        self.next_fill_sequences = (self.next_sequences.iter().skip(1))
             .map(|next_sequence| (*next_sequence == 0).then_some(NonZeroU64::MIN))
             .collect();
     }
 
     /// Runs when a book generation starts.
     pub(crate) fn reset_fill_sequences(&mut self) {
-        self.next_fill_sequences.fill(Some(NonZeroU64::MIN));
+        self.next_fill_sequences =
+            self.next_fill_sequences.iter().map(|_| Some(NonZeroU64::MIN)).collect();
     }
 
     pub(crate) fn copy_receipt_sequences(&mut self, source: &Self) {
-        self.next_sequences.copy_from_slice(&source.next_sequences);
-        self.next_fill_sequences.copy_from_slice(&source.next_fill_sequences);
+        assert_eq!(self.get_market_count(), source.get_market_count());
+        *self = Self { position: self.position, ..source.clone() };
+    }
+
+    pub(crate) fn append_changes(&self, parent: &Self, bytes: &mut Vec<u8>) {
+        let Self { position, next_sequences, next_fill_sequences } = self;
+        position.serialize(bytes).expect("writing to a Vec cannot fail");
+        next_sequences.append_changes(&parent.next_sequences, bytes);
+        next_fill_sequences.append_changes(&parent.next_fill_sequences, bytes);
     }
 
     /// Accepts the next batch, and any later one, whose parent cannot be checked yet.

@@ -6,7 +6,10 @@ use bexley_types::*;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::{LockStatus, idempotency::IdempotencyKeys, lock_row::LockRow, snapshot::Section};
+use crate::{
+    LockStatus, idempotency::IdempotencyKeys, lock_row::LockRow, paged_vector::PagedVector,
+    snapshot::Section,
+};
 
 #[test]
 fn a_lock_row_matches_a_map_inline_and_spilled() {
@@ -79,6 +82,36 @@ fn idempotency_keys_match_a_map_through_removals_reverts_and_restores() {
                     expected.get(&id).copied()
                 );
             }
+        }
+    }
+}
+
+#[test]
+fn a_paged_vector_matches_a_vector_and_lists_its_changes_from_any_earlier_clone() {
+    let mut random = ChaCha8Rng::seed_from_u64(1);
+    for _ in 0..50 {
+        let mut versions = vec![(PagedVector::<u8, 4>::default(), Vec::new())];
+        for _ in 0..40 {
+            let (mut actual, mut expected) = versions[versions.len() - 1].clone();
+            let (index, element) =
+                (random.random_range(0..expected.len() + 10), random.random_range(0..3));
+            if index < expected.len() {
+                (actual[index], expected[index]) = (element, element);
+            } else {
+                actual.grow_to_length(index, element);
+                expected.resize(index, element);
+            }
+            assert_eq!(encode_value(&actual), encode_value(&expected));
+            assert_eq!(actual.get(expected.len()), None);
+            for (parent, expected_parent) in &versions {
+                let changes = expected
+                    .iter()
+                    .enumerate()
+                    .filter(|it| expected_parent.get(it.0) != Some(it.1));
+                assert!(actual.iter_changes(parent).eq(changes));
+                assert_eq!(actual == *parent, expected == *expected_parent);
+            }
+            versions.push((actual, expected));
         }
     }
 }

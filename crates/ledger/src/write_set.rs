@@ -8,7 +8,10 @@ use std::ops::{Add, Sub};
 use bexley_types::{AccountId, Amount, AssetId};
 use borsh::BorshSerialize;
 
-use crate::account_store::{AccountStore, BalanceKind, Write};
+use crate::{
+    account_store::{AccountStore, BalanceKind, Write},
+    asset_sums::AssetSums,
+};
 
 /// A block often executes before its parent is final, so several undo logs are in use.
 const MAX_SPARE_UNDO_LOG_COUNT: usize = 3;
@@ -86,6 +89,8 @@ fn append_prefix<T>(target: &mut Vec<T>, source: &mut Vec<T>, prefix_length: usi
 pub(crate) struct SpareBuffers {
     encoded_writes: Vec<u8>,
     undo_logs: Vec<Vec<Write>>,
+    /// Accumulates fees. Each user takes all sums before it returns.
+    pub fees: AssetSums,
 }
 
 impl SpareBuffers {

@@ -59,6 +59,8 @@ define_protocol_config! {
     has_encryption_keys: bool = false, 4 => true;
     /// `state_digest` covers the writes of the globals that the frozen formats lack.
     hashes_global_writes: bool = false, 4 => true;
+    /// `state_digest` covers the changed entries of the assets and the replay record, not whole tables.
+    hashes_changed_entries: bool = false, 4 => true;
     /// With 768 assets, any 256 accounts fit `MAX_SNAPSHOT_CHUNK_BYTES`.
     max_asset_count: usize = 768, 4 => MAX_ASSET_COUNT;
     max_market_count: usize = 4_096, 4 => MAX_MARKET_COUNT;

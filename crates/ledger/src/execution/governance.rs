@@ -86,7 +86,7 @@ impl Executor<'_> {
             }
             GovernanceOperation::SetIssuer { asset, issuer_key: Some(issuer_key) } => {
                 self.check_public_key("issuer_key", &issuer_key)?;
-                let listed = &mut self.globals.listings.get_asset_mut(asset)?.asset;
+                let listed = Arc::make_mut(&mut self.globals.listings.get_asset_mut(asset)?.asset);
                 let is_new_key =
                     std::mem::replace(&mut listed.issuer_key, issuer_key) != issuer_key;
                 // The previous issuer chose the encryption key, and may hold it.

@@ -14,9 +14,10 @@ mod transactions;
 use std::sync::Arc;
 
 use bexley_types::{
-    BatchRun, Block, Digest, HashDomain, MAX_BLOCK_BATCH_BYTES, MAX_BLOCK_TRANSACTION_BYTES,
-    MAX_PAYLOADS_PER_BLOCK, MAX_TRANSACTIONS_PER_BLOCK, Payload, ReceiptBatch, SettlementBlock,
-    SettlementContent, Timestamp, Transaction, TransactionOutcome, hash_bytes,
+    AssetId, BatchRun, Block, Digest, HashDomain, MAX_BLOCK_BATCH_BYTES,
+    MAX_BLOCK_TRANSACTION_BYTES, MAX_PAYLOADS_PER_BLOCK, MAX_TRANSACTIONS_PER_BLOCK, Payload,
+    ReceiptBatch, SettlementBlock, SettlementContent, Timestamp, Transaction, TransactionOutcome,
+    hash_bytes,
 };
 
 pub(crate) use self::preexecution::PreexecutedBatches;
@@ -171,6 +172,7 @@ impl Ledger {
         self.admit_batches(input.batch_runs, input.batches, verifier)?;
         let (receipt_failures, fill_count) = self.settle_batches(input.batches, log);
         self.finish_block(parent_globals.timestamp);
+        self.assert_supplies(parent_globals);
         if self.get_book_generation() != parent_globals.epoch_registry.book_generation {
             self.globals.replay_record.reset_fill_sequences();
             // They were checked against the previous generation's fill sequences.
@@ -195,7 +197,11 @@ impl Ledger {
     /// Hashes the account writes in `bytes`, and the block's other changes.
     fn compute_state_digest(&mut self, bytes: &mut Vec<u8>, parent: &Globals) -> Digest {
         let write_byte_count = bytes.len() as u64;
-        legacy::append_changes(&self.globals, parent, bytes);
+        if self.get_protocol_config().hashes_changed_entries {
+            self.globals.append_changes(parent, bytes);
+        } else {
+            legacy::append_changes(&self.globals, parent, bytes);
+        }
         if self.get_protocol_config().hashes_global_writes {
             self.globals.flush_writes(parent, bytes);
             self.idempotency_keys.append_additions(bytes);
@@ -236,10 +242,25 @@ impl Ledger {
         }
         globals.extended.validators.finish_block(globals.height);
         globals.account_count = self.accounts.get_count();
-        let totals = (self.accounts.get_asset_totals().iter().enumerate())
-            .map(|(index, total)| total + self.preexecuted.sum_pending_fees(index));
-        let asset = globals.listings.find_supply_mismatch(totals);
-        assert_eq!(asset, None, "supply differs from the balances at height {}", globals.height);
+    }
+
+    /// Compares the supply with the balances and pending fees, for each asset in which one of those
+    /// may have changed since the last call.
+    fn assert_supplies(&mut self, parent: &Globals) {
+        let (listings, fees) = (&self.globals.listings, &mut self.spare_buffers.fees);
+        self.preexecuted.add_pending_fees(fees);
+        let changed_records = listings.assets.iter_changes(&parent.listings.assets);
+        let assets = (self.accounts.take_written_assets().into_iter())
+            .chain(changed_records.map(|(index, _)| AssetId(index as u16)));
+        let get_total = |asset| self.accounts.get_asset_total(asset) + fees.get_sum(asset);
+        let asset = listings.find_supply_mismatch(assets, get_total);
+        assert_eq!(
+            asset, None,
+            "supply differs from the balances at height {}",
+            self.globals.height
+        );
+        // A later block credits these fees, and must be checked even if it fails to.
+        fees.take_written_sums().into_iter().for_each(|it| self.accounts.mark_asset_written(it.0));
     }
 }
 

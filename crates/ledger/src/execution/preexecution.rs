@@ -21,11 +21,12 @@ use super::{
 use crate::{
     Ledger, ReplayPosition, ReplayRecord,
     account_store::Write,
+    asset_sums::AssetSums,
     ledger::Globals,
     write_set::{LogLength, WriteLog, WriteSet},
 };
 
-/// Each holds a copy of the replay record.
+/// Each holds a copy of the pages of the replay record that it changed.
 const MAX_BATCH_COUNT: usize = 64;
 
 #[derive(Clone)]
@@ -53,9 +54,9 @@ impl PreexecutedBatches {
         &self.log.undo_log
     }
 
-    /// Returns the fees in the asset with `asset_index` that no account holds.
-    pub(super) fn sum_pending_fees(&self, asset_index: usize) -> u128 {
-        self.batches.iter().map(|batch| u128::from(batch.totals.fees[asset_index])).sum()
+    /// Adds the fees that no account holds to `fees`.
+    pub(super) fn add_pending_fees(&self, fees: &mut AssetSums) {
+        self.batches.iter().for_each(|batch| fees.add_sums(&batch.totals.fees));
     }
 
     fn sum_log_lengths(&self, batch_count: usize) -> LogLength {
@@ -98,7 +99,10 @@ impl Ledger {
             (parameters, &self.globals.listings, self.globals.clock),
             self.globals.extended.rules.version,
             &mut replay_record,
-            WriteSet::new(&mut self.accounts, &mut self.preexecuted.log),
+            (
+                WriteSet::new(&mut self.accounts, &mut self.preexecuted.log),
+                &mut self.spare_buffers.fees,
+            ),
         );
         settlement.settle_batches([(batch, 0)]);
         let Some(totals) = settlement.into_reorderable_totals() else {
@@ -185,24 +189,24 @@ impl Ledger {
     }
 
     /// Makes up to `max_batch_count` pre-executed batches part of the block that writes to `log`.
-    /// Returns their number and their totals.
+    /// Accumulates their fees, and returns their number and that of their fills.
     pub(super) fn take_preexecuted_batches(
         &mut self,
         max_batch_count: usize,
         log: &mut WriteLog,
-    ) -> (usize, SettlementTotals) {
+    ) -> (usize, u64) {
         let batch_count = max_batch_count.min(self.preexecuted.batches.len());
-        let mut totals = SettlementTotals::new(&self.globals.listings);
+        let mut fill_count = 0;
         if batch_count > 0 {
             let length = self.preexecuted.sum_log_lengths(batch_count);
             log.append_prefix(&mut self.preexecuted.log, length);
             let last_record = &self.preexecuted.batches[batch_count - 1].replay_record;
             self.globals.replay_record.copy_receipt_sequences(last_record);
-            self.preexecuted
-                .batches
-                .drain(..batch_count)
-                .for_each(|it| totals.add_totals(&it.totals));
+            for batch in self.preexecuted.batches.drain(..batch_count) {
+                self.spare_buffers.fees.add_sums(&batch.totals.fees);
+                fill_count += batch.totals.fill_count;
+            }
         }
-        (batch_count, totals)
+        (batch_count, fill_count)
     }
 }

@@ -15,6 +15,7 @@ use bexley_types::{
 use crate::{
     Ledger, ReplayRecord,
     account_store::BalanceKind::{Available, Locked},
+    asset_sums::AssetSums,
     listings::Listings,
     write_set::{WriteLog, WriteSet},
 };
@@ -43,37 +44,25 @@ impl Ledger {
         batches: &[ReceiptBatch],
         log: &mut WriteLog,
     ) -> (Vec<ReceiptFailureRange>, u64) {
-        let (preexecuted_count, totals) = self.take_preexecuted_batches(batches.len(), log);
+        let (preexecuted_count, fill_count) = self.take_preexecuted_batches(batches.len(), log);
         let parameters = self.globals.extended.settings.get_parameters(&self.chain.genesis);
         let mut settlement = Settlement::new(
             (parameters, &self.globals.listings, self.globals.clock),
             self.globals.extended.rules.version,
             &mut self.globals.replay_record,
-            WriteSet::new(&mut self.accounts, log),
+            (WriteSet::new(&mut self.accounts, log), &mut self.spare_buffers.fees),
         );
-        settlement.totals = totals;
         settlement.settle_batches(batches.iter().zip(0..).skip(preexecuted_count));
         settlement.credit_fees();
-        (settlement.failures, settlement.totals.fill_count)
+        (settlement.failures, fill_count + settlement.fill_count)
     }
 }
 
 #[derive(Clone)]
 pub(super) struct SettlementTotals {
-    /// Indexed by asset. No receipt reads an available amount, so they are credited once per block.
-    pub fees: Vec<u64>,
-    fill_count: u64,
-}
-
-impl SettlementTotals {
-    pub fn new(listings: &Listings) -> Self {
-        Self { fees: vec![0; listings.assets.len()], fill_count: 0 }
-    }
-
-    pub fn add_totals(&mut self, other: &Self) {
-        self.fees.iter_mut().zip(&other.fees).for_each(|(total, fee)| *total += fee);
-        self.fill_count += other.fill_count;
-    }
+    /// By ascending asset.
+    pub fees: Vec<(AssetId, u128)>,
+    pub fill_count: u64,
 }
 
 pub(super) struct Settlement<'a> {
@@ -83,7 +72,9 @@ pub(super) struct Settlement<'a> {
     rules_version: RulesVersion,
     replay_record: &'a mut ReplayRecord,
     writes: WriteSet<'a>,
-    totals: SettlementTotals,
+    /// No receipt reads an available amount, so they are credited once per block.
+    fees: &'a mut AssetSums,
+    fill_count: u64,
     failures: Vec<ReceiptFailureRange>,
     /// Whether an unlock read an account without writing to it, or paid the fee account.
     has_order_dependent_unlock: bool,
@@ -94,7 +85,7 @@ impl<'a> Settlement<'a> {
         (parameters, listings, clock): (&'a ChainParameters, &'a Listings, LedgerTime),
         rules_version: RulesVersion,
         replay_record: &'a mut ReplayRecord,
-        writes: WriteSet<'a>,
+        (writes, fees): (WriteSet<'a>, &'a mut AssetSums),
     ) -> Self {
         Self {
             parameters,
@@ -103,7 +94,8 @@ impl<'a> Settlement<'a> {
             rules_version,
             replay_record,
             writes,
-            totals: SettlementTotals::new(listings),
+            fees,
+            fill_count: 0,
             failures: Vec::new(),
             has_order_dependent_unlock: false,
         }
@@ -125,7 +117,9 @@ impl Settlement<'_> {
     /// Returns `None` unless the writes name every account that was read, and commute with
     /// `credit_fees`. A settled fill debits both of its accounts, because lot sizes are positive.
     pub fn into_reorderable_totals(self) -> Option<SettlementTotals> {
-        (self.failures.is_empty() && !self.has_order_dependent_unlock).then_some(self.totals)
+        let totals =
+            SettlementTotals { fees: self.fees.take_written_sums(), fill_count: self.fill_count };
+        (self.failures.is_empty() && !self.has_order_dependent_unlock).then_some(totals)
     }
 
     fn settle_batch<'a>(
@@ -196,8 +190,9 @@ impl Settlement<'_> {
 
     fn credit_fees(&mut self) {
         let account = self.parameters.fee_account;
-        for (total, asset) in self.totals.fees.iter().zip(0..).filter(|(total, _)| **total > 0) {
-            self.writes.credit_balance(Available, account, AssetId(asset), Amount(*total));
+        for (asset, sum) in self.fees.take_written_sums() {
+            let amount = Amount(sum.try_into().expect("the supply bounds the fees"));
+            self.writes.credit_balance(Available, account, asset, amount);
         }
     }
 
@@ -272,9 +267,9 @@ impl Settlement<'_> {
                 Ok([base_total + base_fee.0, quote_total + quote_fee.0])
             })
         })?;
-        self.totals.fees[usize::from(market.base_asset.0)] += base_fee;
-        self.totals.fees[usize::from(market.quote_asset.0)] += quote_fee;
-        self.totals.fill_count += fills.len() as u64;
+        *self.fees.get_sum_mut(market.base_asset) += u128::from(base_fee);
+        *self.fees.get_sum_mut(market.quote_asset) += u128::from(quote_fee);
+        self.fill_count += fills.len() as u64;
         Ok(())
     }
 }

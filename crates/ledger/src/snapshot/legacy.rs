@@ -4,7 +4,7 @@
 //! One chunk precedes the accounts. Except at genesis, a byte string in chunks follows them: the
 //! epoch registry, the extended state unless it is the default, and the fields of version 3.
 
-use std::{io, num::NonZeroU64};
+use std::io;
 
 use bexley_types::{
     BlockHeight, ChainId, DecodeError, Digest, LedgerTime, RulesVersion, Timestamp, decode_value,
@@ -19,6 +19,7 @@ use crate::{
     extended_state::{ExtendedState, append_change},
     ledger::Globals,
     listings::Listings,
+    paged_vector::PagedVector,
 };
 
 const MAGIC: &[u8; 8] = b"ledger/1";
@@ -42,7 +43,7 @@ enum Chunk {
         account_count: u32,
         next_governance_nonce: u64,
         position: ReplayPosition,
-        next_sequences: Vec<u64>,
+        next_sequences: PagedVector<u64>,
         listings: Listings,
     } = 1,
     Tail {
@@ -128,7 +129,7 @@ fn append_version_3_state(globals: &Globals, bytes: &mut Vec<u8>) {
 
 fn read_version_3_state(bytes: &mut &[u8], globals: &mut Globals) -> io::Result<()> {
     if globals.get_protocol_config().tracks_fill_sequences {
-        globals.replay_record.next_fill_sequences = Vec::<Option<NonZeroU64>>::deserialize(bytes)?;
+        globals.replay_record.next_fill_sequences = BorshDeserialize::deserialize(bytes)?;
         globals.extended.validators.report_round = BorshDeserialize::deserialize(bytes)?;
     }
     Ok(())

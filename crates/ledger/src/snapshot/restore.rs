@@ -4,7 +4,8 @@ use std::{collections::VecDeque, sync::Arc};
 
 use bexley_crypto::{SharedCrypto, has_small_order};
 use bexley_types::{
-    AccountId, BlockHeight, ChainId, DecodeError, GenesisHeader, RulesVersion, check_ledger_lease,
+    AccountId, AssetId, BlockHeight, ChainId, DecodeError, GenesisHeader, RulesVersion,
+    check_ledger_lease,
 };
 
 use super::{
@@ -154,8 +155,9 @@ impl LedgerRestorer {
             complete_genesis(&mut globals, &self.chain.genesis)?;
         }
         check_globals(&globals, &self.chain.genesis)?;
-        let asset_totals = self.accounts.get_asset_totals().iter().copied();
-        if let Some(asset) = globals.listings.find_supply_mismatch(asset_totals) {
+        let assets = (0..asset_count as u16).map(AssetId);
+        let get_total = |asset| self.accounts.get_asset_total(asset);
+        if let Some(asset) = globals.listings.find_supply_mismatch(assets, get_total) {
             let reason = format!("the balances of asset {asset} do not sum to its supply, a u64");
             return Err(create_error(reason));
         }
