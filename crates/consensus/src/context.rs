@@ -23,10 +23,7 @@ impl Context {
         let topology = config.topology.clone();
         Self {
             neighbors: topology.grid.list_neighbors(config.member_index),
-            peers: Peers::new(
-                topology.committee.get_members().len(),
-                topology.committee.get_quorum_size(),
-            ),
+            peers: Peers::new(&topology),
             topology,
             config,
             now,

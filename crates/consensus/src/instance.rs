@@ -4,7 +4,9 @@
 //! `run_protocol_steps` then derives the next votes from the state alone, so the order of arrival
 //! does not matter.
 
-use bexley_types::{BlockHeader, FinalityProof, MemberIndex, MonotonicTime, View, VoteCertificate};
+use bexley_types::{
+    BlockHeader, BlockReference, FinalityProof, MemberIndex, MonotonicTime, View, VoteCertificate,
+};
 
 use crate::{
     Broadcast, ConsensusConfig, Hop, Input, MAX_CERTIFICATES_PER_MESSAGE, Message, Output,
@@ -128,6 +130,12 @@ impl Consensus {
         self.simplex.get_timeouts().get_median_round_us()
     }
 
+    /// Returns whether this node finalizes `block` in the matchers' region, before a distant leader.
+    pub fn is_root_near_matchers(&self, block: &BlockReference) -> bool {
+        self.context.topology.regions.is_near_matchers(self.context.get_own_index())
+            && self.router.is_regional_root(&self.context, block)
+    }
+
     /// Returns whether recovery is complete.
     pub fn is_voting(&self) -> bool {
         self.simplex.get_rules().is_voting()
@@ -163,7 +171,7 @@ impl Consensus {
                 router.insert_vote(context, simplex, sender, signed);
             }
             Message::VoteSum { vote, signers, sum } => {
-                router.handle_sum(context, sender, vote, signers, sum);
+                router.handle_sum(context, simplex, sender, vote, signers, sum);
             }
             Message::SumRejected(vote) => router.handle_rejected_sum(context, sender, vote),
             Message::SyncRequest(request) => {
@@ -205,7 +213,7 @@ impl Consensus {
 
     fn handle_broadcast(&mut self, sender: MemberIndex, hop: Hop, content: Broadcast) {
         let Self { context, simplex, router, verifier, .. } = self;
-        if !router.admit_broadcast(context, simplex, sender, hop, &content) {
+        if !router.admit_broadcast(context, simplex, sender, &hop, &content) {
             return;
         }
         let is_accepted = match &content {

@@ -2,6 +2,8 @@
 //!
 //! Decoding allocates in proportion to the frame. The handlers check every length and index.
 
+use std::sync::Arc;
+
 use bexley_crypto::Committee;
 use bexley_types::{
     Block, BlockHeader, BlockReference, BlsShare, Digest, Ed25519Signature, MemberIndex,
@@ -47,7 +49,6 @@ message_types! {
         RecoveryResponse(RecoveryResponse),
     }
 
-    #[derive(Copy)]
     pub enum Hop {
         /// From the root, for the recipient alone.
         Direct,
@@ -55,6 +56,16 @@ message_types! {
         ToRelay,
         /// From a relay, which may not have verified a certificate yet.
         FromRelay,
+        /// `ToRelay` for a proposal, whose votes also go to the regional roots. Needs rules version 4.
+        ToRegionalRelay(Arc<RegionalRoutes>),
+    }
+
+    /// The members that sum a block's votes, and that form its certificates besides the leader.
+    pub struct RegionalRoutes {
+        /// One for each row, in the order of the rows.
+        pub relays: Vec<MemberIndex>,
+        /// At most one of `relays` for each region.
+        pub roots: Vec<MemberIndex>,
     }
 
     pub enum Broadcast {

@@ -1,8 +1,11 @@
 //! What this node has observed of each member. It affects only routing and reputation.
+//!
+//! A certificate holds only the first votes, and so none from a distant region. Members are therefore
+//! compared within their region, and only a root, which also receives late sums, finds a whole region absent.
 
 use bexley_types::{MILLISECOND_US, MemberIndex, MonotonicTime, SignerBitmap, View};
 
-use crate::SignedVote;
+use crate::{SignedVote, Topology};
 
 /// A certificate is cut at the quorum, so a healthy member is missing from many in a row.
 const PRESENCE_WINDOW_VIEWS: u64 = 16;
@@ -19,6 +22,8 @@ const SHARE_SAMPLE_COUNT: u16 = 32;
 /// Of the mean share. Leaders below it took a sixth longer than the others for a block
 /// (journal/slow-validators.md).
 const SLOW_SHARE_PERCENT: u64 = 80;
+/// A root has heard from every live region once it has received sums for this long.
+const MAX_SUM_DELAY_US: u64 = 500 * MILLISECOND_US;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Liveness {
@@ -33,6 +38,8 @@ pub(crate) enum Liveness {
 
 #[derive(Clone, Default)]
 struct Peer {
+    /// Into `Peers::regions`.
+    region_index: usize,
     is_disconnected: bool,
     /// Set once the member has sent something that no honest member sends.
     is_banned: bool,
@@ -48,32 +55,51 @@ struct Peer {
     newest_vote: Option<SignedVote>,
 }
 
+/// Totals over one region's members, or over those that declare none.
+#[derive(Clone, Default)]
+struct RegionTotals {
+    member_count: usize,
+    present_count: usize,
+    active_count: usize,
+    signed_share: u64,
+}
+
 pub(crate) struct Peers {
     peers: Vec<Peer>,
+    /// A single entry, unless the committee spans several regions.
+    regions: Vec<RegionTotals>,
+    /// The first and the last of the sums that have reached this node without a long pause.
+    sum_times: (MonotonicTime, MonotonicTime),
+    /// Whether a region without votes has failed. It may otherwise only be distant.
+    observes_all_regions: bool,
     entered_view_count: u64,
     quorum_size: usize,
     /// Whether the active members barely form a quorum. Nearly every live member is then in each
     /// certificate, so the others are taken to have failed.
     has_few_voters: bool,
-    /// The sum of all `signed_share` values.
-    total_signed_share: u64,
     /// The member with the highest unverified claim of a current view, and that view.
     highest_claim: Option<(MemberIndex, View)>,
 }
 
 impl Peers {
-    pub fn new(member_count: usize, quorum_size: usize) -> Self {
-        let peer = Peer {
+    pub fn new(topology: &Topology) -> Self {
+        let Topology { committee, regions, .. } = topology;
+        let region_count = if regions.is_wide_area() { regions.get_region_count() } else { 0 };
+        let create_peer = |index| Peer {
+            region_index: (regions.get_region(MemberIndex(index as u16)))
+                .map_or(region_count, |region| usize::from(region.0).min(region_count)),
             absent_from: INITIAL_PRESENCE_VIEWS,
             signed_share: FULL_SHARE,
             ..Peer::default()
         };
         Self {
-            peers: vec![peer; member_count],
+            peers: (0..committee.get_members().len()).map(create_peer).collect(),
+            regions: vec![RegionTotals::default(); region_count + 1],
+            sum_times: Default::default(),
+            observes_all_regions: false,
             entered_view_count: 0,
-            quorum_size,
+            quorum_size: committee.get_quorum_size(),
             has_few_voters: false,
-            total_signed_share: u64::from(FULL_SHARE) * member_count as u64,
             highest_claim: None,
         }
     }
@@ -86,11 +112,31 @@ impl Peers {
         &mut self.peers[usize::from(member.0)]
     }
 
-    pub fn record_view_entry(&mut self) {
+    pub fn record_view_entry(&mut self, now: MonotonicTime) {
         self.entered_view_count += 1;
-        let active_count = self.peers.iter().filter(|peer| self.is_active(peer)).count();
+        let mut regions = vec![RegionTotals::default(); self.regions.len()];
+        for peer in &self.peers {
+            let totals = &mut regions[peer.region_index];
+            totals.member_count += 1;
+            totals.present_count += usize::from(peer.absent_from > self.entered_view_count);
+            totals.active_count += usize::from(self.is_active(peer));
+            totals.signed_share += u64::from(peer.signed_share);
+        }
+        let (first_sum_at, last_sum_at) = self.sum_times;
+        self.observes_all_regions = regions.len() == 1
+            || now.get_us_since(last_sum_at) <= MAX_SUM_DELAY_US
+                && last_sum_at.get_us_since(first_sum_at) >= MAX_SUM_DELAY_US;
+        let active_count = regions.iter().map(|totals| totals.active_count).sum();
         let max_count = self.quorum_size + (self.peers.len() - self.quorum_size) / 4;
-        self.has_few_voters = (self.quorum_size..=max_count).contains(&active_count);
+        self.has_few_voters = (self.quorum_size..=max_count).contains(&active_count)
+            && (self.observes_all_regions
+                || regions.iter().all(|totals| 2 * totals.active_count >= totals.member_count));
+        self.regions = regions;
+    }
+
+    /// Returns whether this node would have seen the votes of the region's members.
+    fn is_observed(&self, totals: &RegionTotals) -> bool {
+        self.observes_all_regions || 2 * totals.present_count >= totals.member_count
     }
 
     fn is_active(&self, peer: &Peer) -> bool {
@@ -107,6 +153,14 @@ impl Peers {
         (peer.absent_from, peer.voted_view) = (absent_from, view.max(peer.voted_view));
     }
 
+    /// A relay claims that `signers` have voted in `view`, possibly after its certificate has formed.
+    pub fn record_summed_votes(&mut self, signers: &SignerBitmap, view: View, now: MonotonicTime) {
+        signers.iter().for_each(|member| self.record_presence(member, view));
+        let (first_at, last_at) = self.sum_times;
+        let has_paused = now.get_us_since(last_at) > MAX_SUM_DELAY_US;
+        self.sum_times = (if has_paused { now } else { first_at }, now);
+    }
+
     /// A root cuts a certificate at the quorum, so its `signers` are the members that voted first.
     pub fn record_first_voters(&mut self, signers: &SignerBitmap) {
         for peer in &mut self.peers {
@@ -115,13 +169,14 @@ impl Peers {
         for member in signers.iter() {
             self.get_peer_mut(member).signed_share += FULL_SHARE / SHARE_SAMPLE_COUNT;
         }
-        self.total_signed_share = self.peers.iter().map(|it| u64::from(it.signed_share)).sum();
     }
 
-    /// Returns whether `member` is among the first voters much less often than the others.
+    /// Returns whether `member` is among the first voters much less often than its region.
     pub fn is_slow(&self, member: MemberIndex) -> bool {
-        let share = u64::from(self.get_peer(member).signed_share);
-        100 * share * (self.peers.len() as u64) < SLOW_SHARE_PERCENT * self.total_signed_share
+        let peer = self.get_peer(member);
+        let RegionTotals { member_count, signed_share, .. } = self.regions[peer.region_index];
+        100 * u64::from(peer.signed_share) * (member_count as u64)
+            < SLOW_SHARE_PERCENT * signed_share
     }
 
     pub fn get_voted_view(&self, member: MemberIndex) -> View {
@@ -172,6 +227,7 @@ impl Peers {
         match self.get_peer(member) {
             _ if !self.is_reachable(member) => Liveness::Unreachable,
             peer if self.is_active(peer) => Liveness::Active,
+            peer if !self.is_observed(&self.regions[peer.region_index]) => Liveness::Present,
             peer if self.has_few_voters || peer.absent_from <= self.entered_view_count => {
                 Liveness::Absent
             }

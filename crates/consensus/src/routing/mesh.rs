@@ -93,10 +93,10 @@ impl Router for MeshRouter {
         _: &mut Context,
         _: &Simplex,
         _: MemberIndex,
-        hop: Hop,
+        hop: &Hop,
         _: &Broadcast,
     ) -> bool {
-        hop == Hop::Direct
+        *hop == Hop::Direct
     }
 
     fn repeat_votes(&mut self, context: &mut Context, simplex: &Simplex) {

@@ -8,7 +8,9 @@ mod mesh;
 mod view_durations;
 mod vote_pools;
 
-use bexley_types::{BlsShare, MemberIndex, MonotonicTime, SignerBitmap, Vote, VoteCertificate};
+use bexley_types::{
+    BlockReference, BlsShare, MemberIndex, MonotonicTime, SignerBitmap, Vote, VoteCertificate,
+};
 
 use self::{grid::GridRouter, mesh::MeshRouter};
 use crate::{Broadcast, Hop, Proposal, SignedVote, context::Context, simplex::Simplex};
@@ -70,7 +72,7 @@ pub(crate) trait Router: Send {
         context: &mut Context,
         simplex: &Simplex,
         sender: MemberIndex,
-        hop: Hop,
+        hop: &Hop,
         content: &Broadcast,
     ) -> bool;
 
@@ -97,6 +99,7 @@ pub(crate) trait Router: Send {
     fn handle_sum(
         &mut self,
         _context: &mut Context,
+        _simplex: &Simplex,
         _sender: MemberIndex,
         _vote: Vote,
         _signers: SignerBitmap,
@@ -123,6 +126,11 @@ pub(crate) trait Router: Send {
 
     /// The link to `member` has closed.
     fn route_around(&mut self, _context: &mut Context, _member: MemberIndex) {}
+
+    /// Returns whether this node forms the certificates of `block` for a region without its leader.
+    fn is_regional_root(&self, _context: &Context, _block: &BlockReference) -> bool {
+        false
+    }
 
     /// Returns whether this node's next block should be the last of its term.
     fn should_end_term(&self, context: &Context) -> bool;

@@ -276,7 +276,7 @@ impl Simplex {
             self.view_state.leader_check_at =
                 context.now.add_us(self.timeouts.get_absent_leader_timeout_us());
         }
-        context.peers.record_view_entry();
+        context.peers.record_view_entry(context.now);
         self.update_term();
         if self.term.is_first_block() {
             self.timeouts.record_term_start();

@@ -9,6 +9,7 @@ mod model;
 mod proposal_model;
 mod random_faults;
 mod recovery;
+mod regional_roots;
 mod restart;
 mod single_node;
 mod topology;

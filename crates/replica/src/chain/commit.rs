@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bexley_types::{
-    Block, BlockHeader, BlockHeight, FinalizedBlock, MonotonicTime, Payload,
+    Block, BlockHeader, BlockHeight, FinalizedBlock, MonotonicTime, Payload, Tier,
     client_protocol::Response,
 };
 
@@ -76,7 +76,13 @@ impl<A: Application> Chain<A> {
         let proven = ProvenBlock { block: finalized.block.clone(), proof: finalized.proof.clone() };
         if source == CommitSource::Network {
             let is_proposer = self.voter.get_member_index() == Some(header.proposer);
-            self.server.announce_block(context, &proven, &finalized.payloads, is_proposer);
+            if is_proposer && A::TIER == Tier::Settlement {
+                let duration_us = context.wall_time.get_us_since(header.timestamp);
+                context.record_duration("stage_finalize_seconds", duration_us);
+            }
+            let is_root =
+                is_proposer || self.voter.is_root_near_matchers(&finalized.block.get_reference());
+            self.server.announce_block(context, &proven, &finalized.payloads, is_root);
             let is_in_vote_log = (self.backlog.get_pool().get_block(&finalized.block.get_digest()))
                 .is_some_and(|pooled| pooled.is_logged());
             // A voter acks and signs for the block, and deferral protects it from nothing.

@@ -85,7 +85,7 @@ pub(super) struct Server<A> {
     /// Each `LimitResponse` whose request has yet to arrive, oldest first.
     pending_limits: VecDeque<(NodeKey, usize)>,
     subscribers: BTreeMap<NodeKey, Subscriber>,
-    /// The nodes that get an announcement of each block that this node proposed.
+    /// The nodes that get an announcement of each block that this node proposed, or finalized near them.
     proposal_subscribers: Vec<NodeKey>,
     application: PhantomData<A>,
 }
@@ -312,14 +312,10 @@ impl<A: Application> Server<A> {
         context: &mut Context<'_>,
         block: &ProvenBlock,
         payloads: &[A::Payload],
-        is_proposer: bool,
+        is_root: bool,
     ) {
         self.subscribers.retain(|_, subscriber| subscriber.expires_at > context.now);
-        let proposal_subscribers = if is_proposer { &self.proposal_subscribers[..] } else { &[] };
-        if is_proposer && A::TIER == bexley_types::Tier::Settlement {
-            let duration_us = context.wall_time.get_us_since(block.block.get_header().timestamp);
-            context.record_duration("stage_finalize_seconds", duration_us);
-        }
+        let proposal_subscribers = if is_root { &self.proposal_subscribers[..] } else { &[] };
         for with_payloads in [false, true] {
             let subscribers = self.subscribers.iter();
             let recipients: BTreeSet<_> = subscribers

@@ -33,7 +33,7 @@ pub(crate) fn find_proposal(
 ) -> Option<(Tier, (bexley_consensus::Hop, &Proposal))> {
     match find_consensus_message(message)? {
         (tier, Message::Broadcast { hop, content: Broadcast::Proposal(proposal) }) => {
-            Some((tier, (*hop, proposal)))
+            Some((tier, (hop.clone(), proposal)))
         }
         _ => None,
     }
@@ -131,7 +131,7 @@ impl Simulation {
                 node,
                 &committee,
                 recipient,
-                Message::Broadcast { hop, content },
+                Message::Broadcast { hop: hop.clone(), content },
             );
             for colluder in &colluders {
                 for vote in [Vote::Notarize(block), Vote::Finalize(block)] {

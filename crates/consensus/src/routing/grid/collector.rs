@@ -2,19 +2,23 @@
 //!
 //! The root alone chooses routes, and each vote returns along the path of its request. Without a
 //! quorum, the root asks further relays of each incomplete row after 1, 2 and 4 widening delays,
-//! and after 8 it asks every missing member directly. Once half of the rows have answered, a silent
-//! relay is more likely dead than slow, so the first step comes early and asks more members.
+//! and after 8 it asks every missing member directly. Once half of a region's rows have answered, a
+//! silent relay there is more likely dead than slow, so the first step comes early and asks more members.
 //! A step waits while votes are still arriving.
 
-use std::collections::{BTreeMap, BTreeSet};
-
-use bexley_types::{
-    BlockHeader, BlsShare, MILLISECOND_US, MemberIndex, MonotonicTime, SignerBitmap, View, Vote,
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
 };
 
-use super::relay_table::RelayTable;
+use bexley_types::{BlockHeader, MILLISECOND_US, MemberIndex, MonotonicTime, View, Vote};
+
+use super::{
+    relay_table::{MAX_ROUND_TRIP_US, RelayTable},
+    sum_pools::SumPools,
+};
 use crate::{
-    Broadcast, Grid, Hop, Message,
+    Broadcast, Grid, Hop, RegionalRoutes,
     context::Context,
     routing::vote_pools::{Contribution, PoolKey, VotePools, get_pool_key},
     simplex::{Simplex, Timeouts},
@@ -27,8 +31,6 @@ const MIN_SILENCE_US: u64 = 15 * MILLISECOND_US;
 const SUBSTITUTES_PER_SILENT_ROW: usize = 3;
 /// New votes from more than one in this many members postpone a step, so at most this many do.
 const PROGRESS_DIVISOR: usize = 16;
-/// Allows for sums that were in flight when the relay learned of the first rejection.
-const MAX_REJECTIONS_PER_RELAY: u8 = 3;
 
 /// A member that answered the root, and the hop at which to address it.
 pub(super) type Route = (MemberIndex, Hop);
@@ -37,9 +39,6 @@ pub(super) type Route = (MemberIndex, Hop);
 struct Collection {
     vote: Vote,
     content: Broadcast,
-    /// The members that were asked to relay, with the number of their sums that were invalid.
-    relays: BTreeMap<MemberIndex, u8>,
-    sums: BTreeMap<MemberIndex, Contribution>,
     started_at: MonotonicTime,
     /// When a quorum has usually formed. Until then, a silent relay may only be distant.
     expected_at: MonotonicTime,
@@ -53,25 +52,28 @@ struct Collection {
 }
 
 impl Collection {
-    fn has_most_rows(&self, grid: &Grid) -> bool {
-        2 * self.answered_rows.len() >= grid.list_rows().len()
+    /// Counts the rows in the region of row `row_index`, whose answers take equally long.
+    fn has_most_rows(&self, grid: &Grid, row_index: usize) -> bool {
+        let is_in_region =
+            |index: &usize| grid.get_row_region(*index) == grid.get_row_region(row_index);
+        2 * self.answered_rows.iter().copied().filter(is_in_region).count()
+            >= (0..grid.list_rows().len()).filter(is_in_region).count()
     }
 
     fn record_answer(&mut self, context: &Context, relay: MemberIndex) {
-        let had_most_rows = self.has_most_rows(&context.topology.grid);
-        self.answered_rows.insert(context.topology.grid.get_row_index(relay));
-        if self.widening_count == 0 && !had_most_rows && self.has_most_rows(&context.topology.grid)
-        {
+        let grid = &context.topology.grid;
+        let row_index = grid.get_row_index(relay);
+        let had_most_rows = self.has_most_rows(grid, row_index);
+        self.answered_rows.insert(row_index);
+        if self.widening_count == 0 && !had_most_rows && self.has_most_rows(grid, row_index) {
             let elapsed_us = context.now.get_us_since(self.started_at);
             let wait_us = (elapsed_us / 2).max(MIN_SILENCE_US);
             self.widen_at = self.widen_at.min(context.now.add_us(wait_us).max(self.expected_at));
         }
     }
 
-    fn add_relays(&mut self, context: &mut Context, relays: Vec<MemberIndex>) {
-        for relay in &relays {
-            self.relays.entry(*relay).or_default();
-        }
+    fn add_relays(&self, context: &mut Context, sums: &mut SumPools, relays: Vec<MemberIndex>) {
+        sums.add_relays(self.vote, relays.iter().copied());
         context.send_broadcast(relays, Hop::ToRelay, self.content.clone());
     }
 
@@ -82,20 +84,21 @@ impl Collection {
         context: &mut Context,
         timeouts: &Timeouts,
         pools: &VotePools,
+        sums: &mut SumPools,
         table: &RelayTable,
     ) {
-        let sums = self.sums.values().cloned().collect();
-        let (_, signers) = pools.select_disjoint(context, self.vote, sums);
+        let (_, signers) = pools.select_disjoint(context, self.vote, sums.list_sums(self.vote));
         let new_count = signers.count_signers().saturating_sub(self.max_signer_count);
         self.max_signer_count += new_count;
         let (now, delay_us) = (context.now, timeouts.get_widening_delay_us());
         if new_count > context.get_member_count() / PROGRESS_DIVISOR {
             self.widen_at = now.add_us(delay_us);
-            self.add_substitutes(context, table, |_| 0);
+            self.add_substitutes(context, sums, table, |_| 0);
             if now >= self.repeat_at {
                 // This keeps the voters from timing out.
                 self.repeat_at = now.add_us(timeouts.get_view_timeout_us());
-                self.add_relays(context, self.sums.keys().copied().collect());
+                let relays = sums.iter_sums(self.vote).map(|sum| sum.sender).collect();
+                self.add_relays(context, sums, relays);
             }
             return;
         }
@@ -119,26 +122,30 @@ impl Collection {
             if is_incomplete { step as usize + 1 } else { 0 }
         };
         let counts: Vec<_> = grid.list_rows().iter().map(count_substitutes).collect();
-        self.add_substitutes(context, table, |row_index| counts[row_index]);
+        self.add_substitutes(context, sums, table, |row_index| counts[row_index]);
     }
 
     /// Asks `get_count(row_index)` new relays in each row, or more in one that alone is silent.
     fn add_substitutes(
         &mut self,
         context: &mut Context,
+        sums: &mut SumPools,
         table: &RelayTable,
         get_count: impl Fn(usize) -> usize,
     ) {
         let Context { topology, peers, .. } = &*context;
         let grid = &topology.grid;
+        let is_overdue = topology.regions.is_wide_area()
+            && context.now.get_us_since(self.started_at) >= MAX_ROUND_TRIP_US;
         let select_members = |row_index| {
-            let is_silent = self.has_most_rows(grid) && !self.answered_rows.contains(&row_index);
+            let is_silent = (is_overdue || self.has_most_rows(grid, row_index))
+                && !self.answered_rows.contains(&row_index);
             let count = if is_silent { SUBSTITUTES_PER_SILENT_ROW } else { get_count(row_index) };
             let members = table.list_substitutes(grid, peers, row_index).into_iter();
-            members.filter(|member| !self.relays.contains_key(member)).take(count)
+            members.filter(|member| !sums.is_relay(self.vote, *member)).take(count)
         };
         let relays = (0..grid.list_rows().len()).flat_map(select_members).collect();
-        self.add_relays(context, relays);
+        self.add_relays(context, sums, relays);
     }
 }
 
@@ -146,12 +153,14 @@ pub(super) struct Collector {
     relay_table: RelayTable,
     last_sent_at: MonotonicTime,
     collections: BTreeMap<PoolKey, Collection>,
+    pub sums: SumPools,
 }
 
 impl Collector {
     pub fn new(context: &Context) -> Self {
         let relay_table = RelayTable::new(&context.topology.grid, context.get_own_index());
-        Self { relay_table, last_sent_at: context.now, collections: BTreeMap::new() }
+        let (collections, sums) = Default::default();
+        Self { relay_table, last_sent_at: context.now, collections, sums }
     }
 
     pub fn get_deadline(&self) -> MonotonicTime {
@@ -160,14 +169,14 @@ impl Collector {
     }
 
     /// Sends `content` down this node's tree and along `extra_routes`, and collects the vote that
-    /// it asks for.
+    /// it asks for. Returns the routes of a proposal that crosses regions.
     pub fn send_content(
         &mut self,
         context: &mut Context,
         simplex: &Simplex,
         content: Broadcast,
         extra_routes: Vec<Route>,
-    ) {
+    ) -> Option<Arc<RegionalRoutes>> {
         let (now, timeouts) = (context.now, simplex.get_timeouts());
         // Routes carry over from collecting nullify votes to leading, but not to a later term.
         if now.get_us_since(std::mem::replace(&mut self.last_sent_at, now))
@@ -186,27 +195,30 @@ impl Collector {
                 View(view.0 - 1),
             );
         }
-        let silence_limit =
-            MonotonicTime(now.0.saturating_sub(2 * timeouts.get_widening_delay_us()));
-        let relays =
-            self.relay_table.select_relays(&context.topology.grid, &context.peers, silence_limit);
+        let relays = self.relay_table.select_relays(context, timeouts.get_widening_delay_us());
+        let is_regional =
+            matches!(content, Broadcast::Proposal(_)) && context.topology.regions.is_wide_area();
+        let routes = is_regional.then(|| {
+            let has_answered = |relay| self.relay_table.has_answered(&context.topology.grid, relay);
+            Arc::new(RegionalRoutes::new(context, relays.clone(), has_answered))
+        });
         let (mut relays, mut members) = (BTreeSet::from_iter(relays), BTreeSet::new());
         for (member, hop) in extra_routes {
             if hop == Hop::ToRelay { &mut relays } else { &mut members }.insert(member);
         }
-        context.send_broadcast(relays.iter().copied(), Hop::ToRelay, content.clone());
+        let relays_own_row = relays.contains(&context.get_own_index());
+        members.retain(|member| !(relays_own_row && context.is_in_own_row(*member)));
+        let hop = routes.clone().map_or(Hop::ToRelay, Hop::ToRegionalRelay);
+        context.send_broadcast(relays.iter().copied(), hop, content.clone());
         context.send_broadcast(members, Hop::Direct, content.clone());
         let vote = content.get_requested_vote();
-        let Some(vote) = vote.filter(|vote| simplex.get_chain().needs_certificate(vote)) else {
-            return;
-        };
+        let vote = vote.filter(|vote| simplex.get_chain().needs_certificate(vote))?;
         self.relay_table.record_request(now);
         if simplex.is_in_window(vote.get_view()) {
-            let collection = Collection {
+            self.sums.add_relays(vote, relays);
+            let mut collection = Collection {
                 vote,
                 content,
-                relays: relays.into_iter().map(|relay| (relay, 0)).collect(),
-                sums: BTreeMap::new(),
                 started_at: now,
                 expected_at: now.add_us(timeouts.get_median_round_us() * 5 / 4),
                 answered_rows: BTreeSet::new(),
@@ -215,34 +227,24 @@ impl Collector {
                 widening_count: 0,
                 widen_at: now.add_us(timeouts.get_widening_delay_us()),
             };
+            let senders = self.sums.iter_sums(vote).map(|sum| sum.sender);
+            for relay in senders.chain(relays_own_row.then(|| context.get_own_index())) {
+                collection.record_answer(context, relay);
+            }
             self.collections.insert(get_pool_key(&vote), collection);
         }
+        routes
     }
 
-    fn iter_sums(&self, vote: Vote) -> impl Iterator<Item = &Contribution> {
-        let collection = self.collections.get(&get_pool_key(&vote));
-        let collection = collection.filter(|collection| collection.vote == vote);
-        collection.into_iter().flat_map(|collection| collection.sums.values())
-    }
-
-    pub fn list_sums(&self, vote: Vote) -> Vec<Contribution> {
-        self.iter_sums(vote).cloned().collect()
-    }
-
-    /// Counts a member once for each sum that holds it.
-    pub fn count_summed_signers(&self, vote: Vote) -> usize {
-        self.iter_sums(vote).map(|sum| sum.signers.count_signers()).sum()
-    }
-
-    /// Returns whether the sum was requested, and is the largest from `sender`.
+    /// Returns whether the sum was requested, and is the largest from its sender.
     pub fn insert_sum(
         &mut self,
         context: &mut Context,
-        sender: MemberIndex,
+        simplex: &Simplex,
         vote: Vote,
-        signers: SignerBitmap,
-        share: BlsShare,
+        sum: Contribution,
     ) -> bool {
+        let Contribution { sender, ref signers, .. } = sum;
         let row = context.topology.grid.get_row(sender);
         let signer_count = row.iter().filter(|member| signers.contains(**member)).count();
         if !signers.is_well_formed(context.get_member_count())
@@ -253,17 +255,13 @@ impl Collector {
             return false;
         }
         self.relay_table.record_answer(&context.topology.grid, sender);
-        let Some(collection) = self.collections.get_mut(&get_pool_key(&vote)) else { return false };
-        let is_accepted = collection.vote == vote
-            && collection
-                .relays
-                .get(&sender)
-                .is_some_and(|count| *count < MAX_REJECTIONS_PER_RELAY)
-            && (collection.sums.get(&sender))
-                .is_none_or(|held| held.signers.count_signers() < signer_count);
-        if is_accepted {
+        if context.topology.regions.is_wide_area() && vote.get_view() <= simplex.get_view() {
+            context.peers.record_summed_votes(signers, vote.get_view(), context.now);
+        }
+        let is_accepted = self.sums.insert_sum(context, simplex, vote, sum);
+        let collection = self.collections.get_mut(&get_pool_key(&vote));
+        if let Some(collection) = collection.filter(|it| is_accepted && it.vote == vote) {
             collection.record_answer(context, sender);
-            collection.sums.insert(sender, Contribution { sender, signers, share, is_sum: true });
         }
         is_accepted
     }
@@ -276,13 +274,9 @@ impl Collector {
         vote: Vote,
         relays: &[MemberIndex],
     ) {
-        context.send_message(relays.iter().copied(), Message::SumRejected(vote));
+        self.sums.reject_sums(context, vote, relays);
         let Some(collection) = self.collections.get_mut(&get_pool_key(&vote)) else { return };
-        for relay in relays {
-            collection.sums.remove(relay);
-            collection.relays.entry(*relay).and_modify(|count| *count += 1);
-            self.relay_table.record_rejected_sum(&context.topology.grid, *relay);
-        }
+        relays.iter().for_each(|relay| self.relay_table.record_rejected_sum(context, *relay));
         // A false sum may have hidden members from the last widening step.
         let retry_at = context.now.add_us(simplex.get_timeouts().get_widening_delay_us());
         collection.widen_at = collection.widen_at.min(retry_at);
@@ -296,9 +290,12 @@ impl Collector {
         pools: &VotePools,
         vote: Vote,
     ) -> Vec<Route> {
-        let (contributions, _) = pools.select_disjoint(context, vote, self.list_sums(vote));
+        let (contributions, _) = pools.select_disjoint(context, vote, self.sums.list_sums(vote));
         for used in contributions.iter().rev() {
-            if used.sender != context.get_own_index() {
+            let relays_own_row = context.topology.regions.is_wide_area();
+            if used.sender != context.get_own_index()
+                && !(relays_own_row && context.is_in_own_row(used.sender))
+            {
                 self.relay_table
                     .set_relay(context.topology.grid.get_row_index(used.sender), used.sender);
             }
@@ -317,7 +314,8 @@ impl Collector {
     ) {
         for collection in self.collections.values_mut() {
             if collection.widen_at <= context.now {
-                collection.take_step(context, simplex.get_timeouts(), pools, &self.relay_table);
+                let (timeouts, table) = (simplex.get_timeouts(), &self.relay_table);
+                collection.take_step(context, timeouts, pools, &mut self.sums, table);
             }
         }
     }
@@ -331,13 +329,14 @@ impl Collector {
         let relay =
             self.relay_table.replace_relay(&context.topology.grid, &context.peers, row_index);
         for collection in self.collections.values_mut() {
-            if !collection.relays.contains_key(&relay) {
-                collection.add_relays(context, vec![relay]);
+            if !self.sums.is_relay(collection.vote, relay) {
+                collection.add_relays(context, &mut self.sums, vec![relay]);
             }
         }
     }
 
     pub fn prune_views(&mut self, simplex: &Simplex) {
+        self.sums.prune_views(simplex);
         self.collections.retain(|(view, _), collection| {
             simplex.is_in_window(*view) && simplex.get_chain().needs_certificate(&collection.vote)
         });

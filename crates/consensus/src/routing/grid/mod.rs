@@ -2,22 +2,36 @@
 //!
 //! The `Collector` is this node as the root of a tree, and the `Relay` is this node in the trees of
 //! others. When a view fails, one root at a time asks for the nullify votes: first the next leaders,
-//! then the other members in an order that depends on the view alone.
+//! then the other members in an order that depends on the view alone. Across regions, `regional`
+//! adds a root in each one.
 
 mod collector;
+mod regional;
 mod relay;
 mod relay_table;
+mod sum_pools;
+
+use std::sync::Arc;
 
 use bexley_types::{
-    BlsShare, MILLISECOND_US, MemberIndex, MonotonicTime, SignerBitmap, Vote, VoteCertificate,
+    BlockReference, BlsShare, MILLISECOND_US, MemberIndex, MonotonicTime, SignerBitmap, Vote,
+    VoteCertificate,
 };
 
 use self::{
     collector::{Collector, Route},
+    regional::{Forwarding, RegionalViews},
     relay::Relay,
 };
-use super::{Formation, Router, view_durations::ViewDurations, vote_pools::VotePools};
-use crate::{Broadcast, Hop, Message, Proposal, SignedVote, context::Context, simplex::Simplex};
+use super::{
+    Formation, Router,
+    view_durations::ViewDurations,
+    vote_pools::{Contribution, InvalidSenders, VotePools},
+};
+use crate::{
+    Broadcast, Hop, Message, Proposal, RegionalRoutes, SignedVote, context::Context,
+    simplex::Simplex,
+};
 
 /// This many upcoming leaders ask half a widening delay apart. The first live one leads next.
 const SUCCESSOR_ROOT_COUNT: u64 = 5;
@@ -32,10 +46,11 @@ pub(super) struct GridRouter {
     pools: VotePools,
     collector: Collector,
     relay: Relay,
+    regional_views: RegionalViews,
     view_durations: ViewDurations,
     /// When this node next asks for the current view's nullify votes as a root.
     nullify_request_at: MonotonicTime,
-    /// A finalization that this node formed. It leaves in the next poll, so that the caller first
+    /// A finalization that this node publishes. It leaves in the next poll, so that the caller first
     /// commits the block and announces it to the nodes whose clients wait for it.
     unsent_finalization: Option<(VoteCertificate, Vec<Route>)>,
 }
@@ -46,6 +61,7 @@ impl GridRouter {
             pools: VotePools::default(),
             collector: Collector::new(context),
             relay: Relay::default(),
+            regional_views: RegionalViews::default(),
             view_durations: ViewDurations::default(),
             nullify_request_at: MonotonicTime::MAX,
             unsent_finalization: None,
@@ -61,7 +77,69 @@ impl GridRouter {
         // Voters wait only briefly for a leader that did not sign. If a live one is left out, those
         // behind its dead relays nullify while the others notarize, and neither has a quorum.
         let routes = Vec::from_iter(simplex.find_successor(1).map(|leader| (leader, Hop::Direct)));
-        self.collector.send_content(context, simplex, content, routes);
+        self.send_content(context, simplex, content, routes);
+    }
+
+    /// See `Collector::send_content`. Across regions, a root is the relay of its own row, whose other
+    /// members have no links to the regional roots.
+    fn send_content(
+        &mut self,
+        context: &mut Context,
+        simplex: &Simplex,
+        content: Broadcast,
+        extra_routes: Vec<Route>,
+    ) -> Option<Arc<RegionalRoutes>> {
+        let routes = self.collector.send_content(context, simplex, content.clone(), extra_routes);
+        if context.topology.regions.is_wide_area() {
+            self.relay.forward_to_row(context, simplex, context.get_own_index(), content);
+        }
+        routes
+    }
+
+    /// This node is one of the relays of `routes`.
+    fn adopt_regional_routes(
+        &mut self,
+        context: &mut Context,
+        simplex: &Simplex,
+        (block, leader): (BlockReference, MemberIndex),
+        routes: Arc<RegionalRoutes>,
+    ) {
+        if !self.regional_views.insert_routes(block, leader, routes.clone()) {
+            return;
+        }
+        let own_index = context.get_own_index();
+        let (pools, roots) = (&self.pools, &routes.roots);
+        self.relay.start_regional_tasks(context, simplex, pools, (block, leader), roots);
+        if leader == own_index || roots.contains(&own_index) {
+            for vote in [Vote::Notarize(block), Vote::Finalize(block)] {
+                self.collector.sums.add_relays(vote, routes.relays.iter().copied());
+                self.update_candidate(context, vote);
+            }
+        }
+    }
+
+    fn update_candidate(&mut self, context: &Context, vote: Vote) {
+        self.pools.update_candidate(context, vote, self.collector.sums.count_signers(vote));
+    }
+
+    /// Sends `certificate` down this node's whole tree.
+    fn broadcast_certificate(
+        &mut self,
+        context: &mut Context,
+        simplex: &Simplex,
+        certificate: VoteCertificate,
+    ) {
+        let routes = self.collector.adopt_working_routes(context, &self.pools, certificate.vote);
+        // The commit of a block that ends the epoch drops this instance.
+        if let Vote::Finalize(block) = certificate.vote
+            && let Some(stored) = simplex.get_proposals().find_proposal(&block.digest)
+            && stored.block.get_header().get_epoch_end().is_none()
+        {
+            self.unsent_finalization = Some((certificate, routes));
+        } else {
+            let content = Broadcast::Certificate(certificate);
+            self.send_content(context, simplex, content, routes);
+        }
     }
 }
 
@@ -81,7 +159,10 @@ impl Router for GridRouter {
     }
 
     fn send_proposal(&mut self, context: &mut Context, simplex: &Simplex, proposal: Proposal) {
-        self.collector.send_content(context, simplex, Broadcast::Proposal(proposal), Vec::new());
+        let (block, content) = (proposal.block.get_reference(), Broadcast::Proposal(proposal));
+        if let Some(routes) = self.send_content(context, simplex, content, Vec::new()) {
+            self.adopt_regional_routes(context, simplex, (block, context.get_own_index()), routes);
+        }
     }
 
     fn send_vote(&mut self, context: &mut Context, simplex: &Simplex, signed: SignedVote) {
@@ -97,7 +178,7 @@ impl Router for GridRouter {
         voter: MemberIndex,
         signed: SignedVote,
     ) {
-        let summed_count = self.collector.count_summed_signers(signed.vote);
+        let summed_count = self.collector.sums.count_signers(signed.vote);
         if self.pools.insert_vote(context, simplex, voter, signed, summed_count) {
             self.relay.schedule_sums(context, simplex, &self.pools, signed.vote);
         }
@@ -105,14 +186,20 @@ impl Router for GridRouter {
 
     fn form_certificate(&mut self, context: &mut Context, simplex: &Simplex) -> Formation {
         let Some(vote) = self.pools.take_candidate(simplex) else { return Formation::NoCandidate };
-        match self.pools.create_certificate(context, vote, self.collector.list_sums(vote)) {
+        let relays = self.collector.sums.find_invalid_suspects(context, vote);
+        let result = match relays.is_empty() {
+            true => {
+                self.pools.create_certificate(context, vote, self.collector.sums.list_sums(vote))
+            }
+            false => Err(InvalidSenders { voters: Vec::new(), relays }),
+        };
+        match result {
             Ok(certificate) => return Formation::Formed(certificate),
             Err(invalid) if invalid.is_empty() => {}
             Err(invalid) => {
                 self.pools.remove_voters(context, &invalid.voters);
                 self.collector.reject_sums(context, simplex, vote, &invalid.relays);
-                let summed_count = self.collector.count_summed_signers(vote);
-                self.pools.update_candidate(context, vote, summed_count);
+                self.update_candidate(context, vote);
             }
         }
         Formation::Failed
@@ -132,6 +219,14 @@ impl Router for GridRouter {
             let duration_us = context.now.get_us_since(stored.received_at);
             self.view_durations.record_duration(duration_us, is_own_block);
         }
+        let Some(leader) = self.regional_views.find_leader(&certificate.vote) else { return };
+        if leader == context.get_own_index() {
+            self.broadcast_certificate(context, simplex, certificate.clone());
+        } else if self.regional_views.share_certificate(context, certificate) {
+            let content = Broadcast::Certificate(certificate.clone());
+            self.relay.forward_to_row(context, simplex, leader, content);
+        }
+        self.relay.flush_sums(context, &mut self.pools, &certificate.vote);
     }
 
     fn prune_views(&mut self, simplex: &Simplex) {
@@ -145,26 +240,34 @@ impl Router for GridRouter {
         context: &mut Context,
         simplex: &Simplex,
         sender: MemberIndex,
-        hop: Hop,
+        hop: &Hop,
         content: &Broadcast,
     ) -> bool {
-        let is_admitted = context.peers.admit_request(sender, context.now)
-            && (hop != Hop::FromRelay || context.is_in_own_row(sender));
-        let chain = simplex.get_chain();
-        match content {
-            Broadcast::Certificate(certificate) if is_admitted => {
-                self.relay.end_task(sender, &certificate.vote);
+        let is_valid_route = match hop {
+            Hop::Direct | Hop::ToRelay => true,
+            Hop::FromRelay => context.is_in_own_row(sender),
+            Hop::ToRegionalRelay(routes) => {
+                matches!(content, Broadcast::Proposal(_))
+                    && routes.is_well_formed(&context.topology.grid, context.get_own_index())
             }
-            Broadcast::NullifyRequest { view, .. }
-                if is_admitted && !chain.needs_certificate(&Vote::Nullify(*view)) =>
-            {
-                let certificates = chain.list_highest_certificates();
-                context
-                    .send_message([sender], Message::SyncResponse { certificates, header: None });
-            }
-            _ => {}
+        };
+        if !context.peers.admit_request(sender, context.now) || !is_valid_route {
+            return false;
         }
-        is_admitted
+        if let Broadcast::Certificate(certificate) = content {
+            self.relay.end_task(sender, &certificate.vote);
+        }
+        // A member that holds a regional root's certificate may no longer cast the requested vote.
+        let may_lack_vote = matches!(content, Broadcast::NullifyRequest { .. })
+            || context.topology.regions.is_wide_area() && *hop != Hop::FromRelay;
+        let chain = simplex.get_chain();
+        if may_lack_vote
+            && content.get_requested_vote().is_some_and(|it| !chain.needs_certificate(&it))
+        {
+            let certificates = chain.list_highest_certificates();
+            context.send_message([sender], Message::SyncResponse { certificates, header: None });
+        }
+        true
     }
 
     fn relay_broadcast(
@@ -175,13 +278,35 @@ impl Router for GridRouter {
         hop: Hop,
         content: Broadcast,
     ) {
-        match hop {
-            Hop::ToRelay => self.relay.serve_row(context, simplex, &self.pools, sender, content),
-            Hop::Direct | Hop::FromRelay => {
+        match (hop, &content) {
+            (Hop::Direct | Hop::FromRelay, _) => {
                 if let Some(vote) = content.get_requested_vote() {
                     self.relay.register_requester(context, simplex, &self.pools, sender, vote);
                 }
             }
+            (Hop::ToRegionalRelay(routes), Broadcast::Proposal(proposal)) => {
+                let block = proposal.block.get_reference();
+                self.relay.serve_row(context, simplex, &self.pools, sender, content);
+                if simplex
+                    .get_proposals()
+                    .find_proposal(&block.digest)
+                    .is_some_and(|it| it.is_announced)
+                {
+                    self.adopt_regional_routes(context, simplex, (block, sender), routes);
+                }
+            }
+            (_, Broadcast::Certificate(certificate)) => {
+                match self.regional_views.select_forwarding(sender, certificate) {
+                    Forwarding::ServeAsNewRequest => {
+                        self.relay.serve_row(context, simplex, &self.pools, sender, content);
+                    }
+                    Forwarding::ForwardToRow => {
+                        self.relay.forward_to_row(context, simplex, sender, content);
+                    }
+                    Forwarding::Skip => {}
+                }
+            }
+            _ => self.relay.serve_row(context, simplex, &self.pools, sender, content),
         }
     }
 
@@ -191,39 +316,30 @@ impl Router for GridRouter {
         simplex: &Simplex,
         certificate: VoteCertificate,
     ) {
-        let routes = self.collector.adopt_working_routes(context, &self.pools, certificate.vote);
-        // The commit of a block that ends the epoch drops this instance.
-        if let Vote::Finalize(block) = certificate.vote
-            && let Some(stored) = simplex.get_proposals().find_proposal(&block.digest)
-            && stored.block.get_header().get_epoch_end().is_none()
-        {
-            self.unsent_finalization = Some((certificate, routes));
-        } else {
-            self.collector.send_content(
-                context,
-                simplex,
-                Broadcast::Certificate(certificate),
-                routes,
-            );
+        // `observe_certificate` has sent a certificate of a block with regional routes.
+        if self.regional_views.find_leader(&certificate.vote).is_none() {
+            self.broadcast_certificate(context, simplex, certificate);
         }
     }
 
     fn send_finalization(&mut self, context: &mut Context, simplex: &Simplex) -> bool {
         let Some((certificate, routes)) = self.unsent_finalization.take() else { return false };
-        self.collector.send_content(context, simplex, Broadcast::Certificate(certificate), routes);
+        self.send_content(context, simplex, Broadcast::Certificate(certificate), routes);
         true
     }
 
     fn handle_sum(
         &mut self,
         context: &mut Context,
+        simplex: &Simplex,
         sender: MemberIndex,
         vote: Vote,
         signers: SignerBitmap,
-        sum: BlsShare,
+        share: BlsShare,
     ) {
-        if self.collector.insert_sum(context, sender, vote, signers, sum) {
-            self.pools.update_candidate(context, vote, self.collector.count_summed_signers(vote));
+        let sum = Contribution { sender, signers, share, is_sum: true };
+        if self.collector.insert_sum(context, simplex, vote, sum) {
+            self.update_candidate(context, vote);
         }
     }
 
@@ -244,6 +360,10 @@ impl Router for GridRouter {
 
     fn route_around(&mut self, context: &mut Context, member: MemberIndex) {
         self.collector.route_around(context, member);
+    }
+
+    fn is_regional_root(&self, context: &Context, block: &BlockReference) -> bool {
+        self.regional_views.is_root(block, context.get_own_index())
     }
 
     fn should_end_term(&self, context: &Context) -> bool {

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bexley_types::{Block, MemberIndex, MonotonicTime, Vote};
+use bexley_types::{Block, BlockReference, MILLISECOND_US, MemberIndex, MonotonicTime, Vote};
 
 use crate::{
     Broadcast, Hop, Message,
@@ -22,10 +22,14 @@ use crate::{
 /// Of the row's present members. A root that receives more sums than these is slower, not faster
 /// (journal/latency-under-load.md).
 const SUM_THRESHOLD_PERCENTS: [usize; 2] = [70, 85];
+/// Across regions, a share that follows a sum waits for the row's latency divided by this.
+const ROW_LATENCY_DIVISOR: u64 = 8;
 
 /// The state of this node's sum of its row's votes for one root.
 struct Task {
     vote: Vote,
+    /// That root and its regional roots, until they have a certificate.
+    recipients: BTreeSet<MemberIndex>,
     sent_count: usize,
     send_at: MonotonicTime,
 }
@@ -35,6 +39,8 @@ struct Task {
 struct Requests {
     /// The members that asked for this node's own vote.
     requesters: BTreeSet<MemberIndex>,
+    /// When this node first asked its row for the vote.
+    forwarded_at: Option<MonotonicTime>,
     /// By root.
     tasks: BTreeMap<MemberIndex, Task>,
     /// Set once a root rejects a sum: the vote and the share count of the last check.
@@ -94,26 +100,86 @@ impl Relay {
             return;
         }
         let vote = content.get_requested_vote();
+        self.forward_to_row(context, simplex, root, content);
+        if let Some(vote) = vote {
+            self.start_task(context, simplex, pools, root, vote, &[]);
+        }
+    }
+
+    /// Omits `root`.
+    pub fn forward_to_row(
+        &mut self,
+        context: &mut Context,
+        simplex: &Simplex,
+        root: MemberIndex,
+        content: Broadcast,
+    ) {
+        let vote = content.get_requested_vote();
+        if let Some(requests) = vote.and_then(|vote| self.open_requests(simplex, &vote)) {
+            requests.forwarded_at.get_or_insert(context.now);
+        }
         let members = context.list_own_row().into_iter().filter(|member| *member != root);
         context.send_broadcast(members, Hop::FromRelay, content);
-        if let Some(vote) = vote
-            && let Some(requests) = self.open_requests(simplex, &vote)
-        {
-            requests.tasks.insert(root, Task { vote, sent_count: 0, send_at: MonotonicTime::MAX });
-            self.schedule_sums(context, simplex, pools, vote);
+    }
+
+    /// Sums both votes on `block` for `leader` and `regional_roots`. The row's finalize votes can
+    /// then precede the leader's notarization.
+    pub fn start_regional_tasks(
+        &mut self,
+        context: &Context,
+        simplex: &Simplex,
+        pools: &VotePools,
+        (block, leader): (BlockReference, MemberIndex),
+        regional_roots: &[MemberIndex],
+    ) {
+        for vote in [Vote::Notarize(block), Vote::Finalize(block)] {
+            self.start_task(context, simplex, pools, leader, vote, regional_roots);
         }
+    }
+
+    /// A repeated request sends the sum again, and keeps the task's recipients.
+    fn start_task(
+        &mut self,
+        context: &Context,
+        simplex: &Simplex,
+        pools: &VotePools,
+        root: MemberIndex,
+        vote: Vote,
+        regional_roots: &[MemberIndex],
+    ) {
+        let Some(requests) = self.open_requests(simplex, &vote) else { return };
+        let previous = requests.tasks.remove(&root).filter(|task| task.vote == vote);
+        let mut recipients = previous.map(|task| task.recipients).unwrap_or_default();
+        recipients.extend(regional_roots.iter().chain([&root]));
+        let task = Task { vote, recipients, sent_count: 0, send_at: MonotonicTime::MAX };
+        requests.tasks.insert(root, task);
+        self.schedule_sums(context, simplex, pools, vote);
     }
 
     /// `root` claims a certificate of `vote`. A task without a sum goes on, because a root replaces
     /// a silent relay.
     pub fn end_task(&mut self, root: MemberIndex, vote: &Vote) {
         if let Some(requests) = self.requests.get_mut(&get_pool_key(vote)) {
-            requests.tasks.retain(|task_root, task| *task_root != root || task.sent_count == 0);
+            requests.tasks.retain(|_, task| {
+                task.recipients.retain(|recipient| *recipient != root || task.sent_count == 0);
+                !task.recipients.is_empty()
+            });
         }
     }
 
+    /// Sends the shares of `vote` that await the relay delay. A regional root counts its own row's
+    /// shares at once, so the other roots may need them for their quorum.
+    pub fn flush_sums(&mut self, context: &mut Context, pools: &mut VotePools, vote: &Vote) {
+        let Some(requests) = self.requests.get_mut(&get_pool_key(vote)) else { return };
+        for task in requests.tasks.values_mut().filter(|task| task.send_at < MonotonicTime::MAX) {
+            task.send_at = context.now;
+        }
+        while self.send_due_sums(context, pools) {}
+    }
+
     /// A sum is due at once when it passes one of `SUM_THRESHOLD_PERCENTS`, and otherwise after the
-    /// relay delay.
+    /// relay delay. Across regions, a round is much longer than a row takes. So once half of the row
+    /// has voted, the delay follows the time since the request.
     pub fn schedule_sums(
         &mut self,
         context: &Context,
@@ -126,6 +192,8 @@ impl Relay {
         let row = context.topology.grid.get_row(context.get_own_index());
         let share_count =
             pools.iter_voters(vote).filter(|(voter, _)| context.is_in_own_row(*voter)).count();
+        let row_latency_us = (requests.forwarded_at.map(|time| context.now.get_us_since(time)))
+            .filter(|_| context.topology.regions.is_wide_area());
         let tasks = requests.tasks.iter_mut();
         for (root, task) in
             tasks.filter(|(_, task)| task.vote == vote && task.sent_count < share_count)
@@ -138,7 +206,15 @@ impl Relay {
                 .map(|percent| (expected_count * percent).div_ceil(100));
             let is_due = share_count >= expected_count
                 || thresholds.any(|count| (task.sent_count + 1..=share_count).contains(&count));
-            let delay_us = if is_due { 0 } else { simplex.get_timeouts().get_relay_delay_us() };
+            let max_delay_us = simplex.get_timeouts().get_relay_delay_us();
+            let delay_us = match row_latency_us.filter(|_| 2 * share_count >= expected_count) {
+                _ if is_due => 0,
+                Some(latency_us) if 2 * task.sent_count >= expected_count => {
+                    (latency_us / ROW_LATENCY_DIVISOR).clamp(MILLISECOND_US, max_delay_us)
+                }
+                Some(latency_us) => latency_us.clamp(MILLISECOND_US, max_delay_us),
+                None => max_delay_us,
+            };
             task.send_at = task.send_at.min(context.now.add_us(delay_us));
         }
     }
@@ -146,7 +222,7 @@ impl Relay {
     pub fn handle_rejected_sum(&mut self, context: &mut Context, root: MemberIndex, vote: Vote) {
         if context.peers.admit_request(root, context.now)
             && let Some(requests) = self.requests.get_mut(&get_pool_key(&vote))
-            && let Some(task) = requests.tasks.get_mut(&root)
+            && let Some(task) = requests.tasks.values_mut().find(|it| it.recipients.contains(&root))
         {
             task.send_at = context.now;
             requests.last_audit.get_or_insert((vote, 0));
@@ -158,14 +234,15 @@ impl Relay {
         let mut has_sent = false;
         for Requests { tasks, last_audit, .. } in self.requests.values_mut() {
             let now = context.now;
-            while let Some((root, task)) = tasks.iter_mut().find(|(_, task)| task.send_at <= now) {
+            while let Some(task) = tasks.values_mut().find(|task| task.send_at <= now) {
                 let vote = task.vote;
                 has_sent = true;
                 let has_audited = audit_row_shares(context, pools, vote, last_audit);
                 let shares = list_row_shares(context, pools, vote);
                 (task.send_at, task.sent_count) = (MonotonicTime::MAX, shares.len());
                 if let Some((signers, sum)) = sum_contributions(context.get_committee(), &shares) {
-                    context.send_message([*root], Message::VoteSum { vote, signers, sum });
+                    let recipients = task.recipients.iter().copied();
+                    context.send_message(recipients, Message::VoteSum { vote, signers, sum });
                 } else if !shares.is_empty() && !has_audited {
                     // A share is not on the curve.
                     (*last_audit, task.send_at) = (Some((vote, 0)), now);

@@ -3,19 +3,26 @@
 //! The default is the root's column, to which it has persistent links. A relay that is
 //! unreachable, absent, silent or repeatedly wrong is replaced by the next member of its row.
 
-use bexley_types::{MemberIndex, MonotonicTime, View};
+use bexley_types::{MILLISECOND_US, MemberIndex, MonotonicTime, View};
 
-use crate::{Grid, peers::Peers};
+use crate::{Grid, context::Context, peers::Peers};
 
 /// An honest relay forwards one invalid sum for each Byzantine member of its row.
 const MAX_REJECTED_SUMS: u8 = 2;
+/// Exceeds the round trip to any region. The nearest quorum can be much faster.
+pub(super) const MAX_ROUND_TRIP_US: u64 = 400 * MILLISECOND_US;
+/// A dial and the first request.
+const ROUND_TRIPS_TO_FIRST_ANSWER: u64 = 4;
 
 #[derive(Clone, Copy)]
 struct RowRoute {
     relay: MemberIndex,
     /// The time of the first request that the relay has not answered.
     unanswered_since: Option<MonotonicTime>,
+    has_answered: bool,
     rejected_sum_count: u8,
+    /// Until then, an invalid sum may have left the relay before it learned of the last rejection.
+    ignores_rejections_until: MonotonicTime,
 }
 
 pub(crate) struct RelayTable {
@@ -39,8 +46,13 @@ impl RelayTable {
 
     pub fn set_relay(&mut self, row_index: usize, relay: MemberIndex) {
         if self.get_relay(row_index) != Some(relay) {
-            self.routes[row_index] =
-                Some(RowRoute { relay, unanswered_since: None, rejected_sum_count: 0 });
+            self.routes[row_index] = Some(RowRoute {
+                relay,
+                unanswered_since: None,
+                has_answered: false,
+                rejected_sum_count: 0,
+                ignores_rejections_until: MonotonicTime(0),
+            });
         }
     }
 
@@ -71,20 +83,25 @@ impl RelayTable {
         relay
     }
 
-    /// Returns the relay of each row. One that is silent since before `silence_limit` is
-    /// replaced, so that its row receives broadcasts even if quorums form without that row.
-    pub fn select_relays(
-        &mut self,
-        grid: &Grid,
-        peers: &Peers,
-        silence_limit: MonotonicTime,
-    ) -> Vec<MemberIndex> {
+    /// Returns the relay of each row. One that is silent for two widening delays is replaced, so
+    /// that its row receives broadcasts even if quorums form without that row. Across regions, the
+    /// root relays for its own row.
+    pub fn select_relays(&mut self, context: &Context, widening_delay_us: u64) -> Vec<MemberIndex> {
+        let (grid, peers) = (&context.topology.grid, &context.peers);
         let is_usable = |route: &RowRoute| {
+            let is_linked = route.has_answered || context.is_neighbor(route.relay);
+            let round_trip_count = if is_linked { 1 } else { ROUND_TRIPS_TO_FIRST_ANSWER };
+            let max_silence_us =
+                (2 * widening_delay_us).max(round_trip_count * get_max_round_trip_us(context));
             peers.is_reachable(route.relay)
                 && route.rejected_sum_count < MAX_REJECTED_SUMS
-                && route.unanswered_since.is_none_or(|time| time >= silence_limit)
+                && (route.unanswered_since)
+                    .is_none_or(|time| context.now.get_us_since(time) <= max_silence_us)
         };
+        let is_wide_area = context.topology.regions.is_wide_area();
+        let own_row_index = is_wide_area.then(|| grid.get_row_index(self.own_index));
         let select_relay = |row_index: usize| match self.routes[row_index].filter(is_usable) {
+            _ if Some(row_index) == own_row_index => self.own_index,
             Some(route) => route.relay,
             None => self.replace_relay(grid, peers, row_index),
         };
@@ -119,13 +136,25 @@ impl RelayTable {
 
     pub fn record_answer(&mut self, grid: &Grid, relay: MemberIndex) {
         if let Some(route) = self.find_route(grid, relay) {
-            route.unanswered_since = None;
+            (route.unanswered_since, route.has_answered) = (None, true);
         }
     }
 
-    pub fn record_rejected_sum(&mut self, grid: &Grid, relay: MemberIndex) {
-        if let Some(route) = self.find_route(grid, relay) {
+    pub fn has_answered(&self, grid: &Grid, relay: MemberIndex) -> bool {
+        self.routes[grid.get_row_index(relay)]
+            .is_some_and(|it| it.relay == relay && it.has_answered)
+    }
+
+    pub fn record_rejected_sum(&mut self, context: &Context, relay: MemberIndex) {
+        let route = self.find_route(&context.topology.grid, relay);
+        if let Some(route) = route.filter(|route| route.ignores_rejections_until <= context.now) {
             route.rejected_sum_count = route.rejected_sum_count.saturating_add(1);
+            route.ignores_rejections_until = context.now.add_us(get_max_round_trip_us(context));
         }
     }
+}
+
+/// Returns 0 in one site, where the round measures the distance to every relay.
+fn get_max_round_trip_us(context: &Context) -> u64 {
+    if context.topology.regions.is_wide_area() { MAX_ROUND_TRIP_US } else { 0 }
 }

@@ -1,6 +1,9 @@
 //! One simulated process: a consensus instance, its disk, and a minimal replica.
 
-use std::{collections::VecDeque, ops::Range};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::Range,
+};
 
 use bexley_consensus::{Consensus, ConsensusConfig, Input, Message, Output, VoteRecord};
 use bexley_types::*;
@@ -36,6 +39,8 @@ pub struct Node {
     pub is_paused: bool,
     /// Nodes reach each other only within one partition.
     pub partition: u8,
+    /// By height: when this process committed the blocks up to it.
+    pub commit_times_us: BTreeMap<usize, u64>,
     pub(super) start_count: u32,
     pub(super) inbox: VecDeque<Input>,
     pub(super) wake_at_us: u64,
@@ -54,6 +59,7 @@ impl Node {
             is_byzantine: false,
             is_paused: false,
             partition: 0,
+            commit_times_us: BTreeMap::new(),
             start_count: 0,
             inbox: VecDeque::new(),
             wake_at_us: u64::MAX,
@@ -276,6 +282,7 @@ impl Cluster {
         let height = block.height.0 as usize;
         if height > self.nodes[index].disk.committed_height {
             self.nodes[index].disk.committed_height = height;
+            self.nodes[index].commit_times_us.insert(height, self.now_us);
             let header = self.get_committed_header(height).clone();
             let proof = FinalityProof { descendants: Vec::new(), certificate };
             self.schedule_input(index, 100, Input::BlockCommitted { header, proof });

@@ -110,6 +110,10 @@ impl<A: Application> Voter<A> {
         self.session.as_ref().is_some_and(|it| it.consensus.get_leader() == it.member_index)
     }
 
+    pub fn is_root_near_matchers(&self, block: &BlockReference) -> bool {
+        self.session.as_ref().is_some_and(|it| it.consensus.is_root_near_matchers(block))
+    }
+
     pub fn is_first_vote_syncing(&self) -> bool {
         self.session.as_ref().is_some_and(Session::is_first_vote_syncing)
     }

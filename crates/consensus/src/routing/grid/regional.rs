@@ -1,0 +1,159 @@
+//! Forms each block's certificates in every region, so that no vote waits for the leader's.
+//!
+//! A proposal names its relays, and one of them in each other region as a *regional root*. A relay
+//! sends its sums of both votes to the leader and to every regional root. A regional root forms the
+//! certificates, and sends them to the relays of its region. The leader's certificates still reach
+//! every relay, so a faulty regional root only delays its region. See `journal/regional-roots.md`.
+
+use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
+
+use bexley_types::{BlockReference, MemberIndex, View, Vote, VoteCertificate};
+
+use crate::{Broadcast, Grid, Hop, Message, RegionalRoutes, VoteKind, context::Context};
+
+/// Each regional root costs every relay one frame per sum. Smaller regions use the leader's path.
+const MAX_ROOT_COUNT: usize = 8;
+/// The leader's certificate can trail a regional root's by many pipelined views.
+const MAX_VIEW_COUNT: usize = 64;
+
+impl RegionalRoutes {
+    /// `relays` has the relay of each row. Prefers a root that `has_answered`, and then one in a
+    /// long row, which has persistent links to the most relays.
+    pub(super) fn new(
+        context: &Context,
+        relays: Vec<MemberIndex>,
+        has_answered: impl Fn(MemberIndex) -> bool,
+    ) -> Self {
+        let grid = &context.topology.grid;
+        let own_region = grid.get_row_region(grid.get_row_index(context.get_own_index()));
+        let mut relays_by_region = BTreeMap::<_, Vec<_>>::new();
+        for (row_index, relay) in relays.iter().enumerate() {
+            if let Some(region) =
+                grid.get_row_region(row_index).filter(|it| Some(*it) != own_region)
+            {
+                relays_by_region.entry(region).or_default().push(*relay);
+            }
+        }
+        let mut groups = Vec::from_iter(relays_by_region.into_values());
+        groups.sort_by_key(|group| Reverse(group.len()));
+        let select_root = |group: Vec<MemberIndex>| {
+            group.into_iter().max_by_key(|it| (has_answered(*it), grid.get_row(*it).len()))
+        };
+        let roots = groups.into_iter().take(MAX_ROOT_COUNT).filter_map(select_root).collect();
+        Self { relays, roots }
+    }
+
+    /// Returns whether each row has one relay, `recipient` among them, and each root is a relay.
+    pub(super) fn is_well_formed(&self, grid: &Grid, recipient: MemberIndex) -> bool {
+        self.relays.len() == grid.list_rows().len()
+            && self.relays.iter().zip(grid.list_rows()).all(|(relay, row)| row.contains(relay))
+            && self.relays.contains(&recipient)
+            && self.roots.len() <= MAX_ROOT_COUNT
+            && self.roots.iter().all(|root| self.relays.contains(root))
+    }
+}
+
+/// The routes of one block, in which this node is the leader or a relay.
+struct RegionalView {
+    block: BlockReference,
+    leader: MemberIndex,
+    routes: Arc<RegionalRoutes>,
+    /// The last certificate of each kind that this node sent to its row. It may be unverified.
+    forwarded: BTreeMap<VoteKind, VoteCertificate>,
+    /// The kinds of which the leader has sent a certificate.
+    leader_kinds: Vec<VoteKind>,
+}
+
+/// What a relay does with a certificate that it is asked to forward.
+pub(super) enum Forwarding {
+    /// The sender is no root of the block's routes, or is the leader and repeats its request.
+    ServeAsNewRequest,
+    ForwardToRow,
+    /// The row has a certificate of this vote. If that one is invalid, the verified one follows.
+    Skip,
+}
+
+#[derive(Default)]
+pub(super) struct RegionalViews {
+    views: BTreeMap<View, RegionalView>,
+}
+
+impl RegionalViews {
+    /// `leader` leads the view of `block`. Returns `false` if that view already has routes.
+    pub fn insert_routes(
+        &mut self,
+        block: BlockReference,
+        leader: MemberIndex,
+        routes: Arc<RegionalRoutes>,
+    ) -> bool {
+        if self.views.contains_key(&block.view) {
+            return false;
+        }
+        if self.views.len() == MAX_VIEW_COUNT {
+            self.views.pop_first();
+        }
+        let (forwarded, leader_kinds) = Default::default();
+        let view = RegionalView { block, leader, routes, forwarded, leader_kinds };
+        self.views.insert(block.view, view);
+        true
+    }
+
+    fn find_view(&mut self, vote: &Vote) -> Option<&mut RegionalView> {
+        let (Vote::Notarize(block) | Vote::Finalize(block)) = vote else { return None };
+        self.views.get_mut(&block.view).filter(|view| view.block == *block)
+    }
+
+    /// Returns the leader of the block of `vote`, if that block has routes.
+    pub fn find_leader(&mut self, vote: &Vote) -> Option<MemberIndex> {
+        self.find_view(vote).map(|view| view.leader)
+    }
+
+    pub fn is_root(&self, block: &BlockReference, member: MemberIndex) -> bool {
+        let view = self.views.get(&block.view);
+        view.is_some_and(|view| view.block == *block && view.routes.roots.contains(&member))
+    }
+
+    pub fn select_forwarding(
+        &mut self,
+        sender: MemberIndex,
+        certificate: &VoteCertificate,
+    ) -> Forwarding {
+        let kind = VoteKind::from(&certificate.vote);
+        let Some(view) = self.find_view(&certificate.vote) else {
+            return Forwarding::ServeAsNewRequest;
+        };
+        if sender == view.leader && !view.leader_kinds.contains(&kind) {
+            view.leader_kinds.push(kind);
+        } else if sender == view.leader || !view.routes.roots.contains(&sender) {
+            return Forwarding::ServeAsNewRequest;
+        }
+        if view.forwarded.contains_key(&kind) {
+            return Forwarding::Skip;
+        }
+        view.forwarded.insert(kind, certificate.clone());
+        Forwarding::ForwardToRow
+    }
+
+    /// A regional root sends the verified `certificate` to its region's relays and to the leader,
+    /// unless the leader was first. Returns whether this node's row lacks it.
+    pub fn share_certificate(
+        &mut self,
+        context: &mut Context,
+        certificate: &VoteCertificate,
+    ) -> bool {
+        let Some(view) = self.find_view(&certificate.vote) else { return false };
+        let previous = view.forwarded.insert((&certificate.vote).into(), certificate.clone());
+        let (grid, own_index) = (&context.topology.grid, context.get_own_index());
+        if previous.is_none() && view.routes.roots.contains(&own_index) {
+            let get_region = |member| grid.get_row_region(grid.get_row_index(member));
+            let mut relays = view.routes.relays.clone();
+            relays.retain(|relay| get_region(*relay) == get_region(own_index));
+            let content = Broadcast::Certificate(certificate.clone());
+            context.send_broadcast(relays, Hop::ToRelay, content);
+            let certificates = vec![certificate.clone()];
+            context
+                .send_message([view.leader], Message::SyncResponse { certificates, header: None });
+        }
+        previous.as_ref() != Some(certificate)
+    }
+}

@@ -1,0 +1,230 @@
+//! Certificates that form in each of five regions, with faulty relays and regional roots.
+//!
+//! From a leader in Virginia, propagation alone takes 149 ms for both votes, 184 ms along the
+//! leader's path, and 221 ms without Frankfurt. Hops, syncs and pairings add about 20 ms.
+
+use bexley_consensus::{Broadcast, Hop, Message, VoteSignature};
+use bexley_types::{MILLISECOND_US, MemberIndex, QuorumSignature, Tier, Vote};
+
+use crate::harness::Cluster;
+
+const MAX_REGIONAL_MS: u64 = 175;
+const MAX_LEADER_PATH_MS: u64 = 215;
+const MAX_WITHOUT_FRANKFURT_MS: u64 = 250;
+
+/// Returns a cluster of 100 members whose leader is in Virginia, early in its term.
+fn create_cluster(seed: u64) -> Cluster {
+    let mut cluster = Cluster::create_stopped(Tier::Settlement, 100, seed);
+    cluster.set_five_regions();
+    cluster.dial_delay_us = 300 * MILLISECOND_US;
+    cluster.start_stopped_nodes();
+    cluster.wait_for_blocks(20);
+    cluster.wait_for_voters();
+    let (previous_leader, near_members) =
+        (cluster.find_leader(), list_members(&cluster, "virginia"));
+    cluster.wait_until(|it| {
+        it.find_leader() != previous_leader && near_members.contains(&it.find_leader())
+    });
+    cluster.wait_for_blocks(2);
+    cluster
+}
+
+fn list_members(cluster: &Cluster, name: &str) -> Vec<usize> {
+    let regions = &cluster.topology.regions;
+    let members = regions.list_members(regions.find_region(&name.parse().unwrap()).unwrap());
+    members.iter().map(|member| member.0.into()).collect()
+}
+
+/// Omits the leader.
+fn list_relays(cluster: &Cluster) -> Vec<MemberIndex> {
+    let leader = MemberIndex(cluster.find_leader() as u16);
+    cluster.topology.grid.list_column(leader).into_iter().filter(|it| *it != leader).collect()
+}
+
+/// Runs `block_count` blocks, none of whose views may be lost. Returns, for those from Virginia, the
+/// ascending times from building each until half of region `name` has committed it.
+fn measure_latencies_ms(cluster: &mut Cluster, block_count: usize, name: &str) -> Vec<u64> {
+    let height = cluster.get_height();
+    cluster.wait_for_blocks(block_count);
+    assert_eq!(cluster.count_lost_views(height), 0);
+    let (members, near_members) = (list_members(cluster, name), list_members(cluster, "virginia"));
+    let headers = cluster.checker.chain[height..height + block_count].iter().map(|(it, _)| it);
+    let mut latencies_ms = Vec::new();
+    for header in headers.filter(|header| near_members.contains(&header.proposer.0.into())) {
+        let find_commit_time_us = |member: &usize| {
+            let commit_times_us = &cluster.nodes[*member].commit_times_us;
+            commit_times_us.range(header.height.0 as usize..).next().map(|(_, time_us)| *time_us)
+        };
+        let mut times_us: Vec<_> = members.iter().filter_map(find_commit_time_us).collect();
+        times_us.sort_unstable();
+        latencies_ms.push((times_us[members.len() / 2] - header.timestamp.0) / MILLISECOND_US);
+    }
+    latencies_ms.sort_unstable();
+    println!("{name}: {latencies_ms:?}");
+    latencies_ms
+}
+
+fn measure_max_latency_ms(cluster: &mut Cluster, block_count: usize) -> u64 {
+    *measure_latencies_ms(cluster, block_count, "virginia").last().unwrap()
+}
+
+#[test]
+fn each_region_finalizes_as_soon_as_the_votes_can_reach_it() {
+    // The leader's finalization would reach Tokyo after 222 ms, and Singapore after 256.
+    for (name, propagation_ms) in [("virginia", 149), ("tokyo", 165), ("singapore", 199)] {
+        let mut cluster = create_cluster(0);
+        let dial_count = cluster.dialed_links.len();
+        let latencies_ms = measure_latencies_ms(&mut cluster, 12, name);
+        assert!(*latencies_ms.last().unwrap() < propagation_ms + 26);
+        assert_eq!(cluster.dialed_links.len(), dial_count);
+    }
+}
+
+#[test]
+fn members_verify_each_certificate_once() {
+    let mut cluster = create_cluster(1);
+    let (height, pairing_count) = (cluster.get_height(), cluster.keys.get_pairing_count());
+    cluster.wait_for_blocks(40);
+    let block_count = (cluster.get_height() - height) as u64;
+    assert!(cluster.keys.get_pairing_count() - pairing_count < 205 * block_count);
+}
+
+#[test]
+fn leaders_path_replaces_regional_roots_that_withhold_or_forge_certificates() {
+    for is_forged in [false, true] {
+        let mut cluster = create_cluster(1);
+        let relays = list_relays(&cluster);
+        cluster.filter = Box::new(move |sender, _, message| match message {
+            Message::Broadcast {
+                hop: Hop::ToRelay,
+                content: Broadcast::Certificate(certificate),
+            } if relays.contains(&sender) => {
+                if let QuorumSignature::Aggregate(aggregate) = &mut certificate.signature {
+                    aggregate.signature.0[1] ^= 1;
+                }
+                is_forged
+            }
+            _ => true,
+        });
+        let latency_ms = measure_max_latency_ms(&mut cluster, 10);
+        assert!((MAX_REGIONAL_MS..MAX_LEADER_PATH_MS).contains(&latency_ms));
+    }
+}
+
+#[test]
+fn leader_without_sums_gets_the_certificates_from_regional_roots() {
+    let mut cluster = create_cluster(1);
+    let leader = MemberIndex(cluster.find_leader() as u16);
+    cluster.filter = Box::new(move |_, recipient, message| {
+        recipient != leader || !matches!(message, Message::VoteSum { .. } | Message::Vote(_))
+    });
+    measure_latencies_ms(&mut cluster, 4, "virginia");
+}
+
+/// The other regions finalize each block, and their members then cast no further vote on it.
+#[test]
+fn leader_gets_a_withheld_finalization_from_the_members_that_it_asks() {
+    let mut cluster = create_cluster(1);
+    let (leader, relays) = (cluster.find_leader(), list_relays(&cluster));
+    cluster.filter = Box::new(move |sender, recipient, message| {
+        usize::from(recipient.0) != leader
+            || match message {
+                Message::VoteSum { vote, .. } => !matches!(vote, Vote::Finalize(_)),
+                Message::SyncResponse { .. } => !relays.contains(&sender),
+                _ => true,
+            }
+    });
+    let height = cluster.get_height() + 3;
+    cluster.wait_until(|cluster| cluster.nodes[leader].disk.committed_height >= height);
+    let commit_times_us = &cluster.nodes[leader].commit_times_us;
+    let (header, _) = &cluster.checker.chain[commit_times_us.last_key_value().unwrap().0 - 1];
+    assert_eq!(usize::from(header.proposer.0), leader, "only a later leader's block was committed");
+}
+
+#[test]
+fn relay_that_keeps_sending_invalid_sums_causes_few_bisections() {
+    let mut cluster = create_cluster(1);
+    let (leader, near_members) = (cluster.find_leader(), list_members(&cluster, "virginia"));
+    let relay = list_relays(&cluster).into_iter().find(|it| near_members.contains(&it.0.into()));
+    // The leader would replace the relay.
+    cluster.filter = Box::new(move |sender, recipient, message| {
+        if let Message::VoteSum { sum, .. } = message
+            && Some(sender) == relay
+            && usize::from(recipient.0) != leader
+        {
+            sum.0[0] ^= 1;
+        }
+        true
+    });
+    cluster.wait_for_blocks(2);
+    let (height, pairing_count) = (cluster.get_height(), cluster.keys.get_pairing_count());
+    assert!(measure_max_latency_ms(&mut cluster, 10) < MAX_LEADER_PATH_MS);
+    let block_count = (cluster.get_height() - height) as u64;
+    let count_per_block = (cluster.keys.get_pairing_count() - pairing_count) / block_count;
+    // Four regional roots check the relay's sums of two votes. A bisection takes about 9 checks.
+    assert!(count_per_block < 200 + 4 * 2 * 3, "{count_per_block} pairings per block");
+}
+
+#[test]
+fn invalid_share_does_not_get_a_distant_relay_replaced() {
+    let mut cluster = create_cluster(1);
+    let relays = list_relays(&cluster);
+    let members = list_members(&cluster, "frankfurt").into_iter().map(|it| MemberIndex(it as u16));
+    let voter = members.into_iter().find(|it| !relays.contains(it));
+    let leader = MemberIndex(cluster.find_leader() as u16);
+    cluster.filter = Box::new(move |sender, _, message| {
+        if let Message::Broadcast { hop: Hop::ToRegionalRelay(routes), .. } = message {
+            assert!(sender != leader || relays.iter().all(|relay| routes.relays.contains(relay)));
+        }
+        if let Message::Vote(signed) = message
+            && let VoteSignature::Bls(share) = &mut signed.signature
+            && Some(sender) == voter
+        {
+            share.0[0] ^= 1;
+        }
+        true
+    });
+    cluster.wait_for_blocks(5);
+    assert!(measure_max_latency_ms(&mut cluster, 5) < MAX_REGIONAL_MS);
+}
+
+#[test]
+fn lost_region_costs_only_the_distance_to_the_others() {
+    for seed in 0..3 {
+        let mut cluster = create_cluster(seed);
+        list_members(&cluster, "frankfurt").into_iter().for_each(|it| cluster.cut_power(it));
+        assert!(measure_max_latency_ms(&mut cluster, 40) < MAX_WITHOUT_FRANKFURT_MS);
+    }
+}
+
+#[test]
+fn dead_relays_of_a_needed_region_are_replaced_without_a_stall() {
+    let mut cluster = create_cluster(1);
+    let relays = list_relays(&cluster);
+    let mut members = list_members(&cluster, "frankfurt");
+    members.retain(|member| relays.contains(&MemberIndex(*member as u16)));
+    members.into_iter().for_each(|member| cluster.cut_power(member));
+    assert!(measure_max_latency_ms(&mut cluster, 12) < MAX_WITHOUT_FRANKFURT_MS);
+    assert!(measure_max_latency_ms(&mut cluster, 30) < MAX_REGIONAL_MS);
+}
+
+#[test]
+fn lost_messages_cost_at_most_the_distance_to_further_votes() {
+    let mut cluster = create_cluster(1);
+    cluster.loss_probability = 0.005;
+    let latencies_ms = measure_latencies_ms(&mut cluster, 60, "virginia");
+    assert!(latencies_ms[latencies_ms.len() / 2] < MAX_REGIONAL_MS);
+    assert!(latencies_ms[latencies_ms.len() * 9 / 10] < MAX_WITHOUT_FRANKFURT_MS);
+}
+
+/// Tokyo and Singapore sign none of the certificates that Virginia sees.
+#[test]
+fn blocks_do_not_mark_distant_regions_as_absent_or_slow() {
+    let mut cluster = create_cluster(1);
+    let height = cluster.get_height();
+    cluster.wait_for_blocks(200);
+    for (header, _) in &cluster.checker.chain[height..] {
+        let absent_mask = u32::from_le_bytes(*header.consensus_data.last_chunk().unwrap());
+        assert!(absent_mask.count_ones() <= 3, "view {}: {absent_mask:#x}", header.view);
+    }
+}
