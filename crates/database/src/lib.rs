@@ -168,19 +168,6 @@ impl BatchSequence {
         Ok(())
     }
 
-    /// `keyspace` must be empty. Sync before a later `open` can list it.
-    pub fn add_keyspace(&mut self, keyspace: Keyspace) -> fjall::Result<()> {
-        let mut batch = self.database.batch();
-        batch.insert(&keyspace, create_marker_key(0), []);
-        batch.insert(&keyspace, create_marker_key(*self.last_number.get_mut()), []);
-        self.keyspaces.push(keyspace);
-        batch.commit()
-    }
-
-    pub fn remove_keyspace(&mut self, keyspace: &Keyspace) {
-        self.keyspaces.retain(|other| other.name() != keyspace.name());
-    }
-
     /// Starts a flush of every keyspace if their memtables exceed `max_bytes` and none is in progress.
     /// The markers make even an unused keyspace's memtable grow with each batch.
     pub fn limit_memtables(&self, max_bytes: u64) -> fjall::Result<()> {

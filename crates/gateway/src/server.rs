@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `gateway-stage` | Reads and stages settlement blocks |
 //! | `gateway-index` | Writes the index |
-//! | `gateway-history` | Writes the order history |
+//! | `gateway-history`, `gateway-flush` | Write the order history's journal, and its tables |
 //! | `gateway-fills`, `gateway-orders` | Encode and publish the feeds |
 //! | `gateway` | HTTP and WebSocket connections, and submissions |
 //! | `gateway-read` | Every read, at a lower priority |
@@ -38,7 +38,7 @@ use crate::{
     index::{Index, IndexError},
     limits::Limits,
     listener::{accept_connections, bind_listener},
-    order_history::{OrderHistory, create_recorder},
+    order_history::{OrderHistory, create_block_queue, write_blocks},
     readiness::{INDEX_SYNCING, report_readiness},
     state::{GatewayState, SharedState},
 };
@@ -122,12 +122,14 @@ impl Gateway {
         let _runtime_guard = runtime.enter();
         let (listener, address) = bind_listener(settings.http_address)
             .map_err(|source| GatewayError::Bind { address: settings.http_address, source })?;
+        // The follower replays its blocks while the history opens.
+        let (queue_blocks, blocks) = create_block_queue(events);
+        runtime.spawn(queue_blocks);
         let (history, writer) = OrderHistory::open(
             &data_directory.join(ORDER_HISTORY_DIRECTORY),
             settings.max_order_history_bytes.get(),
         )?;
-        let (queue_blocks, write_blocks) = create_recorder(backend.clone(), writer, events);
-        runtime.spawn(queue_blocks);
+        let write_blocks = write_blocks(backend.clone(), writer, blocks);
         let index_directory = data_directory.join(INDEX_DIRECTORY);
         let state =
             create_state(backend, settings, &index_directory, history, read_runtime.handle())?;

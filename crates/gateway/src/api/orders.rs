@@ -95,7 +95,7 @@ pub async fn get_order(
         let wait = state.order_history.wait_for_block(|_, time| time >= retained_after);
         timeout(CATCH_UP_TIMEOUT, wait).await.map_err(|_| describe_history_lag(&state))?;
         let read_history = move |state: &GatewayState| {
-            let reader = state.order_history.create_reader(account)?;
+            let reader = state.order_history.create_reader(account);
             find_closed_view(&reader, client_order_id, position, retained_after)
         };
         let closed;
@@ -177,7 +177,7 @@ pub async fn list_order_history(
         })?;
     }
     let read_page = move |state: &GatewayState| {
-        let reader = state.order_history.create_reader(account)?;
+        let reader = state.order_history.create_reader(account);
         let id = client_order_id.map(|id| ClientOrderId(id.0));
         Ok::<_, IndexError>(match updated_after {
             Some(Uint64(height)) => {

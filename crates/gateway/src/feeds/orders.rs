@@ -1,12 +1,13 @@
 //! The most recent order changes of all accounts, linked by account.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 
 use bexley_api::{CloseReason, MessageBody, Order, OrderList, Topic, Uint64};
 use bexley_types::{
     AccountId, BlockHeight, ClientOrderId, Timestamp,
     client_protocol::{OrderStatus, OrderView},
 };
+use foldhash::HashMap;
 
 use super::item::Item;
 

@@ -20,8 +20,9 @@ use crate::{
 };
 
 const PAGE_SIZE: usize = 500;
-/// A page of the order history covers at least 10,000 changes.
-const MAX_MERGED_PAGE_COUNT: usize = 5;
+const MAX_MERGED_ORDER_COUNT: usize = 50_000;
+/// Each costs a lookup in every table of the order history.
+const MAX_MERGED_REJECTION_COUNT: usize = 500;
 
 #[derive(Default)]
 pub struct ReplayPage {
@@ -98,7 +99,7 @@ async fn replay_orders(
         let after = BlockHeight(start_position);
         let wait = state.order_history.wait_for_block(|height, _| height > after);
         let read_page = move |state: &GatewayState| {
-            read_stored_changes(&state.order_history.create_reader(account)?, after)
+            read_stored_changes(&state.order_history.create_reader(account), after)
         };
         if timeout(CATCH_UP_TIMEOUT, wait).await.is_ok()
             && let Some(page) = state.run_blocking(read_page).await??
@@ -125,26 +126,24 @@ fn read_stored_changes(
     if after < reader.get_complete_position().0 {
         return Ok(None);
     }
-    let (mut cursor, mut changes) = (after, Vec::new());
-    for _ in 0..MAX_MERGED_PAGE_COUNT {
-        let page = reader.list_changed_orders(cursor, usize::MAX)?;
-        for record in page.items {
-            if let Some(order) = reader.get_known_view(&record)
-                && (record.rejection.is_none() || !reader.is_hiding_order(&record)?)
-            {
-                let (account, height, time) = (record.account, record.height, record.updated_at);
-                let close_reason = record.close_reason;
-                changes.push(OrderChange { account, height, time, order, close_reason });
-            }
-        }
-        let Some(next_cursor) = page.next_cursor else {
-            let items = encode_update(&changes).into_iter().collect();
-            let next_cursor = Some(reader.get_position().0.to_string());
-            return Ok(Some(ReplayPage { start_position: after.0, items, next_cursor }));
-        };
-        cursor = next_cursor;
+    let page = reader.list_changed_orders(after, MAX_MERGED_ORDER_COUNT)?;
+    let rejections = page.items.iter().filter(|it| it.rejection.is_some() && !it.is_repeat);
+    if page.next_cursor.is_some() || rejections.count() > MAX_MERGED_REJECTION_COUNT {
+        return Ok(None);
     }
-    Ok(None)
+    let mut changes = Vec::new();
+    for record in page.items {
+        if let Some(order) = reader.get_known_view(&record)
+            && (record.rejection.is_none() || !reader.is_hiding_order(&record)?)
+        {
+            let (account, height, time) = (record.account, record.height, record.updated_at);
+            let close_reason = record.close_reason;
+            changes.push(OrderChange { account, height, time, order, close_reason });
+        }
+    }
+    let items = encode_update(&changes).into_iter().collect();
+    let next_cursor = Some(reader.get_position().0.to_string());
+    Ok(Some(ReplayPage { start_position: after.0, items, next_cursor }))
 }
 
 async fn replay_fills(

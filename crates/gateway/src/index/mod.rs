@@ -92,7 +92,7 @@ pub enum IndexError {
     InvalidCheckpoint { height: BlockHeight },
     #[error("withdrawal {sequence} has no record")]
     MissingWithdrawal { sequence: u64 },
-    #[error("a value of the order history does not decode: {0}")]
+    #[error("the order history is damaged: {0}")]
     OrderHistory(String),
 }
 

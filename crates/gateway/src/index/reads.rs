@@ -45,7 +45,7 @@ impl<C> PageRange<C> {
         }
     }
 
-    pub(super) fn contains(&self, value: &C) -> bool
+    pub(crate) fn contains(&self, value: &C) -> bool
     where
         C: Ord,
     {

@@ -1,27 +1,20 @@
-//! Applies order events to the records, and collects the result as one batch.
-
-use std::collections::{HashMap, hash_map::Entry};
+//! Applies one block's order events to the records, and encodes the results for the journal.
 
 use bexley_api::{CloseReason, OrderId};
 use bexley_matching::{OrderEvent, OrderEventKind};
 use bexley_types::{
-    AccountId, BlockHeight, ClientOrderId, OrderSession,
+    OrderSession,
     client_protocol::{LogPosition, OrderStatus, OrderView},
-    encode_value,
 };
-use fjall::{Keyspace, OwnedWriteBatch};
 
 use super::{
-    decode_record,
-    keys::{Run, create_client_key, create_order_key, create_ranked_key, create_run_key},
-    records::{OrderRecord, convert_close_reason},
+    codec::Codec,
+    records::{ClientKey, OrderRecord, convert_close_reason},
+    state::HistoryState,
 };
-use crate::index::IndexError;
 
 /// The first `OrderId::index` of the orders whose placement is in a gap.
 const FIRST_LOCAL_INDEX: u32 = 1 << 31;
-
-pub type ClientKey = (AccountId, ClientOrderId);
 
 /// The follower's answers about an open order that may have changed in a gap.
 pub struct Lookup {
@@ -31,63 +24,34 @@ pub struct Lookup {
     pub session: Option<OrderSession>,
 }
 
-struct OpenOrder {
-    stored: Option<OrderRecord>,
-    current: Option<OrderRecord>,
-}
-
 pub struct Changes<'a> {
-    keyspace: &'a Keyspace,
-    open: HashMap<ClientKey, OpenOrder>,
-    closed: Vec<OrderRecord>,
+    state: &'a mut HistoryState,
     position: LogPosition,
-    /// The last block that the history missed.
-    missed_height: BlockHeight,
     next_local_index: u32,
+    codec: Codec,
+    payload: Vec<u8>,
+    buffer: Vec<u8>,
 }
 
 impl<'a> Changes<'a> {
-    /// `keyspace` holds the open orders.
-    pub fn new(keyspace: &'a Keyspace) -> Self {
-        let (open, closed, position, missed_height) = Default::default();
-        Self {
-            keyspace,
-            open,
-            closed,
-            position,
-            missed_height,
-            next_local_index: FIRST_LOCAL_INDEX,
-        }
+    /// `state` has advanced to `position`. The records are appended to `payload`.
+    pub fn new(state: &'a mut HistoryState, position: LogPosition, payload: Vec<u8>) -> Self {
+        let (codec, buffer) = Default::default();
+        Self { state, position, next_local_index: FIRST_LOCAL_INDEX, codec, payload, buffer }
     }
 
-    pub fn start_block(&mut self, position: LogPosition, missed_height: BlockHeight) {
-        (self.position, self.missed_height) = (position, missed_height);
-        self.next_local_index = FIRST_LOCAL_INDEX;
+    pub fn into_payload(self) -> Vec<u8> {
+        self.payload
     }
 
-    fn load_open_order(&mut self, key: ClientKey) -> Result<&mut Option<OrderRecord>, IndexError> {
-        let order = match self.open.entry(key) {
-            Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => {
-                let bytes = self.keyspace.get(create_client_key(key.0, key.1))?;
-                let stored = bytes.map(|bytes| decode_record(&bytes)).transpose()?;
-                entry.insert(OpenOrder { stored, current: stored })
-            }
-        };
-        Ok(&mut order.current)
-    }
-
-    fn store_record(&mut self, mut record: OrderRecord) -> Result<(), IndexError> {
+    fn store_record(&mut self, mut record: OrderRecord) {
         record.height = self.position.log_height;
-        match record.close_reason {
-            Some(_) => self.closed.push(record),
-            None => *self.load_open_order(record.get_client_key())? = Some(record),
-        }
-        Ok(())
+        self.codec.encode_record(&record, &mut self.payload);
+        self.state.insert_record(&record, &mut self.buffer);
     }
 
     /// Closes an order that left the book in a gap.
-    fn close_missed_order(&mut self, mut record: OrderRecord) -> Result<(), IndexError> {
+    fn close_missed_order(&mut self, mut record: OrderRecord) {
         let is_current = record.get_generation() == self.position.book_generation;
         let reason = if is_current { CloseReason::Unknown } else { CloseReason::ForcedClosure };
         (record.close_reason, record.view.resting_lots) = (Some(reason), 0);
@@ -100,17 +64,17 @@ impl<'a> Changes<'a> {
         &mut self,
         key: ClientKey,
         is_replaced: impl FnOnce(&OrderRecord) -> bool,
-    ) -> Result<Option<OrderRecord>, IndexError> {
+    ) -> Option<OrderRecord> {
         let generation = self.position.book_generation;
-        match self.load_open_order(key)?.take() {
-            Some(record) if record.get_generation() != generation || is_replaced(&record) => {
-                self.close_missed_order(record).map(|()| None)
-            }
-            record => Ok(record),
+        let record = self.state.open_orders.remove(&key)?.unpack();
+        if record.get_generation() != generation || is_replaced(&record) {
+            self.close_missed_order(record);
+            return None;
         }
+        Some(record)
     }
 
-    pub fn apply_event(&mut self, event: &OrderEvent) -> Result<(), IndexError> {
+    pub fn apply_event(&mut self, event: &OrderEvent) {
         let key = (event.account, event.order.order.client_order_id);
         let log_height = self.position.log_height.0;
         let create_record = |log_height, index| OrderRecord {
@@ -134,7 +98,7 @@ impl<'a> Changes<'a> {
             },
             OrderEventKind::Placed { order_id } => {
                 let record = create_record(log_height, order_id.index);
-                self.take_open_order(key, |_| true)?;
+                self.take_open_order(key, |_| true);
                 record
             }
             OrderEventKind::Amended | OrderEventKind::Filled | OrderEventKind::Closed => {
@@ -142,9 +106,9 @@ impl<'a> Changes<'a> {
                 let mut record = create_record(log_height - 1, self.next_local_index);
                 let mut previous = self.take_open_order(key, |previous| {
                     previous.session != event.session || !previous.is_continued_by(&event.order)
-                })?;
+                });
                 if let Some(previous) = &mut previous
-                    && previous.height <= self.missed_height
+                    && previous.height <= self.state.checkpoint.missed_height
                     && event.session.is_none()
                 {
                     previous.clear_origin();
@@ -169,10 +133,11 @@ impl<'a> Changes<'a> {
     }
 
     /// `lookup` is of heights from `missed_height` up to this block.
-    pub fn apply_lookup(&mut self, lookup: Lookup) -> Result<(), IndexError> {
-        let (Lookup { key, view, session }, missed_height) = (lookup, self.missed_height);
-        if self.load_open_order(key)?.is_none_or(|record| record.height > missed_height) {
-            return Ok(());
+    pub fn apply_lookup(&mut self, lookup: Lookup) {
+        let Lookup { key, view, session } = lookup;
+        let missed_height = self.state.checkpoint.missed_height;
+        if self.state.open_orders.get(&key).is_none_or(|it| it.unpack().height > missed_height) {
+            return;
         }
         let is_replaced = |record: &OrderRecord| {
             view.is_none_or(|view| {
@@ -180,8 +145,8 @@ impl<'a> Changes<'a> {
                     || (view.status == OrderStatus::Resting && session != record.session)
             })
         };
-        let Some((mut record, view)) = self.take_open_order(key, is_replaced)?.zip(view) else {
-            return Ok(());
+        let Some((mut record, view)) = self.take_open_order(key, is_replaced).zip(view) else {
+            return;
         };
         if session.is_none() {
             record.clear_origin();
@@ -197,46 +162,5 @@ impl<'a> Changes<'a> {
             _ => Some(CloseReason::Unknown),
         };
         self.store_record(record)
-    }
-
-    /// Returns the number of bytes that it adds to `segment`.
-    pub fn fill_batch(self, batch: &mut OwnedWriteBatch, segment: &Keyspace) -> u64 {
-        let (mut runs, mut byte_count) = (HashMap::<AccountId, Run>::new(), 0);
-        let mut add_to_run = |record: &OrderRecord| {
-            runs.entry(record.account).or_default().push((record.height, record.order_id));
-        };
-        for ((account, id), OpenOrder { stored, current }) in self.open {
-            let [stored_id, current_id] = [stored, current].map(|it| Some(it?.order_id));
-            if let Some(order_id) = stored_id.filter(|_| stored_id != current_id) {
-                batch.remove(self.keyspace, create_order_key(account, order_id));
-            }
-            if let Some(order_id) = current_id.filter(|_| stored_id != current_id) {
-                batch.insert(self.keyspace, create_order_key(account, order_id), encode_value(&id));
-            }
-            match current {
-                _ if current == stored => {}
-                None => batch.remove(self.keyspace, create_client_key(account, id)),
-                Some(record) => {
-                    add_to_run(&record);
-                    let key = create_client_key(account, id);
-                    batch.insert(self.keyspace, key, encode_value(&record));
-                }
-            }
-        }
-        let mut insert_entry = |key: Vec<u8>, value: Vec<u8>| {
-            byte_count += (key.len() + value.len()) as u64;
-            batch.insert(segment, key, value);
-        };
-        for record in &self.closed {
-            add_to_run(record);
-            let (client_key, id) = (record.get_client_key(), record.order_id);
-            insert_entry(create_order_key(record.account, id), encode_value(record));
-            insert_entry(create_ranked_key(client_key, record.get_rank(), id), Vec::new());
-        }
-        for (account, mut run) in runs {
-            run.sort_unstable();
-            insert_entry(create_run_key(account, self.position.log_height), encode_value(&run));
-        }
-        byte_count
     }
 }

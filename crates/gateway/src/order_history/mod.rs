@@ -1,25 +1,31 @@
 //! Every order that this gateway has seen, with its outcome, as a function of the order log.
 //!
-//! Open orders are in one keyspace. Closed ones are appended to the newest of a few segments, and the
-//! oldest segment is deleted when the history reaches its size limit. Archives do not keep the order
-//! log's results, so blocks that the gateway missed cannot be recorded later: the history lists them
-//! as gaps.
+//! Open and recently closed orders are in memory, with a journal. Each million closed orders become
+//! an immutable table, and the oldest table is deleted when the history reaches its size limit. Archives
+//! do not keep the order log's results, so blocks that the gateway missed cannot be recorded later: the
+//! history lists them as gaps.
 
 mod changes;
-mod keys;
+mod codec;
+mod files;
+mod filter;
+mod journal;
 mod reads;
 mod recorder;
 mod records;
+mod state;
+mod table;
+#[cfg(test)]
+mod tests;
 mod writer;
 
 use std::{fs, io, path::Path, sync::Arc};
 
 use bexley_types::{BlockHeight, Timestamp};
 use borsh::BorshDeserialize;
-use fjall::{Database, Keyspace};
-use parking_lot::RwLock;
+use parking_lot::Mutex;
 pub use reads::HistoryReader;
-pub use recorder::create_recorder;
+pub use recorder::{create_block_queue, write_blocks};
 pub use records::convert_close_reason;
 use tokio::sync::watch;
 pub use writer::HistoryWriter;
@@ -27,12 +33,10 @@ pub use writer::HistoryWriter;
 use crate::index::IndexError;
 
 pub struct OrderHistory {
-    database: Database,
-    open_orders: Keyspace,
-    /// Oldest first. A reader holds the lock while it takes its snapshot.
-    segments: Arc<RwLock<Vec<Keyspace>>>,
+    /// The writer holds the lock for one block, and a reader to clone the state.
+    state: Arc<Mutex<state::HistoryState>>,
     /// Of the last recorded block.
-    position: watch::Receiver<(BlockHeight, Timestamp)>,
+    position: watch::Receiver<records::Position>,
 }
 
 impl OrderHistory {
@@ -69,6 +73,6 @@ impl OrderHistory {
     }
 }
 
-fn decode_record<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, IndexError> {
+fn decode_stored_value<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, IndexError> {
     T::try_from_slice(bytes).map_err(|error: io::Error| IndexError::OrderHistory(error.to_string()))
 }

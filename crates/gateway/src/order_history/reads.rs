@@ -1,118 +1,136 @@
 //! Reads of the order history, each from one snapshot.
 
-use std::ops::{Bound, RangeBounds};
+use std::ops::RangeInclusive;
 
 use bexley_api::{OrderHistoryPage, OrderId, Uint64};
 use bexley_types::{
     AccountId, BlockHeight, BookGeneration, ClientOrderId, Timestamp, client_protocol::OrderView,
 };
-use fjall::{Keyspace, Readable, Snapshot};
 
 use super::{
-    OrderHistory, decode_record,
-    keys::{
-        CHECKPOINT_KEY, MAX_ORDER_ID, Run, create_client_key, create_order_key, create_ranked_key,
-        create_run_key, parse_order_id,
-    },
-    records::{Checkpoint, OrderRecord, Rank},
+    OrderHistory,
+    filter::FilterKey,
+    records::{OrderKey, OrderRecord, Rank},
+    state::{ClosedOrders, HistoryState},
+    table::Table,
 };
 use crate::index::{IndexError, Page, PageRange};
 
-/// A page of changes ends at the first block after this many, even if later changes replace them all.
-const MAX_SCANNED_CHANGE_COUNT: usize = 10_000;
+const MAX_ORDER_ID: OrderId = OrderId { log_height: u64::MAX, index: u32::MAX };
 
 pub struct HistoryReader {
-    snapshot: Snapshot,
     account: AccountId,
-    open_orders: Keyspace,
-    /// Oldest first.
-    segments: Vec<Keyspace>,
-    checkpoint: Checkpoint,
+    state: HistoryState,
 }
 
 impl OrderHistory {
     /// It blocks, as do the reader's methods.
-    pub fn create_reader(&self, account: AccountId) -> Result<HistoryReader, IndexError> {
-        let (snapshot, segments) = {
-            let segments = self.segments.read();
-            (self.database.snapshot(), segments.clone())
-        };
-        let stored = snapshot.get(&self.open_orders, CHECKPOINT_KEY)?;
-        let checkpoint = stored.map(|bytes| decode_record(&bytes)).transpose()?.unwrap_or_default();
-        let open_orders = self.open_orders.clone();
-        Ok(HistoryReader { snapshot, account, open_orders, segments, checkpoint })
+    pub fn create_reader(&self, account: AccountId) -> HistoryReader {
+        HistoryReader { account, state: self.state.lock().clone() }
+    }
+}
+
+/// The closed orders of a range of blocks.
+#[derive(Clone, Copy)]
+enum Source<'a> {
+    Table(&'a Table),
+    Memory(&'a ClosedOrders),
+}
+
+type Records<'a> = Box<dyn DoubleEndedIterator<Item = Result<OrderRecord, IndexError>> + 'a>;
+
+impl<'a> Source<'a> {
+    /// Yields the records in `keys`, ascending. It may omit those that match none of `filter_keys`.
+    fn scan_records(
+        self,
+        keys: RangeInclusive<OrderKey>,
+        filter_keys: &'a [FilterKey],
+    ) -> Result<Records<'a>, IndexError> {
+        Ok(match self {
+            Self::Memory(orders) => Box::new(orders.range(keys).map(|(_, it)| Ok(it.unpack()))),
+            Self::Table(table) => Box::new(table.read_pages(keys, filter_keys)?.flat_map(|page| {
+                let (records, error) = page.map_or_else(|it| (vec![], Some(it)), |it| (it, None));
+                records.into_iter().map(Ok).chain(error.map(Err))
+            })),
+        })
     }
 }
 
 impl HistoryReader {
     /// Returns the height and the time of the last recorded block.
     pub fn get_position(&self) -> (BlockHeight, Timestamp) {
-        self.checkpoint.position
+        self.state.checkpoint.position
     }
 
     /// Returns the position after which every block is recorded.
     pub fn get_complete_position(&self) -> (BlockHeight, Timestamp) {
-        self.checkpoint.gaps.last().map(|gap| gap.to).unwrap_or_default()
+        self.state.checkpoint.gaps.last().map(|gap| gap.to).unwrap_or_default()
     }
 
     /// Returns a time by which `generation` had started, or `None` if no block of it is recorded.
     pub fn find_generation_start(&self, generation: BookGeneration) -> Option<Timestamp> {
         let is_earlier = |height| BookGeneration::from_log_height(height) < generation;
-        let gap = self.checkpoint.gaps.iter().rfind(|gap| is_earlier(gap.after.0));
-        (!is_earlier(self.checkpoint.position.0))
+        let gap = self.state.checkpoint.gaps.iter().rfind(|gap| is_earlier(gap.after.0));
+        (!is_earlier(self.state.checkpoint.position.0))
             .then(|| gap.map(|gap| gap.to.1).unwrap_or_default())
     }
 
-    fn find_open_order(&self, id: ClientOrderId) -> Result<Option<OrderRecord>, IndexError> {
-        let bytes = self.snapshot.get(&self.open_orders, create_client_key(self.account, id))?;
-        bytes.map(|bytes| decode_record(&bytes)).transpose()
+    /// Yields each source with its last height, oldest first.
+    fn iter_sources(&self) -> impl DoubleEndedIterator<Item = (Source<'_>, BlockHeight)> {
+        let state = &self.state;
+        state.tables.iter().map(|table| (Source::Table(table), table.get_blocks().to.0)).chain([
+            (Source::Memory(&state.sealed_orders), state.sealed_position.0),
+            (Source::Memory(&state.closed_orders), state.checkpoint.position.0),
+        ])
     }
 
-    fn find_order(&self, id: OrderId) -> Result<Option<OrderRecord>, IndexError> {
-        let key = create_order_key(self.account, id);
-        if let Some(bytes) = self.snapshot.get(&self.open_orders, &key)? {
-            return self.find_open_order(decode_record(&bytes)?);
-        }
-        for segment in self.segments.iter().rev() {
-            if let Some(bytes) = self.snapshot.get(segment, &key)? {
-                return decode_record(&bytes).map(Some);
-            }
-        }
-        Ok(None)
+    /// Yields the open order with `id`, or else every one.
+    fn iter_open_orders(&self, id: Option<ClientOrderId>) -> impl Iterator<Item = OrderRecord> {
+        let [first, last] = [0, u64::MAX].map(|it| (self.account, id.unwrap_or(ClientOrderId(it))));
+        self.state.open_orders.range(first..=last).map(|(_, record)| record.unpack())
     }
 
-    /// Returns up to `limit` IDs from each of `keyspaces`, from the start of `range`.
-    fn scan_order_ids(
+    /// Returns the `limit` closed orders of `range` that are nearest to its cursor and match one of
+    /// `filter_keys`, nearest first.
+    fn find_closed_orders(
         &self,
-        keyspaces: &[Keyspace],
-        create_key: impl Fn(OrderId) -> Vec<u8>,
+        filter_keys: &[FilterKey],
         range: PageRange<OrderId>,
         limit: usize,
-    ) -> Result<Vec<OrderId>, IndexError> {
-        let (start, end) = get_bounds(range);
-        let (bounds, mut ids) = ((start.map(&create_key), end.map(&create_key)), Vec::new());
-        for keyspace in keyspaces {
-            let mut entries = self.snapshot.range(keyspace, bounds.clone());
-            let read_next = || match range {
-                PageRange::After(_) => entries.next(),
-                PageRange::Before(_) => entries.next_back(),
-            };
-            for entry in std::iter::from_fn(read_next).take(limit) {
-                ids.push(parse_order_id(&entry.key()?));
+    ) -> Result<Vec<OrderRecord>, IndexError> {
+        let is_selected = |record: &OrderRecord| {
+            let key = (record.view.order.client_order_id, record.get_rank());
+            filter_keys.iter().any(|filter_key| filter_key.1.is_none_or(|other| other == key))
+                && range.contains(&record.order_id)
+        };
+        let mut sources = Vec::from_iter(self.iter_sources());
+        let (mut first, mut last, is_ascending) = match range {
+            PageRange::After(id) => (id.unwrap_or_default(), MAX_ORDER_ID, true),
+            PageRange::Before(id) => (OrderId::default(), id.unwrap_or(MAX_ORDER_ID), false),
+        };
+        if !is_ascending {
+            sources.reverse();
+        }
+        let mut found = Vec::new();
+        for (source, last_height) in sources {
+            // An order closes no earlier than the block of its ID, but may close in any later one.
+            if last_height.0 < first.log_height {
+                continue;
+            }
+            let keys = (self.account, first)..=(self.account, last);
+            let mut records = source.scan_records(keys, filter_keys)?;
+            let read_next = || if is_ascending { records.next() } else { records.next_back() };
+            let records = std::iter::from_fn(read_next);
+            for record in records.filter(|it| it.as_ref().map_or(true, is_selected)).take(limit) {
+                found.push(record?);
+            }
+            sort_from_cursor(&mut found, range);
+            found.truncate(limit);
+            if let Some(farthest) = found.get(limit - 1) {
+                *(if is_ascending { &mut last } else { &mut first }) = farthest.order_id;
             }
         }
-        Ok(ids)
-    }
-
-    fn scan_closed_ids(
-        &self,
-        id: ClientOrderId,
-        rank: Rank,
-        range: PageRange<OrderId>,
-        limit: usize,
-    ) -> Result<Vec<OrderId>, IndexError> {
-        let create_key = |order_id| create_ranked_key((self.account, id), rank, order_id);
-        self.scan_order_ids(&self.segments, create_key, range, limit)
+        Ok(found)
     }
 
     /// Returns a page that ascends by `order_id`.
@@ -122,31 +140,21 @@ impl HistoryReader {
         range: PageRange<OrderId>,
         limit: usize,
     ) -> Result<Page<OrderRecord, OrderId>, IndexError> {
-        let mut ids = Vec::new();
-        if let Some(id) = client_order_id {
-            for rank in [Rank::Executed, Rank::UnfilledIoc, Rank::Rejected] {
-                ids.extend(self.scan_closed_ids(id, rank, range, limit + 1)?);
-            }
-            let open_id = self.find_open_order(id)?.map(|record| record.order_id);
-            ids.extend(open_id.filter(|id| get_bounds(range).contains(id)));
-        } else {
-            let keyspaces = [&self.segments[..], std::slice::from_ref(&self.open_orders)].concat();
-            let create_key = |id| create_order_key(self.account, id);
-            ids = self.scan_order_ids(&keyspaces, create_key, range, limit + 1)?;
-        }
-        ids.sort_unstable();
-        ids.dedup();
-        let has_more = ids.len() > limit;
-        let (ids, last_id) = match range {
-            PageRange::After(_) => (&ids[..ids.len().min(limit)], ids.get(limit - 1)),
-            PageRange::Before(_) => {
-                let ids = &ids[ids.len().saturating_sub(limit)..];
-                (ids, ids.first())
-            }
+        let filter_keys = match client_order_id {
+            None => vec![FilterKey(self.account, None)],
+            Some(id) => [Rank::Executed, Rank::UnfilledIoc, Rank::Rejected]
+                .map(|rank| FilterKey(self.account, Some((id, rank))))
+                .into(),
         };
-        let items = ids.iter().filter_map(|id| self.find_order(*id).transpose());
-        let next_cursor = last_id.copied().filter(|_| has_more);
-        Ok(Page { items: items.collect::<Result<_, _>>()?, next_cursor })
+        let mut items = self.find_closed_orders(&filter_keys, range, limit + 1)?;
+        items.extend(
+            self.iter_open_orders(client_order_id).filter(|it| range.contains(&it.order_id)),
+        );
+        sort_from_cursor(&mut items, range);
+        let next_cursor = (items.len() > limit).then(|| items[limit - 1].order_id);
+        items.truncate(limit);
+        items.sort_by_key(|record| record.order_id);
+        Ok(Page { items, next_cursor })
     }
 
     /// Returns the orders whose last change is above `after`, ascending by that height. A page holds
@@ -156,24 +164,28 @@ impl HistoryReader {
         after: BlockHeight,
         limit: usize,
     ) -> Result<Page<OrderRecord, BlockHeight>, IndexError> {
-        let (mut items, mut last_height, mut scanned_count) = (Vec::new(), after, 0);
-        let [start, end] = [after, self.checkpoint.position.0.max(after)];
-        let [start, end] = [start, end].map(|height| create_run_key(self.account, height));
-        let bounds = (Bound::Excluded(start), Bound::Included(end));
-        for entry in self.segments.iter().flat_map(|it| self.snapshot.range(it, bounds.clone())) {
-            let run: Run = decode_record(&entry.value()?)?;
-            // Runs overlap if a power loss made the history record their blocks again.
-            let skipped_height = last_height;
-            for (height, id) in run.into_iter().filter(|(height, _)| *height > skipped_height) {
-                let is_full = items.len() >= limit || scanned_count >= MAX_SCANNED_CHANGE_COUNT;
-                if is_full && height > last_height {
-                    return Ok(Page { items, next_cursor: Some(last_height) });
+        let (mut items, filter_keys) = (Vec::new(), [FilterKey(self.account, None)]);
+        for (source, _) in self.iter_sources().filter(|(_, last_height)| *last_height > after) {
+            let keys = (self.account, OrderId::default())..=(self.account, MAX_ORDER_ID);
+            for record in source.scan_records(keys, &filter_keys)? {
+                items.extend(Some(record?).filter(|record| record.height > after));
+            }
+            // The page then ends within the sources that were read.
+            if items.len() > limit {
+                items.sort_by_key(|record| record.height);
+                if items[limit - 1].height < items[items.len() - 1].height {
+                    break;
                 }
-                items.extend(self.find_order(id)?.filter(|record| record.height == height));
-                (last_height, scanned_count) = (height, scanned_count + 1);
             }
         }
-        Ok(Page { items, next_cursor: None })
+        items.extend(self.iter_open_orders(None).filter(|record| record.height > after));
+        items.sort_by_key(|record| (record.height, record.order_id));
+        let last_height = items.get(limit - 1).map(|record| record.height);
+        let item_count =
+            items.partition_point(|it| last_height.is_none_or(|last| it.height <= last));
+        let next_cursor = last_height.filter(|_| item_count < items.len());
+        items.truncate(item_count);
+        Ok(Page { items, next_cursor })
     }
 
     /// Returns the closed order of `generation` that a lookup of `id` answers with.
@@ -183,9 +195,9 @@ impl HistoryReader {
         generation: BookGeneration,
     ) -> Result<Option<OrderRecord>, IndexError> {
         let find_newest = |rank| -> Result<_, IndexError> {
-            let ids = self.scan_closed_ids(id, rank, PageRange::Before(None), 1)?;
-            let record = ids.into_iter().max().map(|id| self.find_order(id)).transpose()?;
-            Ok(record.flatten().filter(|record| record.get_generation() == generation))
+            let filter_keys = [FilterKey(self.account, Some((id, rank)))];
+            let record = self.find_closed_orders(&filter_keys, PageRange::Before(None), 1)?.pop();
+            Ok(record.filter(|record| record.get_generation() == generation))
         };
         let (executed, ioc) = (find_newest(Rank::Executed)?, find_newest(Rank::UnfilledIoc)?);
         match (executed, ioc) {
@@ -202,19 +214,22 @@ impl HistoryReader {
 
     /// Returns whether the rejected order `record` would hide another with its `client_order_id`.
     pub fn is_hiding_order(&self, record: &OrderRecord) -> Result<bool, IndexError> {
+        if record.is_repeat {
+            return Ok(true);
+        }
         let id = record.view.order.client_order_id;
         let closed = self.find_closed_order(id, record.get_generation())?;
         let is_earlier = |it: OrderRecord| it.rejection.is_none() && it.order_id < record.order_id;
-        Ok(record.is_repeat || closed.is_some_and(is_earlier))
+        Ok(closed.is_some_and(is_earlier))
     }
 
     /// Returns `None` if the order may have changed in a gap.
     pub fn get_known_view(&self, record: &OrderRecord) -> Option<OrderView> {
-        self.checkpoint.get_known_view(record)
+        self.state.checkpoint.get_known_view(record)
     }
 
     pub fn describe_page(&self, page: Page<OrderRecord, impl ToString>) -> OrderHistoryPage {
-        let (height, time) = self.checkpoint.position;
+        let (height, time) = self.state.checkpoint.position;
         OrderHistoryPage {
             account: self.account.0,
             sequence: Uint64(height.0),
@@ -222,18 +237,17 @@ impl HistoryReader {
             orders: page
                 .items
                 .iter()
-                .map(|record| self.checkpoint.describe_order(record))
+                .map(|record| self.state.checkpoint.describe_order(record))
                 .collect(),
             next_cursor: page.next_cursor.map(|cursor| cursor.to_string()),
-            gaps: self.checkpoint.gaps.iter().map(Into::into).collect(),
+            gaps: self.state.checkpoint.gaps.iter().map(Into::into).collect(),
         }
     }
 }
 
-fn get_bounds(range: PageRange<OrderId>) -> (Bound<OrderId>, Bound<OrderId>) {
-    let [min, max] = [OrderId::default(), MAX_ORDER_ID].map(Bound::Included);
+fn sort_from_cursor(records: &mut [OrderRecord], range: PageRange<OrderId>) {
     match range {
-        PageRange::After(id) => (id.map_or(min, Bound::Excluded), max),
-        PageRange::Before(id) => (min, id.map_or(max, Bound::Excluded)),
+        PageRange::After(_) => records.sort_by_key(|record| record.order_id),
+        PageRange::Before(_) => records.sort_by_key(|record| std::cmp::Reverse(record.order_id)),
     }
 }

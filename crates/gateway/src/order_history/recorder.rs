@@ -11,7 +11,7 @@ use tokio::{
         broadcast::{Receiver, error::RecvError},
         mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
     },
-    time::{sleep, timeout},
+    time::timeout,
 };
 
 use super::writer::{HistoryWriter, LogBlock, Lookups};
@@ -22,21 +22,17 @@ const MAX_QUEUED_EVENT_COUNT: u32 = 1 << 21;
 /// The queued events that one block counts as, at least.
 const MIN_BLOCK_WEIGHT: u32 = 16;
 const MAX_BATCH_BLOCK_COUNT: usize = 64;
-/// Blocks gather meanwhile, so a short-lived order is written once.
-const BATCH_DELAY: Duration = Duration::from_millis(20);
 const MAX_CONCURRENT_LOOKUP_COUNT: usize = 256;
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(1);
 
 type QueuedBlock = (LogBlock, OwnedSemaphorePermit);
 
-/// Returns a task that only queues blocks, and one that writes them. The second blocks its thread.
-pub fn create_recorder(
-    backend: Arc<dyn Backend>,
-    writer: HistoryWriter,
+/// Returns a task that only queues blocks, and the queue for `write_blocks`.
+pub fn create_block_queue(
     events: Receiver<Event>,
-) -> (impl Future<Output = ()>, impl Future<Output = Result<(), IndexError>>) {
+) -> (impl Future<Output = ()>, UnboundedReceiver<QueuedBlock>) {
     let (sender, receiver) = unbounded_channel();
-    (queue_blocks(events, sender), write_blocks(backend, writer, receiver))
+    (queue_blocks(events, sender), receiver)
 }
 
 async fn queue_blocks(mut events: Receiver<Event>, queue: UnboundedSender<QueuedBlock>) {
@@ -69,7 +65,8 @@ async fn queue_blocks(mut events: Receiver<Event>, queue: UnboundedSender<Queued
     }
 }
 
-async fn write_blocks(
+/// It blocks its thread.
+pub async fn write_blocks(
     backend: Arc<dyn Backend>,
     mut writer: HistoryWriter,
     mut queue: UnboundedReceiver<QueuedBlock>,
@@ -79,13 +76,10 @@ async fn write_blocks(
         let (blocks, permits): (Vec<_>, Vec<_>) = queued.drain(..).unzip();
         writer.write_blocks(&blocks)?;
         drop(permits);
-        if let Some(lookups) = writer.list_unchecked_orders()?
+        if let Some(lookups) = writer.list_unchecked_orders()
             && let Ok(Some(lookups)) = timeout(LOOKUP_TIMEOUT, read_views(&*backend, lookups)).await
         {
             writer.set_lookups(lookups);
-        }
-        if blocks.len() < MAX_BATCH_BLOCK_COUNT {
-            sleep(BATCH_DELAY).await;
         }
     }
     Ok(())

@@ -5,14 +5,19 @@ use bexley_matching as matching;
 use bexley_types::{
     AccountId, ActionError, BlockHeight, BookGeneration, ClientOrderId, OrderSession, TimeInForce,
     Timestamp,
-    client_protocol::{LogPosition, OrderStatus, OrderView},
+    client_protocol::{OrderStatus, OrderView},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// Beyond it, the two oldest gaps merge.
 const MAX_GAP_COUNT: usize = 64;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub type ClientKey = (AccountId, ClientOrderId);
+pub type OrderKey = (AccountId, OrderId);
+/// The height and the time of an order log block.
+pub type Position = (BlockHeight, Timestamp);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct OrderRecord {
     pub account: AccountId,
     pub order_id: OrderId,
@@ -42,7 +47,11 @@ pub enum Rank {
 }
 
 impl OrderRecord {
-    pub fn get_client_key(&self) -> (AccountId, ClientOrderId) {
+    pub fn get_order_key(&self) -> OrderKey {
+        (self.account, self.order_id)
+    }
+
+    pub fn get_client_key(&self) -> ClientKey {
         (self.account, self.view.order.client_order_id)
     }
 
@@ -81,39 +90,30 @@ impl OrderRecord {
 /// The blocks above `after`, up to `to`, each with a bound on its time.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Gap {
-    pub after: (BlockHeight, Timestamp),
-    pub to: (BlockHeight, Timestamp),
+    pub after: Position,
+    pub to: Position,
 }
 
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Checkpoint {
     /// Of the last recorded block.
-    pub position: (BlockHeight, Timestamp),
+    pub position: Position,
     /// Ascending and disjoint.
     pub gaps: Vec<Gap>,
     /// The last block that was missed. An open order that no later one has written may have changed.
     pub missed_height: BlockHeight,
-    /// The number of each segment, and the position at which it started. Oldest first.
-    pub segments: Vec<(u64, (BlockHeight, Timestamp))>,
 }
 
 impl Checkpoint {
     /// Returns whether blocks between the last one and `next` were missed.
-    pub fn advance_position(&mut self, next: &LogPosition) -> bool {
-        let after = std::mem::replace(&mut self.position, (next.log_height, next.log_time));
-        let has_gap = after.0.next() != next.log_height;
+    pub fn advance_position(&mut self, next: Position) -> bool {
+        let after = std::mem::replace(&mut self.position, next);
+        let has_gap = after.0.next() != next.0;
         if has_gap {
-            self.add_missed_blocks(Gap {
-                after,
-                to: (BlockHeight(next.log_height.0 - 1), next.log_time),
-            });
+            self.missed_height = BlockHeight(next.0.0 - 1);
+            self.add_gap(Gap { after, to: (self.missed_height, next.1) });
         }
         has_gap
-    }
-
-    pub fn add_missed_blocks(&mut self, gap: Gap) {
-        self.missed_height = self.missed_height.max(gap.to.0);
-        self.add_gap(gap);
     }
 
     pub fn add_gap(&mut self, gap: Gap) {

@@ -1,36 +1,43 @@
 //! Writes order log blocks to the history, and keeps it within its size limit.
 
 use std::{
+    fs::{self, File},
+    io::Write,
     ops::Bound,
-    path::Path,
+    path::{Path, PathBuf},
     sync::Arc,
+    thread::{self, JoinHandle},
     time::{Duration, Instant},
 };
 
-use bexley_database::{BatchSequence, ensure_database};
 use bexley_matching::BookEvent;
-use bexley_types::{BlockHeight, Timestamp, client_protocol::LogPosition, encode_value};
-use fjall::{Database, Keyspace, KeyspaceCreateOptions, OwnedWriteBatch};
-use parking_lot::RwLock;
+use bexley_types::{BlockHeight, client_protocol::LogPosition};
+use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use super::{
     OrderHistory,
     changes::{Changes, Lookup},
-    decode_record,
-    keys::{CHECKPOINT_KEY, CLIENT_PREFIX},
-    records::{Checkpoint, Gap, OrderRecord},
+    codec::PackedRecord,
+    files::{TEMPORARY_EXTENSION, append_frame, list_files},
+    journal::{encode_block_header, load_snapshot, open_journal, replay_journal, write_snapshot},
+    records::{ClientKey, Gap, Position},
+    state::HistoryState,
+    table::{TABLE_EXTENSION, Table},
 };
 use crate::index::IndexError;
 
-const CACHE_BYTES: u64 = 64 << 20;
-const MAX_MEMTABLE_BYTES: u64 = 128 << 20;
-const COMPACTION_THREAD_COUNT: usize = 2;
-const OPEN_ORDERS_KEYSPACE: &str = "open";
-/// A read visits every segment, and a rotation deletes this fraction of the history.
-const MAX_SEGMENT_COUNT: usize = 8;
-/// A restart replays the follower's blocks, so a sync only bounds what a power loss can turn into a gap.
-const SYNC_INTERVAL: Duration = Duration::from_secs(10);
+/// These take about 130 MB in memory. A read may visit every table.
+const MAX_TABLE_ORDER_COUNT: u64 = 1 << 20;
+/// A small size limit gets tables of about a tenth of it.
+const LIMIT_BYTES_PER_TABLE_ORDER: u64 = 400;
+/// Bounds the replay at a start if few orders close.
+const MAX_JOURNAL_FILE_BYTES: u64 = 128 << 20;
+/// Snapshots add at most the inverse of this to the journal's writes.
+const JOURNAL_TO_SNAPSHOT_RATIO: u64 = 2;
+/// A restart replays the follower's blocks, so a sync only bounds what a power loss can turn into a gap,
+/// and what the kernel writes at once.
+const SYNC_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_SCANNED_ORDER_COUNT: usize = 4_096;
 
 pub type LogBlock = (LogPosition, Arc<[BookEvent]>);
@@ -41,195 +48,215 @@ pub struct Lookups {
     pub max_height: BlockHeight,
     pub orders: Vec<Lookup>,
     /// The value of `scan_start` after them.
-    pub next_scan_start: Option<Bound<Vec<u8>>>,
+    pub next_scan_start: Option<Bound<ClientKey>>,
+}
+
+/// Disk work on another thread. Dropping it waits for that thread.
+#[derive(Default)]
+struct Job<T>(Option<JoinHandle<Result<T, IndexError>>>);
+
+impl<T: Default + Send + 'static> Job<T> {
+    /// The previous work must have been joined.
+    fn spawn_work(
+        &mut self,
+        work: impl FnOnce() -> Result<T, IndexError> + Send + 'static,
+    ) -> Result<(), IndexError> {
+        self.0 = Some(thread::Builder::new().name("gateway-flush".into()).spawn(work)?);
+        Ok(())
+    }
+
+    fn is_finished(&self) -> bool {
+        self.0.as_ref().is_none_or(JoinHandle::is_finished)
+    }
+
+    fn join_work(&mut self) -> Result<T, IndexError> {
+        self.0.take().map_or(Ok(T::default()), |it| it.join().expect("the job does not panic"))
+    }
+}
+
+impl<T> Drop for Job<T> {
+    fn drop(&mut self) {
+        self.0.take().map(JoinHandle::join);
+    }
 }
 
 pub struct HistoryWriter {
-    database: Database,
-    batches: BatchSequence,
-    open_orders: Keyspace,
-    segments: Arc<RwLock<Vec<Keyspace>>>,
-    checkpoint: Checkpoint,
-    position: watch::Sender<(BlockHeight, Timestamp)>,
-    segment_bytes: u64,
-    max_segment_bytes: u64,
+    directory: PathBuf,
+    max_bytes: u64,
+    state: Arc<Mutex<HistoryState>>,
+    position: watch::Sender<Position>,
+    journal: Arc<File>,
+    /// Of the open file, and of those that a start replayed.
+    journal_file_bytes: u64,
+    /// Of every file after the snapshot.
+    journal_bytes: u64,
+    snapshot_bytes: u64,
     synced_at: Instant,
+    sync_job: Job<()>,
+    /// Returns the length of the snapshot, if it wrote one.
+    table_job: Job<Option<u64>>,
     /// Where the search for unchecked orders continues. `None` once it has ended.
-    scan_start: Option<Bound<Vec<u8>>>,
+    scan_start: Option<Bound<ClientKey>>,
     /// They wait for the block of their `max_height`.
     lookups: Option<Lookups>,
 }
 
-fn open_segment(database: &Database, number: u64) -> fjall::Result<Keyspace> {
-    database.keyspace(&format!("closed_{number}"), KeyspaceCreateOptions::default)
-}
-
-fn create_scan_start() -> Option<Bound<Vec<u8>>> {
-    Some(Bound::Included(CLIENT_PREFIX.to_vec()))
+/// A table whose footer is damaged gets the extension `damaged`, and its blocks become a gap.
+fn open_tables(directory: &Path) -> Result<Vec<Arc<Table>>, IndexError> {
+    let mut tables = Vec::new();
+    for path in list_files(directory, TABLE_EXTENSION)? {
+        match Table::open(path.clone()) {
+            Err(error) if error.is_damage() => {
+                tracing::error!(%error, "the order history continues without a damaged table");
+                fs::rename(&path, path.with_extension("damaged"))?;
+            }
+            table => tables.push(Arc::new(table?)),
+        }
+    }
+    Ok(tables)
 }
 
 impl HistoryWriter {
     pub(super) fn open(directory: &Path, max_bytes: u64) -> Result<Self, IndexError> {
-        ensure_database(directory)?;
-        let builder = Database::builder(directory).cache_size(CACHE_BYTES);
-        let database = builder.worker_threads(COMPACTION_THREAD_COUNT).open()?;
-        let open_orders =
-            database.keyspace(OPEN_ORDERS_KEYSPACE, KeyspaceCreateOptions::default)?;
-        let stored = open_orders.get(CHECKPOINT_KEY)?.map(|bytes| decode_record(&bytes));
-        let checkpoint: Checkpoint = stored.transpose()?.unwrap_or_default();
-        let segments = checkpoint.segments.iter().map(|it| open_segment(&database, it.0));
-        let segments = segments.collect::<Result<Vec<_>, _>>()?;
-        let keyspaces = [&[open_orders.clone()][..], &segments].concat();
-        // A crash in a rotation leaves a segment that the checkpoint does not list.
-        let mut unlisted_names = database.list_keyspace_names();
-        unlisted_names.retain(|name| keyspaces.iter().all(|keyspace| keyspace.name() != name));
-        let batches = BatchSequence::open(directory, database.clone(), keyspaces)?;
-        for name in unlisted_names {
-            database.delete_keyspace(database.keyspace(&name, KeyspaceCreateOptions::default)?)?;
-        }
-        let mut writer = Self {
-            database,
-            batches,
-            open_orders,
-            segments: Arc::new(segments.into()),
-            position: watch::Sender::new(checkpoint.position),
-            checkpoint,
-            segment_bytes: 0,
-            max_segment_bytes: max_bytes / MAX_SEGMENT_COUNT as u64,
+        fs::create_dir_all(directory)?;
+        list_files(directory, TEMPORARY_EXTENSION)?.iter().try_for_each(fs::remove_file)?;
+        let mut state =
+            HistoryState { tables: open_tables(directory)?.into(), ..Default::default() };
+        let snapshot_bytes = load_snapshot(directory, &mut state)?;
+        let table_position = state.tables.last().map(|table| table.get_blocks().to);
+        state.sealed_position = table_position.unwrap_or_default().max(state.checkpoint.position);
+        let journal_bytes = replay_journal(directory, &mut state)?;
+        state.add_table_gaps();
+        Ok(Self {
+            directory: directory.into(),
+            max_bytes,
+            position: watch::Sender::new(state.checkpoint.position),
+            journal: open_journal(directory, state.checkpoint.position.0)?.into(),
+            state: Arc::new(state.into()),
+            journal_file_bytes: journal_bytes,
+            journal_bytes,
+            snapshot_bytes,
             synced_at: Instant::now(),
-            scan_start: create_scan_start(),
+            sync_job: Job::default(),
+            table_job: Job::default(),
+            scan_start: Some(Bound::Unbounded),
             lookups: None,
-        };
-        writer.recover_newest_segment()?;
-        Ok(writer)
-    }
-
-    /// After a power loss, a keyspace that had flushed unsynced batches is ahead of the other.
-    fn recover_newest_segment(&mut self) -> Result<(), IndexError> {
-        let Some(&(_, start)) = self.checkpoint.segments.last() else {
-            return self.rotate_segments();
-        };
-        let stored = self.get_newest_segment().get(CHECKPOINT_KEY)?;
-        let stored = stored.map(|bytes| decode_record(&bytes)).transpose()?;
-        let (position, byte_count) = stored.unwrap_or((start, 0));
-        self.segment_bytes = byte_count;
-        if position < self.checkpoint.position {
-            self.checkpoint.add_gap(Gap { after: position, to: self.checkpoint.position });
-        }
-        self.commit_batch(self.database.batch())
+        })
     }
 
     pub(super) fn create_history(&self) -> OrderHistory {
-        OrderHistory {
-            database: self.database.clone(),
-            open_orders: self.open_orders.clone(),
-            segments: self.segments.clone(),
-            position: self.position.subscribe(),
-        }
-    }
-
-    pub fn get_height(&self) -> BlockHeight {
-        self.checkpoint.position.0
-    }
-
-    fn get_newest_segment(&self) -> Keyspace {
-        self.segments.read().last().expect("opening creates a segment").clone()
+        OrderHistory { state: self.state.clone(), position: self.position.subscribe() }
     }
 
     /// It skips the blocks that are already recorded.
     pub fn write_blocks(&mut self, blocks: &[LogBlock]) -> Result<(), IndexError> {
-        let mut changes = Changes::new(&self.open_orders);
         for (position, events) in blocks {
-            if position.log_height <= self.checkpoint.position.0 {
+            if position.log_height <= self.position.borrow().0 {
                 continue;
             }
-            if self.checkpoint.advance_position(position) {
-                (self.scan_start, self.lookups) = (create_scan_start(), None);
-            }
-            changes.start_block(*position, self.checkpoint.missed_height);
-            for event in events.iter() {
-                if let BookEvent::OrderChanged(event) = event {
-                    changes.apply_event(event)?;
-                }
-            }
-            if let Some(lookups) = self.lookups.take_if(|it| it.max_height <= position.log_height) {
-                for lookup in lookups.orders {
-                    changes.apply_lookup(lookup)?;
-                }
-                self.scan_start = lookups.next_scan_start;
+            let frame = self.apply_block(*position, events);
+            self.journal.write_all(&frame)?;
+            self.journal_file_bytes += frame.len() as u64;
+            self.journal_bytes += frame.len() as u64;
+            self.position.send_replace((position.log_height, position.log_time));
+            let max_order_count =
+                (self.max_bytes / LIMIT_BYTES_PER_TABLE_ORDER).clamp(1, MAX_TABLE_ORDER_COUNT);
+            if self.state.lock().closed_orders.len() as u64 >= max_order_count
+                || self.journal_file_bytes >= MAX_JOURNAL_FILE_BYTES
+            {
+                self.start_table()?;
             }
         }
-        let mut batch = self.database.batch();
-        self.segment_bytes += changes.fill_batch(&mut batch, &self.get_newest_segment());
-        self.commit_batch(batch)?;
-        self.position.send_replace(self.checkpoint.position);
-        if self.segment_bytes >= self.max_segment_bytes {
-            self.rotate_segments()?;
-        } else if self.synced_at.elapsed() >= SYNC_INTERVAL {
-            self.sync_batches()?;
+        if self.table_job.is_finished() {
+            self.join_table_job()?;
         }
-        Ok(self.batches.limit_memtables(MAX_MEMTABLE_BYTES)?)
-    }
-
-    fn commit_batch(&self, mut batch: OwnedWriteBatch) -> Result<(), IndexError> {
-        let segment_state = encode_value(&(self.checkpoint.position, self.segment_bytes));
-        batch.insert(&self.get_newest_segment(), CHECKPOINT_KEY, segment_state);
-        batch.insert(&self.open_orders, CHECKPOINT_KEY, encode_value(&self.checkpoint));
-        Ok(self.batches.commit_batch(batch)?)
-    }
-
-    fn sync_batches(&mut self) -> Result<(), IndexError> {
-        self.batches.sync_batches()?;
-        self.synced_at = Instant::now();
+        if self.synced_at.elapsed() >= SYNC_INTERVAL && self.sync_job.is_finished() {
+            self.sync_job.join_work()?;
+            let journal = self.journal.clone();
+            self.sync_job.spawn_work(move || Ok(journal.sync_data()?))?;
+            self.synced_at = Instant::now();
+        }
         Ok(())
     }
 
-    /// Starts a segment, and deletes the oldest one if there are too many.
-    fn rotate_segments(&mut self) -> Result<(), IndexError> {
-        let number = self.checkpoint.segments.last().map_or(0, |(number, _)| number + 1);
-        let segment = open_segment(&self.database, number)?;
-        self.batches.add_keyspace(segment.clone())?;
-        self.sync_batches()?;
-        self.checkpoint.segments.push((number, self.checkpoint.position));
-        self.segments.write().push(segment);
-        self.segment_bytes = 0;
-        let is_full = self.checkpoint.segments.len() > MAX_SEGMENT_COUNT;
-        if is_full {
-            self.checkpoint.segments.remove(0);
-            self.checkpoint.add_gap(Gap { to: self.checkpoint.segments[0].1, ..Gap::default() });
+    /// Returns the block's frame for the journal.
+    fn apply_block(&mut self, position: LogPosition, events: &[BookEvent]) -> Vec<u8> {
+        let (mut state, next) = (self.state.lock(), (position.log_height, position.log_time));
+        let header = encode_block_header(state.checkpoint.position.0, next);
+        if state.checkpoint.advance_position(next) {
+            (self.scan_start, self.lookups) = (Some(Bound::Unbounded), None);
         }
-        self.commit_batch(self.database.batch())?;
-        self.sync_batches()?;
-        if is_full {
-            let oldest = self.segments.write().remove(0);
-            self.batches.remove_keyspace(&oldest);
-            self.database.delete_keyspace(oldest)?;
+        let mut changes = Changes::new(&mut state, position, header);
+        for event in events {
+            if let BookEvent::OrderChanged(event) = event {
+                changes.apply_event(event);
+            }
         }
+        if let Some(lookups) = self.lookups.take_if(|it| it.max_height <= position.log_height) {
+            lookups.orders.into_iter().for_each(|lookup| changes.apply_lookup(lookup));
+            self.scan_start = lookups.next_scan_start;
+        }
+        let mut frame = Vec::new();
+        append_frame(&mut frame, &changes.into_payload());
+        frame
+    }
+
+    fn join_table_job(&mut self) -> Result<(), IndexError> {
+        self.snapshot_bytes = self.table_job.join_work()?.unwrap_or(self.snapshot_bytes);
         Ok(())
+    }
+
+    /// Starts a journal file, and a job that moves the closed orders to a table.
+    fn start_table(&mut self) -> Result<(), IndexError> {
+        self.join_table_job()?;
+        // The job's sync would not report an error that a concurrent one has consumed.
+        let mut sync_job = std::mem::take(&mut self.sync_job);
+        let (blocks, state) = {
+            let state = &mut *self.state.lock();
+            let blocks = Gap { after: state.sealed_position, to: state.checkpoint.position };
+            state.sealed_position = blocks.to;
+            state.sealed_orders = std::mem::take(&mut state.closed_orders);
+            (blocks, state.clone())
+        };
+        let next_journal = open_journal(&self.directory, blocks.to.0)?.into();
+        let journal = std::mem::replace(&mut self.journal, next_journal);
+        let needs_snapshot = self.journal_bytes >= JOURNAL_TO_SNAPSHOT_RATIO * self.snapshot_bytes;
+        self.journal_file_bytes = 0;
+        self.journal_bytes = if needs_snapshot { 0 } else { self.journal_bytes };
+        let orders = state.sealed_orders.clone();
+        // While a clone of the open orders exists, each change copies a node of the map.
+        let snapshot = needs_snapshot.then_some(state);
+        let (directory, shared, max_bytes) =
+            (self.directory.clone(), self.state.clone(), self.max_bytes);
+        self.table_job.spawn_work(move || {
+            sync_job.join_work()?;
+            journal.sync_data()?;
+            let table =
+                Table::create(&directory, blocks, orders.values().map(PackedRecord::unpack))?;
+            let removed = shared.lock().add_table(table, max_bytes);
+            drop((removed, orders));
+            Ok(snapshot.map(|state| write_snapshot(&directory, &state)).transpose()?)
+        })
     }
 
     /// Returns the next open orders that may have changed in a gap, without their views, unless earlier
     /// ones still wait. Pass the result to `set_lookups`.
-    pub fn list_unchecked_orders(&self) -> Result<Option<Lookups>, IndexError> {
-        let Some(start) = self.scan_start.clone().filter(|_| self.lookups.is_none()) else {
-            return Ok(None);
+    pub fn list_unchecked_orders(&self) -> Option<Lookups> {
+        let start = self.scan_start.filter(|_| self.lookups.is_none())?;
+        let HistoryState { checkpoint, open_orders, .. } = &*self.state.lock();
+        let mut lookups = Lookups {
+            max_height: checkpoint.position.0,
+            orders: Vec::new(),
+            next_scan_start: None,
         };
-        let mut lookups =
-            Lookups { max_height: self.get_height(), orders: Vec::new(), next_scan_start: None };
-        let entries = self.open_orders.range((start, Bound::Excluded(vec![CLIENT_PREFIX[0] + 1])));
-        for entry in entries.take(MAX_SCANNED_ORDER_COUNT) {
-            let (key, value) = entry.into_inner()?;
-            let record: OrderRecord = decode_record(&value)?;
-            if record.height <= self.checkpoint.missed_height {
-                lookups.orders.push(Lookup {
-                    key: record.get_client_key(),
-                    view: None,
-                    session: None,
-                });
+        let entries = open_orders.range((start, Bound::Unbounded));
+        for (&key, record) in entries.take(MAX_SCANNED_ORDER_COUNT) {
+            if record.unpack().height <= checkpoint.missed_height {
+                lookups.orders.push(Lookup { key, view: None, session: None });
             }
-            lookups.next_scan_start = Some(Bound::Excluded(key.to_vec()));
+            lookups.next_scan_start = Some(Bound::Excluded(key));
         }
-        Ok(Some(lookups))
+        Some(lookups)
     }
 
     pub fn set_lookups(&mut self, lookups: Lookups) {

@@ -279,7 +279,7 @@ fn a_backward_page_from_a_later_block_is_refused() {
 #[test]
 fn the_size_limit_deletes_the_oldest_closed_orders_and_no_open_one() {
     let mut gateway = TestGateway::start_with(|_, settings| {
-        settings.max_order_history_bytes = NonZeroU64::new(8 * 1_000).unwrap();
+        settings.max_order_history_bytes = NonZeroU64::new(4_000).unwrap();
     });
     gateway.place_order(SELLER, Side::Sell, 200, 4);
     for _ in 0..12 {
@@ -304,7 +304,7 @@ fn a_damaged_history_restarts_with_a_gap() {
     gateway.make_trades(1);
     gateway.restart_gateway(false);
     let directory = gateway.stop_gateway().join("order-history-v1");
-    fs::write(directory.join(bexley_database::SYNCED_BATCH_FILE), "99999999").unwrap();
+    fs::write(directory.join("open-orders"), "damaged").unwrap();
     gateway.restart_gateway(false);
     let page = read_history(&gateway, SELLER, "");
     assert_eq!((&page["orders"], &page["gaps"][0]["after_sequence"]), (&json!([]), &json!("0")));

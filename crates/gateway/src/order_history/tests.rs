@@ -1,0 +1,251 @@
+//! Every read against a list of all records, across tables, restarts and damaged files.
+
+use std::{collections::BTreeMap, path::PathBuf};
+
+use bexley_api::OrderId;
+use bexley_matching::{BookEvent, CloseReason, OrderEvent, OrderEventKind};
+use bexley_types::{
+    client_protocol::{LogPosition, OrderStatus, OrderView},
+    *,
+};
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use tempfile::TempDir;
+
+use super::{files::list_files, records::OrderRecord, writer::LogBlock, *};
+use crate::index::PageRange;
+
+const ACCOUNT_COUNT: u32 = 4;
+const ID_COUNT: u64 = 300;
+/// Tables of 1,000 orders, which have several pages. None is deleted.
+const MAX_BYTES: u64 = 400_000;
+
+/// Generates blocks, and keeps the expected records.
+struct Model {
+    generator: StdRng,
+    height: u64,
+    open_ids: BTreeMap<records::ClientKey, OrderId>,
+    records: BTreeMap<records::OrderKey, OrderRecord>,
+}
+
+impl Model {
+    fn new() -> Self {
+        let (open_ids, records) = Default::default();
+        Self { generator: StdRng::seed_from_u64(1), height: 0, open_ids, records }
+    }
+
+    fn generate_blocks(&mut self, block_count: usize) -> Vec<LogBlock> {
+        let generate_block = |_| {
+            self.height += 1;
+            let (log_height, log_time) = (BlockHeight(self.height), Timestamp(self.height * 9_999));
+            let position = LogPosition { log_height, log_time, ..LogPosition::default() };
+            let event_count = self.generator.random_range(0..60);
+            (position, (0..event_count).map(|index| self.generate_event(position, index)).collect())
+        };
+        (0..block_count).map(generate_block).collect()
+    }
+
+    fn generate_event(&mut self, position: LogPosition, index: u32) -> BookEvent {
+        let (LogPosition { log_height, log_time, .. }, random) = (position, &mut self.generator);
+        // The last account is rare.
+        let account = AccountId(random.random_range(0..(ACCOUNT_COUNT - 1) * 100 + 1) / 100);
+        let client_order_id = ClientOrderId(u64::MAX - random.random_range(0..ID_COUNT));
+        let order = NewOrder {
+            client_order_id,
+            market: MarketId(random.random()),
+            side: [Side::Buy, Side::Sell][random.random_range(0..2)],
+            time_in_force: TimeInForce::GoodTillTime { expires_at: Timestamp(random.random()) },
+            self_trade_mode: SelfTradeMode::CancelBoth,
+            price_ticks: random.random(),
+            quantity_lots: 1_000,
+        };
+        let session = OrderSession { session_id: SessionId(random.random()), sequence: 5 };
+        let mut record = OrderRecord {
+            account,
+            order_id: OrderId { log_height: log_height.0, index },
+            view: OrderView {
+                order,
+                status: OrderStatus::Resting,
+                filled_lots: 0,
+                resting_lots: 9,
+            },
+            session: random.random_bool(0.5).then_some(session),
+            filled_quote: Some(0),
+            created_at: Some(log_time),
+            updated_at: log_time,
+            height: log_height,
+            close_reason: None,
+            rejection: None,
+            is_repeat: false,
+        };
+        let order_id = bexley_matching::OrderId { log_height, index, ..Default::default() };
+        let (mut kind, mut close_reason, mut filled_lots) =
+            (OrderEventKind::Placed { order_id }, None, 0);
+        let open_id = self.open_ids.get(&record.get_client_key()).copied();
+        if random.random_bool(0.1) {
+            let (error, is_repeat) =
+                (ActionError::TooManyOpenOrders { limit: 7 }, open_id.is_some());
+            (record.rejection, record.is_repeat) = (Some(error), is_repeat);
+            (record.view.status, close_reason) =
+                (OrderStatus::Rejected, Some(CloseReason::Rejected));
+            kind = OrderEventKind::Rejected { order_id, error, is_repeat };
+        } else if let Some(id) = open_id {
+            let previous = self.records[&(account, id)];
+            record = OrderRecord { updated_at: log_time, height: log_height, ..previous };
+            (kind, filled_lots) = (OrderEventKind::Filled, 1);
+            record.view.filled_lots += 1;
+            record.filled_quote = Some(u128::from(record.view.filled_lots) << 70);
+            if random.random_bool(0.7) {
+                (record.view.status, close_reason) =
+                    (OrderStatus::Filled, Some(CloseReason::Filled));
+                self.open_ids.remove(&record.get_client_key());
+            }
+        } else {
+            self.open_ids.insert(record.get_client_key(), record.order_id);
+        }
+        record.close_reason = close_reason.map(convert_close_reason);
+        self.records.insert(record.get_order_key(), record);
+        let (order, session, filled_quote) =
+            (record.view, record.session, u128::from(filled_lots) << 70);
+        BookEvent::OrderChanged(OrderEvent {
+            account,
+            order,
+            session,
+            log_time,
+            kind,
+            filled_lots,
+            filled_quote,
+            close_reason,
+        })
+    }
+
+    /// The orders that closed up to `complete_height` are expected to be absent.
+    fn check_history(&self, history: &OrderHistory, complete_height: u64) {
+        for account in (0..=ACCOUNT_COUNT).map(AccountId) {
+            let reader = history.create_reader(account);
+            assert_eq!(reader.get_complete_position().0.0, complete_height);
+            let mut expected = Vec::from_iter(self.records.values().copied());
+            expected.retain(|it| {
+                it.account == account
+                    && (it.close_reason.is_none() || it.height.0 > complete_height)
+            });
+            check_pages(&reader, None, &expected, 170);
+            for id in (0..20).map(|offset| ClientOrderId(u64::MAX - offset)) {
+                let mut uses = expected.clone();
+                uses.retain(|record| record.view.order.client_order_id == id);
+                check_pages(&reader, Some(id), &uses, 2);
+                uses.retain(|record| record.close_reason.is_some());
+                let newest = uses.iter().rfind(|it| it.rejection.is_none()).or(uses.last());
+                assert_eq!(
+                    reader.find_closed_order(id, BookGeneration(0)).unwrap().as_ref(),
+                    newest
+                );
+            }
+            let (mut cursor, mut changed) = (Some(BlockHeight(0)), Vec::new());
+            while let Some(after) = cursor {
+                let page = reader.list_changed_orders(after, 170).unwrap();
+                assert!(page.items.len() < 230);
+                changed.extend(page.items);
+                cursor = page.next_cursor;
+            }
+            expected.sort_by_key(|record| record.height);
+            assert!(changed == expected);
+        }
+    }
+}
+
+fn check_pages(
+    reader: &HistoryReader,
+    id: Option<ClientOrderId>,
+    expected: &[OrderRecord],
+    limit: usize,
+) {
+    let (mut after, mut before) = (None, None);
+    for (forward, backward) in expected.chunks(limit).zip(expected.rchunks(limit)) {
+        let page = reader.list_orders(id, PageRange::After(after), limit).unwrap();
+        assert!(page.items == forward);
+        after = page.next_cursor;
+        let page = reader.list_orders(id, PageRange::Before(before), limit).unwrap();
+        assert!(page.items == backward);
+        before = page.next_cursor;
+    }
+    assert_eq!((after, before), (None, None));
+    assert_eq!(
+        reader.list_orders(id, PageRange::After(None), 1).unwrap().items.len(),
+        expected.len().min(1)
+    );
+}
+
+/// Returns the model and the blocks that the history in `directory` has recorded.
+fn write_history(directory: &TempDir, max_bytes: u64) -> (Model, Vec<LogBlock>) {
+    let mut model = Model::new();
+    let blocks = model.generate_blocks(400);
+    OrderHistory::open(directory.path(), max_bytes).unwrap().1.write_blocks(&blocks).unwrap();
+    (model, blocks)
+}
+
+fn find_file(directory: &TempDir, extension: &str, index_from_end: usize) -> PathBuf {
+    let paths = list_files(directory.path(), extension).unwrap();
+    paths[paths.len() - 1 - index_from_end].clone()
+}
+
+fn flip_bit(path: &Path, get_offset: impl Fn(usize) -> usize) {
+    let mut bytes = fs::read(path).unwrap();
+    let offset = get_offset(bytes.len());
+    bytes[offset] ^= 1;
+    fs::write(path, bytes).unwrap();
+}
+
+#[test]
+fn reads_equal_the_model_before_and_after_each_restart() {
+    let (directory, mut model) = (TempDir::new().unwrap(), Model::new());
+    for block_count in [10, 0, 150, 30, 210] {
+        let (history, mut writer) = OrderHistory::open(directory.path(), MAX_BYTES).unwrap();
+        model.check_history(&history, 0);
+        writer.write_blocks(&model.generate_blocks(block_count)).unwrap();
+        model.check_history(&history, 0);
+    }
+    assert!(list_files(directory.path(), "table").unwrap().len() >= 4);
+}
+
+#[test]
+fn the_size_limit_deletes_tables_and_reports_their_blocks_as_a_gap() {
+    // Tables of 100 orders, most of which are not followed by a snapshot.
+    let (directory, max_bytes) = (TempDir::new().unwrap(), 40_000);
+    let (model, _) = write_history(&directory, max_bytes);
+    let paths = list_files(directory.path(), "table").unwrap();
+    let byte_count: u64 = paths.iter().map(|path| path.metadata().unwrap().len()).sum();
+    assert!((max_bytes * 3 / 4..=max_bytes).contains(&byte_count), "{byte_count}");
+    let first_height = table::Table::open(paths[0].clone()).unwrap().get_blocks().after.0;
+    model
+        .check_history(&OrderHistory::open(directory.path(), max_bytes).unwrap().0, first_height.0);
+}
+
+#[test]
+fn blocks_after_a_torn_journal_frame_are_recorded_again() {
+    let directory = TempDir::new().unwrap();
+    let (model, blocks) = write_history(&directory, MAX_BYTES);
+    flip_bit(&find_file(&directory, "journal", 0), |length| length / 2);
+    let (history, mut writer) = OrderHistory::open(directory.path(), MAX_BYTES).unwrap();
+    assert!((1..model.height).contains(&history.get_height().0));
+    writer.write_blocks(&blocks).unwrap();
+    drop((history, writer));
+    model.check_history(&OrderHistory::open(directory.path(), MAX_BYTES).unwrap().0, 0);
+}
+
+#[test]
+fn a_damaged_page_is_an_error_and_a_damaged_footer_is_a_gap() {
+    let directory = TempDir::new().unwrap();
+    write_history(&directory, MAX_BYTES);
+    let path = find_file(&directory, "table", 1);
+    let blocks = table::Table::open(path.clone()).unwrap().get_blocks();
+    let list_orders = || {
+        let (history, _writer) = OrderHistory::open(directory.path(), MAX_BYTES).unwrap();
+        let reader = history.create_reader(AccountId(0));
+        reader.list_changed_orders(BlockHeight(0), 100_000).map(|page| reader.describe_page(page))
+    };
+    flip_bit(&path, |_| 100);
+    assert!(matches!(list_orders(), Err(IndexError::OrderHistory(_))));
+    flip_bit(&path, |length| length - 30);
+    let [gap] = &list_orders().unwrap().gaps[..] else { panic!("expected one gap") };
+    assert_eq!((gap.after_sequence.0, gap.to_sequence.0), (blocks.after.0.0, blocks.to.0.0));
+}
