@@ -30,24 +30,25 @@ pub struct Changes<'a> {
     next_local_index: u32,
     codec: Codec,
     payload: Vec<u8>,
-    buffer: Vec<u8>,
 }
 
 impl<'a> Changes<'a> {
     /// `state` has advanced to `position`. The records are appended to `payload`.
     pub fn new(state: &'a mut HistoryState, position: LogPosition, payload: Vec<u8>) -> Self {
-        let (codec, buffer) = Default::default();
-        Self { state, position, next_local_index: FIRST_LOCAL_INDEX, codec, payload, buffer }
+        let codec = Codec::default();
+        Self { state, position, next_local_index: FIRST_LOCAL_INDEX, codec, payload }
     }
 
-    pub fn into_payload(self) -> Vec<u8> {
+    /// Returns the payload.
+    pub fn finish_block(self) -> Vec<u8> {
+        self.state.finish_block();
         self.payload
     }
 
     fn store_record(&mut self, mut record: OrderRecord) {
         record.height = self.position.log_height;
         self.codec.encode_record(&record, &mut self.payload);
-        self.state.insert_record(&record, &mut self.buffer);
+        self.state.insert_record(&record);
     }
 
     /// Closes an order that left the book in a gap.
@@ -66,7 +67,7 @@ impl<'a> Changes<'a> {
         is_replaced: impl FnOnce(&OrderRecord) -> bool,
     ) -> Option<OrderRecord> {
         let generation = self.position.book_generation;
-        let record = self.state.open_orders.remove(&key)?.unpack();
+        let record = self.state.remove_open_order(key)?;
         if record.get_generation() != generation || is_replaced(&record) {
             self.close_missed_order(record);
             return None;
@@ -136,7 +137,7 @@ impl<'a> Changes<'a> {
     pub fn apply_lookup(&mut self, lookup: Lookup) {
         let Lookup { key, view, session } = lookup;
         let missed_height = self.state.checkpoint.missed_height;
-        if self.state.open_orders.get(&key).is_none_or(|it| it.unpack().height > missed_height) {
+        if self.state.find_open_order(key).is_none_or(|it| it.height > missed_height) {
             return;
         }
         let is_replaced = |record: &OrderRecord| {

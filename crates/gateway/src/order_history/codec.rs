@@ -161,9 +161,9 @@ impl Codec {
     }
 }
 
-/// A record in memory, in a third of the size of `OrderRecord`.
+/// A record in memory, in less than half of the size of `OrderRecord`.
 #[derive(Clone)]
-pub struct PackedRecord(triomphe::Arc<[u8]>);
+pub struct PackedRecord(smallvec::SmallVec<[u8; 64]>);
 
 impl PackedRecord {
     /// `buffer` only saves an allocation.

@@ -2,12 +2,13 @@
 //!
 //! A journal file is named by the height that it follows, and has one frame per block: the previous
 //! height, the block's position, and the records that it changed. The snapshot's frames are the
-//! `Checkpoint` with the number of orders, and then pages of records.
+//! `Checkpoint` with the number of non-empty shards, and then each one's records.
 
 use std::{
     fs::{self, File},
     io::{self, BufReader, Seek},
     path::Path,
+    sync::Arc,
 };
 
 use bexley_types::{BlockHeight, encode_value};
@@ -18,13 +19,12 @@ use super::{
     decode_stored_value,
     files::{FileBuilder, create_path, describe_damage, list_files, read_next_frame, sync_parent},
     records::{Checkpoint, Position},
-    state::HistoryState,
+    state::{HistoryState, Shard},
 };
 use crate::index::IndexError;
 
 const JOURNAL_EXTENSION: &str = "journal";
 const SNAPSHOT_FILE: &str = "open-orders";
-const SNAPSHOT_PAGE_BYTES: usize = 64 << 10;
 
 /// Returns the start of the frame of the block at `position`.
 pub fn encode_block_header(previous_height: BlockHeight, position: Position) -> Vec<u8> {
@@ -38,21 +38,23 @@ pub fn open_journal(directory: &Path, height: BlockHeight) -> io::Result<File> {
     sync_parent(&path).map(|()| file)
 }
 
-/// Replaces the snapshot with `state`, whose closed orders must all be in tables, and deletes the
-/// journal files before it. Returns its length.
-pub fn write_snapshot(directory: &Path, state: &HistoryState) -> io::Result<u64> {
+/// Replaces the snapshot, and deletes the journal files before it. The orders that closed up to
+/// `checkpoint` must be in tables. Returns its length.
+pub fn write_snapshot(
+    directory: &Path,
+    (checkpoint, mut shards): (Checkpoint, Vec<Arc<Shard>>),
+) -> io::Result<u64> {
     let mut builder = FileBuilder::new(directory.join(SNAPSHOT_FILE))?;
-    builder.write_frame(&encode_value(&(&state.checkpoint, state.open_orders.len())))?;
-    let mut records = state.open_orders.values().peekable();
-    while records.peek().is_some() {
+    shards.retain(|shard| !shard.is_empty());
+    builder.write_frame(&encode_value(&(&checkpoint, shards.len())))?;
+    for shard in shards {
         let (mut codec, mut page) = (Codec::default(), Vec::new());
-        while let Some(record) = records.next_if(|_| page.len() < SNAPSHOT_PAGE_BYTES) {
-            codec.encode_record(&record.unpack(), &mut page);
-        }
+        shard.values().for_each(|record| codec.encode_record(&record.unpack(), &mut page));
+        drop(shard);
         builder.write_frame(&page)?;
     }
     let byte_count = builder.finish_file()?;
-    delete_journals_before(directory, state.checkpoint.position.0).map(|()| byte_count)
+    delete_journals_before(directory, checkpoint.position.0).map(|()| byte_count)
 }
 
 fn delete_journals_before(directory: &Path, height: BlockHeight) -> io::Result<()> {
@@ -67,13 +69,12 @@ pub fn load_snapshot(directory: &Path, state: &mut HistoryState) -> Result<u64, 
     if !path.try_exists()? {
         return Ok(0);
     }
-    let (mut input, mut buffer) = (BufReader::new(File::open(&path)?), Vec::new());
+    let mut input = BufReader::new(File::open(&path)?);
     let mut read_frame = || read_next_frame(&mut input)?.ok_or_else(|| describe_damage(&path));
-    let (checkpoint, order_count): (Checkpoint, usize) = decode_stored_value(&read_frame()?)?;
+    let (checkpoint, shard_count): (Checkpoint, usize) = decode_stored_value(&read_frame()?)?;
     state.checkpoint = checkpoint;
-    while state.open_orders.len() < order_count {
-        let insert_record = |record| state.insert_record(&record, &mut buffer);
-        Codec::default().decode_records(&read_frame()?, insert_record)?;
+    for _ in 0..shard_count {
+        Codec::default().decode_records(&read_frame()?, |record| state.insert_record(&record))?;
     }
     delete_journals_before(directory, state.checkpoint.position.0)?;
     Ok(path.metadata()?.len())
@@ -83,7 +84,7 @@ pub fn load_snapshot(directory: &Path, state: &mut HistoryState) -> Result<u64, 
 /// one, and returns the length of that part. A power loss causes such a frame. The rest is deleted, and
 /// its blocks are recorded again or become a gap.
 pub fn replay_journal(directory: &Path, state: &mut HistoryState) -> Result<u64, IndexError> {
-    let (mut byte_count, mut buffer, mut invalid_files) = (0, Vec::new(), Vec::new());
+    let (mut byte_count, mut invalid_files) = (0, Vec::new());
     for path in list_files(directory, JOURNAL_EXTENSION)? {
         let file = File::options().read(true).write(true).open(&path)?;
         let (mut input, mut valid_length) = (BufReader::new(&file), 0);
@@ -95,7 +96,8 @@ pub fn replay_journal(directory: &Path, state: &mut HistoryState) -> Result<u64,
                 break;
             }
             state.checkpoint.advance_position(position);
-            Codec::default().decode_records(records, |it| state.replay_record(&it, &mut buffer))?;
+            Codec::default().decode_records(records, |it| state.replay_record(&it))?;
+            state.finish_block();
             valid_length = input.stream_position()?;
         }
         byte_count += valid_length;

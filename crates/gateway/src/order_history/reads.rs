@@ -1,6 +1,6 @@
 //! Reads of the order history, each from one snapshot.
 
-use std::ops::RangeInclusive;
+use std::{ops::RangeInclusive, sync::Arc};
 
 use bexley_api::{OrderHistoryPage, OrderId, Uint64};
 use bexley_types::{
@@ -10,8 +10,8 @@ use bexley_types::{
 use super::{
     OrderHistory,
     filter::FilterKey,
-    records::{OrderKey, OrderRecord, Rank},
-    state::{ClosedOrders, HistoryState},
+    records::{Checkpoint, ClientKey, OrderKey, OrderRecord, Rank},
+    state::{Run, Shard},
     table::Table,
 };
 use crate::index::{IndexError, Page, PageRange};
@@ -20,13 +20,23 @@ const MAX_ORDER_ID: OrderId = OrderId { log_height: u64::MAX, index: u32::MAX };
 
 pub struct HistoryReader {
     account: AccountId,
-    state: HistoryState,
+    checkpoint: Checkpoint,
+    shard: Arc<Shard>,
+    tables: Arc<Vec<Arc<Table>>>,
+    runs: Vec<Arc<Run>>,
 }
 
 impl OrderHistory {
     /// It blocks, as do the reader's methods.
     pub fn create_reader(&self, account: AccountId) -> HistoryReader {
-        HistoryReader { account, state: self.state.lock().clone() }
+        let state = self.state.lock();
+        HistoryReader {
+            account,
+            checkpoint: state.checkpoint.clone(),
+            shard: state.get_shard(account).clone(),
+            tables: state.tables.clone(),
+            runs: [&state.sealed_runs[..], &state.runs].concat(),
+        }
     }
 }
 
@@ -34,7 +44,7 @@ impl OrderHistory {
 #[derive(Clone, Copy)]
 enum Source<'a> {
     Table(&'a Table),
-    Memory(&'a ClosedOrders),
+    Run(&'a Run),
 }
 
 type Records<'a> = Box<dyn DoubleEndedIterator<Item = Result<OrderRecord, IndexError>> + 'a>;
@@ -47,7 +57,11 @@ impl<'a> Source<'a> {
         filter_keys: &'a [FilterKey],
     ) -> Result<Records<'a>, IndexError> {
         Ok(match self {
-            Self::Memory(orders) => Box::new(orders.range(keys).map(|(_, it)| Ok(it.unpack()))),
+            Self::Run(Run { orders, .. }) => {
+                let orders = &orders[orders.partition_point(|(key, _)| key < keys.start())..];
+                let orders = &orders[..orders.partition_point(|(key, _)| key <= keys.end())];
+                Box::new(orders.iter().map(|(_, record)| Ok(record.unpack())))
+            }
             Self::Table(table) => Box::new(table.read_pages(keys, filter_keys)?.flat_map(|page| {
                 let (records, error) = page.map_or_else(|it| (vec![], Some(it)), |it| (it, None));
                 records.into_iter().map(Ok).chain(error.map(Err))
@@ -59,35 +73,33 @@ impl<'a> Source<'a> {
 impl HistoryReader {
     /// Returns the height and the time of the last recorded block.
     pub fn get_position(&self) -> (BlockHeight, Timestamp) {
-        self.state.checkpoint.position
+        self.checkpoint.position
     }
 
     /// Returns the position after which every block is recorded.
     pub fn get_complete_position(&self) -> (BlockHeight, Timestamp) {
-        self.state.checkpoint.gaps.last().map(|gap| gap.to).unwrap_or_default()
+        self.checkpoint.gaps.last().map(|gap| gap.to).unwrap_or_default()
     }
 
     /// Returns a time by which `generation` had started, or `None` if no block of it is recorded.
     pub fn find_generation_start(&self, generation: BookGeneration) -> Option<Timestamp> {
         let is_earlier = |height| BookGeneration::from_log_height(height) < generation;
-        let gap = self.state.checkpoint.gaps.iter().rfind(|gap| is_earlier(gap.after.0));
-        (!is_earlier(self.state.checkpoint.position.0))
+        let gap = self.checkpoint.gaps.iter().rfind(|gap| is_earlier(gap.after.0));
+        (!is_earlier(self.checkpoint.position.0))
             .then(|| gap.map(|gap| gap.to.1).unwrap_or_default())
     }
 
     /// Yields each source with its last height, oldest first.
     fn iter_sources(&self) -> impl DoubleEndedIterator<Item = (Source<'_>, BlockHeight)> {
-        let state = &self.state;
-        state.tables.iter().map(|table| (Source::Table(table), table.get_blocks().to.0)).chain([
-            (Source::Memory(&state.sealed_orders), state.sealed_position.0),
-            (Source::Memory(&state.closed_orders), state.checkpoint.position.0),
-        ])
+        let tables = self.tables.iter().map(|it| (Source::Table(it), it.get_blocks().to.0));
+        tables.chain(self.runs.iter().map(|run| (Source::Run(run), run.last_height)))
     }
 
     /// Yields the open order with `id`, or else every one.
     fn iter_open_orders(&self, id: Option<ClientOrderId>) -> impl Iterator<Item = OrderRecord> {
-        let [first, last] = [0, u64::MAX].map(|it| (self.account, id.unwrap_or(ClientOrderId(it))));
-        self.state.open_orders.range(first..=last).map(|(_, record)| record.unpack())
+        let is_selected =
+            move |key: &ClientKey| key.0 == self.account && id.is_none_or(|id| id == key.1);
+        self.shard.iter().filter(move |(key, _)| is_selected(key)).map(|(_, it)| it.unpack())
     }
 
     /// Returns the `limit` closed orders of `range` that are nearest to its cursor and match one of
@@ -225,11 +237,11 @@ impl HistoryReader {
 
     /// Returns `None` if the order may have changed in a gap.
     pub fn get_known_view(&self, record: &OrderRecord) -> Option<OrderView> {
-        self.state.checkpoint.get_known_view(record)
+        self.checkpoint.get_known_view(record)
     }
 
     pub fn describe_page(&self, page: Page<OrderRecord, impl ToString>) -> OrderHistoryPage {
-        let (height, time) = self.state.checkpoint.position;
+        let (height, time) = self.checkpoint.position;
         OrderHistoryPage {
             account: self.account.0,
             sequence: Uint64(height.0),
@@ -237,10 +249,10 @@ impl HistoryReader {
             orders: page
                 .items
                 .iter()
-                .map(|record| self.state.checkpoint.describe_order(record))
+                .map(|record| self.checkpoint.describe_order(record))
                 .collect(),
             next_cursor: page.next_cursor.map(|cursor| cursor.to_string()),
-            gaps: self.state.checkpoint.gaps.iter().map(Into::into).collect(),
+            gaps: self.checkpoint.gaps.iter().map(Into::into).collect(),
         }
     }
 }

@@ -1,8 +1,9 @@
-//! What a reader of the order history sees. A clone shares its maps with the original.
+//! The orders in memory, and the list of tables. A reader shares the parts that it needs.
 
 use std::sync::Arc;
 
-use imbl::OrdMap;
+use bexley_types::{AccountId, BlockHeight};
+use foldhash::HashMap;
 
 use super::{
     codec::PackedRecord,
@@ -10,39 +11,109 @@ use super::{
     table::Table,
 };
 
-pub type ClosedOrders = OrdMap<OrderKey, PackedRecord>;
+/// A shard is copied if it changes while a reader holds it, and grows without a long pause.
+const SHARD_COUNT: usize = 1 << 14;
+/// A merge takes time in the writer, and each run takes time in every read.
+const MAX_MERGED_RUN_LENGTH: usize = 1 << 13;
 
-#[derive(Clone, Default)]
+/// The open orders of some accounts.
+pub type Shard = HashMap<ClientKey, PackedRecord>;
+
+/// The orders that closed in consecutive blocks, sorted by key.
+#[derive(Clone)]
+pub struct Run {
+    pub last_height: BlockHeight,
+    pub orders: Vec<(OrderKey, PackedRecord)>,
+}
+
 pub struct HistoryState {
     pub checkpoint: Checkpoint,
-    pub open_orders: OrdMap<ClientKey, PackedRecord>,
-    /// The orders that closed after `sealed_position`.
-    pub closed_orders: ClosedOrders,
+    pub shards: Vec<Arc<Shard>>,
+    /// The orders that closed in the block that is being applied.
+    block_orders: Vec<(OrderKey, PackedRecord)>,
+    /// The orders that closed after `sealed_position`, oldest run first.
+    pub runs: Vec<Arc<Run>>,
     /// The orders that closed after the last table, up to `sealed_position`. They become the next one.
-    pub sealed_orders: ClosedOrders,
+    pub sealed_runs: Vec<Arc<Run>>,
     pub sealed_position: Position,
     /// Oldest first.
     pub tables: Arc<Vec<Arc<Table>>>,
+    /// For `PackedRecord::new`.
+    buffer: Vec<u8>,
 }
 
 impl HistoryState {
-    /// Stores the latest state of an order. `buffer` only saves an allocation.
-    pub fn insert_record(&mut self, record: &OrderRecord, buffer: &mut Vec<u8>) {
+    pub fn new(tables: Vec<Arc<Table>>) -> Self {
+        let (checkpoint, block_orders, runs, sealed_runs, sealed_position, buffer) =
+            Default::default();
+        let (shards, tables) = (vec![Arc::default(); SHARD_COUNT], tables.into());
+        Self {
+            checkpoint,
+            shards,
+            block_orders,
+            runs,
+            sealed_runs,
+            sealed_position,
+            tables,
+            buffer,
+        }
+    }
+
+    pub fn get_shard(&self, account: AccountId) -> &Arc<Shard> {
+        &self.shards[account.0 as usize % SHARD_COUNT]
+    }
+
+    fn get_shard_mut(&mut self, account: AccountId) -> &mut Shard {
+        Arc::make_mut(&mut self.shards[account.0 as usize % SHARD_COUNT])
+    }
+
+    pub fn find_open_order(&self, key: ClientKey) -> Option<OrderRecord> {
+        self.get_shard(key.0).get(&key).map(PackedRecord::unpack)
+    }
+
+    pub fn remove_open_order(&mut self, key: ClientKey) -> Option<OrderRecord> {
+        Some(self.get_shard_mut(key.0).remove(&key)?.unpack())
+    }
+
+    /// Stores the latest state of an order. A closed one is readable after `finish_block`.
+    pub fn insert_record(&mut self, record: &OrderRecord) {
+        let packed = PackedRecord::new(record, &mut self.buffer);
         if record.close_reason.is_none() {
-            self.open_orders.insert(record.get_client_key(), PackedRecord::new(record, buffer));
+            self.get_shard_mut(record.account).insert(record.get_client_key(), packed);
         } else if record.height > self.sealed_position.0 {
-            self.closed_orders.insert(record.get_order_key(), PackedRecord::new(record, buffer));
+            self.block_orders.push((record.get_order_key(), packed));
         }
     }
 
     /// Applies a record of the journal, in which the closure of an open order is also its removal.
-    pub fn replay_record(&mut self, record: &OrderRecord, buffer: &mut Vec<u8>) {
+    pub fn replay_record(&mut self, record: &OrderRecord) {
         let key = record.get_client_key();
-        let is_same_order = |open: &PackedRecord| open.unpack().order_id == record.order_id;
-        if record.close_reason.is_some() && self.open_orders.get(&key).is_some_and(is_same_order) {
-            self.open_orders.remove(&key);
+        if record.close_reason.is_some()
+            && self.find_open_order(key).is_some_and(|open| open.order_id == record.order_id)
+        {
+            self.remove_open_order(key);
         }
-        self.insert_record(record, buffer);
+        self.insert_record(record);
+    }
+
+    /// Makes a run of the block's closed orders, and of the preceding runs that are not much longer.
+    pub fn finish_block(&mut self) {
+        let mut orders = std::mem::take(&mut self.block_orders);
+        if orders.is_empty() {
+            return;
+        }
+        let compute_limit = |length| MAX_MERGED_RUN_LENGTH.saturating_sub(length).min(2 * length);
+        while let Some(run) = self.runs.pop_if(|it| it.orders.len() <= compute_limit(orders.len()))
+        {
+            orders.extend(Arc::unwrap_or_clone(run).orders);
+        }
+        orders.sort_by_key(|(key, _)| *key);
+        orders.shrink_to_fit();
+        self.runs.push(Arc::new(Run { last_height: self.checkpoint.position.0, orders }));
+    }
+
+    pub fn count_closed_orders(&self) -> usize {
+        self.runs.iter().map(|run| run.orders.len()).sum()
     }
 
     /// Reports the blocks that precede `sealed_position` and are in no table as gaps.
@@ -57,9 +128,10 @@ impl HistoryState {
         }
     }
 
-    /// Replaces `sealed_orders` with their `table`, and removes the oldest tables beyond `max_bytes`.
-    /// It returns what it removed, which is slow to drop.
-    pub fn add_table(&mut self, table: Table, max_bytes: u64) -> (ClosedOrders, Vec<Arc<Table>>) {
+    /// Replaces `sealed_runs` with their `table`. It removes and returns the oldest tables beyond
+    /// `max_bytes`, which are slow to drop.
+    pub fn add_table(&mut self, table: Table, max_bytes: u64) -> Vec<Arc<Table>> {
+        self.sealed_runs.clear();
         let tables = Arc::make_mut(&mut self.tables);
         tables.push(Arc::new(table));
         let (mut byte_count, mut removed) = (tables.iter().map(|it| it.byte_count).sum(), vec![]);
@@ -70,6 +142,6 @@ impl HistoryState {
             removed.push(oldest);
         }
         self.add_table_gaps();
-        (std::mem::take(&mut self.sealed_orders), removed)
+        removed
     }
 }

@@ -3,7 +3,6 @@
 use std::{
     fs::{self, File},
     io::Write,
-    ops::Bound,
     path::{Path, PathBuf},
     sync::Arc,
     thread::{self, JoinHandle},
@@ -18,16 +17,15 @@ use tokio::sync::watch;
 use super::{
     OrderHistory,
     changes::{Changes, Lookup},
-    codec::PackedRecord,
     files::{TEMPORARY_EXTENSION, append_frame, list_files},
     journal::{encode_block_header, load_snapshot, open_journal, replay_journal, write_snapshot},
-    records::{ClientKey, Gap, Position},
+    records::{Gap, Position},
     state::HistoryState,
     table::{TABLE_EXTENSION, Table},
 };
 use crate::index::IndexError;
 
-/// These take about 130 MB in memory. A read may visit every table.
+/// These take about 100 MB in memory. A read may visit every table.
 const MAX_TABLE_ORDER_COUNT: u64 = 1 << 20;
 /// A small size limit gets tables of about a tenth of it.
 const LIMIT_BYTES_PER_TABLE_ORDER: u64 = 400;
@@ -48,7 +46,7 @@ pub struct Lookups {
     pub max_height: BlockHeight,
     pub orders: Vec<Lookup>,
     /// The value of `scan_start` after them.
-    pub next_scan_start: Option<Bound<ClientKey>>,
+    pub next_scan_start: Option<usize>,
 }
 
 /// Disk work on another thread. Dropping it waits for that thread.
@@ -95,8 +93,8 @@ pub struct HistoryWriter {
     sync_job: Job<()>,
     /// Returns the length of the snapshot, if it wrote one.
     table_job: Job<Option<u64>>,
-    /// Where the search for unchecked orders continues. `None` once it has ended.
-    scan_start: Option<Bound<ClientKey>>,
+    /// The shard at which the search for unchecked orders continues. `None` once it has ended.
+    scan_start: Option<usize>,
     /// They wait for the block of their `max_height`.
     lookups: Option<Lookups>,
 }
@@ -120,8 +118,7 @@ impl HistoryWriter {
     pub(super) fn open(directory: &Path, max_bytes: u64) -> Result<Self, IndexError> {
         fs::create_dir_all(directory)?;
         list_files(directory, TEMPORARY_EXTENSION)?.iter().try_for_each(fs::remove_file)?;
-        let mut state =
-            HistoryState { tables: open_tables(directory)?.into(), ..Default::default() };
+        let mut state = HistoryState::new(open_tables(directory)?);
         let snapshot_bytes = load_snapshot(directory, &mut state)?;
         let table_position = state.tables.last().map(|table| table.get_blocks().to);
         state.sealed_position = table_position.unwrap_or_default().max(state.checkpoint.position);
@@ -139,7 +136,7 @@ impl HistoryWriter {
             synced_at: Instant::now(),
             sync_job: Job::default(),
             table_job: Job::default(),
-            scan_start: Some(Bound::Unbounded),
+            scan_start: Some(0),
             lookups: None,
         })
     }
@@ -161,7 +158,7 @@ impl HistoryWriter {
             self.position.send_replace((position.log_height, position.log_time));
             let max_order_count =
                 (self.max_bytes / LIMIT_BYTES_PER_TABLE_ORDER).clamp(1, MAX_TABLE_ORDER_COUNT);
-            if self.state.lock().closed_orders.len() as u64 >= max_order_count
+            if self.state.lock().count_closed_orders() as u64 >= max_order_count
                 || self.journal_file_bytes >= MAX_JOURNAL_FILE_BYTES
             {
                 self.start_table()?;
@@ -184,7 +181,7 @@ impl HistoryWriter {
         let (mut state, next) = (self.state.lock(), (position.log_height, position.log_time));
         let header = encode_block_header(state.checkpoint.position.0, next);
         if state.checkpoint.advance_position(next) {
-            (self.scan_start, self.lookups) = (Some(Bound::Unbounded), None);
+            (self.scan_start, self.lookups) = (Some(0), None);
         }
         let mut changes = Changes::new(&mut state, position, header);
         for event in events {
@@ -197,7 +194,7 @@ impl HistoryWriter {
             self.scan_start = lookups.next_scan_start;
         }
         let mut frame = Vec::new();
-        append_frame(&mut frame, &changes.into_payload());
+        append_frame(&mut frame, &changes.finish_block());
         frame
     }
 
@@ -211,31 +208,31 @@ impl HistoryWriter {
         self.join_table_job()?;
         // The job's sync would not report an error that a concurrent one has consumed.
         let mut sync_job = std::mem::take(&mut self.sync_job);
-        let (blocks, state) = {
+        let needs_snapshot = self.journal_bytes >= JOURNAL_TO_SNAPSHOT_RATIO * self.snapshot_bytes;
+        let (blocks, runs, snapshot) = {
             let state = &mut *self.state.lock();
             let blocks = Gap { after: state.sealed_position, to: state.checkpoint.position };
             state.sealed_position = blocks.to;
-            state.sealed_orders = std::mem::take(&mut state.closed_orders);
-            (blocks, state.clone())
+            state.sealed_runs = std::mem::take(&mut state.runs);
+            let snapshot = needs_snapshot.then(|| (state.checkpoint.clone(), state.shards.clone()));
+            (blocks, state.sealed_runs.clone(), snapshot)
         };
         let next_journal = open_journal(&self.directory, blocks.to.0)?.into();
         let journal = std::mem::replace(&mut self.journal, next_journal);
-        let needs_snapshot = self.journal_bytes >= JOURNAL_TO_SNAPSHOT_RATIO * self.snapshot_bytes;
         self.journal_file_bytes = 0;
         self.journal_bytes = if needs_snapshot { 0 } else { self.journal_bytes };
-        let orders = state.sealed_orders.clone();
-        // While a clone of the open orders exists, each change copies a node of the map.
-        let snapshot = needs_snapshot.then_some(state);
         let (directory, shared, max_bytes) =
             (self.directory.clone(), self.state.clone(), self.max_bytes);
         self.table_job.spawn_work(move || {
             sync_job.join_work()?;
             journal.sync_data()?;
-            let table =
-                Table::create(&directory, blocks, orders.values().map(PackedRecord::unpack))?;
-            let removed = shared.lock().add_table(table, max_bytes);
-            drop((removed, orders));
-            Ok(snapshot.map(|state| write_snapshot(&directory, &state)).transpose()?)
+            let orders = runs.iter().flat_map(|run| &run.orders);
+            let mut orders = Vec::from_iter(orders.map(|(key, record)| (*key, record)));
+            orders.sort_by_key(|(key, _)| *key);
+            let table = Table::create(&directory, blocks, orders.iter().map(|it| it.1.unpack()))?;
+            let removed_tables = shared.lock().add_table(table, max_bytes);
+            drop(removed_tables);
+            Ok(snapshot.map(|snapshot| write_snapshot(&directory, snapshot)).transpose()?)
         })
     }
 
@@ -243,20 +240,24 @@ impl HistoryWriter {
     /// ones still wait. Pass the result to `set_lookups`.
     pub fn list_unchecked_orders(&self) -> Option<Lookups> {
         let start = self.scan_start.filter(|_| self.lookups.is_none())?;
-        let HistoryState { checkpoint, open_orders, .. } = &*self.state.lock();
-        let mut lookups = Lookups {
-            max_height: checkpoint.position.0,
-            orders: Vec::new(),
-            next_scan_start: None,
-        };
-        let entries = open_orders.range((start, Bound::Unbounded));
-        for (&key, record) in entries.take(MAX_SCANNED_ORDER_COUNT) {
-            if record.unpack().height <= checkpoint.missed_height {
-                lookups.orders.push(Lookup { key, view: None, session: None });
-            }
-            lookups.next_scan_start = Some(Bound::Excluded(key));
+        let HistoryState { checkpoint, shards, .. } = &*self.state.lock();
+        let (mut keys, mut scanned_count, mut index) = (Vec::new(), 0, start);
+        while let Some(shard) =
+            shards.get(index).filter(|_| scanned_count < MAX_SCANNED_ORDER_COUNT)
+        {
+            let orders = shard.iter().filter(|it| it.1.unpack().height <= checkpoint.missed_height);
+            keys.extend(orders.map(|(key, _)| *key));
+            scanned_count += shard.len();
+            // A checked order gets a new height, so the next scan of this shard finds the others.
+            index += usize::from(keys.len() <= MAX_SCANNED_ORDER_COUNT);
         }
-        Some(lookups)
+        keys.truncate(MAX_SCANNED_ORDER_COUNT);
+        keys.sort_unstable();
+        Some(Lookups {
+            max_height: checkpoint.position.0,
+            orders: keys.into_iter().map(|key| Lookup { key, view: None, session: None }).collect(),
+            next_scan_start: (index < shards.len()).then_some(index),
+        })
     }
 
     pub fn set_lookups(&mut self, lookups: Lookups) {
