@@ -2,9 +2,10 @@
 //!
 //! Each market has one open candle per stored resolution. It is written when a later one opens.
 
-use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bexley_types::{MarketId, SECOND_US};
+use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use super::FillRecord;
@@ -65,8 +66,10 @@ pub fn select_resolution(interval_s: u32) -> Option<u32> {
     (1..=MAX_MERGE_COUNT).contains(&(interval_s / resolution_s)).then_some(resolution_s)
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct OpenCandles(BTreeMap<MarketId, [CandleRecord; RESOLUTIONS_S.len()]>);
+pub type MarketCandles = [CandleRecord; RESOLUTIONS_S.len()];
+
+#[derive(Clone, Default)]
+pub struct OpenCandles(pub OrdMap<MarketId, Arc<MarketCandles>>);
 
 impl OpenCandles {
     pub fn get_newest_start_s(&self) -> u64 {
@@ -83,9 +86,10 @@ impl OpenCandles {
     pub fn add_fill(&mut self, record: &FillRecord, mut on_close: impl FnMut(u32, &CandleRecord)) {
         let added = RESOLUTIONS_S.map(|size| CandleRecord::from_fill(record).align_start(size));
         let Some(candles) = self.0.get_mut(&record.id.market) else {
-            self.0.insert(record.id.market, added);
+            self.0.insert(record.id.market, added.into());
             return;
         };
+        let candles = Arc::make_mut(candles);
         for ((candle, added), resolution_s) in candles.iter_mut().zip(added).zip(RESOLUTIONS_S) {
             if added.start_s > candle.start_s {
                 on_close(resolution_s, candle);

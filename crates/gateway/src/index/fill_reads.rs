@@ -1,15 +1,11 @@
 //! Reads final fills from the fill log and from the staged blocks.
 
-use std::ops::RangeInclusive;
-
 use bexley_types::{AccountId, BlockHeight, FillId, MarketId};
 
 use super::{
-    FillRecord, FillRun, FillState, Index, IndexError, IndexState, RunOwner, create_fill_key,
-    create_run_key,
+    FillRecord, FillRun, FillState, Index, IndexError, IndexState, RunOwner,
     fill_log::FillReader,
-    parse_run_height,
-    reads::{Page, PageRange, collect_page, find_first_value},
+    reads::{Page, PageRange, collect_page},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,7 +21,7 @@ impl FillScope {
         let is_owned = match owner {
             RunOwner::Market(market) => record.id.market == market,
             RunOwner::Account(account) => record.iter_accounts().any(|party| party == account),
-            RunOwner::Repeats => false,
+            RunOwner::Repeats | RunOwner::Receipts(_) => false,
         };
         is_owned && market.is_none_or(|market| record.id.market == market)
     }
@@ -87,23 +83,21 @@ impl Index {
         state: &IndexState,
         id: FillId,
     ) -> Result<Option<FillRecord>, IndexError> {
-        let keys = create_fill_key(id)..=create_fill_key(FillId { fill_sequence: u64::MAX, ..id });
-        let Some(height) = find_first_value(&self.fill_heights, keys)? else { return Ok(None) };
-        let mut runs = self.scan_runs(state, RunOwner::Market(id.market), height..=height);
-        let Some((_, run)) = runs.next().transpose()? else { return Ok(None) };
+        // A market's IDs ascend, but a dishonest matcher quorum may have skipped some.
+        let is_earlier = |record: &FillRecord| {
+            (record.id.book_generation, record.id.fill_sequence)
+                < (id.book_generation, id.fill_sequence)
+        };
         let mut reader = self.create_reader(state);
-        let Some((first_offset, _)) = run.first() else { return Ok(None) };
-        let first_sequence = reader.read_record(height, *first_offset)?.id.fill_sequence;
-        // The IDs are consecutive, unless a dishonest matcher quorum repeated or skipped some.
-        let Some(index) = id.fill_sequence.checked_sub(first_sequence) else { return Ok(None) };
-        let expected = run.get(index as usize);
-        for (offset, _) in expected.into_iter().chain(&run) {
-            let record = reader.read_record(height, *offset)?;
-            if record.id == id {
-                return Ok(Some(record));
-            }
-        }
-        Ok(None)
+        let is_reached = |height, offset| Ok(!is_earlier(&reader.read_record(height, offset)?));
+        let Some((height, run)) =
+            self.search_runs(state, RunOwner::Market(id.market), is_reached)?
+        else {
+            return Ok(None);
+        };
+        let entry = run.get(find_partition(&mut reader, height, &run, is_earlier)?);
+        let record = entry.map(|(offset, _)| reader.read_record(height, *offset)).transpose()?;
+        Ok(record.filter(|record| record.id == id))
     }
 
     /// A cursor must be a final fill.
@@ -154,23 +148,6 @@ impl Index {
             let create_candidate =
                 move |(offset, market)| Ok(Candidate::Written { height, offset, market });
             run.into_iter().map(create_candidate).chain(error)
-        })
-    }
-
-    /// Yields the runs in `heights` that `state` has written and retains.
-    pub(super) fn scan_runs(
-        &self,
-        state: &IndexState,
-        owner: RunOwner,
-        heights: RangeInclusive<BlockHeight>,
-    ) -> impl DoubleEndedIterator<Item = Result<(BlockHeight, FillRun), IndexError>> + use<> {
-        let first_height = state.written.segments.get_first_height().max(*heights.start());
-        let last_height = state.written.height.min(*heights.end());
-        let keys = create_run_key(owner, first_height)..=create_run_key(owner, last_height);
-        let entries = (first_height <= last_height).then(|| self.fill_runs.range(keys));
-        entries.into_iter().flatten().map(|entry| {
-            let (key, value) = entry.into_inner()?;
-            Ok((parse_run_height(&key), postcard::from_bytes(&value)?))
         })
     }
 

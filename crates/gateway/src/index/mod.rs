@@ -2,10 +2,12 @@
 //!
 //! A block is first staged in memory, where every read except of candles finds it, so that no feed
 //! waits for the disk. Writing it appends its fills to the fill log, and commits its keys in one
-//! batch. A checkpoint in the same journal follows a sync of the fill log. After a restart, reads
+//! batch, except for its runs. They wait for a checkpoint in the same journal, which follows a sync of the
+//! fill log. After a restart, reads
 //! ignore the fills above the checkpoint, whose blocks are applied again and write the same values.
 
 mod candles;
+mod checkpoint;
 mod closing;
 mod fill_log;
 mod fill_reads;
@@ -15,6 +17,7 @@ mod market_runs;
 mod pruning;
 mod reads;
 mod records;
+mod runs;
 mod statements;
 #[cfg(test)]
 mod tests;
@@ -22,7 +25,7 @@ mod transactions;
 mod writes;
 
 use std::{
-    collections::{BTreeMap, HashMap, VecDeque},
+    collections::{BTreeSet, HashMap, VecDeque},
     error::Error,
     io,
     path::{Path, PathBuf},
@@ -32,12 +35,11 @@ use std::{
 
 use bexley_database::{BatchSequence, DatabaseError, ensure_database};
 use bexley_types::{
-    AccountId, BlockHeight, BookGeneration, FillId, LedgerTime, MarketId, Timestamp,
-    client_protocol::LogPosition,
+    BlockHeight, BookGeneration, LedgerTime, MarketId, Timestamp, client_protocol::LogPosition,
 };
-use candles::OpenCandles;
 pub use candles::{CandleRecord, select_resolution};
-use fill_log::{FillWriter, Segments};
+use checkpoint::Checkpoint;
+use fill_log::FillWriter;
 pub use fill_reads::{FillLookup, FillScope};
 use fjall::{
     Database, Keyspace, KeyspaceCreateOptions,
@@ -49,7 +51,8 @@ pub use market_runs::list_relisted_pairs;
 use parking_lot::Mutex;
 pub use reads::{Page, PageRange};
 pub use records::*;
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use runs::{FillRun, RecentRuns, RunOwner};
+use serde::de::DeserializeOwned;
 pub use statements::{BUSY_ENTRY_COUNT, Balances, StatementReader};
 use tokio::sync::watch;
 pub use transactions::{
@@ -59,8 +62,8 @@ pub use transactions::{
 
 const CACHE_BYTES: u64 = 256 << 20;
 const COMPACTION_THREAD_COUNT: usize = 2;
-const CHECKPOINT_KEY: &str = "checkpoint";
 const FILL_RUNS_KEYSPACE: &str = "fill_runs";
+/// Only releases up to 0.3.3 use it.
 const FILL_HEIGHTS_KEYSPACE: &str = "fill_heights";
 const RECEIPTS_KEYSPACE: &str = "receipts";
 const KEYSPACE_NAMES: [&str; 8] = [
@@ -111,21 +114,13 @@ impl IndexError {
     }
 }
 
-#[derive(Clone, Default, Serialize, Deserialize)]
-struct Checkpoint {
-    height: BlockHeight,
-    book_generation: BookGeneration,
-    fill_count: u64,
-    open_candles: OpenCandles,
-    segments: Segments,
-    /// Outlives pruning, and so distinguishes a pruned fill from one that was never final.
-    last_fill_sequences: BTreeMap<(MarketId, BookGeneration), u64>,
-}
-
 /// A reader's clone stays consistent, and never waits for the disk.
 #[derive(Clone)]
 struct IndexState {
     written: Arc<Checkpoint>,
+    /// Of the last stored checkpoint.
+    checkpoint_height: BlockHeight,
+    recent_runs: Arc<RecentRuns>,
     /// Of the block at `written.height`.
     written_clocks: (Timestamp, LedgerTime),
     /// See `record_idle_log`.
@@ -134,26 +129,15 @@ struct IndexState {
     staged: VecDeque<Arc<BlockEntries>>,
 }
 
-/// The fill log offset and the market of each of one owner's fills in one block, in match order.
-type FillRun = Vec<(u64, MarketId)>;
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum RunOwner {
-    Account(AccountId),
-    Market(MarketId),
-    /// Every account's `BlockEntries::repeated_fills`.
-    Repeats,
-}
-
 pub struct Index {
     database: Database,
     batches: BatchSequence,
     fill_directory: PathBuf,
-    /// `RunOwner` and height to `FillRun`.
+    /// See `runs`.
     fill_runs: Keyspace,
-    /// A market's last fill ID in a block to `BlockHeight`.
-    fill_heights: Keyspace,
-    /// Market and its last receipt sequence in a block to `BlockHeight`.
+    /// The last block that a release up to 0.3.3 wrote.
+    unmerged_height: BlockHeight,
+    /// Up to `unmerged_height`: market and its last receipt sequence in a block to `BlockHeight`.
     receipts: Keyspace,
     /// Height to `BlockRecord`.
     blocks: Keyspace,
@@ -168,7 +152,7 @@ pub struct Index {
     closed_time: watch::Sender<Timestamp>,
     state: Mutex<IndexState>,
     /// Like `Checkpoint::last_fill_sequences`, but with the staged blocks.
-    staged_fill_sequences: Mutex<BTreeMap<(MarketId, BookGeneration), u64>>,
+    staged_fill_sequences: Mutex<foldhash::HashMap<(MarketId, BookGeneration), u64>>,
     day_cache: Mutex<HashMap<MarketId, reads::ClosedDay>>,
     entry_counts: Mutex<statements::EntryCounts>,
     /// Held for the whole of each write.
@@ -182,6 +166,8 @@ struct Writer {
     /// The time of a block that the index will reach.
     newest_time: Timestamp,
     last_checkpoint_time: Instant,
+    /// Since the last checkpoint.
+    changed_markets: BTreeSet<MarketId>,
     /// Everything below this height may be deleted.
     first_height: Arc<AtomicU64>,
 }
@@ -197,7 +183,12 @@ impl Index {
         let keyspaces = KEYSPACE_NAMES.into_iter().map(open_keyspace).collect::<Result<_, _>>()?;
         let batches = BatchSequence::open(&key_directory, database.clone(), keyspaces)?;
         let metadata = open_keyspace("metadata")?;
-        let written = Arc::new(read_checkpoint(&metadata)?);
+        let (written, unmerged_height) = Checkpoint::load(&metadata)?;
+        let changed_markets = if written.height == unmerged_height {
+            written.list_markets()
+        } else {
+            BTreeSet::new()
+        };
         let blocks = open_keyspace("blocks")?;
         let last_block: Option<BlockRecord> = read_value(&blocks, written.height.0.to_be_bytes())?;
         let written_clocks = last_block.unwrap_or_default().get_clocks();
@@ -205,12 +196,13 @@ impl Index {
         let idle_position = closing::load_closed_position(&metadata)?;
         let fill_directory = directory.join("fills");
         written.segments.check_files(&fill_directory, written.height)?;
-        let staged_fill_sequences = Mutex::new(written.last_fill_sequences.clone());
+        let staged_fill_sequences =
+            Mutex::new(written.last_fill_sequences.clone().into_iter().collect());
         let run_tables = RunTables::load(&metadata)?;
         let index = Self {
             staged_fill_sequences,
             fill_runs: open_keyspace(FILL_RUNS_KEYSPACE)?,
-            fill_heights: open_keyspace(FILL_HEIGHTS_KEYSPACE)?,
+            unmerged_height,
             receipts: open_keyspace(RECEIPTS_KEYSPACE)?,
             blocks,
             candles: open_keyspace("candles")?,
@@ -222,7 +214,9 @@ impl Index {
             database,
             batches,
             state: Mutex::new(IndexState {
-                written,
+                checkpoint_height: written.height,
+                written: written.into(),
+                recent_runs: Arc::default(),
                 written_clocks,
                 idle_position,
                 staged: VecDeque::new(),
@@ -235,6 +229,7 @@ impl Index {
                 retention_hours,
                 newest_time: Timestamp(0),
                 last_checkpoint_time: Instant::now(),
+                changed_markets,
                 first_height,
             }),
             fill_directory,
@@ -307,13 +302,6 @@ fn create_keyspace_options() -> KeyspaceCreateOptions {
         .index_block_partitioning_policy(PartitioningPolicy::new([false, false, true]))
 }
 
-fn read_checkpoint(metadata: &Keyspace) -> Result<Checkpoint, IndexError> {
-    let checkpoint: Checkpoint = read_value(metadata, CHECKPOINT_KEY)?.unwrap_or_default();
-    let height = checkpoint.height;
-    let is_valid = height.0 < u64::MAX && checkpoint.segments.is_valid_at(height);
-    is_valid.then_some(checkpoint).ok_or(IndexError::InvalidCheckpoint { height })
-}
-
 fn read_value<T: DeserializeOwned>(
     keyspace: &Keyspace,
     key: impl AsRef<[u8]>,
@@ -325,23 +313,6 @@ fn read_value<T: DeserializeOwned>(
 fn create_key<const LENGTH: usize>(prefix: u64, suffix: u64) -> [u8; LENGTH] {
     let bytes = (u128::from(prefix) << 64 | u128::from(suffix)).to_be_bytes();
     *bytes.last_chunk().expect("a key has at most 16 bytes")
-}
-
-fn create_fill_key(id: FillId) -> [u8; 14] {
-    create_key(u64::from(id.market.0) << 32 | u64::from(id.book_generation.0), id.fill_sequence)
-}
-
-fn create_run_key(owner: RunOwner, height: BlockHeight) -> [u8; 13] {
-    let prefix = match owner {
-        RunOwner::Account(account) => u64::from(account.0),
-        RunOwner::Market(market) => 1 << 32 | u64::from(market.0),
-        RunOwner::Repeats => 2 << 32,
-    };
-    create_key(prefix, height.0)
-}
-
-fn parse_run_height(key: &[u8]) -> BlockHeight {
-    BlockHeight(u64::from_be_bytes(*key.last_chunk().expect("a run key ends with its height")))
 }
 
 fn create_receipt_key(market: MarketId, sequence: u64) -> [u8; 10] {

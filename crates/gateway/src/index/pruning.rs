@@ -10,7 +10,7 @@ use fjall::compaction::filter::{
     CompactionFilter, CompactionFilterResult, Context, Factory, ItemAccessor, Verdict,
 };
 
-use super::{FILL_HEIGHTS_KEYSPACE, FILL_RUNS_KEYSPACE, RECEIPTS_KEYSPACE, parse_run_height};
+use super::{FILL_HEIGHTS_KEYSPACE, FILL_RUNS_KEYSPACE, RECEIPTS_KEYSPACE, runs::parse_run_height};
 
 #[derive(Clone)]
 struct HeightFilter {

@@ -8,7 +8,7 @@ use fjall::Keyspace;
 use serde::de::DeserializeOwned;
 
 use super::{
-    BlockRecord, CandleRecord, Index, IndexError, create_candle_key, create_receipt_key,
+    BlockRecord, CandleRecord, Index, IndexError, RunOwner, create_candle_key, create_receipt_key,
     read_value, select_resolution,
 };
 
@@ -101,11 +101,18 @@ impl Index {
         market: MarketId,
         sequence: u64,
     ) -> Result<Option<BlockHeight>, IndexError> {
-        let staged = self.get_state().staged.into_iter().find(|entries| {
+        let keys = create_receipt_key(market, sequence)..=create_receipt_key(market, u64::MAX);
+        let unmerged = find_first_value(&self.receipts, keys)?;
+        if let Some(height) = unmerged.filter(|height| *height <= self.unmerged_height) {
+            return Ok(Some(height));
+        }
+        let state = self.get_state();
+        let staged = state.staged.iter().find(|entries| {
             entries.last_receipt_sequences.get(&market).is_some_and(|last| *last >= sequence)
         });
-        let keys = create_receipt_key(market, sequence)..=create_receipt_key(market, u64::MAX);
-        Ok(find_first_value(&self.receipts, keys)?.or(staged.map(|entries| entries.block.height)))
+        let is_reached = |_, last_sequence| Ok(last_sequence >= sequence);
+        let written = self.search_runs(&state, RunOwner::Receipts(market), is_reached)?;
+        Ok(written.map(|(height, _)| height).or(staged.map(|entries| entries.block.height)))
     }
 
     pub fn find_block(&self, height: BlockHeight) -> Result<Option<BlockRecord>, IndexError> {

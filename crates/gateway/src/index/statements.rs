@@ -5,16 +5,13 @@
 //! balances that it passes, so the next one starts there. A busy account's are also stored as it
 //! trades.
 
-use std::{
-    collections::{BTreeMap, HashMap},
-    ops::RangeInclusive,
-    sync::Arc,
-};
+use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
 use bexley_types::{
     AccountId, AssetId, BalanceChange, BlockHeight, MarketId, Timestamp,
     client_protocol::LedgerView,
 };
+use foldhash::HashMap;
 
 use super::{
     BlockEntries, Index, IndexError, IndexState, RunOwner,

@@ -1,11 +1,18 @@
 use bexley_ledger::fixtures::create_fill;
-use bexley_types::{Epoch, FeeRates, ReceiptOutcome, SECOND_US, Timestamp};
+use bexley_types::{AccountId, Epoch, FeeRates, FillId, ReceiptOutcome, SECOND_US, Timestamp};
 use tempfile::TempDir;
 
 use super::*;
 
-/// Writes a block with one fill, one hour after the previous block, and then a checkpoint.
+/// Writes a block and then a checkpoint.
 fn write_block(index: &Index) {
+    stage_block(index);
+    index.writer.lock().last_checkpoint_time -= writes::CHECKPOINT_INTERVAL;
+    index.write_staged_block().unwrap();
+}
+
+/// Stages a block with one fill, one hour after the previous block.
+fn stage_block(index: &Index) {
     let height = index.get_height().next();
     let (market, timestamp) = (MarketId(0), Timestamp(height.0 * 3_600 * SECOND_US));
     let record = FillRecord {
@@ -24,8 +31,6 @@ fn write_block(index: &Index) {
         last_receipt_sequences: [(market, height.0)].into(),
         ..BlockEntries::default()
     });
-    index.writer.lock().last_checkpoint_time -= writes::CHECKPOINT_INTERVAL;
-    index.write_staged_block().unwrap();
 }
 
 fn count_entries(keyspace: &Keyspace) -> usize {
@@ -38,12 +43,7 @@ fn compaction_removes_only_the_keys_of_pruned_blocks() {
     let index = Index::open(directory.path(), 1).unwrap();
     (0..10).for_each(|_| write_block(&index));
     // Blocks 9 and 10 are retained, and the deletion of block 8 waits for the next checkpoint.
-    let expected_counts = [
-        (&index.fill_runs, 9),
-        (&index.fill_heights, 3),
-        (&index.receipts, 3),
-        (&index.blocks, 10),
-    ];
+    let expected_counts = [(&index.fill_runs, 12), (&index.blocks, 10)];
     for (keyspace, expected_count) in expected_counts {
         keyspace.rotate_memtable_and_wait().unwrap();
         keyspace.major_compact().unwrap();
@@ -115,6 +115,83 @@ fn a_truncated_or_absent_fill_log_is_reported_at_the_start() {
     assert!(is_reported());
 }
 
+fn write_unmerged_checkpoint(index: &Index, height: BlockHeight) {
+    let written = Checkpoint::clone(&index.get_state().written);
+    let checkpoint: checkpoint::UnmergedCheckpoint = (
+        height,
+        written.book_generation,
+        written.fill_count,
+        written.open_candles.0.into_iter().map(|(market, candles)| (market, *candles)).collect(),
+        written.segments,
+        written.last_fill_sequences.into_iter().collect(),
+    );
+    let value = writes::encode_value(&checkpoint);
+    index.metadata.insert(checkpoint::UNMERGED_CHECKPOINT_KEY, value).unwrap();
+}
+
+/// Checks each read of a fill or a receipt, after `block_count` calls of `stage_block`.
+fn check_reads(index: &Index, block_count: u64) {
+    let scope = FillScope::Account(AccountId(1), None);
+    let fills = index.list_fills(scope, PageRange::After(None), 999).unwrap().items;
+    assert!(fills.iter().map(|record| record.position).eq(1..=block_count));
+    for (fill_index, &record) in fills.iter().enumerate() {
+        let list_fills = |range| index.list_fills(scope, range, 999).unwrap().items;
+        assert_eq!(list_fills(PageRange::After(Some(record))), fills[fill_index + 1..]);
+        assert_eq!(list_fills(PageRange::Before(Some(record))), fills[..fill_index]);
+        assert_eq!(index.find_fill(record.id).unwrap(), FillLookup::Final(record));
+        let height = index.find_receipt_height(MarketId(0), record.receipt_sequence).unwrap();
+        assert_eq!(height, Some(BlockHeight(record.position)));
+    }
+    let candles = index.list_candles(MarketId(0), 3_600, 0..u64::MAX).unwrap();
+    assert_eq!(candles.len() as u64, block_count);
+}
+
+/// Writes `block_count` blocks, and no checkpoint.
+fn write_recent_blocks(index: &Index, block_count: usize) {
+    for _ in 0..block_count {
+        stage_block(index);
+        index.writer.lock().last_checkpoint_time =
+            Instant::now() + writes::CHECKPOINT_INTERVAL * 99;
+        index.write_staged_block().unwrap();
+    }
+    index.writer.lock().last_checkpoint_time = Instant::now();
+}
+
+#[test]
+fn reads_span_unmerged_merged_overlapping_and_recent_runs() {
+    let directory = TempDir::new().unwrap();
+    let open_index = || Index::open(directory.path(), 0).unwrap();
+    // The keys of release 0.3.3. Each block has its own segment, so its offset is 0.
+    let index = open_index();
+    write_recent_blocks(&index, 3);
+    for height in 1..=3u64 {
+        for prefix in [1, 2, 1 << 32] {
+            index.fill_runs.insert(create_key::<13>(prefix, height), [1, 0, 0]).unwrap();
+        }
+        index.receipts.insert(create_receipt_key(MarketId(0), height), [height as u8]).unwrap();
+    }
+    write_unmerged_checkpoint(&index, BlockHeight(3));
+    drop(index);
+
+    // The runs of blocks 4 to 9 reach the disk, and their checkpoint does not.
+    let index = open_index();
+    check_reads(&index, 3);
+    write_recent_blocks(&index, 6);
+    let mut batch = index.database.batch();
+    index.insert_runs(&mut batch, RecentRuns::clone(&index.get_state().recent_runs));
+    index.batches.commit_batch(batch).unwrap();
+    drop(index);
+
+    let index = open_index();
+    for block_count in [2, 4, 270] {
+        write_recent_blocks(&index, block_count);
+        check_reads(&index, index.get_height().0);
+        write_block(&index);
+    }
+    drop(index);
+    check_reads(&open_index(), 282);
+}
+
 #[test]
 fn blocks_that_an_earlier_release_wrote_after_a_rollback_are_indexed_again() {
     let directory = TempDir::new().unwrap();
@@ -124,8 +201,7 @@ fn blocks_that_an_earlier_release_wrote_after_a_rollback_are_indexed_again() {
     assert_eq!(index.get_unindexed_transaction_height(), BlockHeight(0));
     // The earlier release advances the checkpoint, and leaves the keys that it does not know.
     let height = BlockHeight(5);
-    let checkpoint = Checkpoint { height, ..Checkpoint::clone(&index.get_state().written) };
-    index.metadata.insert(CHECKPOINT_KEY, writes::encode_value(&checkpoint)).unwrap();
+    write_unmerged_checkpoint(&index, height);
     drop(index);
     for _ in 0..2 {
         let index = open_index();

@@ -1,22 +1,25 @@
 //! Stages blocks, writes them in order, and deletes pruned fills.
 
 use std::{
-    collections::BTreeMap,
+    ops::Range,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
-use bexley_types::{BlockHeight, FillId, Timestamp, client_protocol::MAX_BLOCK_AGE_US};
+use bexley_types::{BlockHeight, Timestamp, client_protocol::MAX_BLOCK_AGE_US};
 use fjall::OwnedWriteBatch;
 use serde::Serialize;
 
 use super::{
-    BlockEntries, CHECKPOINT_KEY, Checkpoint, FillRecord, FillRun, Index, IndexError, RunOwner,
-    Writer, create_candle_key, create_fill_key, create_receipt_key, create_run_key,
-    transactions::LAST_HEIGHT_KEY,
+    BlockEntries, Checkpoint, FillRecord, Index, IndexError, RecentRuns, RunOwner, Writer,
+    create_candle_key, runs::RunEntry, transactions::LAST_HEIGHT_KEY,
 };
 
 pub(super) const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
+/// Under load, a checkpoint waits for this many entries of runs, or for `MAX_CHECKPOINT_INTERVAL`, so that
+/// more of them share a key.
+const BUSY_ENTRY_COUNTS: Range<usize> = 20_000..600_000;
+const MAX_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(4);
 /// For all keyspaces together. fjall limits only each one, to this size.
 pub(super) const MAX_MEMTABLE_BYTES: u64 = 64 << 20;
 
@@ -48,10 +51,22 @@ impl Index {
         let state = self.get_state();
         let mut checkpoint = Checkpoint::clone(&state.written);
         let mut batch = self.database.batch();
-        self.insert_block(&mut writer, &mut batch, &mut checkpoint, &state.staged[0])?;
-        if writer.last_checkpoint_time.elapsed() >= CHECKPOINT_INTERVAL {
+        let entries =
+            self.insert_block(&mut writer, &mut batch, &mut checkpoint, &state.staged[0])?;
+        let (mut runs, mut checkpoint_height) =
+            (RecentRuns::clone(&state.recent_runs), state.checkpoint_height);
+        runs.add_block(entries);
+        let interval = match runs.entry_count {
+            count if count < BUSY_ENTRY_COUNTS.start => CHECKPOINT_INTERVAL,
+            count if count < BUSY_ENTRY_COUNTS.end => MAX_CHECKPOINT_INTERVAL,
+            _ => Duration::ZERO,
+        };
+        if writer.last_checkpoint_time.elapsed() >= interval {
             writer.fills.sync_records()?;
-            batch.insert(&self.metadata, CHECKPOINT_KEY, encode_value(&checkpoint));
+            self.insert_runs(&mut batch, std::mem::take(&mut runs));
+            let changed_markets = std::mem::take(&mut writer.changed_markets);
+            checkpoint.insert_changes(&mut batch, &self.metadata, changed_markets);
+            checkpoint_height = checkpoint.height;
             self.batches.commit_batch(batch)?;
             self.batches.sync_batches()?;
             writer.last_checkpoint_time = Instant::now();
@@ -67,6 +82,7 @@ impl Index {
         }
         let mut state = self.state.lock();
         (state.written, state.written_clocks) = (Arc::new(checkpoint), entries.block.get_clocks());
+        (state.recent_runs, state.checkpoint_height) = (runs.into(), checkpoint_height);
         state.staged.pop_front();
         drop(state);
         self.record_written_block(entries);
@@ -87,30 +103,46 @@ impl Index {
         Ok(())
     }
 
+    /// Returns the entries of the block's runs.
     fn insert_block(
         &self,
         writer: &mut Writer,
         batch: &mut OwnedWriteBatch,
         checkpoint: &mut Checkpoint,
         BlockEntries { block, fills, repeated_fills, last_receipt_sequences, transactions }: &BlockEntries,
-    ) -> Result<(), IndexError> {
+    ) -> Result<Vec<RunEntry>, IndexError> {
         let height = block.height;
         (checkpoint.height, checkpoint.book_generation) = (height, block.book_generation);
         checkpoint.fill_count += fills.len() as u64;
         let (segments, times) = (&mut checkpoint.segments, [block.timestamp, writer.newest_time]);
+        let mut entries = Vec::with_capacity(3 * fills.len() + last_receipt_sequences.len());
+        let mut add_entry = |owner, value| entries.push(RunEntry::new(owner, height, value));
         if !segments.skip_expired_block(height, times, writer.retention_hours) {
             segments.start_block(height, block.timestamp, writer.retention_hours);
-            let offsets = writer.fills.append_records(segments, height, fills)?;
-            self.insert_fill_runs(batch, height, fills, &offsets);
+            for (record, offset) in
+                fills.iter().zip(writer.fills.append_records(segments, height, fills)?)
+            {
+                let owners = record.iter_accounts().map(RunOwner::Account);
+                for owner in owners.chain([RunOwner::Market(record.id.market)]) {
+                    add_entry(owner, (offset, record.id.market));
+                }
+            }
             if !repeated_fills.is_empty() {
                 let offsets = writer.fills.append_records(segments, height, repeated_fills)?;
-                let markets = repeated_fills.iter().map(|record| record.id.market);
-                let run: FillRun = offsets.into_iter().zip(markets).collect();
-                let key = create_run_key(RunOwner::Repeats, height);
-                batch.insert(&self.fill_runs, key, encode_value(&run));
+                for (record, offset) in repeated_fills.iter().zip(offsets) {
+                    add_entry(RunOwner::Repeats, (offset, record.id.market));
+                }
+            }
+            for (&market, &sequence) in last_receipt_sequences {
+                add_entry(RunOwner::Receipts(market), (sequence, market));
             }
         }
-        self.insert_fill_heights(batch, checkpoint, fills);
+        for FillRecord { id, .. } in fills {
+            checkpoint
+                .last_fill_sequences
+                .insert((id.market, id.book_generation), id.fill_sequence);
+            writer.changed_markets.insert(id.market);
+        }
         writer.run_tables.insert_fills(batch, &self.metadata, fills);
         for record in fills.iter().filter(|record| record.is_settled()) {
             // A candle in the future would absorb every later fill.
@@ -124,54 +156,11 @@ impl Index {
                 },
             );
         }
-        for (&market, &sequence) in last_receipt_sequences {
-            let key = create_receipt_key(market, sequence);
-            batch.insert(&self.receipts, key, encode_value(&height));
-        }
         self.insert_closed_time(batch, block);
         self.insert_transactions(batch, transactions);
         batch.insert(&self.metadata, LAST_HEIGHT_KEY, encode_value(&height));
         batch.insert(&self.blocks, height.0.to_be_bytes(), encode_value(block));
-        Ok(())
-    }
-
-    /// Sorted keys also share their paths in the memtable.
-    fn insert_fill_runs(
-        &self,
-        batch: &mut OwnedWriteBatch,
-        height: BlockHeight,
-        records: &[FillRecord],
-        offsets: &[u64],
-    ) {
-        let mut entries = Vec::with_capacity(3 * records.len());
-        for (record, &offset) in records.iter().zip(offsets) {
-            let market = record.id.market;
-            let owners = record.iter_accounts().map(RunOwner::Account);
-            let owners = owners.chain([RunOwner::Market(market)]);
-            entries.extend(owners.map(|owner| (owner, (offset, market))));
-        }
-        entries.sort_unstable();
-        for group in entries.chunk_by(|left, right| left.0 == right.0) {
-            let run: FillRun = group.iter().map(|(_, entry)| *entry).collect();
-            batch.insert(&self.fill_runs, create_run_key(group[0].0, height), encode_value(&run));
-        }
-    }
-
-    fn insert_fill_heights(
-        &self,
-        batch: &mut OwnedWriteBatch,
-        checkpoint: &mut Checkpoint,
-        records: &[FillRecord],
-    ) {
-        let mut last_sequences = BTreeMap::new();
-        for FillRecord { id, .. } in records {
-            last_sequences.insert((id.market, id.book_generation), id.fill_sequence);
-        }
-        for (&(market, book_generation), &fill_sequence) in &last_sequences {
-            let key = create_fill_key(FillId { book_generation, market, fill_sequence });
-            batch.insert(&self.fill_heights, key, encode_value(&checkpoint.height));
-        }
-        checkpoint.last_fill_sequences.append(&mut last_sequences);
+        Ok(entries)
     }
 }
 
