@@ -2,6 +2,7 @@
 
 use std::{io, net::SocketAddr, os::fd::AsFd, time::Duration};
 
+use rustix::io::Errno;
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 
 /// Holds a simultaneous dial from each of 1,000 validators, with slack.
@@ -18,10 +19,46 @@ pub(crate) fn configure_stream(stream: &impl AsFd, silence_timeout: Duration) ->
     socket.set_tcp_user_timeout(Some(silence_timeout))
 }
 
-pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<mio::net::TcpListener> {
+/// Peers exchange bursts far below a link's capacity. BBR paces each one over a third of the round
+/// trip, and stalls a busy link every 10 s. Reno does neither, and is the only algorithm that every
+/// Linux kernel allows without privileges. See `journal/wide-area-links.md`.
+fn create_peer_socket(address: SocketAddr) -> io::Result<Socket> {
     let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
+    socket.set_tcp_congestion(b"reno")?;
+    Ok(socket)
+}
+
+/// Starts the connection, which completes in the background.
+pub(crate) fn connect_stream(address: SocketAddr) -> io::Result<mio::net::TcpStream> {
+    let socket = create_peer_socket(address)?;
+    match socket.connect(&address.into()) {
+        Err(error) if Errno::from_io_error(&error) != Some(Errno::INPROGRESS) => Err(error),
+        _ => Ok(mio::net::TcpStream::from_std(socket.into())),
+    }
+}
+
+/// Accepted connections inherit the congestion control.
+pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<mio::net::TcpListener> {
+    let socket = create_peer_socket(address)?;
     socket.set_reuse_address(true)?;
     socket.bind(&address.into())?;
     socket.listen(LISTEN_BACKLOG)?;
     Ok(mio::net::TcpListener::from_std(socket.into()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn both_ends_of_a_peer_link_use_reno() {
+        let listener =
+            std::net::TcpListener::from(bind_listener(([127, 0, 0, 1], 0).into()).unwrap());
+        listener.set_nonblocking(false).unwrap();
+        let dialed = connect_stream(listener.local_addr().unwrap()).unwrap();
+        let (accepted, _) = listener.accept().unwrap();
+        for socket in [SockRef::from(&dialed), SockRef::from(&accepted)] {
+            assert!(socket.tcp_congestion().unwrap().starts_with(b"reno\0"));
+        }
+    }
 }

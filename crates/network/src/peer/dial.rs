@@ -7,14 +7,13 @@ use std::{
 };
 
 use bexley_types::NodeKey;
-use mio::net::TcpStream;
 
 use super::{
     PeerTransport,
     resolver::Resolver,
     state::{DialState, Link, LinkId},
 };
-use crate::{NetworkError, tls::start_outbound_session};
+use crate::{NetworkError, socket::connect_stream, tls::start_outbound_session};
 
 const MAX_DIALS_PER_POLL: usize = 8;
 const MIN_BACKOFF: Duration = Duration::from_millis(25);
@@ -108,7 +107,7 @@ impl PeerTransport {
         let addresses = addresses?;
         let index = (self.peers[&peer_key].failure_count as usize).checked_rem(addresses.len());
         let address = addresses[index.ok_or(io::Error::from(io::ErrorKind::AddrNotAvailable))?];
-        let stream = TcpStream::connect(address)?;
+        let stream = connect_stream(address)?;
         let mut session = start_outbound_session(Some(&self.identity), peer_key)?;
         session.encrypt_bytes(&self.create_hello().encode_frame())?;
         self.register_link(Link::new(stream, session, address, Some(peer_key)))
