@@ -1,9 +1,9 @@
 //! The overlay and the leader order of one epoch.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use bexley_crypto::Committee;
-use bexley_types::EpochRegions;
+use bexley_types::{EpochRegions, MemberIndex};
 
 use crate::{Grid, LeaderSchedule, Regions};
 
@@ -28,5 +28,18 @@ impl Topology {
         let grid = Grid::new(&committee, &regions);
         let leader_schedule = LeaderSchedule::new(&committee);
         Arc::new(Self { committee, regions, grid, leader_schedule })
+    }
+
+    /// Returns the groups within which one member relays a receipt batch: the rows, or the regions
+    /// of a mesh.
+    pub fn list_batch_groups(&self) -> Vec<Vec<MemberIndex>> {
+        if !(self.grid.is_mesh() && self.regions.is_wide_area()) {
+            return self.grid.list_rows().to_vec();
+        }
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for member in self.grid.list_rows().concat() {
+            groups.entry(self.regions.get_region(member)).or_default().push(member);
+        }
+        groups.into_values().collect()
     }
 }

@@ -11,7 +11,7 @@ use bexley_crypto::Committee;
 use bexley_types::{CertifiedBatch, MILLISECOND_US, MonotonicTime, NodeKey, Payload, Timestamp};
 
 use super::{
-    batch_routes::BatchRoutes,
+    batch_routes::{BatchRoutes, SenderRank},
     certifier::{Certifier, iter_rotation},
     chains::Chains,
 };
@@ -78,7 +78,7 @@ impl Disseminator {
         let sequence = get_sequence(certified);
         let disseminators = certifier.list_disseminators(context, matchers, sequence);
         match disseminators.iter().position(|member| *member == context.environment.node_key) {
-            Some(0) => self.send_to_rows(context, certified, sequence),
+            Some(0) => self.send_to_rows(context, matchers, certified, sequence),
             Some(1) => send_directly(context, self.routes.list_leaders(), certified),
             _ => {}
         }
@@ -101,13 +101,19 @@ impl Disseminator {
     fn send_to_rows(
         &self,
         context: &mut Context<'_>,
+        matchers: &Committee,
         certified: &CertifiedBatch,
         relay_offset: u64,
     ) {
         let [leader, _] = self.routes.list_leaders();
         send_directly(context, [leader], certified);
         let delivery = BatchDelivery { should_relay: true, ..create_delivery(context, certified) };
-        let relays = self.routes.select_relays(context.environment, relay_offset as usize);
+        let own_index = matchers.find_member(&context.environment.node_key);
+        let sender = SenderRank {
+            member_index: own_index.map_or(0, |index| index.0.into()),
+            member_count: matchers.get_members().len(),
+        };
+        let relays = self.routes.select_relays(context, sender, relay_offset as usize);
         context.send_message(relays, &PeerMessage::ReceiptBatch(delivery));
     }
 
@@ -170,7 +176,7 @@ impl Disseminator {
         self.restart_timeout(context, final_timestamp, interval_us);
         context.increment_counter("batch_resends_total", 1);
         if find_own_rank(context, matchers, turn, |_| true) == Some(0) {
-            self.send_to_rows(context, &oldest, turn);
+            self.send_to_rows(context, matchers, &oldest, turn);
         } else {
             let [leader, _] = self.routes.list_leaders();
             send_directly(context, [leader], &oldest);
@@ -209,7 +215,7 @@ impl Disseminator {
             if resend.remaining.contains(&sequence) {
                 let is_live = |member: &NodeKey| !context.environment.is_link_down(member);
                 if find_own_rank(context, matchers, sequence, is_live) == Some(0) {
-                    self.send_to_rows(context, &certified, turn + sequence);
+                    self.send_to_rows(context, matchers, &certified, turn + sequence);
                 }
                 resend.remaining.start = sequence + 1;
             }

@@ -46,6 +46,8 @@ struct ProcessNonce {
 pub(super) struct Membership {
     /// The other members of this node's grid row.
     row: Vec<NodeKey>,
+    /// The members to which this node relays a receipt batch.
+    batch_group: Vec<NodeKey>,
     /// Each `vote_log_nonce` in the vote log, with its epoch.
     logged_nonces: BTreeMap<u64, Epoch>,
     process_nonce: Option<ProcessNonce>,
@@ -73,8 +75,8 @@ impl Membership {
         Self { logged_nonces, vote_log_proof: VoteLogProof::new(proof), ..Self::default() }
     }
 
-    pub fn get_row(&self) -> &[NodeKey] {
-        &self.row
+    pub fn get_batch_group(&self) -> &[NodeKey] {
+        &self.batch_group
     }
 
     pub fn reappend_records(&mut self, context: &mut Context<'_>, committed_epoch: Epoch) {
@@ -124,6 +126,8 @@ impl Membership {
         let topology = ledger.create_topology(committee).expect("the ledger has reached the epoch");
         let row = topology.grid.get_row(member);
         self.row = row.iter().map(|peer| committee.get_node_key(*peer)).collect();
+        let group = topology.list_batch_groups().into_iter().find(|it| it.contains(&member));
+        self.batch_group = group.iter().flatten().map(|it| committee.get_node_key(*it)).collect();
         self.joining_obstacle = None;
         chain.start_voting(context, ledger, &topology, key, is_first_start);
     }
@@ -156,6 +160,7 @@ impl Membership {
             let announcement = ChainMessage::Announcement { block, payloads, sent_at };
             context.send_message(row, &PeerMessage::Settlement(announcement));
         }
+        self.batch_group.clear();
         chain.stop_voting();
     }
 

@@ -195,7 +195,7 @@ impl Validator {
             let byte_count = borsh::object_length(&relayed).unwrap_or(usize::MAX);
             self.relayed_bytes.charge_sender(context.now, sender, byte_count);
             context.send_message(
-                self.membership.get_row().iter().copied(),
+                self.membership.get_batch_group().iter().copied(),
                 &PeerMessage::ReceiptBatch(relayed),
             );
         }
