@@ -31,15 +31,36 @@ impl Topology {
     }
 
     /// Returns the groups within which one member relays a receipt batch: the rows, or the regions
-    /// of a mesh.
+    /// of a mesh. A region's only group is halved, so that a lost copy has a replacement nearby.
     pub fn list_batch_groups(&self) -> Vec<Vec<MemberIndex>> {
-        if !(self.grid.is_mesh() && self.regions.is_wide_area()) {
-            return self.grid.list_rows().to_vec();
+        let Self { grid, regions, .. } = self;
+        if !regions.is_wide_area() {
+            return grid.list_rows().to_vec();
         }
         let mut groups = BTreeMap::<_, Vec<_>>::new();
-        for member in self.grid.list_rows().concat() {
-            groups.entry(self.regions.get_region(member)).or_default().push(member);
+        for member in grid.list_rows().concat() {
+            let mesh_region = regions.get_region(member).filter(|_| grid.is_mesh());
+            groups.entry((grid.get_row_index(member), mesh_region)).or_default().push(member);
         }
-        groups.into_values().collect()
+        let split_group = |group: &Vec<MemberIndex>| {
+            let region = regions.get_region(group[0]);
+            let is_whole_region = region
+                .is_some_and(|it| regions.list_members(it).len() == group.len())
+                && group.iter().all(|member| regions.get_region(*member) == region);
+            let length = group.len().div_ceil(if is_whole_region { 2 } else { 1 });
+            group.chunks(length).map(<[_]>::to_vec).collect::<Vec<_>>()
+        };
+        groups.values().flat_map(split_group).collect()
+    }
+
+    /// Returns the neighbors of `member` that share its region but not its batch group.
+    pub fn list_regional_batch_holders(&self, member: MemberIndex) -> Vec<MemberIndex> {
+        let region = self.regions.get_region(member).filter(|_| self.regions.is_wide_area());
+        let mut holders = self.grid.list_neighbors(member);
+        holders.retain(|it| region.is_some() && self.regions.get_region(*it) == region);
+        for group in self.list_batch_groups().iter().filter(|group| group.contains(&member)) {
+            holders.retain(|holder| !group.contains(holder));
+        }
+        holders
     }
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bexley_types::{Digest, MILLISECOND_US, MemberIndex, MonotonicTime, NodeKey, Payload};
 use rand::seq::SliceRandom;
 
-use super::BlockPool;
+use super::{BlockPool, pool::PooledBlock};
 use crate::{
     ChainMessage,
     chain::{Application, state::ChainState, voter::Voter},
@@ -22,6 +22,10 @@ const SIZE_SAMPLE_COUNT: usize = 8;
 /// In a grid, this many attempts follow each other without backoff. With a third of the members
 /// silent, a quorum needs nearly all others, and two peers both fail to answer one time in nine.
 const PROMPT_ATTEMPT_COUNT: u32 = 5;
+/// Another group of this region has its own copy of each batch, a millisecond away, whereas a
+/// retransmission to this group's relay takes a round trip. See `journal/wide-area-links.md`.
+const REGIONAL_DELAY_US: u64 = 3 * MILLISECOND_US;
+const REGIONAL_ATTEMPT_COUNT: u32 = 3;
 /// A payload's digest does not cover an embedded finality proof, so its size has its own limit.
 const MAX_PAYLOAD_OVERHEAD_BYTES: usize = 256 << 10;
 
@@ -32,6 +36,27 @@ struct Fetch {
     next_attempt_at: Option<MonotonicTime>,
     /// The only recipient of the last request for payloads.
     awaited_peer: Option<NodeKey>,
+    regional_attempt_count: u32,
+    next_regional_attempt_at: Option<MonotonicTime>,
+}
+
+impl Fetch {
+    /// Returns one of `holders` if a request is due. These requests are in addition to the others.
+    fn take_regional_attempt(
+        &mut self,
+        context: &mut Context<'_>,
+        holders: &[NodeKey],
+        delay_us: u64,
+    ) -> Option<NodeKey> {
+        if holders.is_empty() || self.regional_attempt_count == REGIONAL_ATTEMPT_COUNT {
+            return None;
+        }
+        let deadline = self.next_regional_attempt_at.get_or_insert(context.now.add_us(delay_us));
+        context.take_interval(deadline, delay_us << self.regional_attempt_count).then(|| {
+            self.regional_attempt_count += 1;
+            context.environment.choose_peer(holders)
+        })?
+    }
 }
 
 /// The incomplete blocks that the current poll found. A block that a poll does not require again
@@ -86,8 +111,18 @@ impl Fetcher {
         let base_delay_us = (state.pace.block_interval_us.clamp(MILLISECOND_US, TRANSIT_DELAY_US))
             .max(state.pace.block_interval_us / 3)
             .max(grid_round_us.unwrap_or(0) / 4);
-        let base_delay_us = base_delay_us + grid_round_us.map_or(0, |_| estimate_relay_us(pool));
+        let holders = voter.list_regional_holders();
+        let is_relayed = grid_round_us.is_some() || !holders.is_empty();
+        let relay_us = if is_relayed { estimate_relay_us(pool) } else { 0 };
+        let (base_delay_us, regional_delay_us) =
+            (base_delay_us + relay_us, REGIONAL_DELAY_US + relay_us);
         for (&digest, fetch) in self.fetches.iter_mut().filter(|(_, fetch)| fetch.is_required) {
+            if let Some(pooled) = pool.get_block_mut(&digest)
+                && let Some(holder) =
+                    fetch.take_regional_attempt(context, holders, regional_delay_us)
+            {
+                request_payloads(context, application, pooled, [holder]);
+            }
             let deadline = fetch.next_attempt_at.get_or_insert(context.now.add_us(base_delay_us));
             let attempt_index = fetch.attempt_count;
             let delay_us = (base_delay_us << attempt_index.saturating_sub(prompt_count).min(8))
@@ -102,12 +137,6 @@ impl Fetcher {
                 A::send_message(context, peers.into_iter().flatten(), request);
                 continue;
             };
-            pooled.fill_payloads(|digest| application.find_payload(digest));
-            let digests = pooled.list_missing_payloads();
-            if digests.is_empty() {
-                context.schedule_poll(context.now);
-                continue;
-            }
             let proposer = pooled.block.get_header().proposer;
             let likely_holder = (pooled.holder.or_else(|| voter.find_neighbor_toward(proposer)))
                 .filter(|peer| !context.environment.is_link_down(peer));
@@ -117,9 +146,24 @@ impl Fetcher {
                 select_any_peer(context, state, voter, (likely_holder, proposer), attempt_index)
             };
             fetch.awaited_peer = peers.first().copied().filter(|_| peers.len() == 1);
-            A::send_message(context, peers, ChainMessage::GetPayloads { digests });
+            request_payloads(context, application, pooled, peers);
         }
     }
+}
+
+fn request_payloads<A: Application>(
+    context: &mut Context<'_>,
+    application: &A,
+    pooled: &mut PooledBlock<A::Payload>,
+    peers: impl IntoIterator<Item = NodeKey>,
+) {
+    pooled.fill_payloads(|digest| application.find_payload(digest));
+    let digests = pooled.list_missing_payloads();
+    if digests.is_empty() {
+        return context.schedule_poll(context.now);
+    }
+    context.increment_counter("payload_pulls_total", 1);
+    A::send_message(context, peers, ChainMessage::GetPayloads { digests });
 }
 
 /// A block does not state its payloads' sizes, so the newest ones stand in for those it lacks.

@@ -84,6 +84,10 @@ impl<A: Application> Voter<A> {
         self.session.as_ref().map(Session::list_row_and_column).unwrap_or_default()
     }
 
+    pub fn list_regional_holders(&self) -> &[NodeKey] {
+        self.session.as_ref().map_or(&[], |session| &session.regional_holders)
+    }
+
     pub fn find_grid_round_us(&self) -> Option<u64> {
         self.session.as_ref()?.find_grid_round_us()
     }

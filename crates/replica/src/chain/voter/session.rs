@@ -29,6 +29,8 @@ pub(super) struct Session {
     pub committee: Arc<Committee>,
     pub member_index: MemberIndex,
     pub neighbors: Vec<NodeKey>,
+    /// See `Topology::list_regional_batch_holders`.
+    pub regional_holders: Vec<NodeKey>,
     topology: Arc<Topology>,
     unsynced_records: VecDeque<UnsyncedRecord>,
     synced_record_count: u64,
@@ -54,7 +56,9 @@ impl Session {
             .inspect(|member| context.register_peer(member.node_key, &member.peer_address, true))
             .map(|member| member.node_key)
             .collect();
+        let holders = topology.list_regional_batch_holders(member_index).into_iter();
         Self {
+            regional_holders: holders.map(|holder| committee.get_node_key(holder)).collect(),
             consensus,
             topology,
             committee,
