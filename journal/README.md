@@ -111,6 +111,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [execution-thread](execution-thread.md) | The CPU time of an action on a matcher, and its roofline |
 | [request-batch-bytes](request-batch-bytes.md) | Shorter request batches, and steering in a burst |
 | [ed25519-ifma](ed25519-ifma.md) | Batch signature checks with AVX-512 IFMA |
+| [ed25519-fma](ed25519-fma.md) | Floating-point limbs for processors without AVX-512 |
 | [order-path-latency](order-path-latency.md) | The time from an order to its ack |
 | [client-steering](client-steering.md) | Moving accounts to faster matchers |
 | [state-machine-tuning](state-machine-tuning.md) | CPU time of the ledger and the matching engine |

@@ -36,7 +36,7 @@ pub enum InstructionSet {
 impl InstructionSet {
     pub fn is_available(self) -> bool {
         match self {
-            Self::Avx2 => is_x86_feature_detected!("avx2"),
+            Self::Avx2 => is_x86_feature_detected!("avx2") && is_x86_feature_detected!("fma"),
             Self::Ifma => {
                 is_x86_feature_detected!("avx512dq") && is_x86_feature_detected!("avx512ifma")
             }

@@ -2,100 +2,119 @@
 
 #![allow(unsafe_code)]
 
-use std::arch::x86_64::__m256i;
-
-use num_bigint::BigUint;
+use num_bigint::BigInt;
 use rand_chacha::{
     ChaCha20Rng,
     rand_core::{Rng, SeedableRng},
 };
 
-use super::field::{Field, LANE_COUNT, LIMB_COUNT, Limbs, decode_limbs, raise_for_square_root};
+use super::field::{
+    FIRST_BITS, Field, LANE_COUNT, LIMB_COUNT, Limbs, decode_limbs, get_power_of_two,
+    raise_for_square_root,
+};
 
 type Lanes = [Limbs; LANE_COUNT];
 
-fn get_modulus() -> BigUint {
-    (BigUint::from(1u8) << 255) - 19u8
+fn get_modulus() -> BigInt {
+    (BigInt::from(1) << 255) - 19
 }
 
-fn get_max_limb(index: usize, bound: f64) -> u64 {
-    (bound * f64::from(1 << (26 - index % 2))) as u64
+fn reduce_integer(value: BigInt) -> BigInt {
+    (value % get_modulus() + get_modulus()) % get_modulus()
 }
 
-fn to_integer(limbs: &Limbs) -> BigUint {
-    let shift_limb = |index: usize| BigUint::from(limbs[index] as u64) << (51 * index).div_ceil(2);
-    (0..LIMB_COUNT).map(shift_limb).sum::<BigUint>() % get_modulus()
+fn get_max_limb(index: usize, bound: f64) -> i64 {
+    (bound * get_power_of_two(FIRST_BITS[index + 1] - FIRST_BITS[index] - 1)) as i64
 }
 
-fn to_words(vector: __m256i) -> [i64; LANE_COUNT] {
-    // SAFETY: both types are plain integers of one size.
-    unsafe { std::mem::transmute(vector) }
+fn sum_limbs(limbs: &Limbs) -> BigInt {
+    (0..LIMB_COUNT).map(|index| BigInt::from(limbs[index]) << FIRST_BITS[index]).sum()
 }
 
-/// Lane 0 has every limb at its maximum. The others mix zeros, maxima and random limbs.
-fn draw_lanes(rng: &mut ChaCha20Rng, get_maximum: impl Fn(usize) -> u64) -> Lanes {
+/// Lane 0 has every limb near its maximum, with one sign and random low bits, so that the largest
+/// columns need rounding. The others mix zeros, both extremes and random limbs.
+fn draw_lanes(rng: &mut ChaCha20Rng, get_maximum: impl Fn(usize) -> i64) -> Lanes {
+    let common_sign = [1, -1][rng.next_u32() as usize % 2];
     std::array::from_fn(|lane| {
-        std::array::from_fn(|index| match (lane, rng.next_u32() % 4) {
-            (0, _) | (1, 1..) | (2, 1) => get_maximum(index),
-            (1 | 2, 0) => 0,
-            _ => rng.next_u64() % get_maximum(index),
-        } as i64)
+        std::array::from_fn(|index| {
+            let (maximum, sign) = (get_maximum(index), [1, -1][rng.next_u32() as usize % 2]);
+            match (lane, rng.next_u32() % 4) {
+                (0, _) => common_sign * (maximum - i64::from(rng.next_u32() >> 8)),
+                (1, 1..) | (2, 1) => sign * maximum,
+                (1 | 2, 0) => 0,
+                _ => rng.next_u64() as i64 % maximum,
+            }
+        })
     })
 }
 
 #[track_caller]
-fn assert_lanes(actual: Field, bound: f64, compute_expected: impl Fn(usize) -> BigUint) {
+fn assert_lanes(actual: Field, bound: f64, compute_expected: impl Fn(usize) -> BigInt) {
     for lane in 0..LANE_COUNT {
-        let limbs = actual.0.map(|limb| to_words(limb)[lane]);
-        assert_eq!(to_integer(&limbs), compute_expected(lane) % get_modulus());
-        let is_bounded = |index: usize| limbs[index] as u64 <= get_max_limb(index, bound);
+        let limbs: Limbs = std::array::from_fn(|index| {
+            let unit_count = actual.get_limb(index)[lane] / get_power_of_two(FIRST_BITS[index]);
+            assert_eq!(unit_count.fract(), 0.0, "limb {index} is no multiple of its unit");
+            unit_count as i64
+        });
+        let expected = reduce_integer(compute_expected(lane));
+        assert_eq!(reduce_integer(sum_limbs(&limbs)), expected);
+        assert_eq!(sum_limbs(&actual.to_canonical_lanes()[lane]), expected);
+        let is_bounded = |index: usize| limbs[index].abs() <= get_max_limb(index, bound);
         assert!((0..LIMB_COUNT).all(is_bounded), "{limbs:?} exceeds the bound {bound}");
     }
 }
 
-#[target_feature(enable = "avx2")]
+#[target_feature(enable = "avx2,fma")]
+fn draw_field(rng: &mut ChaCha20Rng, bound: f64) -> (Field, [BigInt; LANE_COUNT]) {
+    let lanes = draw_lanes(rng, |index| get_max_limb(index, bound));
+    (Field::from_lanes(&lanes), lanes.each_ref().map(sum_limbs))
+}
+
+#[target_feature(enable = "avx2,fma")]
 fn check_arithmetic(rng: &mut ChaCha20Rng) {
-    let [left, right, small] =
-        [5.0, 3.3, 1.99].map(|bound| draw_lanes(rng, |index| get_max_limb(index, bound)));
-    let wide = draw_lanes(rng, |_| 63.9f64.exp2() as u64);
-    let [x, y, z, w] = [left, right, small, wide].map(|lanes| lanes.each_ref().map(to_integer));
-    let [left, right, small, wide] =
-        [left, right, small, wide].map(|lanes| Field::from_lanes(&lanes));
-    assert_lanes(left.multiply(&right), 1.01, |lane| &x[lane] * &y[lane]);
-    assert_lanes(right.square(), 1.01, |lane| &y[lane] * &y[lane]);
-    assert_lanes(left.add(&right), 8.3, |lane| &x[lane] + &y[lane]);
-    assert_lanes(right.subtract(&small), 5.3, |lane| &y[lane] + get_modulus() - &z[lane]);
-    assert_lanes(wide.reduce(), 1.01, |lane| w[lane].clone());
-    assert_eq!(to_words(left.get_parity()), x.map(|value| i64::from(value.bit(0))));
-    let exponent = (BigUint::from(1u8) << 252) - 3u8;
-    let powers = raise_for_square_root(&[right.reduce(), small.reduce()]);
-    for (power, values) in powers.into_iter().zip([y, z]) {
-        assert_lanes(power, 1.01, |lane| values[lane].modpow(&exponent, &get_modulus()));
+    for bound in [1.0, 2.0, 3.16, 5.0, 10.0] {
+        let ((left, x), (right, y)) = (draw_field(rng, bound), draw_field(rng, 10.0 / bound));
+        let sum_bound = bound + 10.0 / bound;
+        assert_lanes(left.multiply(&right), 1.001, |lane| &x[lane] * &y[lane]);
+        assert_lanes(left.add(&right), sum_bound, |lane| &x[lane] + &y[lane]);
+        assert_lanes(left.subtract(&right), sum_bound, |lane| &x[lane] - &y[lane]);
+    }
+    let (value, x) = draw_field(rng, 3.1);
+    assert_lanes(value.square(), 1.001, |lane| &x[lane] * &x[lane]);
+    let wide = draw_lanes(rng, |_| 1 << 52);
+    assert_lanes(Field::from_lanes(&wide).reduce(), 1.001, |lane| sum_limbs(&wide[lane]));
+    let (wide, x) = draw_field(rng, 256.0);
+    assert_lanes(wide, 256.0, |lane| x[lane].clone());
+    let exponent = (BigInt::from(1) << 252) - 3;
+    let ((first, x), (second, y)) = (draw_field(rng, 1.001), draw_field(rng, 1.001));
+    for (power, values) in raise_for_square_root(&[first, second]).into_iter().zip([x, y]) {
+        assert_lanes(power, 1.001, |lane| values[lane].modpow(&exponent, &get_modulus()));
     }
 }
 
-/// Checks multiples of the modulus and their neighbors, in unreduced limbs.
-#[target_feature(enable = "avx2")]
+/// Checks multiples of the modulus and their neighbors, in unreduced and in reduced limbs.
+#[target_feature(enable = "avx2,fma")]
 fn check_canonical_form(multiple: i64, offset: i64) {
-    let modulus = decode_limbs(&get_modulus().to_bytes_le().try_into().unwrap());
+    let modulus = decode_limbs(&get_modulus().to_bytes_le().1.try_into().unwrap());
     let mut limbs = modulus.map(|limb| limb * multiple);
     limbs[0] += offset;
-    let (value, expected) = (Field::splat(limbs), to_integer(&limbs));
-    assert_eq!(to_words(value.is_zero())[0] != 0, offset == 0);
-    assert_eq!(to_words(value.get_parity())[0] == 1, expected.bit(0));
+    for value in [Field::splat(limbs), Field::splat(limbs).reduce()] {
+        assert_lanes(value, 11.0, |_| offset.into());
+        assert_eq!(value.is_zero(), [offset == 0; LANE_COUNT]);
+    }
 }
 
 #[test]
 fn field_operations_match_big_integers_at_the_limb_bounds() {
-    if !is_x86_feature_detected!("avx2") {
+    if !super::super::InstructionSet::Avx2.is_available() {
         return;
     }
     let rng = &mut ChaCha20Rng::seed_from_u64(2);
-    // SAFETY: the CPU has the only feature that the functions enable.
+    // SAFETY: the CPU has the features that the functions enable.
     unsafe {
         (0..1_000).for_each(|_| check_arithmetic(rng));
-        for multiple in 1..=5 {
-            (-40..=40).for_each(|offset| check_canonical_form(multiple, offset));
+        for multiple in -5..=5 {
+            (-120..=120).for_each(|offset| check_canonical_form(multiple, offset));
         }
     }
 }
