@@ -64,3 +64,7 @@ took 24% to 45% of their cores' time, against a mean of 3.6%; their processors w
 - Their machines are already half busy at three blocks a second. Anything that multiplies the blocks must first cut the cost of one.
 - The matchers are busy, and their 87 ms would be a quarter of the goal. Without AVX-512, signatures take 1.13 of a matcher's 4 cores, or 19 µs each, and those threads wait 0.88 s a second for a core. The order log makes
   only 54 blocks a second. They need less to do.
+
+## With rows by region, and with regional roots
+
+**Question for the cluster.** The simulator has no CPU queues, and gives 437 / 607 ms for rows by region and about 285 / 460 with a root in each region. Do those gains hold on a quarter core each, with 31 rows instead of 10?
