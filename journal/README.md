@@ -138,6 +138,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [interface-latency](interface-latency.md) | What REST, the WebSocket, Python and the adapter add to an ack |
 | [stale-data](stale-data.md) | Stale reads, closed candles and streamed books |
 | [adapter](adapter.md) | Orders and fills in the Binance adapter |
+| [order-management](order-management.md) | Order management without Binance, and the code for old releases that stays |
 | [adapter-conformance](adapter-conformance.md) | Where the adapter differed from Binance's documents |
 | [adapter-market-making](adapter-market-making.md) | The dead-man's switch, failover between gateways, and requoting |
 | [web-outcomes](web-outcomes.md) | What the trading page may claim |
@@ -160,6 +161,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 |---|---|
 | [simulator-design](simulator-design.md) | The deterministic simulator |
 | [fault-test-design](fault-test-design.md) | The black-box fault test |
+| [system-test-harness](system-test-harness.md) | One harness for the system tests |
 | [black-box-sessions](black-box-sessions.md) | Checking sessions from outside |
 | [upgrade-under-load](upgrade-under-load.md) | Checking an upgrade under load |
 | [fuzzing](fuzzing.md) | Fuzz targets, and what they found |

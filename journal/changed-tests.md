@@ -100,3 +100,7 @@ with a log time past `expires_at`. No client can execute such a request, so the 
 - The fault test's mutations `drop_receipts` and `replay_receipts_in_new_batch` changed a block's first batch. If that only renewed the lease, they changed nothing, and CI failed once. They now take a batch with receipts.
 - `overloaded-gateway-stays-ready` failed once although the gateway had logged its lag, probably because it was starved too far to answer two calls in a row. A first fix repeated the overload for four minutes, and an independent
   model refused it as a rerun. On its advice, the throttle now stops tightening once the log has the cause, with the same limits and checks, and each poll is printed. Five of five runs then passed. The cause of the one failure is not confirmed.
+
+## The reproductions as system tests
+
+The 40 scripts of `tests/reproductions` became pytest functions on [one harness](system-test-harness.md). The old and the new ones fail in the same 10 cases on release 0.3.3. A model that did not write the change read it.

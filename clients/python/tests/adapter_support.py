@@ -15,7 +15,8 @@ from urllib.parse import urlsplit
 
 import ccxt
 import requests
-from cluster_support import TIMEOUT_S, read_code_blocks
+from cluster_support import read_code_blocks
+from harness import TIMEOUT_S
 
 from bexley import SigningKey, TradingKey
 

@@ -14,7 +14,7 @@ from pathlib import Path
 
 import pytest
 from adapter_support import run_proxy
-from cluster_support import TIMEOUT_S, wait_until
+from harness import TIMEOUT_S, wait_until
 
 from bexley import Cancel, Ioc, Side
 

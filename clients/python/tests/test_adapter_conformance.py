@@ -7,7 +7,8 @@ import time
 
 import pytest
 from adapter_support import read_response, run_proxy, send_call
-from cluster_support import ACCOUNT_SEED, TIMEOUT_S, run_cluster, wait_until
+from cluster_support import run_cluster
+from harness import ACCOUNT_SEED, TIMEOUT_S, wait_until
 from websockets.sync.client import connect
 
 from bexley import Cancel, RevokeTradingKey, Side, SigningKey

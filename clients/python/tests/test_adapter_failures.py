@@ -16,7 +16,8 @@ import ccxt
 import pytest
 import requests
 from adapter_support import run_proxy
-from cluster_support import TIMEOUT_S, run_cluster, wait_until
+from cluster_support import run_cluster
+from harness import TIMEOUT_S, wait_until
 from websockets.exceptions import ConnectionClosed
 from websockets.sync.client import connect
 

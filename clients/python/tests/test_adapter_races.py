@@ -4,7 +4,8 @@ import json
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from cluster_support import ACCOUNT_SEED, TIMEOUT_S, run_cluster, wait_until
+from cluster_support import run_cluster
+from harness import ACCOUNT_SEED, TIMEOUT_S, wait_until
 from websockets.sync.client import connect
 
 from bexley import CancelAll, Gtc, Place, SelfTradeMode, Side, SigningKey, Trader, TradingKey

@@ -9,7 +9,8 @@ import ccxt
 import pytest
 import requests
 from adapter_support import EXAMPLE_SOURCE, check_loopback
-from cluster_support import TIMEOUT_S, read_code_blocks, wait_until
+from cluster_support import read_code_blocks
+from harness import TIMEOUT_S, wait_until
 
 from bexley import RevokeTradingKey, Side
 

@@ -6,7 +6,8 @@ import time
 import ccxt
 import pytest
 from adapter_support import Adapter
-from cluster_support import run_cluster, wait_until
+from cluster_support import run_cluster
+from harness import wait_until
 
 from bexley import ScheduleCancelAll, Side
 

@@ -14,7 +14,8 @@ from urllib.parse import urlencode
 import pytest
 import requests
 from adapter_support import Adapter, read_response, send_call
-from cluster_support import TIMEOUT_S, run_cluster, wait_until
+from cluster_support import run_cluster
+from harness import TIMEOUT_S, wait_until
 from websockets.frames import Opcode
 from websockets.sync.client import ClientConnection, connect
 

@@ -6,7 +6,7 @@ import random
 
 import ccxt.pro
 import pytest
-from cluster_support import TIMEOUT_S
+from harness import TIMEOUT_S
 from websockets.exceptions import ConnectionClosed
 from websockets.sync.client import connect
 

@@ -1,5 +1,6 @@
 """The adapter's dead-man's switch: what holds with the account's schedule and with a session's."""
 
+import contextlib
 import os
 import shutil
 import subprocess
@@ -9,7 +10,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from adapter_support import Adapter, run_proxy
-from cluster_support import TIMEOUT_S, run_cluster, wait_until
+from cluster_support import run_cluster
+from harness import TIMEOUT_S, wait_until
 
 
 @pytest.fixture(scope="module", params=[3, 4])
@@ -109,7 +111,7 @@ def test_quotes_are_cancelled_after_a_failure(cluster, tmp_path, victim):
                 first_time = wait_until(lambda: get_cancel_time(adapter))
                 wait_until(lambda: (get_cancel_time(adapter) or 0) > first_time)
                 process.kill()
-        with cluster.pause_nodes("gateway-1" if victim == "gateway" else "none"):
+        with cluster.pause_nodes("gateway-1") if victim == "gateway" else contextlib.nullcontext():
             wait_until(lambda: cluster.client.list_orders(adapter.market) == [])
 
 

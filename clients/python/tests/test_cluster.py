@@ -1,5 +1,6 @@
 """The package against a real cluster. These tests use markets 0 to 9."""
 
+import os
 import socket
 import subprocess
 import sys
@@ -7,7 +8,8 @@ import time
 from dataclasses import replace
 
 import pytest
-from cluster_support import TIMEOUT_S, read_code_blocks
+from cluster_support import read_code_blocks
+from harness import TIMEOUT_S
 
 import bexley
 from bexley import ActionError, Client, FillId, GatewayError, ProofError, Side, SigningKey, Trader
@@ -31,6 +33,17 @@ def test_documented_example(cluster):
     command = [sys.executable, "-c", example, cluster.gateway_url]
     output = subprocess.check_output(command, cwd=cluster.directory, text=True, timeout=TIMEOUT_S)
     assert "2 lots at 100 ticks settled in block" in output
+
+
+def test_documented_quoting_bot(cluster, tmp_path):
+    [source], [script] = (read_code_blocks("quoting-bot.md", it) for it in ("python", "sh"))
+    (tmp_path / "bot.py").write_text(source)
+    (tmp_path / "bexley").symlink_to(cluster.binary)
+    path = f"{tmp_path}:{os.path.dirname(sys.executable)}:{os.environ['PATH']}"
+    command = ["timeout", str(TIMEOUT_S), "bash", "-ec", script]
+    subprocess.check_call(command, cwd=tmp_path, env=cluster.environment | {"PATH": path})
+    assert "position -4, middle 1002, errors []" in (tmp_path / "bot.log").read_text()
+    assert cluster.client.list_orders(2) == []
 
 
 def test_documented_payment(cluster):

@@ -12,7 +12,7 @@ from dataclasses import replace
 from types import SimpleNamespace
 
 import pytest
-from cluster_support import TIMEOUT_S, wait_until
+from harness import TIMEOUT_S, wait_until
 from mock_gateway import ACK, create_error, run_mock_gateway, run_mock_stream
 from websockets.exceptions import ConnectionClosed
 

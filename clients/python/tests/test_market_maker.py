@@ -12,10 +12,11 @@ import ccxt
 import ccxt.pro
 import pytest
 from adapter_support import Adapter, run_proxy
-from cluster_support import TIMEOUT_S, run_cluster, wait_until
+from cluster_support import run_cluster
 from cryptography import x509
 from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from harness import TIMEOUT_S, wait_until
 from websockets.exceptions import ConnectionClosed
 from websockets.sync.client import connect
 

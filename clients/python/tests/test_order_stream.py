@@ -3,7 +3,7 @@
 import dataclasses
 
 import pytest
-from cluster_support import TIMEOUT_S
+from harness import TIMEOUT_S
 
 from bexley import Cancel, CancelAll, GatewayError, Gtc, Place, SelfTradeMode, Side
 

@@ -6,7 +6,8 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 
 import pytest
-from cluster_support import ACCOUNT_SEED, run_cluster, wait_until
+from cluster_support import run_cluster
+from harness import ACCOUNT_SEED, wait_until
 from test_transactions import WITHDRAWAL, FaultyClient, get_available
 
 import bexley

@@ -6,7 +6,7 @@ import shutil
 from pathlib import Path
 
 import pytest
-from cluster_support import ACCOUNT_SEED
+from harness import ACCOUNT_SEED
 from mock_gateway import run_mock_gateway
 
 from bexley import (

@@ -9,7 +9,8 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 
 import pytest
-from cluster_support import ACCOUNT_SEED, TIMEOUT_S, run_cluster, wait_until
+from cluster_support import run_cluster
+from harness import ACCOUNT_SEED, TIMEOUT_S, wait_until
 from mock_gateway import ACK, run_mock_gateway, run_mock_stream
 
 import bexley

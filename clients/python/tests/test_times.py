@@ -3,7 +3,7 @@
 from dataclasses import replace
 
 import pytest
-from cluster_support import ACCOUNT_SEED
+from harness import ACCOUNT_SEED
 
 from bexley import (
     DAY_US,

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from adapter_support import run_proxy
-from cluster_support import ACCOUNT_SEED, TIMEOUT_S
+from harness import ACCOUNT_SEED, TIMEOUT_S
 from test_market_maker import write_certificate
 
 import bexley

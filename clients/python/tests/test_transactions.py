@@ -5,7 +5,8 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 
 import pytest
-from cluster_support import ACCOUNT_SEED, run_cluster, wait_until
+from cluster_support import run_cluster
+from harness import ACCOUNT_SEED, wait_until
 
 import bexley
 from bexley import Client, GatewayError, SigningKey, Trader, TransactionOutcomeUnknownError

@@ -5,7 +5,8 @@ import json
 import shutil
 
 import pytest
-from cluster_support import ACCOUNT_SEED, TIMEOUT_S, run_cluster, wait_until
+from cluster_support import run_cluster
+from harness import ACCOUNT_SEED, TIMEOUT_S, wait_until
 
 from bexley import (
     DAY_US,
