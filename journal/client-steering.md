@@ -16,7 +16,9 @@ accounts would send every order to another region first.
 
 ## Choice
 
-[The SDK's manual](../docs/sdk.md#choice-of-matcher) states the rule.
+The rule: an account's *home* matcher is its number modulo the size of the set. A client that has recent acks from more than f matchers compares their mean latencies.
+A matcher is *slow* if it takes an eighth longer than the (f + 1)-th fastest. Its accounts then use the others, as long as those have under 1,024 of this client's requests and their newest ack was faster.
+An account that always has a request pending moves only to save a third of its latency, and pauses for one ack to do so. A client with few accounts stays with their home matchers.
 
 - The reference is the (f + 1)-th fastest matcher, so three Byzantine ones can neither set it nor draw all accounts.
 - Steering stops at 1,024 unanswered requests on a link. That is half of the least share that a leader gives an origin,

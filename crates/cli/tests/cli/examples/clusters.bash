@@ -1,4 +1,4 @@
-# include clusters.md: cluster init
+# include getting-started.md: cluster init
 check_json '.outcome == "settled" and .fill.quantity_lots == 2' proof verify fill.json
 # A flag overrides BEXLEY_DIRECTORY.
 check_json '.outcome == "settled"' proof verify fill.json --genesis net/genesis.json

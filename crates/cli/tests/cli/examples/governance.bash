@@ -4,7 +4,7 @@ for party in alice bob carol fee-owner; do
   mkdir "$party"
   cd "$party"
   {
-    # include governance.md: key create
+    # include launch.md: key create
   } >"../$party.public"
   cd ..
 done
@@ -13,16 +13,16 @@ KEY_A=$(<alice.public) KEY_B=$(<bob.public) KEY_C=$(<carol.public) FEE_KEY=$(<fe
 for node_index in {0..7}; do
   if ((node_index < 4)); then node_role=validator; else node_role=matcher; fi
   cd "machine-$node_index"
-  # include governance.md: init-node
+  # include launch.md: init-node
   cp alpha.json "../${node_role}s/$node_index.json"
   cd ..
 done
-# include governance.md: assemble-genesis
+# include launch.md: assemble-genesis
 for node_index in {0..7}; do
   cp genesis.json genesis.snapshot "machine-$node_index/node"
   (
     cd "machine-$node_index"
-    # include governance.md: bexley node
+    # include launch.md: bexley node
   ) 2>"machine-$node_index/node.log" &
 done
 export BEXLEY_GENESIS=genesis.json

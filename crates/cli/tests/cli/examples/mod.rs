@@ -10,17 +10,18 @@ use runner::{expand_includes, parse_include, read_blocks, run_in_directory};
 use crate::support::{TIMEOUT, Workspace};
 
 pub const ROLLING_RESTART: &str = "# include operations.md: until echo";
-/// `clients/python/tests/test_adapter_rest.py` reads this block and runs it.
-const ADAPTER_SELECTOR: &str = "adapter.md: bexley adapter";
+/// The tests in `clients/python/tests` read these blocks and run them.
+const PYTHON_SELECTORS: [&str; 2] = ["adapter.md: bexley adapter", "quoting-bot.md: bot.py"];
 /// `.ci/run` runs this block's command itself.
 const TEST_SELECTOR: &str = "README.md: cargo test --workspace";
 /// The pages whose blocks in another language a test reads, compiles or runs.
-const OTHER_EXAMPLES: [(&str, &str); 6] = [
+const OTHER_EXAMPLES: [(&str, &str); 7] = [
     ("adapter.md", "python"),
     ("benchmarking.md", "csv"),
     ("configuration.md", "toml"),
     ("monitoring.md", "promql"),
     ("python.md", "python"),
+    ("quoting-bot.md", "python"),
     ("sdk.md", "rust,no_run"),
 ];
 const COMMAND_PREFIXES: [&str; 6] = ["bexley ", "cargo ", "curl ", "pip ", "scripts/", "tests/"];
@@ -45,7 +46,7 @@ fn some_test_runs_every_example() {
     // It fails on a selector that matches no block.
     expand_includes(&scripts);
     let included = scripts.lines().filter_map(parse_include);
-    let selectors: Vec<_> = included.chain([ADAPTER_SELECTOR, TEST_SELECTOR]).collect();
+    let selectors: Vec<_> = included.chain(PYTHON_SELECTORS).chain([TEST_SELECTOR]).collect();
     let mut blocks = read_blocks();
     blocks.retain(|block| match block.language.as_str() {
         "sh" => !selectors.iter().any(|selector| block.matches_selector(selector)),
