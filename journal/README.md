@@ -182,5 +182,6 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [unexplained-failures](unexplained-failures.md) | Attempts to repeat failures whose cause was unknown |
 | [cost-of-rules-version-4](cost-of-rules-version-4.md) | What sessions and the order history cost, and what the transaction backoff gained |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes of 0.3.0 cost on the order path |
+| [releases](releases.md) | Every change and fix of releases 0.2.0 to 0.3.3 |
 | [remaining-limits](remaining-limits.md) | Why each stated limit remains |
 | [changed-tests](changed-tests.md) | Independent checks of changed tests |

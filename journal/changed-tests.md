@@ -103,4 +103,4 @@ with a log time past `expires_at`. No client can execute such a request, so the 
 
 ## The reproductions as system tests
 
-The 40 scripts of `tests/reproductions` became pytest functions on [one harness](system-test-harness.md). The old and the new ones fail in the same 10 cases on release 0.3.3. A model that did not write the change read it.
+The 40 scripts of `tests/reproductions` became pytest functions on [one harness](system-test-harness.md). The old and the new ones fail in the same 10 cases on release 0.3.3. The change has not yet been checked independently.

@@ -1,10 +1,16 @@
-//! Generates `docs/cli.md` from the command definitions.
+//! Generates `docs/cli.md` from the command definitions, and checks the manual's links.
 
-use std::{env, fmt::Write, fs};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    env,
+    fmt::Write,
+    fs,
+    path::Path,
+};
 
 use clap::{Arg, Command, CommandFactory};
 
-const PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/cli.md");
+const REPOSITORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 const PREAMBLE: &str = "\
 # Command reference
 
@@ -12,80 +18,140 @@ const PREAMBLE: &str = "\
 
 With `--json`, a command prints one JSON object on stdout. Progress and logs go to stderr. A failure
 exits non-zero with a message that names the cause. Amounts are in atoms, and are decimal strings in
-JSON. A subcommand also takes the options of the commands above it.
+JSON. A command that moves funds is [safe to repeat](payments.md#commands).
 
-A `deposit`, `withdraw`, `transfer`, `lock` or `unlock` is safe to repeat. It records what it signed under
-`bexley/payments` in the user's data directory (`$XDG_DATA_HOME`, or `~/.local/share`) before it sends anything.
+A subcommand also takes the options of the commands above it. Required options are in bold.
 
-| The earlier command | A repetition |
-|---|---|
-| Ended without an outcome | Resends the same bytes, and prints their outcome. It signs anew only once those can no longer execute. |
-| Succeeded | Fails and sends nothing, for 12 hours. With the same `--idempotency-key`, it always prints the first result. |
-| Failed | Signs a new attempt |
+## Common options
 
-To make the same payment twice, give each its own `--idempotency-key`. A record stays valid after the issuer key or
-the account's owner key is replaced. Under rules version 4, the ledger also keeps the key, so for 24 hours from its first use
-it protects a repetition on another machine too, except for an unlock. An unlock that got no ack cannot be told from another client's equal one, so if
-such an unlock settles, the command reports that its outcome is unknown.
-
-A `lock` that repeats a `--nonce` fails if its `--duration-s` is over 60 s longer than that of the lock that executed, unless the account's
-deadline covers it. Unless that lock has expired, the funds are locked then, so run `set-lock-deadline` instead of locking again. Without `--nonce`, a repetition raises the deadline
-of a lock that executed over 60 s after it was signed. It fails in the same way if that deadline is near or past, or if the account has used a later nonce,
-and so does each further repetition.
 ";
+/// An option that this many commands share is described once.
+const MIN_COMMON_COUNT: usize = 3;
 
-fn render_command(command: &Command, path: &str, text: &mut String) {
-    let level = "#".repeat(path.split(' ').count());
-    writeln!(text, "\n{level} `{path}`\n\n{}.", command.get_about().unwrap()).unwrap();
-    if command.get_arguments().next().is_some() {
-        text.push_str("\n| Argument | Meaning |\n|---|---|\n");
-        command.get_arguments().for_each(|argument| render_argument(argument, text));
-    }
-    for subcommand in command.get_subcommands() {
-        render_command(subcommand, &format!("{path} {}", subcommand.get_name()), text);
-    }
+/// The description of each common option, by its name.
+type CommonOptions = BTreeMap<String, String>;
+
+fn format_name(argument: &Arg) -> String {
+    argument.get_long().map(|name| format!("--{name}")).unwrap_or_default()
 }
 
-fn render_argument(argument: &Arg, text: &mut String) {
-    let mut syntax: Vec<_> =
-        argument.get_long().map(|name| format!("--{name}")).into_iter().collect();
+/// Omits a placeholder that only repeats the option's name.
+fn format_syntax(argument: &Arg) -> String {
+    let (name, values) = (format_name(argument), argument.get_possible_values());
+    let value = match argument.get_value_names() {
+        _ if !argument.get_action().takes_values() => return name,
+        _ if !values.is_empty() => Vec::from_iter(values.iter().map(|it| it.get_name())).join("|"),
+        Some([value, ..]) if !value.eq_ignore_ascii_case(argument.get_id().as_str()) => {
+            value.to_string()
+        }
+        _ if name.is_empty() => return argument.get_id().as_str().to_uppercase(),
+        _ => return format!("{name}=…"),
+    };
+    format!("{name} {value}").trim_start().into()
+}
+
+fn format_meaning(argument: &Arg) -> String {
     let mut meaning = argument.get_help().map(ToString::to_string).unwrap_or_default();
-    if argument.get_action().takes_values() {
-        let values: Vec<_> = argument
-            .get_possible_values()
-            .iter()
-            .map(|value| value.get_name().to_owned())
-            .collect();
-        syntax.push(if values.is_empty() {
-            argument.get_value_names().unwrap()[0].to_string()
-        } else {
-            values.join("\\|")
-        });
-    }
     if let Some(value) = argument.get_default_values().first() {
         write!(meaning, " [default: {}]", value.display()).unwrap();
     }
     if let Some(variable) = argument.get_env() {
         write!(meaning, " [env: `{}`]", variable.display()).unwrap();
     }
-    let suffix = if argument.is_required_set() { " (required)" } else { "" };
-    writeln!(text, "| `{}` | {meaning}{suffix} |", syntax.join(" ")).unwrap();
+    meaning
+}
+
+fn describe_option(argument: &Arg) -> String {
+    format!("`{}`: {}", format_syntax(argument), format_meaning(argument))
+}
+
+fn list_arguments(command: &Command) -> Vec<&Arg> {
+    command.get_arguments().chain(command.get_subcommands().flat_map(list_arguments)).collect()
+}
+
+/// Of several descriptions of one name, only the most frequent is common.
+fn find_common_options(root: &Command) -> CommonOptions {
+    let mut counts = BTreeMap::<_, usize>::new();
+    for argument in list_arguments(root).into_iter().filter(|it| it.get_long().is_some()) {
+        *counts.entry((format_name(argument), describe_option(argument))).or_default() += 1;
+    }
+    let mut options = Vec::from_iter(counts.into_iter().filter(|it| it.1 >= MIN_COMMON_COUNT));
+    options.sort_by_key(|(_, count)| *count);
+    options.into_iter().map(|(option, _)| option).collect()
+}
+
+fn render_command(command: &Command, path: &str, common: &CommonOptions, text: &mut String) {
+    let level = "#".repeat(path.split(' ').count());
+    write!(text, "\n{level} `{path}`\n\n{}.", command.get_about().unwrap()).unwrap();
+    let format_label = |argument: &Arg, label: String| match argument.is_required_set() {
+        true => format!("**`{label}`**"),
+        false => format!("`{label}`"),
+    };
+    let (shared, own): (Vec<_>, Vec<_>) = (command.get_arguments())
+        .partition(|it| common.get(&format_name(it)) == Some(&describe_option(it)));
+    if !shared.is_empty() {
+        let labels = Vec::from_iter(shared.iter().map(|it| format_label(it, format_name(it))));
+        write!(text, " Takes {}.", labels.join(", ")).unwrap();
+    }
+    text.push_str(if own.is_empty() { "\n" } else { "\n\n" });
+    for argument in own {
+        let label = format_label(argument, format_syntax(argument));
+        writeln!(text, "- {label}: {}", format_meaning(argument)).unwrap();
+    }
+    for subcommand in command.get_subcommands() {
+        render_command(subcommand, &format!("{path} {}", subcommand.get_name()), common, text);
+    }
 }
 
 #[test]
 fn command_reference_is_current() {
-    let mut expected_text = PREAMBLE.to_owned();
-    for command in bexley::Arguments::command().get_subcommands() {
-        render_command(command, &format!("bexley {}", command.get_name()), &mut expected_text);
+    let (root, path) = (bexley::Arguments::command(), format!("{REPOSITORY}/docs/cli.md"));
+    let (common, mut expected_text) = (find_common_options(&root), PREAMBLE.to_owned());
+    common.values().for_each(|option| writeln!(expected_text, "- {option}").unwrap());
+    for command in root.get_subcommands() {
+        let command_path = format!("bexley {}", command.get_name());
+        render_command(command, &command_path, &common, &mut expected_text);
     }
     if env::var_os("BEXLEY_UPDATE_DOCS").is_some() {
-        fs::write(PATH, &expected_text).unwrap();
+        fs::write(&path, &expected_text).unwrap();
     }
-    let is_current = fs::read_to_string(PATH).unwrap() == expected_text;
+    let is_current = fs::read_to_string(path).unwrap() == expected_text;
     assert!(is_current, "docs/cli.md is stale; rerun this test with BEXLEY_UPDATE_DOCS=1");
 }
 
 #[test]
 fn command_definitions_are_consistent() {
     bexley::Arguments::command().debug_assert();
+}
+
+/// Returns a Markdown file's text without its fenced blocks.
+fn read_prose(path: &Path) -> String {
+    fs::read_to_string(path).unwrap().split("```").step_by(2).collect()
+}
+
+/// Returns the fragments that GitHub derives from the headings.
+fn list_anchors(path: &Path) -> BTreeSet<String> {
+    let text = read_prose(path).to_lowercase();
+    let headings = text.lines().filter_map(|line| line.strip_prefix('#')?.split_once(' '));
+    let is_kept = |character: &char| character.is_alphanumeric() || "_-".contains(*character);
+    headings.map(|(_, title)| title.replace(' ', "-").chars().filter(is_kept).collect()).collect()
+}
+
+#[test]
+fn every_link_of_the_manual_has_a_target() {
+    let pages = fs::read_dir(format!("{REPOSITORY}/docs")).unwrap().map(|it| it.unwrap().path());
+    let pages = pages.chain(["README.md", "CHANGELOG.md"].map(|it| Path::new(REPOSITORY).join(it)));
+    let mut broken_links = Vec::new();
+    for page in pages.filter(|path| path.extension().is_some_and(|it| it == "md")) {
+        let text = read_prose(&page);
+        let links = text.split("](").skip(1).filter_map(|rest| Some(rest.split_once(')')?.0));
+        for link in links.filter(|link| !link.contains("://")) {
+            let (file, anchor) = link.split_once('#').unwrap_or((link, ""));
+            let target = if file.is_empty() { page.clone() } else { page.with_file_name(file) };
+            if !target.exists() || !(anchor.is_empty() || list_anchors(&target).contains(anchor)) {
+                broken_links.push(format!("{}: {link}", page.display()));
+            }
+        }
+    }
+    assert!(broken_links.is_empty(), "{broken_links:#?}");
 }
