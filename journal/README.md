@@ -122,6 +122,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [matcher-restart](matcher-restart.md) | Where a restart spends its time, and why a rotation left orders without an ack |
 | [catch-up-under-load](catch-up-under-load.md) | Why a restarted matcher stayed behind |
 | [runs-against-0.1.0](runs-against-0.1.0.md) | Alternating runs against release 0.1.0, and under stress |
+| [figures-of-0.3.3](figures-of-0.3.3.md) | The figures of release 0.3.3, against 0.1.0 and their targets |
 | [release-0.1.0-runs](release-0.1.0-runs.md) | The runs behind the figures of release 0.1.0 |
 | [peak-profiles](peak-profiles.md) | How the `peak` and `cascade` profiles fill their books |
 

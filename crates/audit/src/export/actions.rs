@@ -1,4 +1,4 @@
-//! Replays the order log, and writes the actions that reached a book. `docs/benchmarking.md` lists
+//! Replays the order log, and writes the actions that reached a book. `docs/auditing.md` lists
 //! how an action that a trace cannot express is written.
 
 use std::{

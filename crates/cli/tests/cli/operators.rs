@@ -1,4 +1,4 @@
-//! A network set up from public records, and governed with 2 of 3 keys, as in `docs/governance.md`.
+//! A network set up from public records, and governed with 2 of 3 keys, as in `docs/launch.md`.
 
 use std::{
     fs,

@@ -101,8 +101,8 @@ has_proven_balance() {
 }
 wait_until has_proven_balance 1 99990
 wait_until has_proven_balance 2 9996
-# include benchmarking.md: proof balance
-# include benchmarking.md: audit --genesis
+# include auditing.md: proof balance
+# include auditing.md: audit --genesis
 check_json '.passed and .fill_count == 1 and .rematched_receipt_count == 1' audit --rematch
 for kind in fills actions; do
   bexley export "$kind" --output "$kind.csv"
@@ -133,6 +133,6 @@ pass_proposals upgrade
 check_json '.rules_version == 4' ledger
 
 stop_nodes
-# include benchmarking.md: proof verify
+# include auditing.md: proof verify
 check_json '.outcome == "settled" and .fill.quantity_lots == 10' proof verify fill.json
 check_json 'any(.account.balances[]; .locked == "99990")' proof verify balance.json
