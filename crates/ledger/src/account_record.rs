@@ -4,20 +4,21 @@
 //! locked funds as available and `generation` as one higher. The account's next transaction moves
 //! the funds, and the renewal of its deadline stores the higher generation.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{io, sync::Arc};
 
 use bexley_types::{
-    AccountId, Amount, Ed25519PublicKey, LedgerTime, MAX_TRADING_KEYS_PER_ACCOUNT, Timestamp,
+    AccountId, Amount, AssetId, Ed25519PublicKey, LedgerTime, MAX_TRADING_KEYS_PER_ACCOUNT,
     TradingKey,
     client_protocol::{AccountView, BalanceView},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{
-    KeyRole,
-    account_store::{BalanceKind, Write},
-    account_table::AssetAmount,
-};
+use crate::amount_table::{AmountEntry, AmountKey, BalanceKind};
+
+/// That of an account without trading keys and amounts.
+pub(crate) const EMPTY_RECORD_BYTES: usize = 61;
+/// An `AssetId` and an `Amount`.
+pub(crate) const AMOUNT_BYTES: usize = 10;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct LockStatus {
@@ -38,10 +39,12 @@ impl LockStatus {
 }
 
 /// One pointer wide, because most accounts have none. `None` is the only form of an empty list.
-#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct TradingKeys(Option<Arc<Vec<TradingKey>>>);
 
 impl TradingKeys {
+    pub const NONE: Self = Self(None);
+
     pub fn new(keys: Vec<TradingKey>) -> Self {
         Self((!keys.is_empty()).then(|| Arc::new(keys)))
     }
@@ -52,69 +55,41 @@ impl TradingKeys {
 }
 
 /// The fields that authorize an account's transactions and requests.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize)]
 pub(crate) struct Credentials {
     pub owner_key: Ed25519PublicKey,
     pub next_nonce: u64,
     pub trading_keys: TradingKeys,
 }
 
-impl Credentials {
-    pub fn new(owner_key: Ed25519PublicKey) -> Self {
-        Self { owner_key, next_nonce: 0, trading_keys: TradingKeys::default() }
-    }
-
-    #[inline]
-    pub fn authorize_key(
-        &self,
-        public_key: &Ed25519PublicKey,
-        log_time: Timestamp,
-    ) -> Option<KeyRole> {
-        if self.owner_key == *public_key {
-            return Some(KeyRole::Owner);
-        }
-        let is_valid = |key: &TradingKey| {
-            key.public_key == *public_key && key.expires_at.is_none_or(|time| log_time <= time)
-        };
-        self.trading_keys.as_slice().iter().any(is_valid).then_some(KeyRole::Trading)
+impl Default for Credentials {
+    fn default() -> Self {
+        Self { owner_key: Ed25519PublicKey::ZERO, next_nonce: 0, trading_keys: TradingKeys::NONE }
     }
 }
 
-/// An account as a snapshot chunk encodes it.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+/// An account as a snapshot chunk encodes it: the Borsh encoding of its credentials, its lock, and
+/// its lists of available and of locked amounts. A scan reuses one record, and so allocates nothing.
+#[derive(Clone, Default)]
 pub(crate) struct AccountRecord {
     pub credentials: Credentials,
     pub lock: LockStatus,
-    pub available: Vec<AssetAmount>,
-    pub locked: Vec<AssetAmount>,
+    /// The available amounts precede the locked ones.
+    pub entries: Vec<AmountEntry>,
 }
 
-pub(crate) struct BorrowedRecord<'a> {
-    pub credentials: &'a Credentials,
-    pub lock: LockStatus,
-    pub available: &'a [AssetAmount],
-    pub locked: &'a [AssetAmount],
+#[inline(always)]
+fn read_array<const LENGTH: usize>(bytes: &mut &[u8]) -> io::Result<[u8; LENGTH]> {
+    let (array, rest) = bytes.split_first_chunk().ok_or(io::ErrorKind::UnexpectedEof)?;
+    *bytes = rest;
+    Ok(*array)
 }
 
-/// That of an account without trading keys and amounts.
-pub(crate) const EMPTY_RECORD_BYTES: usize = 61;
-
-impl BorrowedRecord<'_> {
-    /// Returns the length of what `append_encoding` appends.
-    #[inline]
-    pub fn count_bytes(&self) -> usize {
-        let count_key_bytes = |keys| borsh::object_length(keys).expect("it has an encoding");
-        EMPTY_RECORD_BYTES
-            + self.credentials.trading_keys.0.as_ref().map_or(0, count_key_bytes)
-            + size_of_val(self.available)
-            + size_of_val(self.locked)
-    }
-
-    /// Appends the Borsh encoding of an `AccountRecord`. Constant-length copies make it several
-    /// times faster than the derived code.
+impl AccountRecord {
+    /// Constant-length copies make this and `read_encoding` several times faster than derived code.
     #[inline]
     pub fn append_encoding(&self, output: &mut Vec<u8>) {
-        let Credentials { owner_key, next_nonce, trading_keys } = self.credentials;
+        let Credentials { owner_key, next_nonce, trading_keys } = &self.credentials;
         output.extend_from_slice(&owner_key.0);
         output.extend_from_slice(&next_nonce.to_le_bytes());
         match trading_keys.0 {
@@ -123,68 +98,64 @@ impl BorrowedRecord<'_> {
         }
         output.extend_from_slice(&self.lock.deadline.0.to_le_bytes());
         output.extend_from_slice(&self.lock.generation.to_le_bytes());
-        for amounts in [self.available, self.locked] {
-            output.extend_from_slice(&(amounts.len() as u32).to_le_bytes());
-            amounts.iter().for_each(|entry| output.extend_from_slice(&entry.encode()));
+        let available =
+            self.entries.iter().take_while(|it| it.0.get_kind() == BalanceKind::Available);
+        for entries in <[_; 2]>::from(self.entries.split_at(available.count())) {
+            output.extend_from_slice(&(entries.len() as u32).to_le_bytes());
+            for (key, amount) in entries {
+                let bits = u128::from(key.get_asset().0) | u128::from(amount.0) << u16::BITS;
+                output.extend_from_slice(&bits.to_le_bytes()[..AMOUNT_BYTES]);
+            }
         }
     }
-}
 
-impl From<BorrowedRecord<'_>> for AccountRecord {
-    fn from(BorrowedRecord { credentials, lock, available, locked }: BorrowedRecord<'_>) -> Self {
-        let credentials = credentials.clone();
-        Self { credentials, lock, available: available.to_vec(), locked: locked.to_vec() }
-    }
-}
-
-impl AccountRecord {
-    pub fn as_borrowed(&self) -> BorrowedRecord<'_> {
-        let Self { credentials, lock, available, locked } = self;
-        BorrowedRecord { credentials, lock: *lock, available, locked }
-    }
-
-    pub fn is_well_formed(&self, asset_count: usize) -> bool {
-        let is_canonical = |amounts: &[AssetAmount]| {
-            amounts.is_sorted_by(|left, right| left.asset.0 < right.asset.0)
-                && (amounts.iter())
-                    .all(|entry| entry.amount.0 != 0 && usize::from(entry.asset.0) < asset_count)
+    /// Replaces this record with the one at the start of `bytes`, and advances them.
+    #[inline]
+    pub fn read_encoding(&mut self, bytes: &mut &[u8]) -> io::Result<()> {
+        self.credentials.owner_key = Ed25519PublicKey(read_array(bytes)?);
+        self.credentials.next_nonce = u64::from_le_bytes(read_array(bytes)?);
+        self.credentials.trading_keys = match bytes.first() {
+            Some(0) => read_array::<1>(bytes).map(|_| TradingKeys::NONE)?,
+            _ => TradingKeys::deserialize(bytes)?,
         };
-        is_canonical(&self.available)
-            && is_canonical(&self.locked)
-            && self.credentials.trading_keys.as_slice().len() <= MAX_TRADING_KEYS_PER_ACCOUNT
-            && self.credentials.trading_keys.as_slice().iter().all(|key| key.check_limits().is_ok())
+        self.lock.deadline = LedgerTime(u64::from_le_bytes(read_array(bytes)?));
+        self.lock.generation = u32::from_le_bytes(read_array(bytes)?);
+        self.entries.clear();
+        for kind in [BalanceKind::Available, BalanceKind::Locked] {
+            for _ in 0..u32::from_le_bytes(read_array(bytes)?) {
+                let key = AmountKey::new(kind, AssetId(u16::from_le_bytes(read_array(bytes)?)));
+                self.entries.push((key, Amount(u64::from_le_bytes(read_array(bytes)?))));
+            }
+        }
+        Ok(())
     }
 
-    /// Applies a write that names this account. The amounts may lose their order.
-    pub fn apply_write(&mut self, write: &Write) {
-        match *write {
-            Write::Balance { kind, asset, amount, .. } => {
-                let amounts = match kind {
-                    BalanceKind::Available => &mut self.available,
-                    BalanceKind::Locked => &mut self.locked,
-                };
-                amounts.retain(|entry| entry.asset.0 != asset.0);
-                amounts.extend((amount.0 != 0).then_some(AssetAmount { asset, amount }));
-            }
-            Write::Lock { ref status, .. } => self.lock = **status,
-            Write::Credentials { ref credentials, .. } => {
-                self.credentials = (**credentials).clone()
-            }
-            Write::OpenAccount { .. } | Write::RemoveLastAccount => {}
-        }
+    #[inline]
+    pub fn is_well_formed(&self, asset_count: usize) -> bool {
+        let trading_keys = self.credentials.trading_keys.as_slice();
+        self.entries.is_sorted_by(|left, right| left.0 < right.0)
+            && (self.entries.iter())
+                .all(|(key, amount)| amount.0 != 0 && usize::from(key.get_asset().0) < asset_count)
+            && trading_keys.len() <= MAX_TRADING_KEYS_PER_ACCOUNT
+            && trading_keys.iter().all(|key| key.check_limits().is_ok())
     }
 
-    pub fn into_view(self, account: AccountId, clock: LedgerTime) -> AccountView {
-        let mut balances = BTreeMap::new();
-        let available = self.available.iter().map(|entry| (*entry, false));
-        let locked = self.locked.iter().map(|entry| (*entry, !self.lock.is_expired(clock)));
-        for (AssetAmount { asset, amount }, is_locked) in available.chain(locked) {
-            let empty = BalanceView { asset, available: Amount::ZERO, locked: Amount::ZERO };
-            let balance = balances.entry(asset).or_insert(empty);
-            let total = if is_locked { &mut balance.locked } else { &mut balance.available };
-            // The supply cap bounds the sum, except in the chunk of a forged proof.
-            total.0 = total.0.saturating_add(amount.0);
-        }
+    pub fn into_view(mut self, account: AccountId, clock: LedgerTime) -> AccountView {
+        self.entries.sort_by_key(|(key, _)| key.get_asset());
+        let create_balance = |entries: &[AmountEntry]| {
+            let (asset, available, locked) = (entries[0].0.get_asset(), Amount::ZERO, Amount::ZERO);
+            let mut balance = BalanceView { asset, available, locked };
+            for (key, amount) in entries {
+                let is_locked =
+                    key.get_kind() == BalanceKind::Locked && !self.lock.is_expired(clock);
+                let total = if is_locked { &mut balance.locked } else { &mut balance.available };
+                // The supply cap bounds the sum, except in the chunk of a forged proof.
+                total.0 = total.0.saturating_add(amount.0);
+            }
+            balance
+        };
+        let asset_entries =
+            self.entries.chunk_by(|left, right| left.0.get_asset() == right.0.get_asset());
         AccountView {
             account,
             owner_key: self.credentials.owner_key,
@@ -192,7 +163,7 @@ impl AccountRecord {
             lock_deadline: self.lock.deadline,
             lock_generation: self.lock.apply_expiry(clock).generation,
             trading_keys: self.credentials.trading_keys.as_slice().to_vec(),
-            balances: balances.into_values().collect(),
+            balances: asset_entries.map(create_balance).collect(),
         }
     }
 }
@@ -200,35 +171,44 @@ impl AccountRecord {
 #[cfg(test)]
 mod tests {
     use bexley_types::{
-        AssetId, KeyLimit, MAX_LIMITS_PER_KEY, MAX_SNAPSHOT_CHUNK_BYTES, MarketId, RulesVersion,
+        KeyLimit, MAX_LIMITS_PER_KEY, MAX_SNAPSHOT_CHUNK_BYTES, MarketId, RulesVersion, Timestamp,
+        encode_value,
     };
 
     use super::*;
     use crate::ACCOUNTS_PER_CHUNK;
 
     #[test]
-    fn a_chunk_of_the_largest_accounts_fits_its_limit() {
-        let public_key = Ed25519PublicKey([0; 32]);
+    fn the_largest_accounts_have_their_borsh_encoding_and_fit_a_chunk() {
+        let owner_key = Ed25519PublicKey([3; 32]);
         let limits =
             vec![KeyLimit { market: MarketId(0), max_quantity_lots: 1 }; MAX_LIMITS_PER_KEY];
-        let key = TradingKey { public_key, expires_at: Some(Timestamp(1)), limits };
+        let key = TradingKey { public_key: owner_key, expires_at: Some(Timestamp(1)), limits };
         let trading_keys = TradingKeys::new(vec![key; MAX_TRADING_KEYS_PER_ACCOUNT]);
+        let credentials = Credentials { owner_key, next_nonce: 5, trading_keys };
+        let lock = LockStatus { deadline: LedgerTime(7), generation: 9 };
         // One more record stands for the chunk's header.
         for (version, record_count) in
             [(RulesVersion::V1, ACCOUNTS_PER_CHUNK as usize + 1), (RulesVersion::NEWEST, 2)]
         {
-            let entry = AssetAmount { asset: AssetId(0), amount: Amount(1) };
-            let amounts = vec![entry; version.get_config().max_asset_count];
-            let trading_keys = trading_keys.clone();
+            let assets = (0..version.get_config().max_asset_count as u16).map(AssetId);
+            let amounts: Vec<_> =
+                assets.map(|it| (it, Amount(u64::MAX - u64::from(it.0)))).collect();
+            let entries =
+                [BalanceKind::Available, BalanceKind::Locked].into_iter().flat_map(|kind| {
+                    amounts
+                        .iter()
+                        .map(move |(asset, amount)| (AmountKey::new(kind, *asset), *amount))
+                });
             let record = AccountRecord {
-                credentials: Credentials { trading_keys, ..Credentials::new(public_key) },
-                lock: LockStatus::default(),
-                available: amounts.clone(),
-                locked: amounts,
+                credentials: credentials.clone(),
+                lock,
+                entries: entries.collect(),
             };
-            let byte_count = borsh::object_length(&record).unwrap();
-            assert_eq!(record.as_borrowed().count_bytes(), byte_count);
-            assert!(byte_count * record_count <= MAX_SNAPSHOT_CHUNK_BYTES);
+            let mut bytes = Vec::new();
+            record.append_encoding(&mut bytes);
+            assert!(bytes == encode_value(&(&credentials, lock, &amounts, &amounts)));
+            assert!(bytes.len() * record_count <= MAX_SNAPSHOT_CHUNK_BYTES);
         }
     }
 }

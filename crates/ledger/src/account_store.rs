@@ -1,26 +1,21 @@
-//! All accounts, in three tables.
+//! All accounts: their rows, their keys, and the index of their owner keys.
 //!
-//! Fills write to the lock table alone, apart from the fee account, so a snapshot under load
-//! duplicates at most that table. `asset_totals` follows every amount that is stored, whatever the
-//! rule that stored it, which makes it an independent check of each asset's supply.
+//! Fills and payments write to the rows alone, so a snapshot under load duplicates only rows.
+//! `asset_totals` follows every amount that is stored, whatever the rule that stored it, which makes
+//! it an independent check of each asset's supply.
 
 use bexley_types::{AccountId, Amount, AssetId, Ed25519PublicKey, OverlayVector};
 use borsh::BorshSerialize;
 
 use crate::{
     LockStatus,
-    account_record::{AccountRecord, BorrowedRecord, Credentials},
-    account_table::{AccountTable, AssetAmount},
+    account_record::{AccountRecord, Credentials, TradingKeys},
+    account_row::AccountRow,
+    amount_table::{AmountKey, BalanceKind},
     asset_sums::AssetSums,
-    lock_row::LockRow,
+    key_table::KeyTable,
     owner_index::OwnerIndex,
 };
-
-#[derive(Clone, Copy, BorshSerialize)]
-pub(crate) enum BalanceKind {
-    Available,
-    Locked,
-}
 
 /// A change to the accounts. `state_digest` hashes its encoding; the undo log holds its inverse.
 /// The rare variants are boxed, which keeps it at 16 bytes.
@@ -59,17 +54,13 @@ impl Write {
     }
 }
 
-/// With 64-byte elements, just under 1 MiB, which leaves space for the allocator's header.
-const SEGMENT_LENGTH: usize = 16_256;
+/// Just under 1 MiB of rows, which leaves space for the allocator's header.
+const SEGMENT_LENGTH: usize = 21_760;
 
-pub(crate) type CredentialTable = OverlayVector<Credentials, SEGMENT_LENGTH>;
-
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub(crate) struct AccountStore {
-    credentials: CredentialTable,
-    available: AccountTable,
-    /// Lock status with locked amounts.
-    locks: OverlayVector<LockRow, SEGMENT_LENGTH>,
+    keys: KeyTable,
+    rows: OverlayVector<AccountRow, SEGMENT_LENGTH>,
     owner_index: OwnerIndex,
     asset_totals: AssetSums,
     /// The stored amounts, available and locked.
@@ -77,23 +68,12 @@ pub(crate) struct AccountStore {
 }
 
 impl AccountStore {
-    pub fn new() -> Self {
-        Self {
-            credentials: OverlayVector::default(),
-            available: AccountTable::default(),
-            locks: OverlayVector::default(),
-            owner_index: OwnerIndex::default(),
-            asset_totals: AssetSums::default(),
-            amount_count: 0,
-        }
-    }
-
     pub fn get_amount_count(&self) -> u64 {
         self.amount_count
     }
 
     pub fn get_count(&self) -> u32 {
-        self.locks.len() as u32
+        self.rows.len() as u32
     }
 
     pub fn get_asset_total(&self, asset: AssetId) -> u128 {
@@ -109,56 +89,84 @@ impl AccountStore {
         self.asset_totals.get_sum_mut(asset);
     }
 
-    pub fn clone_credentials(&self) -> CredentialTable {
-        self.credentials.clone()
+    #[inline]
+    pub fn get_keys(&self) -> &KeyTable {
+        &self.keys
     }
 
-    pub fn unshare_locks(&mut self) {
-        self.locks.unshare_segments();
+    pub fn unshare_rows(&mut self) {
+        self.rows.unshare_segments();
     }
 
-    pub fn get_credentials(&self, account: AccountId) -> Option<&Credentials> {
-        self.credentials.get(account.0 as usize)
+    #[inline]
+    pub fn get_row(&self, account: AccountId) -> Option<&AccountRow> {
+        self.rows.get(account.0 as usize)
+    }
+
+    #[inline]
+    pub fn get_credentials(&self, account: AccountId) -> Option<Credentials> {
+        Some(Credentials {
+            owner_key: *self.keys.get_owner_key(account)?,
+            next_nonce: self.get_row(account)?.get_next_nonce(),
+            trading_keys: self.keys.get_trading_keys(account).clone(),
+        })
     }
 
     /// Returns the stored status, without the effect of an expiry.
     #[inline]
     pub fn get_lock(&self, account: AccountId) -> Option<LockStatus> {
-        self.locks.get(account.0 as usize).map(LockRow::get_lock)
-    }
-
-    fn get_lock_row(&self, account: AccountId) -> &LockRow {
-        self.locks.get(account.0 as usize).expect("the account exists")
+        self.get_row(account).map(AccountRow::get_lock)
     }
 
     /// `account` must exist, here and in the other methods that return no `Option`.
+    #[inline]
     pub fn get_balance(&self, kind: BalanceKind, account: AccountId, asset: AssetId) -> Amount {
-        match kind {
-            BalanceKind::Available => self.available.get_amount(account.0 as usize, asset),
-            BalanceKind::Locked => self.get_lock_row(account).get_amount(asset),
+        self.rows[account.0 as usize].get_amount(AmountKey::new(kind, asset))
+    }
+
+    /// By ascending asset.
+    pub fn list_locked_amounts(&self, account: AccountId) -> Vec<(AssetId, Amount)> {
+        let row = &self.rows[account.0 as usize];
+        let entries = if row.has_locked_amount() { row.list_entries() } else { Vec::new() };
+        (entries.into_iter().filter(|(key, _)| key.get_kind() == BalanceKind::Locked))
+            .map(|(key, amount)| (key.get_asset(), amount))
+            .collect()
+    }
+
+    /// Replaces `record` with that of `account`.
+    #[inline]
+    pub fn copy_record(&self, account: AccountId, record: &mut AccountRecord) {
+        let row = &self.rows[account.0 as usize];
+        record.credentials = self.get_credentials(account).expect("the account exists");
+        record.lock = row.get_lock();
+        row.copy_entries(&mut record.entries);
+    }
+
+    /// Returns the record that `account` would have after those of `writes` that name it.
+    pub fn compute_record<'a>(
+        &self,
+        account: AccountId,
+        writes: impl Iterator<Item = &'a Write>,
+    ) -> Option<AccountRecord> {
+        let mut credentials = self.get_credentials(account)?;
+        let (mut row, mut lock) = (self.get_row(account)?.clone(), self.get_lock(account)?);
+        for write in writes.filter(|write| write.get_account() == Some(account)) {
+            match write {
+                &Write::Balance { kind, asset, amount, .. } => {
+                    row.update_amount(AmountKey::new(kind, asset), |_| Some(amount));
+                }
+                Write::Lock { status, .. } => lock = **status,
+                Write::Credentials { credentials: written, .. } => {
+                    credentials = (**written).clone()
+                }
+                Write::OpenAccount { .. } | Write::RemoveLastAccount => {}
+            }
         }
-    }
-
-    pub fn get_locked_amounts(&self, account: AccountId) -> &[AssetAmount] {
-        self.get_lock_row(account).get_amounts()
-    }
-
-    pub fn get_record(&self, account: AccountId) -> Option<BorrowedRecord<'_>> {
-        let row = self.locks.get(account.0 as usize)?;
-        Some(BorrowedRecord {
-            credentials: self.get_credentials(account)?,
-            lock: row.get_lock(),
-            available: self.available.get_amounts(account.0 as usize),
-            locked: row.get_amounts(),
-        })
+        Some(AccountRecord { credentials, lock, entries: row.list_entries() })
     }
 
     pub fn find_account(&self, owner_key: &Ed25519PublicKey) -> Option<AccountId> {
-        self.owner_index.find_candidates(owner_key).find(|id| self.get_owner_key(*id) == owner_key)
-    }
-
-    fn get_owner_key(&self, account: AccountId) -> &Ed25519PublicKey {
-        &self.get_credentials(account).expect("the account exists").owner_key
+        self.owner_index.find_account(owner_key, &self.keys)
     }
 
     /// Returns the old and the new amount, or `None`, changing nothing, if `update` does.
@@ -170,12 +178,8 @@ impl AccountStore {
         asset: AssetId,
         update: impl FnOnce(Amount) -> Option<Amount>,
     ) -> Option<(Amount, Amount)> {
-        let (old_amount, new_amount) = match kind {
-            BalanceKind::Available => {
-                self.available.update_amount(account.0 as usize, asset, update)
-            }
-            BalanceKind::Locked => self.locks[account.0 as usize].update_amount(asset, update),
-        }?;
+        let (old_amount, new_amount) =
+            self.rows[account.0 as usize].update_amount(AmountKey::new(kind, asset), update)?;
         let total = self.asset_totals.get_sum_mut(asset);
         *total = *total + u128::from(new_amount.0) - u128::from(old_amount.0);
         self.amount_count =
@@ -191,13 +195,18 @@ impl AccountStore {
                 Write::Balance { kind, account, asset, amount: change.expect("update is Some").0 }
             }
             Write::Lock { account, mut status } => {
-                let row = &mut self.locks[account.0 as usize];
-                row.set_lock(std::mem::replace(&mut status, row.get_lock()));
+                let row = &mut self.rows[account.0 as usize];
+                let lock = std::mem::replace(&mut *status, row.get_lock());
+                row.set_lock_and_nonce(lock, row.get_next_nonce());
                 Write::Lock { account, status }
             }
             Write::Credentials { account, mut credentials } => {
-                std::mem::swap(&mut self.credentials[account.0 as usize], &mut credentials);
-                let owner_key = *self.get_owner_key(account);
+                let previous = self.get_credentials(account).expect("the account exists");
+                let Credentials { owner_key, next_nonce, trading_keys } =
+                    std::mem::replace(&mut *credentials, previous);
+                let row = &mut self.rows[account.0 as usize];
+                row.set_lock_and_nonce(row.get_lock(), next_nonce);
+                self.keys.set_keys(account, &owner_key, &trading_keys);
                 if owner_key != credentials.owner_key {
                     self.owner_index.remove(&credentials.owner_key, account);
                     self.owner_index.insert(&owner_key, account);
@@ -205,70 +214,63 @@ impl AccountStore {
                 Write::Credentials { account, credentials }
             }
             Write::OpenAccount { owner_key } => {
-                self.owner_index.insert(&owner_key, AccountId(self.get_count()));
-                self.credentials.push(Credentials::new(*owner_key));
-                self.available.push(&[]);
-                self.locks.push(LockRow::default());
+                let account = AccountId(self.get_count());
+                self.owner_index.insert(&owner_key, account);
+                self.keys.set_keys(account, &owner_key, &TradingKeys::NONE);
+                self.rows.push(AccountRow::default());
                 Write::RemoveLastAccount
             }
             Write::RemoveLastAccount => {
-                assert!(self.locks.pop().get_amounts().is_empty(), "a removed account holds funds");
-                self.available.remove_last_account();
-                let owner_key = Box::new(self.credentials.pop().owner_key);
-                self.owner_index.remove(&owner_key, AccountId(self.get_count()));
+                assert!(self.rows.pop().list_entries().is_empty(), "a removed account holds funds");
+                let account = AccountId(self.get_count());
+                let owner_key = Box::new(*self.keys.get_owner_key(account).expect("it has a key"));
+                self.keys.remove_last_account();
+                self.owner_index.remove(&owner_key, account);
                 Write::OpenAccount { owner_key }
             }
         }
     }
 
     /// Appends a well-formed account without indexing it; `build_owner_index` follows the last.
-    pub fn push_record(&mut self, record: AccountRecord) {
-        for entry in record.available.iter().chain(&record.locked) {
-            *self.asset_totals.get_sum_mut(entry.asset) += u128::from(entry.amount.0);
+    #[inline]
+    pub fn push_record(&mut self, AccountRecord { credentials, lock, entries }: &AccountRecord) {
+        for (key, amount) in entries {
+            *self.asset_totals.get_sum_mut(key.get_asset()) += u128::from(amount.0);
         }
-        self.amount_count += (record.available.len() + record.locked.len()) as u64;
-        self.credentials.push(record.credentials);
-        self.available.push(&record.available);
-        self.locks.push(LockRow::new(record.lock, &record.locked));
+        self.amount_count += entries.len() as u64;
+        let account = AccountId(self.get_count());
+        self.keys.set_keys(account, &credentials.owner_key, &credentials.trading_keys);
+        self.rows.push(AccountRow::new(*lock, credentials.next_nonce, entries));
     }
 
     /// Fails with the lowest account that has the owner key of an earlier one.
     pub fn build_owner_index(&mut self) -> Result<(), AccountId> {
-        let owner_keys = (0..self.get_count()).map(|id| self.get_owner_key(AccountId(id)));
-        self.owner_index = OwnerIndex::build(owner_keys);
-        let is_duplicate = |id: &AccountId| self.find_account(self.get_owner_key(*id)) != Some(*id);
-        self.owner_index.iter_collisions().filter(is_duplicate).min().map_or(Ok(()), Err)
+        self.owner_index = OwnerIndex::build(&self.keys)?;
+        Ok(())
     }
 
     /// For a snapshot that has encoded every account below `account`, and calls this per chunk.
     pub fn release_encoded_accounts(&mut self, account: AccountId) {
         self.owner_index.release_shards();
-        self.credentials.release_previous_segment(account.0 as usize);
-        self.available.release_previous_segment(account.0 as usize);
-        self.locks.release_previous_segment(account.0 as usize);
+        self.rows.release_previous_segment(account.0 as usize);
     }
 
     #[inline]
-    pub fn prefetch_credentials(&self, account: AccountId) {
-        self.credentials.prefetch_element(account.0 as usize);
-    }
-
-    #[inline]
-    pub fn prefetch_lock(&self, account: AccountId) {
-        self.locks.prefetch_element(account.0 as usize);
+    pub fn prefetch_row(&self, account: AccountId) {
+        self.rows.prefetch_element(account.0 as usize);
     }
 
     /// Goes between the other two stages. It has an effect only while a snapshot shares the row.
     #[inline]
-    pub fn prefetch_overlay_lock(&self, account: AccountId) {
-        self.locks.prefetch_overlay_element(account.0 as usize);
+    pub fn prefetch_overlay_row(&self, account: AccountId) {
+        self.rows.prefetch_overlay_element(account.0 as usize);
     }
 
-    /// It stalls unless `prefetch_lock` ran earlier.
+    /// It stalls unless `prefetch_row` ran earlier.
     #[inline]
     pub fn prefetch_locked_amounts(&self, account: AccountId, assets: [AssetId; 2]) {
-        if let Some(row) = self.locks.get(account.0 as usize) {
-            row.prefetch_amounts(assets);
+        if let Some(row) = self.get_row(account) {
+            row.prefetch_locked_amounts(assets);
         }
     }
 }

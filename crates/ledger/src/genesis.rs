@@ -14,12 +14,12 @@ use bexley_types::{
 use crate::{
     ACCOUNTS_PER_CHUNK, AllowanceMultipliers, LockStatus,
     account_record::{AccountRecord, Credentials},
-    account_table::AssetAmount,
+    amount_table::{AmountKey, BalanceKind},
     extended_state::ExtendedState,
     ledger::Globals,
     listings::{AssetRecord, Listings},
     regions::RegionRegistry,
-    snapshot::{encode_chunks, encode_genesis_group, split_genesis_group},
+    snapshot::{AccountChunk, encode_chunks},
 };
 
 #[derive(Clone, Default)]
@@ -29,8 +29,8 @@ pub struct GenesisLedgerBuilder {
     /// Indexed by asset. A sum that saturates fails the restorer's supply check.
     supplies: Vec<u64>,
     account_count: u32,
+    /// The encoded records of each `ACCOUNTS_PER_CHUNK` accounts.
     account_groups: Vec<Vec<u8>>,
-    pending_records: Vec<AccountRecord>,
     extended: ExtendedState,
     ledger_lease_us: Option<u64>,
     regions: RegionRegistry,
@@ -100,49 +100,33 @@ impl GenesisLedgerBuilder {
         lock_deadline: LedgerTime,
         balances: &[BalanceView],
     ) -> AccountId {
-        let record = AccountRecord {
-            credentials: Credentials::new(owner_key),
+        let mut record = AccountRecord {
+            credentials: Credentials { owner_key, ..Credentials::default() },
             lock: LockStatus { deadline: lock_deadline, generation: 0 },
-            available: self.mint_amounts(balances, |balance| balance.available),
-            locked: self.mint_amounts(balances, |balance| balance.locked),
+            entries: Vec::with_capacity(2 * balances.len()),
         };
-        self.pending_records.push(record);
+        for &BalanceView { asset, available, locked } in balances {
+            let amounts = [(BalanceKind::Available, available), (BalanceKind::Locked, locked)];
+            for (kind, amount) in amounts.into_iter().filter(|it| it.1 != Amount::ZERO) {
+                record.entries.push((AmountKey::new(kind, asset), amount));
+                let index = usize::from(asset.0);
+                self.supplies.resize(self.supplies.len().max(index + 1), 0);
+                self.supplies[index] = self.supplies[index].saturating_add(amount.0);
+            }
+        }
+        record.entries.sort_unstable_by_key(|(key, _)| *key);
+        let group_index = (self.account_count / ACCOUNTS_PER_CHUNK) as usize;
+        self.account_groups.resize(group_index + 1, Vec::new());
+        record.append_encoding(&mut self.account_groups[group_index]);
         self.account_count += 1;
         if self.account_count.is_multiple_of(ACCOUNTS_PER_CHUNK) {
-            self.flush_records();
+            self.account_groups[group_index].shrink_to_fit();
         }
         AccountId(self.account_count - 1)
     }
 
-    fn mint_amounts(
-        &mut self,
-        balances: &[BalanceView],
-        get_amount: fn(&BalanceView) -> Amount,
-    ) -> Vec<AssetAmount> {
-        let mut amounts: Vec<_> = (balances.iter())
-            .map(|balance| AssetAmount { asset: balance.asset, amount: get_amount(balance) })
-            .filter(|entry| entry.amount.0 != 0)
-            .collect();
-        amounts.sort_unstable_by_key(|entry| entry.asset);
-        for entry in &amounts {
-            let index = usize::from(entry.asset.0);
-            self.supplies.resize(self.supplies.len().max(index + 1), 0);
-            self.supplies[index] = self.supplies[index].saturating_add(entry.amount.0);
-        }
-        amounts
-    }
-
-    fn flush_records(&mut self) {
-        let records = std::mem::take(&mut self.pending_records);
-        if !records.is_empty() {
-            let first_account = AccountId(self.account_count - records.len() as u32);
-            self.account_groups.push(encode_genesis_group(first_account, &records));
-        }
-    }
-
     /// Returns the genesis chunks, whose Merkle root is `GenesisHeader::state_root`.
-    pub fn build(mut self) -> impl Iterator<Item = Vec<u8>> + Send {
-        self.flush_records();
+    pub fn build(self) -> impl Iterator<Item = Vec<u8>> + Send {
         let supplies = self.supplies.into_iter().chain(std::iter::repeat(0)).map(Amount);
         let assets = (self.assets.into_iter().zip(supplies))
             .map(|(asset, supply)| AssetRecord {
@@ -161,7 +145,12 @@ impl GenesisLedgerBuilder {
             }
         }
         let (groups, config) = (self.account_groups.into_iter(), globals.get_protocol_config());
-        let account_chunks = groups.flat_map(move |group| split_genesis_group(group, config));
+        let account_chunks = groups.zip(0..).flat_map(move |(record_bytes, index)| {
+            let first_account = AccountId(index * ACCOUNTS_PER_CHUNK);
+            let record_count = ACCOUNTS_PER_CHUNK.min(account_count - first_account.0);
+            AccountChunk { first_account, record_count, record_bytes: &record_bytes }
+                .split_group(config)
+        });
         encode_chunks(None, globals, Default::default(), account_chunks)
     }
 }

@@ -21,8 +21,8 @@ use bexley_types::{
 use crate::{
     AllowanceMultipliers, BatchError, FeeTiers, LockStatus, ReplayPosition, ReplayRecord,
     UnsupportedRules,
-    account_record::AccountRecord,
-    account_store::{AccountStore, BalanceKind, Write},
+    account_store::{AccountStore, Write},
+    amount_table::BalanceKind,
     epochs::EpochRegistry,
     execution::PreexecutedBatches,
     extended_state::{ExtendedState, append_change},
@@ -348,12 +348,9 @@ impl Ledger {
         if account.0 >= globals.account_count {
             return None;
         }
-        let mut record = AccountRecord::from(self.accounts.get_record(account)?);
         let undo_writes = self.undo_frames.iter().flat_map(|frame| &frame.undo_log);
-        (undo_writes.chain(self.preexecuted.get_undo_log()).rev())
-            .filter(|write| write.get_account() == Some(account))
-            .for_each(|write| record.apply_write(write));
-        Some(record.into_view(account, globals.clock))
+        let undo_writes = undo_writes.chain(self.preexecuted.get_undo_log()).rev();
+        Some(self.accounts.compute_record(account, undo_writes)?.into_view(account, globals.clock))
     }
 
     /// Indexed by epoch.
@@ -450,7 +447,7 @@ impl Ledger {
         account: AccountId,
         public_key: &Ed25519PublicKey,
     ) -> Option<&TradingKey> {
-        let keys = self.accounts.get_credentials(account)?.trading_keys.as_slice();
+        let keys = self.accounts.get_keys().get_trading_keys(account).as_slice();
         keys.iter().find(|key| key.public_key == *public_key)
     }
 
@@ -510,25 +507,25 @@ impl Ledger {
         public_key: &Ed25519PublicKey,
         log_time: Timestamp,
     ) -> Option<KeyRole> {
-        self.accounts.get_credentials(account)?.authorize_key(public_key, log_time)
+        self.accounts.get_keys().authorize_key(account, public_key, log_time)
     }
 
     /// Copies the table that fills write, for a clone that executes blocks beside its original.
     pub fn unshare_locks(&mut self) {
-        self.accounts.unshare_locks();
+        self.accounts.unshare_rows();
     }
 
     /// Starts loading what `authorize_key` and `get_lock` read. It accepts any ID and never stalls.
     #[inline]
     pub fn prefetch_account(&self, account: AccountId) {
-        self.accounts.prefetch_credentials(account);
-        self.accounts.prefetch_lock(account);
+        self.accounts.get_keys().prefetch_account(account);
+        self.accounts.prefetch_row(account);
     }
 
     /// Goes between the other two stages. It has an effect only while a clone shares the accounts.
     #[inline]
     pub fn prefetch_overlay_lock(&self, account: AccountId) {
-        self.accounts.prefetch_overlay_lock(account);
+        self.accounts.prefetch_overlay_row(account);
     }
 
     /// Starts loading what `get_locked` reads for the assets of `market`. Call it some time after

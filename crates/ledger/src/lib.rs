@@ -7,9 +7,10 @@
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod account_record;
+mod account_row;
 mod account_store;
-mod account_table;
 mod allowances;
+mod amount_table;
 mod asset_sums;
 mod epochs;
 mod error;
@@ -20,9 +21,9 @@ mod fee_tiers;
 pub mod fixtures;
 mod genesis;
 mod idempotency;
+mod key_table;
 mod ledger;
 mod listings;
-mod lock_row;
 mod open_withdrawals;
 mod owner_index;
 mod paged_vector;

@@ -1,7 +1,8 @@
-//! Finds an account by its owner key, in 8 bytes per account.
+//! Finds an account by its owner key, in 5 bytes per account.
 //!
-//! The index stores keyed hashes, not keys, so a lookup yields candidates. It is derived state:
-//! its random hash key affects no result. Small sorted shards never need a global rehash.
+//! The index stores 20 bits of a keyed hash, not keys, so a lookup yields candidates: about ten at
+//! 10 million accounts. It is derived state: its random hash key affects no result. Small sorted
+//! shards never need a global rehash.
 
 use std::{
     hash::{BuildHasher, RandomState},
@@ -10,13 +11,22 @@ use std::{
 
 use bexley_types::{AccountId, Ed25519PublicKey};
 
-/// About 500 accounts per shard at 2 million accounts.
+use crate::key_table::KeyTable;
+
 const SHARD_COUNT: usize = 4_096;
+
+/// A shard is sorted by `tag`.
+#[derive(Clone, Copy)]
+#[repr(C, packed)]
+struct Entry {
+    tag: u8,
+    account: AccountId,
+}
 
 #[derive(Clone)]
 pub(crate) struct OwnerIndex {
     hasher: RandomState,
-    shards: Vec<Arc<Vec<(u32, AccountId)>>>,
+    shards: Vec<Arc<Vec<Entry>>>,
 }
 
 impl Default for OwnerIndex {
@@ -25,23 +35,38 @@ impl Default for OwnerIndex {
     }
 }
 
+fn get_tag(hash: u32) -> u8 {
+    hash.to_be_bytes()[0]
+}
+
 impl OwnerIndex {
-    /// Builds the index of `owner_keys`, which are in account order.
-    pub fn build<'a>(owner_keys: impl ExactSizeIterator<Item = &'a Ed25519PublicKey>) -> Self {
+    /// Fails with the lowest account that has the owner key of an earlier one.
+    pub fn build(keys: &KeyTable) -> Result<Self, AccountId> {
         let mut index = Self::default();
-        let capacity = owner_keys.len() / SHARD_COUNT * 9 / 8;
+        let capacity = keys.get_count() as usize / SHARD_COUNT * 9 / 8;
         let mut shards: Vec<_> = (0..SHARD_COUNT).map(|_| Vec::with_capacity(capacity)).collect();
-        for (owner_key, account) in owner_keys.zip(0..) {
-            let (shard_index, tag) = index.hash_key(owner_key);
-            shards[shard_index].push((tag, AccountId(account)));
+        for (owner_key, account) in keys.iter_owner_keys().zip(0_u32..) {
+            let (shard_index, hash) = index.hash_key(owner_key);
+            shards[shard_index].push(u64::from(hash) << u32::BITS | u64::from(account));
         }
-        for (shard, mut entries) in index.shards.iter_mut().zip(shards) {
-            if !entries.is_empty() {
-                entries.sort_unstable();
-                *shard = Arc::new(entries);
+        let split = |word: &u64| ((word >> u32::BITS) as u32, AccountId(*word as u32));
+        let mut duplicates = Vec::new();
+        for (shard, mut words) in index.shards.iter_mut().zip(shards).filter(|it| !it.1.is_empty())
+        {
+            words.sort_unstable();
+            for run in words.chunk_by(|left, right| split(left).0 == split(right).0) {
+                let get_key = |word| keys.get_owner_key(split(word).1);
+                let is_duplicate =
+                    |it: &usize| run[..*it].iter().any(|word| get_key(word) == get_key(&run[*it]));
+                duplicates.extend((1..run.len()).find(is_duplicate).map(|it| split(&run[it]).1));
             }
+            let entries = words
+                .iter()
+                .map(split)
+                .map(|(hash, account)| Entry { tag: get_tag(hash), account });
+            *shard = Arc::new(entries.collect());
         }
-        index
+        duplicates.into_iter().min().map_or(Ok(index), Err)
     }
 
     /// Ends the sharing of every shard. The index must not be accessed again.
@@ -49,32 +74,35 @@ impl OwnerIndex {
         self.shards.clear();
     }
 
+    /// Returns the shard's index, and 32 other bits.
     fn hash_key(&self, owner_key: &Ed25519PublicKey) -> (usize, u32) {
         let hash = self.hasher.hash_one(owner_key);
         (hash as usize % SHARD_COUNT, (hash >> 32) as u32)
     }
 
-    pub fn find_candidates(&self, owner_key: &Ed25519PublicKey) -> impl Iterator<Item = AccountId> {
-        let (shard_index, tag) = self.hash_key(owner_key);
-        let shard = &self.shards[shard_index];
-        let start = shard.partition_point(|entry| entry.0 < tag);
-        shard[start..].iter().take_while(move |entry| entry.0 == tag).map(|entry| entry.1)
-    }
-
-    /// Yields each account whose hash equals that of a lower account.
-    pub fn iter_collisions(&self) -> impl Iterator<Item = AccountId> {
-        let pairs = self.shards.iter().flat_map(|shard| shard.windows(2));
-        pairs.filter(|pair| pair[0].0 == pair[1].0).map(|pair| pair[1].1)
+    /// `keys` are those that the index covers.
+    pub fn find_account(&self, owner_key: &Ed25519PublicKey, keys: &KeyTable) -> Option<AccountId> {
+        let (shard_index, hash) = self.hash_key(owner_key);
+        let (shard, tag) = (&self.shards[shard_index], get_tag(hash));
+        let start = shard.partition_point(|entry| entry.tag < tag);
+        let mut candidates =
+            shard[start..].iter().take_while(|it| it.tag == tag).map(|it| it.account);
+        candidates.clone().for_each(|account| keys.prefetch_account(account));
+        candidates.find(|account| keys.get_owner_key(*account) == Some(owner_key))
     }
 
     pub fn insert(&mut self, owner_key: &Ed25519PublicKey, account: AccountId) {
-        let (shard_index, tag) = self.hash_key(owner_key);
-        let shard = Arc::make_mut(&mut self.shards[shard_index]);
-        shard.insert(shard.partition_point(|entry| *entry < (tag, account)), (tag, account));
+        let (shard_index, hash) = self.hash_key(owner_key);
+        let (shard, tag) = (Arc::make_mut(&mut self.shards[shard_index]), get_tag(hash));
+        if shard.len() == shard.capacity() {
+            // Doubling would leave a third of the memory unused.
+            shard.reserve_exact(1 + shard.len() / 8);
+        }
+        shard.insert(shard.partition_point(|entry| entry.tag <= tag), Entry { tag, account });
     }
 
     pub fn remove(&mut self, owner_key: &Ed25519PublicKey, account: AccountId) {
         let (shard_index, _) = self.hash_key(owner_key);
-        Arc::make_mut(&mut self.shards[shard_index]).retain(|entry| entry.1 != account);
+        Arc::make_mut(&mut self.shards[shard_index]).retain(|entry| { entry.account } != account);
     }
 }

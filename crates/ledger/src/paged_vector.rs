@@ -6,6 +6,7 @@ use std::{
     ops::{Index, IndexMut},
 };
 
+use bexley_types::prefetch_address;
 use borsh::{BorshDeserialize, BorshSerialize};
 // Unlike the standard `Arc`, it has no weak count, so a uniqueness check is a plain load.
 use triomphe::Arc;
@@ -34,6 +35,14 @@ impl<T, const PAGE_LENGTH: usize> PagedVector<T, PAGE_LENGTH> {
         (index < self.length).then(|| &self.pages[index / PAGE_LENGTH][index % PAGE_LENGTH])
     }
 
+    /// It accepts any index.
+    #[inline]
+    pub fn prefetch_element(&self, index: usize) {
+        if let Some(element) = self.get(index) {
+            prefetch_address(element);
+        }
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = &T> {
         self.pages.iter().flat_map(|page| page.iter()).take(self.length)
     }
@@ -48,8 +57,23 @@ impl<T: Clone, const PAGE_LENGTH: usize> PagedVector<T, PAGE_LENGTH> {
         })
     }
 
+    #[inline]
     pub fn push(&mut self, element: T) {
-        self.grow_to_length(self.length + 1, element);
+        let index = self.length;
+        if index < self.pages.len() * PAGE_LENGTH {
+            self.length += 1;
+            self[index] = element;
+        } else {
+            self.grow_to_length(index + 1, element);
+        }
+    }
+
+    /// The vector is not empty.
+    pub fn remove_last(&mut self) {
+        self.length -= 1;
+        if self.length.is_multiple_of(PAGE_LENGTH) {
+            Arc::make_mut(&mut self.pages).pop();
+        }
     }
 
     /// Appends copies of `element` up to `length`. Their whole pages share one allocation.

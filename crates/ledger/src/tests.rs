@@ -7,26 +7,50 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
-    LockStatus, idempotency::IdempotencyKeys, lock_row::LockRow, paged_vector::PagedVector,
+    LockStatus,
+    account_row::AccountRow,
+    amount_table::{AmountKey, BalanceKind, MAX_NARROW_AMOUNT},
+    idempotency::IdempotencyKeys,
+    paged_vector::PagedVector,
     snapshot::Section,
 };
 
+/// Phases of growth and of removal take each row through every representation.
 #[test]
-fn a_lock_row_matches_a_map_inline_and_spilled() {
+fn an_account_row_matches_a_map_inline_spilled_and_wide() {
     let mut random = ChaCha8Rng::seed_from_u64(1);
-    let lock = LockStatus { deadline: LedgerTime(7), generation: 9 };
-    for asset_count in [1, 5, 6, 9, 70, 768] {
-        let (mut row, mut expected) = (LockRow::new(lock, &[]), BTreeMap::new());
-        for _ in 0..5_000 {
-            let asset = AssetId(random.random_range(0..asset_count) * (768 / asset_count));
-            let amount = Amount(random.random_range(0..3));
-            let old_amount = expected.insert(asset, amount).unwrap_or_default();
+    let max_narrow = MAX_NARROW_AMOUNT.0;
+    for (case_index, asset_count) in [1, 2, 3, 4, 5, 9, 30, 200].repeat(8).into_iter().enumerate() {
+        let mut assets = vec![0, u16::MAX - 1];
+        assets.resize_with(asset_count, || random.random_range(0..u16::MAX));
+        let (mut row, mut expected) = (AccountRow::default(), BTreeMap::new());
+        let (mut lock, mut nonce) = (LockStatus::default(), 0);
+        let limit_count = 2 + case_index / 8 % 3;
+        for step in 0..4_000 {
+            let kind = [BalanceKind::Available, BalanceKind::Locked][random.random_range(0..2)];
+            let key = AmountKey::new(kind, AssetId(assets[random.random_range(0..asset_count)]));
+            let amounts = [step, max_narrow, max_narrow + 1, u64::MAX];
+            let is_removal = random.random_ratio([1, 9][step as usize / 1_000 % 2], 10);
+            let amount =
+                Amount(if is_removal { 0 } else { amounts[random.random_range(0..limit_count)] });
+            let old_amount = expected.insert(key, amount).unwrap_or_default();
             expected.retain(|_, amount| *amount != Amount::ZERO);
-            assert_eq!(row.update_amount(asset, |_| None), None);
-            assert_eq!(row.update_amount(asset, |_| Some(amount)), Some((old_amount, amount)));
-            assert_eq!((row.get_amount(asset), row.get_lock()), (amount, lock));
-            let amounts = row.get_amounts().iter().map(|entry| (entry.asset, entry.amount));
-            assert!(amounts.eq(expected.clone()));
+            assert_eq!(row.update_amount(key, |_| None), None);
+            assert_eq!(row.update_amount(key, |_| Some(amount)), Some((old_amount, amount)));
+            if random.random_ratio(1, 50) {
+                let mut select = |values: [u64; 4]| values[random.random_range(0..limit_count)];
+                lock.deadline = LedgerTime(select([0, (1 << 50) - 1, 1 << 50, u64::MAX]));
+                lock.generation = select([0, 31, 32, u64::MAX]) as u32;
+                nonce = select([0, 510, 511, u64::MAX]);
+                row.set_lock_and_nonce(lock, nonce);
+                assert!(expected.iter().all(|(key, amount)| row.get_amount(*key) == *amount));
+                row = AccountRow::new(row.get_lock(), row.get_next_nonce(), &row.list_entries());
+            }
+            assert_eq!((row.get_amount(key), row.get_lock()), (amount, lock));
+            assert_eq!(row.get_next_nonce(), nonce);
+            assert!(row.list_entries().into_iter().eq(expected.clone()));
+            let is_locked = |key: &AmountKey| key.get_kind() == BalanceKind::Locked;
+            assert_eq!(row.has_locked_amount(), expected.keys().any(is_locked));
         }
     }
 }

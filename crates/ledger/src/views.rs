@@ -6,13 +6,12 @@ use bexley_types::{
     AccountId, ArchiveNode, BatchHeader, Block, BlockHeight, Digest, Ed25519PublicKey, Epoch,
     EpochRegions, LedgerTime, MatcherSet, MemberRegions, RegionName, RulesVersion, Timestamp,
     client_protocol::{EpochView, LedgerView},
-    encode_value,
 };
 
 use crate::{
     BatchError, KeyRole, Ledger, ReplayPosition, UnsupportedRules, ValidatorRegistry,
     account_record::Credentials,
-    account_store::CredentialTable,
+    key_table::KeyTable,
     ledger::{ChainContext, Globals},
 };
 
@@ -110,10 +109,10 @@ impl LedgerHead {
     }
 }
 
-/// The keys of every account. It shares each entry with the ledger until that entry changes.
+/// The keys of every account. It shares each page with the ledger until a key in it changes.
 #[derive(Default)]
 pub struct KeyDirectory {
-    table: CredentialTable,
+    table: KeyTable,
     /// The height of each account's last change after `base_height`.
     change_heights: BTreeMap<AccountId, BlockHeight>,
     base_height: BlockHeight,
@@ -133,7 +132,7 @@ impl KeyDirectory {
         public_key: &Ed25519PublicKey,
         log_time: Timestamp,
     ) -> Option<KeyRole> {
-        self.table.get(account.0 as usize)?.authorize_key(public_key, log_time)
+        self.table.authorize_key(account, public_key, log_time)
     }
 
     /// `true` implies that `account` already had its current keys after block `height`.
@@ -143,21 +142,14 @@ impl KeyDirectory {
 
     /// Starts loading what `authorize_key` reads. It accepts any ID and never stalls.
     pub fn prefetch_account(&self, account: AccountId) {
-        self.table.prefetch_element(account.0 as usize);
+        self.table.prefetch_account(account);
     }
 
     /// `changes` are those of the block after this directory's.
     pub fn apply_changes(&mut self, changes: KeyChanges) {
         for (account, credentials) in changes.entries {
-            let encode_keys = |it: &Credentials| encode_value(&(&it.owner_key, &it.trading_keys));
-            if self.table.get(account.0 as usize).map(encode_keys)
-                != Some(encode_keys(&credentials))
-            {
+            if self.table.set_keys(account, &credentials.owner_key, &credentials.trading_keys) {
                 self.change_heights.insert(account, changes.height);
-            }
-            match account.0 as usize {
-                index if index == self.table.len() => self.table.push(credentials),
-                index => self.table[index] = credentials,
             }
         }
         if self.change_heights.len() > MAX_RECENT_CHANGE_COUNT {
@@ -183,7 +175,7 @@ impl Ledger {
 
     pub fn create_key_directory(&self) -> KeyDirectory {
         KeyDirectory {
-            table: self.accounts.clone_credentials(),
+            table: self.accounts.get_keys().clone(),
             change_heights: BTreeMap::new(),
             base_height: self.get_height(),
         }
@@ -196,7 +188,7 @@ impl Ledger {
         let commanded = (block.get_transactions().iter().map(|executed| &executed.transaction))
             .filter(|transaction| transaction.get_sender_sequence().is_some())
             .filter_map(|transaction| Some(transaction.get_owner_operation()?.0));
-        let find_entry = |account| Some((account, self.accounts.get_credentials(account)?.clone()));
+        let find_entry = |account| Some((account, self.accounts.get_credentials(account)?));
         let entries = opened.chain(commanded).filter_map(find_entry).collect();
         KeyChanges { height: block.get_header().height, entries }
     }

@@ -9,7 +9,8 @@ use bexley_types::{AccountId, Amount, AssetId};
 use borsh::BorshSerialize;
 
 use crate::{
-    account_store::{AccountStore, BalanceKind, Write},
+    account_store::{AccountStore, Write},
+    amount_table::BalanceKind,
     asset_sums::AssetSums,
 };
 

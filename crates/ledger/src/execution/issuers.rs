@@ -8,7 +8,8 @@ use bexley_types::{
 
 use super::transactions::Executor;
 use crate::{
-    account_store::{BalanceKind::Available, Write},
+    account_store::Write,
+    amount_table::BalanceKind::Available,
     error::{Failure, require_argument},
 };
 

@@ -14,7 +14,7 @@ use bexley_types::{
 
 use crate::{
     Ledger, ReplayRecord,
-    account_store::BalanceKind::{Available, Locked},
+    amount_table::BalanceKind::{Available, Locked},
     asset_sums::AssetSums,
     listings::Listings,
     write_set::{WriteLog, WriteSet},
@@ -156,8 +156,8 @@ impl Settlement<'_> {
             let start = group.fills.len();
             let receipt = Receipt::decode_into(bytes, &mut group.fills);
             for fill in &group.fills[start..] {
-                self.writes.get_accounts().prefetch_lock(fill.maker_account);
-                self.writes.get_accounts().prefetch_lock(fill.taker_account);
+                self.writes.get_accounts().prefetch_row(fill.maker_account);
+                self.writes.get_accounts().prefetch_row(fill.taker_account);
             }
             group.receipts.push(DecodedReceipt {
                 bytes,
@@ -173,8 +173,8 @@ impl Settlement<'_> {
     fn prefetch_amounts(&self, group: &ReceiptGroup<'_>) {
         let (accounts, markets) = (self.writes.get_accounts(), &self.listings.markets);
         for fill in &group.fills {
-            accounts.prefetch_overlay_lock(fill.maker_account);
-            accounts.prefetch_overlay_lock(fill.taker_account);
+            accounts.prefetch_overlay_row(fill.maker_account);
+            accounts.prefetch_overlay_row(fill.taker_account);
         }
         for DecodedReceipt { receipt, fill_range, .. } in &group.receipts {
             let market =

@@ -16,10 +16,8 @@ use bexley_types::{
 use crate::{
     BlockError, Ledger, LockStatus, SignatureVerifier,
     account_record::{Credentials, TradingKeys},
-    account_store::{
-        BalanceKind::{Available, Locked},
-        Write,
-    },
+    account_store::Write,
+    amount_table::BalanceKind::{Available, Locked},
     error::{Failure, require_argument},
     idempotency::IdempotencyKeys,
     ledger::{ChainContext, Globals},
@@ -68,9 +66,8 @@ impl Ledger {
             transaction.get_signer().ok_or(TransactionError::Unauthorized)?;
         require_authorization(match sender {
             Sender::Account(account) => {
-                let credentials = (self.accounts.get_credentials(account))
-                    .ok_or(TransactionError::UnknownAccount { account })?;
-                credentials.owner_key == *signer_key
+                let owner_key = self.accounts.get_keys().get_owner_key(account);
+                owner_key.ok_or(TransactionError::UnknownAccount { account })? == signer_key
             }
             Sender::Issuer(asset) => {
                 self.globals.listings.get_asset(asset)?.asset.issuer_key == *signer_key
@@ -89,7 +86,7 @@ impl Ledger {
         let Some(sequence) = sequence else { return Ok(()) };
         let expected = match sender {
             Sender::Account(account) => {
-                self.accounts.get_credentials(account).expect("it exists").next_nonce
+                self.accounts.get_row(account).expect("it exists").get_next_nonce()
             }
             Sender::Issuer(asset) => self.globals.listings.get_asset(asset)?.next_deposit_sequence,
         };
@@ -374,12 +371,9 @@ impl Executor<'_> {
             .ok_or(TransactionError::UnknownAccount { account })
     }
 
-    fn get_credentials(&self, account: AccountId) -> &Credentials {
-        self.writes.get_accounts().get_credentials(account).expect("the sender was checked")
-    }
-
     fn update_credentials(&mut self, account: AccountId, update: impl FnOnce(&mut Credentials)) {
-        let mut credentials = Box::new(self.get_credentials(account).clone());
+        let credentials = self.writes.get_accounts().get_credentials(account);
+        let mut credentials = Box::new(credentials.expect("the sender was checked"));
         update(&mut credentials);
         self.writes.apply_write(Write::Credentials { account, credentials });
     }
@@ -387,8 +381,8 @@ impl Executor<'_> {
     /// Moves an expired account's locked funds, in all assets, to `available`.
     pub(super) fn complete_refund(&mut self, account: AccountId) -> Result<(), Failure> {
         if self.get_lock(account)?.is_expired(self.globals.clock) {
-            while let Some(&entry) = self.writes.get_accounts().get_locked_amounts(account).last() {
-                let (asset, amount) = (entry.asset, entry.amount);
+            let amounts = self.writes.get_accounts().list_locked_amounts(account);
+            for (asset, amount) in amounts.into_iter().rev() {
                 self.writes
                     .debit_balance(Locked, account, asset, amount)
                     .expect("it is the balance");
@@ -431,7 +425,7 @@ impl Executor<'_> {
         public_key: &Ed25519PublicKey,
         replacement: Option<&TradingKey>,
     ) -> Result<(), Failure> {
-        let old_keys = self.get_credentials(account).trading_keys.as_slice();
+        let old_keys = self.writes.get_accounts().get_keys().get_trading_keys(account).as_slice();
         let other_keys = old_keys.iter().filter(|key| key.public_key != *public_key);
         let keys: Vec<_> = other_keys.chain(replacement).cloned().collect();
         require_argument(

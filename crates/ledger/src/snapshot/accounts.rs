@@ -3,56 +3,133 @@
 //! A *group* is `ACCOUNTS_PER_CHUNK` accounts, from a multiple of that number. It is one chunk
 //! unless its records exceed `ProtocolConfig::full_account_chunk_bytes`.
 
+use std::ops::Range;
+
 use bexley_types::{
     AccountId, DecodeError, LedgerTime, ProtocolConfig, client_protocol::AccountView, decode_value,
-    encode_value, prefetch_address,
+    encode_value,
 };
 use borsh::BorshDeserialize;
 
 use crate::{
     MAX_ASSET_COUNT,
-    account_record::{AccountRecord, BorrowedRecord, EMPTY_RECORD_BYTES},
+    account_record::{AMOUNT_BYTES, AccountRecord, EMPTY_RECORD_BYTES},
     account_store::AccountStore,
-    account_table::AssetAmount,
 };
 
 /// The most accounts in a chunk: about 30 KiB at three assets each, small enough for a balance proof.
 pub const ACCOUNTS_PER_CHUNK: u32 = 256;
-/// No other chunk starts with it. `first_account` and the records follow.
+/// No other chunk starts with it. `first_account`, the record count and the records follow.
 const PREFIX: &[u8; 9] = b"ledger/1\x02";
+const HEADER_BYTES: usize = PREFIX.len() + 2 * size_of::<u32>();
 
 /// Excludes trading keys.
 pub(super) fn compute_record_bytes(record_count: u64, amount_count: u64) -> u64 {
-    record_count * EMPTY_RECORD_BYTES as u64 + amount_count * size_of::<AssetAmount>() as u64
+    record_count * EMPTY_RECORD_BYTES as u64 + amount_count * AMOUNT_BYTES as u64
 }
 
-/// Encodes a group as one chunk, which `split_genesis_group` takes once the rules are known.
-pub(crate) fn encode_genesis_group(first_account: AccountId, records: &[AccountRecord]) -> Vec<u8> {
-    encode_value(&(PREFIX, first_account, records))
+/// An account chunk whose records are not yet decoded.
+pub(crate) struct AccountChunk<'a> {
+    pub first_account: AccountId,
+    pub record_count: u32,
+    pub record_bytes: &'a [u8],
 }
 
-pub(crate) fn split_genesis_group(group: Vec<u8>, config: &ProtocolConfig) -> Vec<Vec<u8>> {
-    if group.len() <= config.full_account_chunk_bytes {
-        return vec![group];
+impl<'a> AccountChunk<'a> {
+    /// Returns `None` for another kind of chunk.
+    pub fn open(chunk: &'a [u8]) -> Result<Option<Self>, DecodeError> {
+        let Some(mut record_bytes) = chunk.strip_prefix(PREFIX) else { return Ok(None) };
+        let (first_account, record_count) = BorshDeserialize::deserialize(&mut record_bytes)
+            .map_err(DecodeError::new::<AccountRecord>)?;
+        Ok(Some(Self { first_account, record_count, record_bytes }))
     }
-    let (first_account, records) = decode_chunk(&group).ok().flatten().expect("it is a group");
-    let records: Vec<_> = records.iter().map(AccountRecord::as_borrowed).collect();
-    split_group(first_account, &records, config).map(encode_chunk).collect()
+
+    /// Calls `visit` with each record in order, and requires that no byte follows the last.
+    #[inline]
+    pub fn visit_records<E: From<DecodeError>>(
+        mut self,
+        mut visit: impl FnMut(&AccountRecord) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let mut record = AccountRecord::default();
+        for _ in 0..self.record_count {
+            (record.read_encoding(&mut self.record_bytes))
+                .map_err(DecodeError::new::<AccountRecord>)?;
+            visit(&record)?;
+        }
+        Ok(decode_value::<()>(self.record_bytes)?)
+    }
+
+    /// Returns these records, which are a valid group, as the chunks of `config`.
+    pub fn split_group(mut self, config: &ProtocolConfig) -> Vec<Vec<u8>> {
+        let mut ids = self.first_account.0..self.first_account.0 + self.record_count;
+        if self.record_bytes.len() <= config.full_account_chunk_bytes {
+            return vec![[&encode_header(&ids), self.record_bytes].concat()];
+        }
+        let mut record = AccountRecord::default();
+        let records: Vec<_> = (ids.clone())
+            .map(|_| {
+                let start = self.record_bytes;
+                record.read_encoding(&mut self.record_bytes).expect("the group is valid");
+                &start[..start.len() - self.record_bytes.len()]
+            })
+            .collect();
+        let append_record = |account: AccountId, chunk: &mut Vec<u8>| {
+            chunk.extend_from_slice(records[(account.0 - self.first_account.0) as usize]);
+        };
+        std::iter::from_fn(|| encode_next_chunk(&mut ids, config, append_record)).collect()
+    }
+}
+
+fn encode_header(ids: &Range<u32>) -> Vec<u8> {
+    encode_value(&(PREFIX, ids.start, ids.end - ids.start))
+}
+
+/// Encodes the chunk that starts at `ids.start`, and removes its accounts from `ids`.
+#[inline]
+fn encode_next_chunk(
+    ids: &mut Range<u32>,
+    config: &ProtocolConfig,
+    mut append_record: impl FnMut(AccountId, &mut Vec<u8>),
+) -> Option<Vec<u8>> {
+    let first = ids.start;
+    let mut chunk = Vec::with_capacity(ids.len().min(ACCOUNTS_PER_CHUNK as usize) * 128);
+    chunk.resize(HEADER_BYTES, 0);
+    for id in ids.clone().take((ACCOUNTS_PER_CHUNK - first % ACCOUNTS_PER_CHUNK) as usize) {
+        let length = chunk.len();
+        append_record(AccountId(id), &mut chunk);
+        if id > first && chunk.len() - HEADER_BYTES > config.full_account_chunk_bytes {
+            chunk.truncate(length);
+            break;
+        }
+        ids.start += 1;
+    }
+    chunk[..HEADER_BYTES].copy_from_slice(&encode_header(&(first..ids.start)));
+    (ids.start > first).then_some(chunk)
+}
+
+fn encode_stored_chunk(
+    accounts: &AccountStore,
+    ids: &mut Range<u32>,
+    config: &ProtocolConfig,
+) -> Option<Vec<u8>> {
+    (ids.clone().take(ACCOUNTS_PER_CHUNK as usize))
+        .filter_map(|id| accounts.get_row(AccountId(id)))
+        .for_each(|row| row.prefetch_table());
+    let mut record = AccountRecord::default();
+    encode_next_chunk(ids, config, |account, chunk| {
+        accounts.copy_record(account, &mut record);
+        record.append_encoding(chunk);
+    })
 }
 
 pub(super) fn encode_all(
     mut accounts: AccountStore,
     config: &'static ProtocolConfig,
 ) -> impl Iterator<Item = Vec<u8>> + Send {
-    let mut first_account = AccountId(0);
+    let mut ids = 0..accounts.get_count();
     std::iter::from_fn(move || {
-        if first_account.0.is_multiple_of(ACCOUNTS_PER_CHUNK) {
-            accounts.release_encoded_accounts(first_account);
-        }
-        let records = collect_group_suffix(&accounts, first_account);
-        let part = split_group(first_account, &records, config).next()?;
-        first_account.0 += part.1.len() as u32;
-        Some(encode_chunk(part))
+        accounts.release_encoded_accounts(AccountId(ids.start));
+        encode_stored_chunk(&accounts, &mut ids, config)
     })
 }
 
@@ -62,57 +139,13 @@ pub(super) fn encode_chunk_of(
     account: AccountId,
     config: &ProtocolConfig,
 ) -> Option<Vec<u8>> {
-    let first_account = AccountId(account.0 - account.0 % ACCOUNTS_PER_CHUNK);
-    let records = collect_group_suffix(accounts, first_account);
-    split_group(first_account, &records, config)
-        .find(|(first, records)| ((account.0 - first.0) as usize) < records.len())
-        .map(encode_chunk)
-}
-
-/// Returns the records from `first_account` to the end of its group.
-fn collect_group_suffix(
-    accounts: &AccountStore,
-    first_account: AccountId,
-) -> Vec<BorrowedRecord<'_>> {
-    let record_count = (ACCOUNTS_PER_CHUNK - first_account.0 % ACCOUNTS_PER_CHUNK) as usize;
-    let ids = (first_account.0..accounts.get_count()).take(record_count).map(AccountId);
-    let mut records = Vec::with_capacity(record_count);
-    records.extend(ids.map_while(|account| accounts.get_record(account)));
-    records.iter().for_each(|record| prefetch_address(record.locked.as_ptr()));
-    records
-}
-
-/// Yields the first account and the records of each chunk.
-fn split_group<'a, 'b>(
-    mut first_account: AccountId,
-    mut records: &'a [BorrowedRecord<'b>],
-    config: &ProtocolConfig,
-) -> impl Iterator<Item = (AccountId, &'a [BorrowedRecord<'b>])> + use<'a, 'b> {
-    let max_bytes = config.full_account_chunk_bytes;
-    std::iter::from_fn(move || {
-        let mut byte_count = 0;
-        let fitting_records = records.iter().take_while(|record| {
-            byte_count += record.count_bytes();
-            byte_count <= max_bytes
-        });
-        let part = (first_account, records.split_off(..fitting_records.count().max(1))?);
-        first_account.0 += part.1.len() as u32;
-        Some(part)
-    })
-}
-
-fn encode_chunk((first_account, records): (AccountId, &[BorrowedRecord<'_>])) -> Vec<u8> {
-    let mut bytes = encode_value(&(PREFIX, first_account, records.len() as u32));
-    bytes.reserve_exact(records.iter().map(BorrowedRecord::count_bytes).sum());
-    records.iter().for_each(|record| record.append_encoding(&mut bytes));
-    bytes
-}
-
-/// Returns `first_account` and the records, or `None` for another kind of chunk.
-pub(super) fn decode_chunk(
-    chunk: &[u8],
-) -> Result<Option<(AccountId, Vec<AccountRecord>)>, DecodeError> {
-    chunk.strip_prefix(PREFIX).map(decode_value).transpose()
+    let mut ids = account.0 - account.0 % ACCOUNTS_PER_CHUNK..accounts.get_count();
+    loop {
+        let chunk = encode_stored_chunk(accounts, &mut ids, config)?;
+        if account.0 < ids.start {
+            return Some(chunk);
+        }
+    }
 }
 
 /// Returns the index and the bytes of the chunk that holds `account`, among a ledger's own
@@ -126,10 +159,9 @@ pub fn find_account_chunk(
     let mut index = candidates.start;
     while !candidates.is_empty() {
         let chunk = read_chunk(index)?;
-        let header = chunk.strip_prefix(PREFIX);
-        match header.and_then(|mut bytes| <(u32, u32)>::deserialize(&mut bytes).ok()) {
-            Some((first, record_count)) if first <= account.0 => {
-                if account.0 - first < record_count {
+        match AccountChunk::open(&chunk).ok()? {
+            Some(AccountChunk { first_account, record_count, .. }) if first_account <= account => {
+                if account.0 - first_account.0 < record_count {
                     return Some((index, chunk));
                 }
                 candidates.start = index + 1;
@@ -153,7 +185,16 @@ pub fn decode_account_from_chunk(
     account: AccountId,
     ledger_clock: LedgerTime,
 ) -> Option<AccountView> {
-    let (first_account, records) = decode_chunk(chunk).ok()??;
-    let record = records.into_iter().nth(account.0.checked_sub(first_account.0)? as usize)?;
-    record.is_well_formed(MAX_ASSET_COUNT).then(|| record.into_view(account, ledger_clock))
+    let chunk = AccountChunk::open(chunk).ok()??;
+    let (position, mut index, mut found) = (account.0.checked_sub(chunk.first_account.0)?, 0, None);
+    let select_record = |record: &AccountRecord| {
+        if index == position {
+            found = Some(record.clone());
+        }
+        index += 1;
+        Ok::<_, DecodeError>(())
+    };
+    chunk.visit_records(select_record).ok()?;
+    let record = found.filter(|record| record.is_well_formed(MAX_ASSET_COUNT))?;
+    Some(record.into_view(account, ledger_clock))
 }

@@ -14,16 +14,13 @@ mod sections;
 
 use bexley_types::{AccountId, ChainId};
 
+pub(crate) use self::{accounts::AccountChunk, sections::Section};
 pub use self::{
     accounts::{
         ACCOUNTS_PER_CHUNK, decode_account_from_chunk, find_account_chunk, get_account_chunk_index,
     },
     restore::LedgerRestorer,
     sections::is_sectioned_snapshot,
-};
-pub(crate) use self::{
-    accounts::{encode_genesis_group, split_genesis_group},
-    sections::Section,
 };
 use crate::{Ledger, account_store::AccountStore, idempotency::IdempotencyKeys, ledger::Globals};
 
@@ -66,7 +63,7 @@ impl Ledger {
     /// Frees the accounts of a ledger that a snapshot will replace. Afterwards no account exists,
     /// and no block may be executed, reverted or finalized.
     pub fn discard_accounts(&mut self) {
-        (self.accounts, self.preexecuted) = (AccountStore::new(), Default::default());
+        (self.accounts, self.preexecuted) = (AccountStore::default(), Default::default());
     }
 }
 

@@ -9,12 +9,11 @@ use bexley_types::{
 };
 
 use super::{
-    ACCOUNTS_PER_CHUNK, accounts, is_sectioned_snapshot, legacy::LegacyDecoder,
+    ACCOUNTS_PER_CHUNK, AccountChunk, is_sectioned_snapshot, legacy::LegacyDecoder,
     sections::SectionDecoder,
 };
 use crate::{
     Ledger, ReplayRecord, SnapshotError, UnsupportedRules,
-    account_record::AccountRecord,
     account_store::AccountStore,
     epochs::EpochRegistry,
     idempotency::IdempotencyKeys,
@@ -38,10 +37,10 @@ enum Decoder {
 
 impl Decoder {
     /// A chunk never extends past its group, and in the legacy format it is the whole group.
-    fn allows_record_count(&self, count: usize, first: AccountId, missing_count: u32) -> bool {
+    fn allows_record_count(&self, count: u32, first: AccountId, missing_count: u32) -> bool {
         let max_count = missing_count.min(ACCOUNTS_PER_CHUNK - first.0 % ACCOUNTS_PER_CHUNK);
         let min_count = if matches!(self, Self::Legacy(_)) { max_count.max(1) } else { 1 };
-        (min_count as usize..=max_count as usize).contains(&count)
+        (min_count..=max_count).contains(&count)
     }
 }
 
@@ -77,7 +76,7 @@ impl LedgerRestorer {
         Self {
             chain,
             state: None,
-            accounts: AccountStore::new(),
+            accounts: AccountStore::default(),
             idempotency_keys: Default::default(),
             chunk_count: 0,
         }
@@ -98,11 +97,15 @@ impl LedgerRestorer {
         let (index, first_account) = (self.chunk_count, AccountId(self.accounts.get_count()));
         let missing_count =
             self.state.as_ref().map_or(0, |it| it.1.globals.account_count - first_account.0);
-        match (accounts::decode_chunk(chunk)?, &mut self.state) {
+        match (AccountChunk::open(chunk)?, &mut self.state) {
             (None, None) => self.state = Some(self.open_snapshot(chunk)?),
-            (Some((first, records)), Some((decoder, opening)))
-                if first == first_account
-                    && decoder.allows_record_count(records.len(), first, missing_count) =>
+            (Some(records), Some((decoder, opening)))
+                if records.first_account == first_account
+                    && decoder.allows_record_count(
+                        records.record_count,
+                        first_account,
+                        missing_count,
+                    ) =>
             {
                 add_accounts(&mut self.accounts, records, opening.asset_count)?;
             }
@@ -178,10 +181,10 @@ impl LedgerRestorer {
 
 fn add_accounts(
     accounts: &mut AccountStore,
-    records: Vec<AccountRecord>,
+    records: AccountChunk<'_>,
     asset_count: usize,
 ) -> Result<(), SnapshotError> {
-    for record in records {
+    records.visit_records(|record| {
         let account = accounts.get_count();
         require_state(record.is_well_formed(asset_count), || {
             format!("account {account} has an unlisted or repeated asset, or too many keys")
@@ -190,8 +193,8 @@ fn add_accounts(
             format!("the owner_key of account {account} has small order")
         })?;
         accounts.push_record(record);
-    }
-    Ok(())
+        Ok(())
+    })
 }
 
 /// Adds what the genesis header, which hashes the chunks, determines.
