@@ -9,8 +9,8 @@ use std::{
 use bexley_storage::write_paced_file;
 use futures_util::{Stream, StreamExt, TryStreamExt};
 use object_store::{
-    GetOptions, GetResult, GetResultPayload, ObjectStore, ObjectStoreExt, local::LocalFileSystem,
-    path::Path as ObjectPath, prefix::PrefixStore,
+    GetOptions, GetResult, GetResultPayload, ObjectStore, ObjectStoreExt, PutPayload,
+    local::LocalFileSystem, path::Path as ObjectPath, prefix::PrefixStore,
 };
 use rangemap::RangeSet;
 use rustix::fs::{Access, access};
@@ -79,14 +79,15 @@ impl Bucket {
     }
 
     /// The object is durable when this returns.
-    pub async fn write_object(&self, name: &ObjectName, bytes: Vec<u8>) -> Result<()> {
+    pub async fn write_object(&self, name: &ObjectName, parts: Vec<Vec<u8>>) -> Result<()> {
         match &self.backend {
             // The library would sync a whole object at once, and a vote's sync would wait behind it.
             Backend::Directory(directory) => {
-                write_paced_file(&directory.join(name.to_string()), &bytes)?
+                write_paced_file(&directory.join(name.to_string()), &parts)?
             }
             Backend::S3(_) => {
-                drop(self.get_store()?.put(&name.to_string().into(), bytes.into()).await?)
+                let payload = parts.into_iter().flat_map(PutPayload::from).collect();
+                self.get_store()?.put(&name.to_string().into(), payload).await?;
             }
         }
         Ok(())

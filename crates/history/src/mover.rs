@@ -32,8 +32,10 @@ use crate::{
     scrub_state::{ScrubFile, ScrubState},
 };
 
-/// Above a segment's 64 MiB, so that a segment is one object.
-const MAX_OBJECT_BYTES: u64 = 96 << 20;
+/// An object is in memory until it is stored, and each costs a catalog entry forever. An order log
+/// segment of 64 MiB is one object. A validator has less memory, so a settlement segment is two.
+const MAX_ORDER_LOG_OBJECT_BYTES: u64 = 96 << 20;
+const MAX_SETTLEMENT_OBJECT_BYTES: u64 = 33 << 20;
 /// After the first of a process, a checkpoint is copied once this many times its size of settlement blocks has moved.
 const BLOCK_BYTES_PER_CHECKPOINT_BYTE: u64 = 4;
 const SCRUB_BYTES_PER_SECOND: f64 = (4 << 20) as f64;
@@ -307,7 +309,7 @@ impl Worker {
         let local = &self.store.local;
         let blocks = (heights.start.0..heights.end.0)
             .map_while(|height| local.read_block(tier, BlockHeight(height)));
-        let builder = build_object(blocks).await;
+        let builder = build_object(tier, blocks).await;
         let raw_bytes = builder.raw_bytes;
         if builder.entry_count == 0 {
             return Ok(false);
@@ -330,9 +332,9 @@ impl Worker {
         content: Content,
         first_key: u64,
     ) -> Result<(ObjectName, u64)> {
-        let (name, bytes) = builder.finish_object(content, first_key);
+        let (name, parts) = builder.finish_object(content, first_key);
         let name = self.name_key.add_tag(name);
-        self.shared.bucket.write_object(&name, bytes).await?;
+        self.shared.bucket.write_object(&name, parts).await?;
         Ok((name, self.shared.bucket.verify_object(&name).await?))
     }
 
@@ -357,7 +359,7 @@ impl Worker {
         loop {
             let chunks =
                 (first_index..chunk_count).map_while(|it| local.read_snapshot_chunk(id, it));
-            let builder = build_object(chunks).await;
+            let builder = build_object(tier, chunks).await;
             if builder.entry_count == 0 {
                 (self.uncheckpointed_bytes, self.has_copied_checkpoint) = (0, true);
                 return Ok(());
@@ -446,10 +448,14 @@ async fn count_stalls(statistics: Arc<MoverStatistics>, timeout: Duration) {
     }
 }
 
-/// Takes up to `MAX_OBJECT_BYTES` of `entries`. It yields, so that a stop does not wait for all.
-async fn build_object(mut entries: impl Iterator<Item = Vec<u8>>) -> ObjectBuilder {
+/// Takes one object of `entries`. It yields, so that a stop does not wait for all.
+async fn build_object(tier: Tier, mut entries: impl Iterator<Item = Vec<u8>>) -> ObjectBuilder {
+    let max_bytes = match tier {
+        Tier::OrderLog => MAX_ORDER_LOG_OBJECT_BYTES,
+        Tier::Settlement => MAX_SETTLEMENT_OBJECT_BYTES,
+    };
     let mut builder = ObjectBuilder::default();
-    while builder.raw_bytes < MAX_OBJECT_BYTES
+    while builder.raw_bytes < max_bytes
         && let Some(entry) = entries.next()
     {
         builder.append_entry(entry);

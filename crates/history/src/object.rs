@@ -18,7 +18,7 @@ use crate::{
 const FRAME_BYTES: usize = 4 << 20;
 /// One entry is a block or a chunk, of at most 64 MiB.
 const MAX_FRAME_BYTES: u32 = 72 << 20;
-/// An object has about 25 frames.
+/// An object has up to about 25 frames.
 pub(crate) const MAX_INDEX_BYTES: u32 = 64 << 10;
 const COMPRESSION_LEVEL: i32 = 3;
 
@@ -40,9 +40,11 @@ pub(crate) struct FrameLocation {
 #[derive(Default)]
 pub(crate) struct ObjectBuilder {
     index: Vec<FrameEntry>,
-    frames: Vec<u8>,
-    pending: Vec<Vec<u8>>,
-    pending_bytes: usize,
+    /// Separate allocations, because a growing buffer would leave twice its size in the heap.
+    frames: Vec<Vec<u8>>,
+    /// The encoding of the next frame's entries. Its first four bytes will be `pending_count`.
+    pending_bytes: Vec<u8>,
+    pending_count: u32,
     pub entry_count: u64,
     pub raw_bytes: u64,
 }
@@ -55,29 +57,35 @@ impl ObjectBuilder {
     pub fn append_entry(&mut self, entry: Vec<u8>) {
         self.entry_count += 1;
         self.raw_bytes += entry.len() as u64;
-        self.pending_bytes += size_of::<u32>() + entry.len();
-        self.pending.push(entry);
-        if self.pending_bytes >= FRAME_BYTES {
+        if self.pending_count == 0 {
+            self.pending_bytes.clear();
+            self.pending_bytes.reserve_exact(FRAME_BYTES + FRAME_BYTES / 8);
+            self.pending_bytes.resize(size_of::<u32>(), 0);
+        }
+        self.pending_count += 1;
+        entry.serialize(&mut self.pending_bytes).expect("writing to a Vec cannot fail");
+        if self.pending_bytes.len() - size_of::<u32>() >= FRAME_BYTES {
             self.finish_frame();
         }
     }
 
     fn finish_frame(&mut self) {
-        let raw = encode_value(&self.pending);
-        let stored = zstd::bulk::compress(&raw, COMPRESSION_LEVEL).expect("any bytes compress");
+        let (raw, entry_count) = (&mut self.pending_bytes, std::mem::take(&mut self.pending_count));
+        raw[..size_of::<u32>()].copy_from_slice(&entry_count.to_le_bytes());
+        let stored = zstd::bulk::compress(raw, COMPRESSION_LEVEL).expect("any bytes compress");
         self.index.push(FrameEntry {
-            entry_count: self.pending.len() as u32,
+            entry_count,
             stored_bytes: stored.len() as u32,
             raw_bytes: raw.len() as u32,
             digest: compute_digest(&stored),
         });
-        self.frames.extend(stored);
-        (self.pending, self.pending_bytes) = (Vec::new(), 0);
+        // `stored` has the capacity of `raw`.
+        self.frames.push(stored.as_slice().to_vec());
     }
 
-    /// Returns the name, without its tag, and the bytes. There must be an entry.
-    pub fn finish_object(mut self, content: Content, first_key: u64) -> (ObjectName, Vec<u8>) {
-        if !self.pending.is_empty() {
+    /// Returns the name, without its tag, and the parts of its bytes. There must be an entry.
+    pub fn finish_object(mut self, content: Content, first_key: u64) -> (ObjectName, Vec<Vec<u8>>) {
+        if self.pending_count > 0 {
             self.finish_frame();
         }
         let index = encode_value(&self.index);
@@ -89,7 +97,7 @@ impl ObjectBuilder {
             index_digest: compute_digest(&index),
             tag: Default::default(),
         };
-        self.frames.splice(..0, index);
+        self.frames.insert(0, index);
         (name, self.frames)
     }
 }

@@ -43,16 +43,18 @@ impl SealedBlocks {
     }
 }
 
-/// Replaces `path` atomically and durably, with little unwritten data at any time. Its directory
-/// must have one writer.
-pub fn write_paced_file(path: &Path, content: &[u8]) -> Result<()> {
+/// Replaces `path` with the concatenated `parts` atomically and durably, with little unwritten data
+/// at any time. Its directory must have one writer.
+pub fn write_paced_file(path: &Path, parts: &[Vec<u8>]) -> Result<()> {
     let directory = get_parent_directory(path);
     create_directory(directory)?;
     // The next write truncates a file that a crash leaves here.
     let file = DiskFile::create_empty(&directory.join("object.tmp"))?;
-    for (part, offset) in content.chunks(PACED_WRITE_BYTES).zip((0..).step_by(PACED_WRITE_BYTES)) {
+    let mut offset = 0;
+    for part in parts.iter().flat_map(|part| part.chunks(PACED_WRITE_BYTES)) {
         file.write_bytes(offset, part)?;
         file.write_back_range(offset..offset + part.len() as u64)?;
+        offset += part.len() as u64;
     }
     file.sync_data()?;
     rename_path(&file.path, path)

@@ -229,6 +229,19 @@ fn moves_the_sealed_blocks_below_the_snapshot_and_copies_that_snapshot() {
 }
 
 #[test]
+fn moves_a_full_settlement_segment_as_two_objects() {
+    let fixture = Fixture::new();
+    let writer = fixture.open_directory().start_writer(Box::new(|_| {}));
+    (13..73).for_each(|it| writer.append_block(TIER, BlockHeight(it), create_block(it)));
+    drop(writer);
+    drop(fixture.move_first_segment());
+    fixture.move_segment(11..73);
+    // The first has blocks 1 to 10.
+    assert_eq!(fixture.list_objects().len(), 3);
+    fixture.start_archive(SEED).assert_blocks(1..73);
+}
+
+#[test]
 fn deletes_nothing_until_the_object_and_the_catalog_are_written() {
     for obstacle in ["a store", "data/history.catalog"] {
         let fixture = Fixture::new();
