@@ -1,7 +1,7 @@
 use std::process::ExitCode;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: bexley_allocator::Allocator = bexley_allocator::Allocator;
 
 fn main() -> ExitCode {
     bexley::run_main()

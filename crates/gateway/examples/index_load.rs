@@ -82,7 +82,7 @@ fn read_counters() -> Result<[u64; 3]> {
 }
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: bexley_allocator::Allocator = bexley_allocator::Allocator;
 
 fn main() -> Result<()> {
     let (options, directory) = (Options::parse(), tempfile::tempdir()?);

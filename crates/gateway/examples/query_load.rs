@@ -239,7 +239,7 @@ fn run_round(gateway: &Gateway, fill_counts: &[u64], duration: Duration) -> Resu
 }
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: bexley_allocator::Allocator = bexley_allocator::Allocator;
 
 fn main() -> Result<()> {
     let (options, directory) = (Options::parse(), tempfile::tempdir()?);

@@ -11,7 +11,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: bexley_allocator::Allocator = bexley_allocator::Allocator;
 
 const ACCOUNT_COUNT: u32 = 1_000_000;
 const TRANSFERS_PER_BLOCK: u64 = 500;

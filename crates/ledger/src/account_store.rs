@@ -54,8 +54,8 @@ impl Write {
     }
 }
 
-/// Just under 1 MiB of rows, which leaves space for the allocator's header.
-const SEGMENT_LENGTH: usize = 21_760;
+/// 512 KiB of rows, the largest size class of the allocator. A larger block would waste 7%.
+const SEGMENT_LENGTH: usize = 10_922;
 
 #[derive(Clone, Default)]
 pub(crate) struct AccountStore {

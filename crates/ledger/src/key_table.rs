@@ -12,7 +12,8 @@ struct AlignedKey(Ed25519PublicKey);
 
 #[derive(Clone, Default)]
 pub(crate) struct KeyTable {
-    owner_keys: PagedVector<AlignedKey, 1_023>,
+    /// A page is 32 KiB with its reference count and the allocator's padding for the alignment.
+    owner_keys: PagedVector<AlignedKey, 1_022>,
     /// It ends after the last account that has had one, and its pages without any are shared.
     trading_keys: PagedVector<TradingKeys, 127>,
 }

@@ -17,7 +17,7 @@ use bexley_terminal::output::Output;
 use clap::Parser;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: bexley_allocator::Allocator = bexley_allocator::Allocator;
 
 #[derive(Parser)]
 enum Command {

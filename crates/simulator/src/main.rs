@@ -16,7 +16,7 @@ use bexley_types::SECOND_US;
 use clap::Parser;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: bexley_allocator::Allocator = bexley_allocator::Allocator;
 
 thread_local! {
     /// A release build aborts on a panic, so the panic hook prints this.

@@ -165,7 +165,7 @@ fn spawn_observer(genesis: &Path, times: Arc<FinalityTimes>) -> Result<JoinHandl
 }
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: bexley_allocator::Allocator = bexley_allocator::Allocator;
 
 #[tokio::main(worker_threads = 8)]
 async fn main() -> Result<()> {

@@ -28,7 +28,7 @@ use rand_chacha::ChaCha8Rng;
 use rand_distr::Zipf;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: bexley_allocator::Allocator = bexley_allocator::Allocator;
 
 #[derive(Clone, Copy, Parser)]
 struct Options {
