@@ -12,7 +12,7 @@ use bexley_types::{BlockReference, MemberIndex, View, Vote, VoteCertificate};
 use crate::{Broadcast, Grid, Hop, Message, RegionalRoutes, VoteKind, context::Context};
 
 /// Each regional root costs every relay one frame per sum. Smaller regions use the leader's path.
-const MAX_ROOT_COUNT: usize = 64;
+const MAX_ROOT_COUNT: usize = 8;
 /// The leader's certificate can trail a regional root's by many pipelined views.
 const MAX_VIEW_COUNT: usize = 64;
 
@@ -36,11 +36,10 @@ impl RegionalRoutes {
         }
         let mut groups = Vec::from_iter(relays_by_region.into_values());
         groups.sort_by_key(|group| Reverse(group.len()));
-        let groups = groups.concat().into_iter().map(|relay| vec![relay]);
         let select_root = |group: Vec<MemberIndex>| {
             group.into_iter().max_by_key(|it| (has_answered(*it), grid.get_row(*it).len()))
         };
-        let roots = groups.take(MAX_ROOT_COUNT).filter_map(select_root).collect();
+        let roots = groups.into_iter().take(MAX_ROOT_COUNT).filter_map(select_root).collect();
         Self { relays, roots }
     }
 
@@ -149,7 +148,6 @@ impl RegionalViews {
             let get_region = |member| grid.get_row_region(grid.get_row_index(member));
             let mut relays = view.routes.relays.clone();
             relays.retain(|relay| get_region(*relay) == get_region(own_index));
-            relays.retain(|relay| !view.routes.roots.contains(relay));
             let content = Broadcast::Certificate(certificate.clone());
             context.send_broadcast(relays, Hop::ToRelay, content);
             let certificates = vec![certificate.clone()];
