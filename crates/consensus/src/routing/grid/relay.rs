@@ -23,7 +23,7 @@ use crate::{
 /// (journal/latency-under-load.md).
 const SUM_THRESHOLD_PERCENTS: [usize; 2] = [70, 85];
 /// Across regions, a share that follows a sum waits for the row's latency divided by this.
-const ROW_LATENCY_DIVISOR: u64 = 8;
+const ROW_LATENCY_DIVISOR: u64 = 3;
 
 /// The state of this node's sum of its row's votes for one root.
 struct Task {

@@ -1,0 +1,75 @@
+# A root in each region
+
+## Problem
+
+With rows by region, a finalize vote still waited for the leader's notarization, so the second round crossed each ocean twice. A distant leader added
+a last crossing to the matchers. These bounds follow from [the delay matrix](../docs/simulator.md#regions-and-latency) alone, in ms from the proposal:
+
+| Leader | Final in Virginia, through the leader | If each region forms the certificates |
+|---|--:|--:|
+| Virginia | 184 | 149 |
+| Frankfurt | 330 | 188 |
+| Tokyo | 365 | 165 |
+| Virginia, with Frankfurt cut off | 430 | 221 |
+
+The second round is cheap because a distant region receives the nearer regions' votes together with the proposal. From Virginia, the notarization is complete in
+Virginia at 92, Frankfurt at 103, Singapore at 114, Oregon at 117 and Tokyo at 142.
+
+## Options
+
+Measured in the consensus harness with 1,000 members, two seeds and 80 blocks each. Hops take 0.5 to 5 ms, a block's verification 5 to 30 ms, a sync 2 ms and a
+pairing 1.6 ms. A frame costs no CPU time there. Times are medians in ms, from building a block until half of Virginia has committed it.
+
+| Who forms the certificates | Commit | Leader in Virginia | Frankfurt | Oregon | Messages per member and block |
+|---|---|--:|--:|--:|--:|
+| The leader | `104deecc`, without the routes | 252, 253 | 394, 394 | 375, 375 | 5.2 |
+| **One relay in each region** | `104deecc` | 212, 213 | 250, 251 | 233, 233 | 6.2 |
+| Every relay | "Let every distant relay form the certificates" | 207, 209 | 245, 246 | 227, 227 | 12.8 |
+
+In the measured run of the last row, the relays of the leader's region were roots too. With hops of 1 ms and no verification time, the first two rows are 206 and 168 from Virginia.
+
+**One root in each region stays.** Every relay as a root saves a local hop in each round, but a relay then handles about 230 more frames per view instead of 30, and an invalid
+sum makes 34 nodes bisect instead of 5. Packets are what [the reference machines](where-the-time-goes.md) pay most for. A single root is no weak point, because the leader's path is only 35 ms slower.
+
+**Finalize sums straight to the matchers were not built.** The root in their region has the same sums one local hop earlier. Matchers would need the header, the bisection and a
+link to every relay, to save that hop and one check.
+
+The regional roots also form the finalization. From a leader in Virginia, Tokyo commits after 184 ms and Singapore after 216, where the leader's certificate cannot arrive before 222 and 256.
+
+## The relay's delay
+
+A relay sent a sum at 70%, 85% and 100% of its row, and otherwise after a third of the round, which is now over 30 ms. A quorum needs 86% of Frankfurt and Oregon, so a few rows that stop
+short of 85% delayed it by that much. The delay now follows the time that the row itself has taken.
+
+| Delay after the first sum (1,000 members, leader in Virginia, one seed) | Every vote arrives: median | 6% of the votes are lost: median, worst | Messages |
+|---|--:|--:|--:|
+| A third of the round | 214 | 234, 252 | 5.94 |
+| **A third of the row's time** | 214 | 202, 219 | 5.97 |
+| An eighth | 213 | 201, 215 | 6.12 |
+| A thirtieth | 213 | 200, 216 | 6.31 |
+
+The middle column has verifications of 3 to 10 ms. My first measurement was only the left one, and showed no gain: with evenly spread delays the thresholds suffice.
+
+## Faults
+
+100 members with hops of 1 ms and dials of 300 ms; the leader is in Virginia, and a block normally takes 168 ms.
+
+| Fault | Cost |
+|---|---|
+| Frankfurt is cut off | 241 ms for each block from the first one on, with no stall. Tokyo and Singapore were voting all along. |
+| All of Frankfurt's relays die | 241 ms for 5 to 7 blocks, until the leader has replaced them |
+| Regional roots withhold or forge their certificates | 204 to 207 ms |
+| One member sends invalid shares | Up to 240 ms for one or two blocks of each term, until its relay has banned it |
+| 0.5% of all messages are lost for good | 2 of 52 blocks took 206 and 249 ms |
+| Three in ten members die at random | A gap of 1.0 to 3.8 s, with up to two lost views, then up to 0.7 s at each change of leader. Substitutes need a dial across an ocean. |
+
+## What went wrong first
+
+- **The leader's own row had a relay outside the column,** as it does in one site. That relay had no link to the regional roots. With 100 members, its row was missing from
+  Frankfurt's quorum, and blocks took 201 ms instead of 168, with 104 dials in 150 blocks. The leader now relays for its row.
+- **Certificates without Tokyo and Singapore looked like a barely sufficient quorum.** Every member that missed two views was then taken for dead, and new leaders dialed
+  substitutes for live relays. Presence is now judged by region.
+- **A regional root counts its own row's shares before it has sent their sum.** It could finalize, drop the task, and leave the other roots just short of a quorum. I found
+  that by reading, and it now sends the pending sum first. For the same reason, a member answers a request for a vote that it no longer needs with its certificates.
+- **Two rejected sums got a relay replaced.** Across an ocean, one invalid share spoils several sums before the relay hears of it, and the substitute knows nothing of that member.
+  Rejections within 400 ms now count once. A relay's next sums are checked one by one instead, for twice as long after each failure.
