@@ -55,6 +55,7 @@ tests:
       - { series: 'bexley_disk_available_bytes', values: 90000000000-100000000x120 }
       - { series: 'bexley_unresolved_receipts', values: 600000x120 }
       - { series: 'bexley_ledger_lease_remaining_seconds', values: 9x100 0x20 }
+      - { series: 'bexley_distant_region_peers', values: 1x120 }
       - { series: 'bexley_rules_version', values: 3x120 }
       - { series: 'bexley_newest_rules_version', values: 4x120 }
       - { series: 'up{job="bexley"}', values: 0x120 }
@@ -80,4 +81,4 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 20m
-        exp_samples: [{ value: 26 }]
+        exp_samples: [{ value: 27 }]

@@ -95,6 +95,14 @@ groups:
           summary: "Over 500,000 receipts are unresolved"
           description: "New orders are refused at max_unresolved_receipts. Check settlement latency."
 
+      - alert: BexleyRegionContradicted
+        expr: bexley_distant_region_peers > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} validators that declare the region of {{ $labels.instance }} are over 30 ms away from it"
+          description: "If they are most of region_peers, this node's region is false; otherwise its log names them. Finality is slower until governance corrects the region. See 'Regions' in docs/validators.md."
+
       - alert: BexleyOldRules
         expr: max(bexley_rules_version) < min(bexley_newest_rules_version)
         for: 15m

@@ -23,6 +23,7 @@ fn create_seeds() -> Vec<Vec<u8>> {
         Query::GetBalanceProof { account },
         Query::GetStoredHeights { tier: bexley_types::Tier::OrderLog },
         Query::GetLastLedger,
+        Query::GetRegions { min_height: height },
         Query::GetLedgerSettings { min_height: height },
         Query::GetAccountSettings { account, min_height: height },
         Query::GetNextReceiptSequence { market: bexley_types::MarketId(0), min_height: height },

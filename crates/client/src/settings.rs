@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bexley_types::{
     AccountId, AssetId, Ed25519PublicKey, ProtocolConfig, RulesVersion,
-    client_protocol::{LedgerSettingsView, Query, Response},
+    client_protocol::{LedgerSettingsView, Query, RegionsView, Response},
 };
 
 use crate::{Client, ClientError, error::match_response};
@@ -21,6 +21,20 @@ impl Client {
             Ok((view.height, LedgerSettingsView { height: min_height, ..view }))
         };
         self.read_from_validators(Query::GetLedgerSettings { min_height }, parse).await.map(Some)
+    }
+
+    /// Returns what f + 1 validators report. No member has a region before rules version 4.
+    pub async fn get_regions(&self) -> Result<RegionsView, ClientError> {
+        let has_regions = self.read_protocol_config(true).await?.has_regions;
+        let min_height = self.directory.settlement_height.get();
+        if !has_regions {
+            return Ok(RegionsView { height: min_height, ..RegionsView::default() });
+        }
+        let parse = |response| {
+            let view = match_response!(response, Response::Regions(view) => *view)?;
+            Ok((view.height, RegionsView { height: min_height, ..view }))
+        };
+        self.read_from_validators(Query::GetRegions { min_height }, parse).await
     }
 
     /// Returns what f + 1 validators report. It is `None` for an account without that setting.

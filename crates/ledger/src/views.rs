@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use bexley_types::{
     AccountId, ArchiveNode, BatchHeader, Block, BlockHeight, Digest, Ed25519PublicKey, Epoch,
     EpochRegions, LedgerTime, MatcherSet, MemberRegions, RegionName, RulesVersion, Timestamp,
-    client_protocol::{EpochView, LedgerView},
+    client_protocol::{EpochView, LedgerView, RegionsView},
 };
 
 use crate::{
@@ -58,6 +58,18 @@ impl LedgerHead {
         (epoch == validators.get_epoch())
             .then(|| regions.get_active())
             .or(is_scheduled.then(|| regions.get_scheduled()))
+    }
+
+    pub fn get_current_regions(&self) -> &EpochRegions {
+        self.globals.regions.get_active()
+    }
+
+    pub fn get_regions_view(&self) -> RegionsView {
+        RegionsView {
+            height: self.globals.height,
+            validators: self.get_current_regions().validators.clone(),
+            matchers: self.get_matcher_regions().clone(),
+        }
     }
 
     /// Covers the members of the last matcher epoch and of the scheduled set.

@@ -123,6 +123,10 @@ impl Environment {
         self.peers.contains_key(peer)
     }
 
+    pub fn is_persistent(&self, peer: &NodeKey) -> bool {
+        self.peers.get(peer).is_some_and(|peer| peer.is_persistent)
+    }
+
     pub fn is_link_down(&self, peer: &NodeKey) -> bool {
         self.peers.get(peer).is_some_and(|peer| peer.is_down)
     }

@@ -67,6 +67,8 @@ fn count_items(message: &PeerMessage) -> usize {
         PeerMessage::Handovers(handovers) => handovers.len(),
         PeerMessage::Addresses(records) => records.len(),
         PeerMessage::Matcher(_)
+        | PeerMessage::Ping { .. }
+        | PeerMessage::Pong { .. }
         | PeerMessage::GetHandovers { .. }
         | PeerMessage::ValidatorEpoch(_) => 0,
     }

@@ -16,6 +16,7 @@ mod list_limits;
 mod matcher;
 mod message;
 mod record;
+mod region_monitor;
 mod role;
 mod round_robin;
 mod settlement;

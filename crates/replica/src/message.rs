@@ -28,6 +28,13 @@ pub enum PeerMessage {
     /// From the settlement leader, for a node that knows none of the current validators.
     ValidatorEpoch(Epoch),
     Addresses(#[borsh(deserialize_with = "decode_short_list")] Vec<SignedAddressRecord>),
+    /// Asks for a `Pong`. Only a chain with regions sends it.
+    Ping {
+        nonce: u64,
+    },
+    Pong {
+        nonce: u64,
+    },
 }
 
 impl PeerMessage {

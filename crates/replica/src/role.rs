@@ -15,6 +15,7 @@ use crate::{
     frame_decoder::FrameDecoder,
     matcher::Matcher,
     record::decode_record,
+    region_monitor::RegionMonitor,
     settlement::{SettlementApplication, SettlementChain},
     validator::Validator,
     vote_log_proof::LogProof,
@@ -148,6 +149,7 @@ pub fn create_replica(
     }
     Ok(Box::new(RoleReplica {
         addresses: AddressGossip::new(address_records),
+        region_monitor: RegionMonitor::default(),
         environment,
         role,
         next_compaction_at,
@@ -160,6 +162,7 @@ struct RoleReplica {
     environment: Environment,
     role: Box<dyn RoleLogic>,
     addresses: AddressGossip,
+    region_monitor: RegionMonitor,
     next_compaction_at: MonotonicTime,
     decoder: FrameDecoder,
     query_job_count: usize,
@@ -175,6 +178,12 @@ impl Replica for RoleReplica {
                 match self.decoder.decode_frame(context, sender, &frame) {
                     Some(PeerMessage::Addresses(records)) => {
                         self.addresses.handle_records(context, sender, records);
+                    }
+                    Some(PeerMessage::Ping { nonce }) => {
+                        context.send_message([sender], &PeerMessage::Pong { nonce });
+                    }
+                    Some(PeerMessage::Pong { nonce }) => {
+                        self.region_monitor.handle_pong(context, sender, nonce);
                     }
                     Some(message) => self.role.handle_message(context, sender, message),
                     None => {}
@@ -243,6 +252,7 @@ impl Replica for RoleReplica {
         let rules_version = self.role.get_ledger().get_view().finalized.get_rules_version();
         context.environment.store.record_rules_version(rules_version);
         self.addresses.poll(context, self.role.get_ledger());
+        self.region_monitor.poll(context, self.role.get_ledger());
         if context.take_interval(&mut self.next_compaction_at, COMPACTION_INTERVAL_US) {
             let record_count = context.environment.appended_record_count;
             self.role.reappend_records(context);

@@ -22,6 +22,7 @@ use tokio::time::timeout;
 
 use super::{
     operation::{OMITTED_OPTIONS_HINT, OperationOptions},
+    region_shares::{CurrentMembers, summarize_region_share},
     summary::summarize_proposal,
 };
 use crate::{chain::ChainOptions, trader::format_transaction};
@@ -99,6 +100,13 @@ async fn read_ledger(client: &Client) -> Result<LedgerView> {
     Ok(client.get_agreed_ledger().await?)
 }
 
+/// Returns `None` if the validators do not answer in time, since the result only informs.
+async fn read_current_members(client: &Client) -> Option<CurrentMembers> {
+    let view = timeout(VALIDATOR_TIMEOUT, client.get_regions()).await.ok()?.ok()?;
+    let regions = view.validators.into_iter().chain(view.matchers).collect();
+    Some(CurrentMembers { validators: client.get_verifier().get_validators(), regions })
+}
+
 /// Returns the time by which proposals expire. A halted chain's time jumps to the present when it
 /// resumes, so only then does the local clock count.
 async fn read_chain_time(client: &Client, ledger: &LedgerView) -> Timestamp {
@@ -126,7 +134,7 @@ async fn describe_nonce_use(client: &Client, proposal: &GovernanceProposal) -> R
 impl GovernanceCommand {
     pub async fn run_command(self, output: Output) -> Result<()> {
         let genesis = self.chain.read_genesis()?;
-        let (mut known_ledger, mut now) = (None, get_wall_time());
+        let (mut known_ledger, mut current_members, mut now) = (None, None, get_wall_time());
         let file = match self.action {
             GovernanceAction::Propose {
                 operation,
@@ -165,7 +173,10 @@ impl GovernanceCommand {
                         let client = self.chain.connect_client().await?;
                         let ledger = read_ledger(&client).await?;
                         check_records(client.get_verifier())?;
-                        now = read_chain_time(&client, &ledger).await;
+                        (now, current_members) = tokio::join!(
+                            read_chain_time(&client, &ledger),
+                            read_current_members(&client)
+                        );
                         (
                             ledger.next_governance_nonce,
                             Some((ledger, client.get_verifier().get_validators())),
@@ -193,7 +204,10 @@ impl GovernanceCommand {
             }
             GovernanceAction::Show { proposal, online } => {
                 if online {
-                    known_ledger = Some(read_ledger(&self.chain.connect_client().await?).await?);
+                    let client = self.chain.connect_client().await?;
+                    let (ledger, members) =
+                        tokio::join!(read_ledger(&client), read_current_members(&client));
+                    (known_ledger, current_members) = (Some(ledger?), members);
                 }
                 ProposalFile::read(&proposal, &genesis)?
             }
@@ -235,7 +249,10 @@ impl GovernanceCommand {
                 return output.print_result(&result, format_transaction(&result));
             }
         };
-        let summary = summarize_proposal(&file.proposal, known_ledger.as_ref(), now);
+        let region_share =
+            summarize_region_share(&file.proposal.operation, current_members.as_ref());
+        let mut summary = Vec::from_iter(region_share);
+        summary.extend(summarize_proposal(&file.proposal, known_ledger.as_ref(), now));
         let report = json!({
             "chain_id": file.chain_id,
             "digest": file.compute_digest(),

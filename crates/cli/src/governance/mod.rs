@@ -5,6 +5,7 @@
 
 mod command;
 mod operation;
+mod region_shares;
 mod summary;
 
 pub use command::GovernanceCommand;

@@ -14,6 +14,7 @@ use super::{
     account::SETTING_READ_TIMEOUT,
     text::{
         LedgerSettings, describe_staleness, format_book, format_fill, format_ledger, format_name,
+        format_regions,
     },
 };
 use crate::chain::ChainOptions;
@@ -34,9 +35,10 @@ pub struct LedgerCommand {
 impl LedgerCommand {
     pub async fn run_command(self, output: Output) -> Result<()> {
         let client = self.chain.connect_client().await?;
-        let (ledger, settings) = tokio::join!(
+        let (ledger, settings, regions) = tokio::join!(
             client.get_ledger(),
-            timeout(SETTING_READ_TIMEOUT, client.get_ledger_settings())
+            timeout(SETTING_READ_TIMEOUT, client.get_ledger_settings()),
+            timeout(SETTING_READ_TIMEOUT, client.get_regions())
         );
         let ledger = ledger?;
         let settings = settings.ok().and_then(Result::ok).map(|view| match view {
@@ -52,7 +54,11 @@ impl LedgerCommand {
         let (staleness, mut report) = (describe_staleness(&ledger), json!(ledger));
         report["is_stale"] = staleness.is_some().into();
         report["settings"] = json!(settings);
-        let text = staleness.unwrap_or_default() + &format_ledger(&ledger, settings.as_ref());
+        let regions = regions.ok().and_then(Result::ok);
+        report["regions"] = json!(regions);
+        let text = staleness.unwrap_or_default()
+            + &format_ledger(&ledger, settings.as_ref())
+            + &regions.as_ref().map(format_regions).unwrap_or_default();
         output.print_result(&report, text)
     }
 }

@@ -1,11 +1,14 @@
 //! The text form of views and results.
 
+use std::collections::BTreeSet;
+
 use bexley_client::{FinalTransaction, get_wall_time};
 use bexley_terminal::output::{format_table, list_cells};
 use bexley_types::{
     Ed25519PublicKey, FeeRates, FeeTier, Fill, FillId, SECOND_US, TransactionEffect,
     client_protocol::{
-        AccountView, LedgerView, MAX_BLOCK_AGE_US, OrderBookView, OrderView, TradingAccountView,
+        AccountView, LedgerView, MAX_BLOCK_AGE_US, OrderBookView, OrderView, RegionsView,
+        TradingAccountView,
     },
 };
 use serde::Serialize;
@@ -123,6 +126,20 @@ pub struct LedgerSettings {
 /// The outer `None` is a setting that the validators did not report.
 fn format_setting(value: Option<Option<impl ToString>>) -> String {
     value.map_or("unavailable".into(), |value| value.map_or("none".into(), |it| it.to_string()))
+}
+
+/// Returns an empty string if no member has a region.
+pub fn format_regions(RegionsView { validators, matchers, .. }: &RegionsView) -> String {
+    let names: BTreeSet<_> = validators.values().chain(matchers.values()).collect();
+    if names.is_empty() {
+        return String::new();
+    }
+    let rows = names.into_iter().map(|name| {
+        let [validator_count, matcher_count] =
+            [validators, matchers].map(|regions| regions.values().filter(|it| *it == name).count());
+        list_cells![name, validator_count, matcher_count]
+    });
+    format!("\n\n{}", format_table(["REGION", "VALIDATORS", "MATCHERS"], rows))
 }
 
 pub fn format_ledger(ledger: &LedgerView, settings: Option<&LedgerSettings>) -> String {

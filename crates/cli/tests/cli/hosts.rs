@@ -53,6 +53,7 @@ fn refuses_malformed_hosts_files() {
         ("a validator=8", "unknown key \"validator\""),
         ("a validators = 8", "expected KEY=VALUE"),
         ("a validators=-1", "not a valid count"),
+        ("a region=New_York", "lowercase ASCII letters"),
         ("a cores=0", "not a valid count"),
         ("a matchers=1 matchers=2", "set twice"),
         ("a data-directory=disk", "not an absolute path"),

@@ -546,3 +546,48 @@ fn a_validator_change_that_cannot_execute_uses_no_nonce() {
         workspace.create_command(&command).output().unwrap().status.success()
     });
 }
+
+#[test]
+fn regions_come_from_member_records_and_change_without_new_keys() {
+    let mut network = Network::create_records();
+    for (index, region) in ["east", "east", "west", "west", "east"].iter().enumerate() {
+        let file = format!("{}.json", NODE_NAMES[index]);
+        fs::remove_file(network.workspace.get_path(&file)).unwrap();
+        network
+            .create_member(index, &format!("--chain-name test --region {region} --output {file}"));
+    }
+    let old_rules = format!("{} --rules-version 3", network.assemble_command);
+    network.workspace.assert_failure(&old_rules, "region needs rules version 4");
+    network.start_nodes();
+    let [validator, matcher] = ["v3.json", "m0.json"].map(|name| {
+        read_json::<Value>(&network.workspace.get_path(name)).unwrap()["node_key"]
+            .as_str()
+            .unwrap()
+            .to_owned()
+    });
+    let get_region = |tier: &str, key: &str| network.call("ledger")["regions"][tier][key].clone();
+    wait_until("the genesis regions are read", || get_region("validators", &validator) == "west");
+
+    let operation = format!("schedule-validators --epoch 1 --regions {validator}=east");
+    let submission = network.sign_proposal(0, &operation);
+    assert_eq!(
+        network.call("governance show p0 --online")["summary"][0],
+        "Largest region: east, with 3 of 4 validators; its loss stops them"
+    );
+    network.call(&submission);
+    wait_until("the new region is in force", || get_region("validators", &validator) == "east");
+    assert_eq!(network.call("ledger")["validator_epoch"], 1);
+
+    for (index, region) in (4..8).zip(["a", "b", "c", "d"]) {
+        network.create_member(index, &format!("--epoch 1 --region {region} --output next{index}"));
+    }
+    let operation = "schedule-matchers --epoch 1 --members next4 next5 next6 next7";
+    let submission = network.sign_proposal(1, operation);
+    assert_eq!(
+        network.call("governance show p1")["summary"][0],
+        "Largest region: d, with 1 of 4 matchers; its loss leaves a quorum"
+    );
+    network.call(&submission);
+    wait_until("epoch 1 is active", || network.call("ledger")["epochs"][1]["status"] == "active");
+    assert_eq!(get_region("matchers", &matcher), "a");
+}

@@ -264,6 +264,7 @@ fn estimate_cost(query: &Query) -> usize {
         Query::GetAccount { .. }
         | Query::GetLedger { .. }
         | Query::GetLedgerSettings { .. }
+        | Query::GetRegions { .. }
         | Query::GetHandovers { .. }
         | Query::GetAddresses
         | Query::GetTradingAccount { .. }

@@ -67,6 +67,10 @@ pub(crate) fn answer_ledger_query(
             });
             Ok(None)
         }
+        Query::GetRegions { min_height } => {
+            chain.check_readable(ledger, min_height)?;
+            Ok(Some(Response::Regions(Box::new(ledger.get_view().finalized.get_regions_view()))))
+        }
         Query::GetAccountSettings { account, min_height } => {
             chain.check_readable(ledger, min_height)?;
             executor.submit_read(context, caller, move |machine| {

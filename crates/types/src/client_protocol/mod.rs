@@ -135,6 +135,9 @@ pub enum Query {
     },
     /// Answered with `Ledger` even while the node is syncing or has no peer, so it can be of any age.
     GetLastLedger,
+    GetRegions {
+        min_height: BlockHeight,
+    },
 }
 
 /// As the last of a request's `predecessor_ids`, this says that an earlier attempt has no answer and
@@ -251,6 +254,7 @@ pub enum Response {
         runs: Vec<(BlockHeight, BlockHeight)>,
         durable_end: BlockHeight,
     },
+    Regions(Box<RegionsView>),
 }
 
 impl Response {

@@ -3,7 +3,7 @@
 use crate::{
     AccountId, Amount, ArchiveNode, Asset, AssetId, AssetTerms, BlockHeight, BookGeneration,
     ChainParameters, ClientOrderId, Digest, Ed25519PublicKey, Epoch, FeeTier, GovernanceKeys,
-    LedgerTime, Market, MarketId, MarketLimits, MatcherSet, NewOrder, OrderSession,
+    LedgerTime, Market, MarketId, MarketLimits, MatcherSet, MemberRegions, NewOrder, OrderSession,
     RulesActivation, RulesVersion, SECOND_US, SessionId, Timestamp, TradingKey, View, wire_types,
 };
 pub use crate::{EpochRecord as EpochView, EpochStart};
@@ -105,6 +105,16 @@ wire_types! {
         pub ledger_lease_us: Option<u64>,
         /// Indexed by `AssetId`. Without one, a withdrawal's destination is public.
         pub encryption_keys: Vec<Option<Ed25519PublicKey>>,
+    }
+
+    /// A member that declares no region has no entry.
+    #[derive(Default)]
+    pub struct RegionsView {
+        pub height: BlockHeight,
+        /// Of the current validator epoch.
+        pub validators: MemberRegions,
+        /// Of the last matcher epoch and the scheduled set.
+        pub matchers: MemberRegions,
     }
 
     /// The settings of an account that rules version 4 added.
