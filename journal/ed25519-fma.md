@@ -26,7 +26,8 @@ old code was up to 30% slower and the new one up to 32%.
 | `f64` limbs, all inlined, ordered by column | 17.2 to 17.6 | 9.8 to 10.1 | 7.1 to 7.5 | 5.9 to 6.3 |
 | **`f64` limbs, `multiply` not inlined, ordered by row, operands in memory** | **14.8 to 14.9** | **8.8 to 9.0** | **6.7** | **5.5 to 5.7** |
 
-That is 15% to 24% less, against 26% by the count. The first version was three times slower than the old code: closures passed to `array::from_fn` were not inlined into functions with target features.
+That is 15% to 24% less, against 26% by the count. On twelve noisy Zen 3 machines, two alternating runs each, the medians fell by 1% to 27%, depending on the batch size, and by 14% on average.
+In a cluster on those machines, a matcher's signature threads went from 1.13 cores to 0.97. The first version was three times slower than the old code: closures passed to `array::from_fn` were not inlined into functions with target features.
 With everything inlined, the compiler spilled about two registers for each product, in a loop of 10,000 instructions.
 
 **Not built.**

@@ -68,3 +68,20 @@ took 24% to 45% of their cores' time, against a mean of 3.6%; their processors w
 ## With rows by region, and with regional roots
 
 **Question for the cluster.** The simulator has no CPU queues, and gives 437 / 607 ms for rows by region and about 285 / 460 with a root in each region. Do those gains hold on a quarter core each, with 31 rows instead of 10?
+
+One run each, on the same machines, again without AVX-512. They are another set than the first run's, and lost less time to their hosts. The second commit also has Reno on peer links and the faster AVX2 signatures.
+
+| ms | Rows by region, `5a2ed934` | And regional roots, `9c1f4bac` |
+|---|--:|--:|
+| **Order to final, p50 / p99** | **506 / 844** | **490 / 750** |
+| Ack, p50 / p99 | 49 / 85 | 45 / 80 |
+| Means: to a validator; wait for a proposal; proposal to final; to the matchers | 50; 105; 295; 27 | 50; 128; 241; 9 |
+| Blocks a second | 5.2 | 4.0 |
+| Block validated by 50%; 90%; the last | 67; 120; 161 | 72; 130; 177 |
+| Notarization received | 191; 251; 273 | 162; 188; 207 |
+| Block committed | 336; 391; 472 | 266; 292; 367 |
+| A validator's time: network; computing; disk | 89%; 10%; 0.7% | 86%; 13%; 0.9% |
+| Validators' machines busy | 53% | 52% |
+
+Rows halve the latency, as simulated. The roots take 54 ms from a block and 18 from its delivery, but **the chain then made fewer blocks**, which gave a third of that back; the simulator had not shown it. The last tenth is now
+distant: Singapore and Tokyo are 93% of it with rows alone. A validator's threads wait for a core three times as long as they run, although the machines are half idle, because a machine's eight validators all get the same block at once.
