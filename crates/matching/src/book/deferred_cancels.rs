@@ -37,8 +37,8 @@ impl OrderBooks {
         (account, market): (AccountId, Option<MarketId>),
     ) -> impl Iterator<Item = OrderSlot> {
         self.accounts.iter_lists(account, market).flat_map(move |list| {
-            let open_count = list.order_count - self.count_closed_orders(list.key);
-            self.iter_account_slots(account, Some(list.key.1)).take(open_count as usize)
+            let open_count = list.order_count - self.count_closed_orders((account, list.market));
+            self.iter_account_slots(account, Some(list.market)).take(open_count as usize)
         })
     }
 
@@ -49,15 +49,18 @@ impl OrderBooks {
         status: OrderStatus,
     ) {
         for list in self.accounts.iter_lists(account, market).collect::<Vec<_>>() {
-            if let Some(&cancel) = self.deferred_cancels.get(&list.key)
+            if let Some(&cancel) = self.deferred_cancels.get(&(account, list.market))
                 && cancel.status != status
                 && cancel.order_count < list.order_count
             {
                 self.set_earlier_status(
-                    (list.key, cancel.first_open_priority),
+                    ((account, list.market), cancel.first_open_priority),
                     Some(cancel.status),
                 );
-                self.set_deferred_cancel(list.key, Some(DeferredCancel { status, ..cancel }));
+                self.set_deferred_cancel(
+                    (account, list.market),
+                    Some(DeferredCancel { status, ..cancel }),
+                );
             }
         }
     }
@@ -80,7 +83,7 @@ impl OrderBooks {
                 order_count,
                 newest_slot,
             };
-            let previous = self.deferred_cancels.get(&list.key);
+            let previous = self.deferred_cancels.get(&(account, list.market));
             closed_count += order_count - previous.map_or(0, |previous| previous.order_count);
             if let Some(previous) = previous {
                 cancel.request_expires_at = request_expires_at.max(previous.request_expires_at);
@@ -91,7 +94,7 @@ impl OrderBooks {
                     cancel.status = previous.status;
                 }
             }
-            self.set_deferred_cancel(list.key, Some(cancel));
+            self.set_deferred_cancel((account, list.market), Some(cancel));
         }
         closed_count as usize
     }

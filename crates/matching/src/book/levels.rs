@@ -1,57 +1,98 @@
-//! Price levels, each a doubly linked FIFO queue of order slots. An indexed level is never empty.
+//! Price levels, each a doubly linked FIFO queue of order slots, in one tree for each side of each
+//! market. A level is never empty.
 //!
-//! A book is never crossed, so a market and a price identify a level. A hash table finds it; the
-//! market's `OrderBook` is read only when a level is created or removed.
+//! All markets share the arenas of levels and of tree nodes, so an empty book allocates nothing.
 
-use bexley_types::{MarketId, NewOrder, Side};
+use bexley_types::{MarketId, NewOrder, Side, prefetch_value};
 
-use super::{
-    NO_SLOT, Order, OrderSlot,
-    order_book::{LevelIndex, OrderBook},
-};
-use crate::collections::{SegmentedVector, ShardedTable};
+use super::{NO_SLOT, Order, OrderSlot};
+use crate::collections::{Arena, Forest, SearchStep, SegmentedVector, Tree};
 
-/// A market and a price.
-pub type LevelKey = (MarketId, u64);
+pub type LevelIndex = u32;
 
 #[derive(Clone, Copy, Default)]
-#[repr(align(64))]
+#[repr(align(32))]
 pub struct Level {
-    market: MarketId,
     pub price_ticks: u64,
     /// Orders that await expiry are not backed by funds, so the supply cap does not bound this.
     pub total_lots: u128,
-    first_slot: OrderSlot,
-    last_slot: OrderSlot,
+    pub(super) first_slot: OrderSlot,
+    pub(super) last_slot: OrderSlot,
 }
 
 #[derive(Clone, Copy, Default)]
-struct QueueLink {
-    previous: OrderSlot,
-    next: OrderSlot,
-    level_index: LevelIndex,
+pub(super) struct QueueLink {
+    pub previous: OrderSlot,
+    pub next: OrderSlot,
+    pub level_index: LevelIndex,
+}
+
+#[derive(Clone, Copy, Default)]
+struct BookSide {
+    /// By `compute_sort_key`.
+    tree: Tree,
+    /// The first entry of `tree`.
+    best: Option<(u64, LevelIndex)>,
+}
+
+/// By `Side`.
+#[derive(Clone, Copy, Default)]
+#[repr(align(64))]
+struct OrderBook([BookSide; 2]);
+
+/// A search for a level, which advances by one tree node at a time.
+#[derive(Clone, Copy)]
+pub(super) struct LevelSearch {
+    tree: Tree,
+    sort_key: u64,
+}
+
+impl LevelSearch {
+    pub fn is_at_leaf(&self) -> bool {
+        self.tree.is_leaf()
+    }
 }
 
 #[derive(Clone, Default)]
 pub struct PriceLevels {
     /// By market.
     books: Vec<OrderBook>,
-    /// By market and price.
-    level_indexes: ShardedTable<LevelIndex, 64>,
-    levels: SegmentedVector<Level>,
-    allocated_level_count: u32,
-    vacant_level_indexes: Vec<LevelIndex>,
+    forest: Forest,
+    pub(super) levels: Arena<Level>,
     /// By order slot.
-    links: SegmentedVector<QueueLink>,
+    pub(super) links: SegmentedVector<QueueLink>,
+}
+
+/// The best price has the lowest key on both sides. The function is its own inverse.
+#[inline(always)]
+fn compute_sort_key(side: Side, price_ticks: u64) -> u64 {
+    match side {
+        Side::Buy => !price_ticks,
+        Side::Sell => price_ticks,
+    }
+}
+
+#[inline(always)]
+fn is_crossed(maker_sort_key: u64, taker: &NewOrder) -> bool {
+    maker_sort_key <= compute_sort_key(taker.side.get_opposite(), taker.price_ticks)
 }
 
 impl PriceLevels {
     pub fn grow_to(&mut self, market_count: usize) {
-        self.books.resize_with(market_count.max(self.books.len()), Default::default);
+        self.books.resize(market_count.max(self.books.len()), OrderBook::default());
     }
 
+    #[inline(always)]
+    fn get_side(&self, market: MarketId, side: Side) -> &BookSide {
+        &self.books[usize::from(market.0)].0[side as usize]
+    }
+
+    /// Yields the best price first.
     pub fn iter_levels(&self, market: MarketId, side: Side) -> impl Iterator<Item = &Level> {
-        self.get_book(market).iter_levels(side).map(|index| &self.levels[index])
+        let BookSide { tree, best } = *self.get_side(market, side);
+        let find_next =
+            move |(key, _): &(u64, _)| self.forest.find_ceiling(tree, key.checked_add(1)?);
+        std::iter::successors(best, find_next).map(|(_, index)| &self.levels[index])
     }
 
     pub fn iter_queue(&self, level: &Level) -> impl Iterator<Item = OrderSlot> {
@@ -60,68 +101,78 @@ impl PriceLevels {
         std::iter::successors(Some(level.first_slot), get_next)
     }
 
-    fn get_book(&self, market: MarketId) -> &OrderBook {
-        &self.books[usize::from(market.0)]
+    /// It reads no level.
+    #[inline]
+    pub fn find_best_price(&self, market: MarketId, side: Side) -> Option<u64> {
+        Some(compute_sort_key(side, self.get_side(market, side).best?.0))
     }
 
     pub fn find_best_slot(&self, market: MarketId, side: Side) -> Option<OrderSlot> {
-        Some(self.levels[self.get_book(market).find_best_level(side)?].first_slot)
+        Some(self.levels[self.get_side(market, side).best?.1].first_slot)
     }
 
     /// Returns the first order of the lowest level, on either side, at or above `min_price_ticks`.
     pub fn find_lowest_slot(&self, market: MarketId, min_price_ticks: u64) -> Option<OrderSlot> {
-        Some(self.levels[self.get_book(market).find_lowest_level(min_price_ticks)?].first_slot)
+        let [bids, asks] = [Side::Buy, Side::Sell].map(|side| self.get_side(market, side).tree);
+        let (_, index) = (self.forest.find_floor(bids, !min_price_ticks))
+            .or_else(|| self.forest.find_ceiling(asks, min_price_ticks))?;
+        Some(self.levels[index].first_slot)
+    }
+
+    /// Returns the level that `taker` would match first.
+    #[inline(always)]
+    pub(super) fn find_maker_level(&self, taker: &NewOrder) -> Option<LevelIndex> {
+        let (sort_key, index) = self.get_side(taker.market, taker.side.get_opposite()).best?;
+        is_crossed(sort_key, taker).then_some(index)
     }
 
     /// Returns the resting order that `taker` would match first.
+    #[inline]
     pub fn find_maker_slot(&self, taker: &NewOrder) -> Option<OrderSlot> {
-        Some(self.levels[self.get_book(taker.market).find_maker_level(taker)?].first_slot)
+        Some(self.levels[self.find_maker_level(taker)?].first_slot)
     }
 
-    /// Returns the order that `taker` would match after `maker`, which is in `slot`.
-    pub fn find_next_maker_slot(
+    /// Returns the level that `taker` would match after the one at `maker_price_ticks`.
+    pub(super) fn find_next_maker_level(
         &self,
-        slot: OrderSlot,
-        maker: &NewOrder,
+        maker_price_ticks: u64,
         taker: &NewOrder,
-    ) -> Option<OrderSlot> {
-        let next = self.links[slot].next;
-        if next != NO_SLOT {
-            return Some(next);
+    ) -> Option<LevelIndex> {
+        let side = taker.side.get_opposite();
+        let min_key = compute_sort_key(side, maker_price_ticks).checked_add(1)?;
+        let (sort_key, index) =
+            self.forest.find_ceiling(self.get_side(taker.market, side).tree, min_key)?;
+        is_crossed(sort_key, taker).then_some(index)
+    }
+
+    /// Accepts any market.
+    #[inline(always)]
+    pub(super) fn prefetch_book(&self, market: MarketId) {
+        prefetch_value(self.books.as_ptr().wrapping_add(market.0.into()));
+    }
+
+    /// Starts loading the search's first node. Returns `None` if the side is empty.
+    #[inline(always)]
+    pub(super) fn start_search(
+        &self,
+        market: MarketId,
+        side: Side,
+        price_ticks: u64,
+    ) -> Option<LevelSearch> {
+        let tree = Some(self.get_side(market, side).tree).filter(|tree| !tree.is_empty())?;
+        self.forest.prefetch_root(tree);
+        Some(LevelSearch { tree, sort_key: compute_sort_key(side, price_ticks) })
+    }
+
+    /// Reads one node, and starts loading the next.
+    #[inline(always)]
+    pub(super) fn advance_search(&self, search: &mut LevelSearch) -> SearchStep {
+        let step = self.forest.advance_search(search.tree, search.sort_key);
+        if let SearchStep::Continue(child) = step {
+            search.tree = child;
+            self.forest.prefetch_root(child);
         }
-        Some(
-            self.levels[self.get_book(maker.market).find_next_maker_level(maker, taker)?]
-                .first_slot,
-        )
-    }
-
-    pub fn prefetch_index(&self, key: LevelKey) {
-        self.level_indexes.prefetch_slot(self.level_indexes.hash_key(key));
-    }
-
-    pub fn prefetch_level(&self, key: LevelKey) {
-        self.find_probable_index(key).inspect(|index| self.levels.prefetch_element(*index));
-    }
-
-    pub fn prefetch_last_link(&self, key: LevelKey) {
-        self.find_probable_index(key)
-            .inspect(|index| self.prefetch_link(self.levels[*index].last_slot));
-    }
-
-    /// Compares only hashes, so it does not wait for the level.
-    fn find_probable_index(&self, key: LevelKey) -> Option<LevelIndex> {
-        self.level_indexes.find_value(self.level_indexes.hash_key(key), |_| true).copied()
-    }
-
-    pub fn prefetch_link(&self, slot: OrderSlot) {
-        self.links.prefetch_element(slot);
-    }
-
-    pub fn prefetch_neighbors(&self, slot: OrderSlot) {
-        let QueueLink { previous, next, level_index } = self.links[slot];
-        self.prefetch_link(previous);
-        self.prefetch_link(next);
-        self.levels.prefetch_element(level_index);
+        step
     }
 
     /// Returns `NO_SLOT` for the first order of its level.
@@ -155,33 +206,28 @@ impl PriceLevels {
         level.total_lots
     }
 
+    #[inline]
     fn find_or_create_level(&mut self, terms: &NewOrder) -> LevelIndex {
-        let NewOrder { market, price_ticks, .. } = *terms;
-        let hash = self.level_indexes.hash_key((market, price_ticks));
-        let is_match = |index: &LevelIndex| {
-            let level = &self.levels[*index];
-            (level.market, level.price_ticks) == (market, price_ticks)
-        };
-        if let Some(index) = self.level_indexes.find_value(hash, is_match) {
-            return *index;
-        }
-        let index = self.vacant_level_indexes.pop().unwrap_or_else(|| {
-            self.allocated_level_count += 1;
-            self.levels.grow_to(self.allocated_level_count as usize);
-            self.allocated_level_count - 1
-        });
-        self.levels[index] =
-            Level { market, price_ticks, total_lots: 0, first_slot: NO_SLOT, last_slot: NO_SLOT };
-        self.level_indexes.insert_value(hash, index, |_| true);
-        self.books[usize::from(market.0)].insert_level(terms, index);
-        index
+        let NewOrder { market, side, price_ticks, .. } = *terms;
+        let BookSide { tree, best } = &mut self.books[usize::from(market.0)].0[side as usize];
+        let sort_key = compute_sort_key(side, price_ticks);
+        self.forest.find_or_insert(tree, sort_key, || {
+            let level =
+                Level { price_ticks, total_lots: 0, first_slot: NO_SLOT, last_slot: NO_SLOT };
+            let entry = (sort_key, self.levels.insert_value(level));
+            *best = Some(best.map_or(entry, |best| best.min(entry)));
+            entry.1
+        })
     }
 
     fn remove_level(&mut self, index: LevelIndex, terms: &NewOrder) {
-        let hash = self.level_indexes.hash_key((terms.market, terms.price_ticks));
-        self.level_indexes.remove_value(hash, |indexed| *indexed == index);
-        self.vacant_level_indexes.push(index);
-        self.books[usize::from(terms.market.0)].remove_level(terms);
+        let NewOrder { market, side, price_ticks, .. } = *terms;
+        let BookSide { tree, best } = &mut self.books[usize::from(market.0)].0[side as usize];
+        self.forest.remove_key(tree, compute_sort_key(side, price_ticks));
+        self.levels.remove_value(index);
+        if best.is_some_and(|best| best.1 == index) {
+            *best = self.forest.find_ceiling(*tree, 0);
+        }
     }
 
     /// Returns the total of the level that holds `slot`.
@@ -193,12 +239,14 @@ impl PriceLevels {
         self.levels[self.links[slot].level_index].total_lots += u128::from(quantity_lots);
     }
 
+    #[inline]
     pub fn subtract_lots(&mut self, slot: OrderSlot, quantity_lots: u64) -> u128 {
         let level = &mut self.levels[self.links[slot].level_index];
         level.total_lots -= u128::from(quantity_lots);
         level.total_lots
     }
 
+    #[inline]
     pub fn remove_slot(&mut self, slot: OrderSlot, order: &Order) -> u128 {
         let QueueLink { previous, next, level_index } = self.links[slot];
         let level = &mut self.levels[level_index];
@@ -210,9 +258,11 @@ impl PriceLevels {
             NO_SLOT => level.last_slot = previous,
             _ => self.links[next].previous = previous,
         }
+        level.total_lots -= u128::from(order.remaining_lots);
+        let total_lots = level.total_lots;
         if level.first_slot == NO_SLOT {
             self.remove_level(level_index, &order.terms);
         }
-        self.subtract_lots(slot, order.remaining_lots)
+        total_lots
     }
 }

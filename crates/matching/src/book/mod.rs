@@ -10,7 +10,6 @@ mod events;
 mod levels;
 mod matching;
 mod order;
-mod order_book;
 mod prefetch;
 mod slots;
 mod undo;
@@ -27,7 +26,7 @@ use deferred_cancels::{DeferredCancel, DeferredCancelKey};
 pub use events::MatchEvent;
 use levels::PriceLevels;
 pub use order::{MatchPolicy, Order, Sweep};
-pub(crate) use prefetch::{MakerSearch, OrderHint};
+pub(crate) use prefetch::{BookPrefetcher, OrderUse};
 use slots::OrderSlots;
 pub(crate) use slots::{SlotCursor, SlotEntry};
 use undo::BookChange;
@@ -90,7 +89,7 @@ impl OrderBooks {
     /// Returns how many orders of `iter_account_slots` are not closed.
     pub(crate) fn count_open_orders(&self, account: AccountId, market: Option<MarketId>) -> u32 {
         let lists = self.accounts.iter_lists(account, market);
-        lists.map(|list| list.order_count - self.count_closed_orders(list.key)).sum()
+        lists.map(|list| list.order_count - self.count_closed_orders((account, list.market))).sum()
     }
 
     /// Yields the best price first.
@@ -166,6 +165,12 @@ impl OrderBooks {
         MatchEvent::RemovalDeferred { order, reason, level_lots }
     }
 
+    /// It includes the orders that await removal.
+    #[inline]
+    pub(crate) fn find_best_price(&self, market: MarketId, side: Side) -> Option<u64> {
+        self.levels.find_best_price(market, side)
+    }
+
     /// Returns the best bid, or the best ask if there is no bid.
     pub(crate) fn find_market_slot(&self, market: MarketId) -> Option<OrderSlot> {
         let find_best = |side| self.levels.find_best_slot(market, side);
@@ -194,6 +199,7 @@ impl OrderBooks {
     fn insert_order(&mut self, order: &mut Order) -> u128 {
         let is_new_slot = !self.slots.has_vacant_slot();
         let slot = self.slots.insert_order(order);
+        self.prefetch_slot(self.slots.get_vacant_slot());
         self.undo_log.record_change(|| BookChange::Inserted { slot, is_new_slot });
         self.index_order(slot, order)
     }

@@ -1,148 +1,250 @@
-//! Cache hints for an upcoming action. Each stage reads only memory that the stage before it
-//! started to load. They affect no result.
+//! Loads the parts of the books that a group of upcoming actions will touch. No result depends on it.
+//!
+//! Each action needs chains of dependent loads. Every list of `BookPrefetcher` holds the chains at one
+//! link, whose memory the previous round started to load. A round advances all chains by one link, so
+//! their misses overlap.
 
-use bexley_types::{AccountId, Action, ClientOrderId, MarketId, NewOrder, Side};
+use bexley_types::{AccountId, ClientOrderId, MarketId, NewOrder, Side};
 
-use super::{OrderBooks, OrderSlot, levels::LevelKey};
-
-/// The keys that a place, an amend or a cancel looks up.
-#[derive(Clone, Copy)]
-pub struct OrderHint {
-    pub key: (AccountId, ClientOrderId),
-    pub market: MarketId,
-    /// Where the order may rest.
-    level: Option<LevelKey>,
-}
-
-impl OrderHint {
-    pub fn from_action(account: AccountId, action: &Action) -> Option<Self> {
-        let (id, market, level) = match *action {
-            Action::Place(NewOrder { client_order_id, market, price_ticks, .. })
-            | Action::Amend { client_order_id, market, price_ticks, .. }
-            | Action::AmendTotal { client_order_id, market, price_ticks, .. } => {
-                (client_order_id, market, Some((market, price_ticks)))
-            }
-            Action::Cancel { client_order_id, market } => (client_order_id, market, None),
-            _ => return None,
-        };
-        Some(Self { key: (account, id), market, level })
-    }
-}
+use super::{
+    NO_SLOT, Order, OrderBooks, OrderSlot,
+    levels::{LevelIndex, LevelSearch, QueueLink},
+};
+use crate::collections::SearchStep;
 
 /// Bounds the work for an order that is then rejected, and keeps the loaded lines in the cache.
 const MAX_MAKERS_PER_TAKER: usize = 16;
+
+/// Why a resting order will probably change.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum OrderUse {
+    Cancel,
+    Amend { price_ticks: u64 },
+    Fill,
+}
+
+#[derive(Clone, Copy)]
+enum MakerPosition {
+    Level(LevelIndex),
+    Order(OrderSlot),
+}
 
 /// The makers that a group's takers on one side of one market have yet to reach.
 struct MakerCursor {
     /// With the most aggressive price and the sum of the quantities.
     taker: NewOrder,
-    slot: OrderSlot,
+    position: MakerPosition,
     remaining_maker_count: usize,
 }
 
 #[derive(Default)]
-pub struct MakerSearch(Vec<MakerCursor>);
+pub struct BookPrefetcher {
+    makers: Vec<MakerCursor>,
+    orders: Vec<(OrderSlot, OrderUse)>,
+    /// The account lists whose summary is loading.
+    lists: Vec<(AccountId, MarketId)>,
+    spilled_lists: Vec<(AccountId, MarketId)>,
+    /// For the levels to which an order is appended.
+    insertion_searches: Vec<LevelSearch>,
+    /// For the levels that become empty.
+    removal_searches: Vec<LevelSearch>,
+    appended_levels: Vec<LevelIndex>,
+}
 
 impl OrderBooks {
-    /// Stage 1.
-    #[inline]
-    pub(crate) fn prefetch_id(&self, key: (AccountId, ClientOrderId)) {
-        self.slots_by_id.prefetch_slot(self.slots_by_id.hash_key(key));
+    /// Precedes `add_new_order` and `add_named_order` by some time. It accepts any arguments.
+    #[inline(always)]
+    pub(crate) fn prefetch_keys(&self, key: (AccountId, ClientOrderId), market: MarketId) {
+        self.prefetch_id(key);
+        self.accounts.prefetch_summary(key.0);
+        self.levels.prefetch_book(market);
     }
 
-    /// Stage 1.
-    #[inline]
-    pub(crate) fn prefetch_summary(&self, account: AccountId) {
-        self.accounts.prefetch_summary(account);
+    #[inline(always)]
+    fn prefetch_id(&self, key: (AccountId, ClientOrderId)) {
+        self.slots_by_id.prefetch_bucket(self.slots_by_id.hash_key(key));
     }
 
-    /// Stage 1.
-    #[inline]
-    pub(crate) fn prefetch_list(&self, account: AccountId, market: MarketId) {
-        self.accounts.prefetch_list(account, market);
-    }
-
-    /// Stage 1.
-    #[inline]
-    pub(crate) fn prefetch_insertion_indexes(&self, hint: OrderHint) {
-        self.prefetch_list(hint.key.0, hint.market);
-        hint.level.inspect(|key| self.levels.prefetch_index(*key));
-    }
-
-    /// Stage 2.
-    #[inline]
-    pub(crate) fn prefetch_insertion_lists(&self, hint: OrderHint) {
-        hint.level.inspect(|key| self.levels.prefetch_level(*key));
-        self.accounts.prefetch_newest_link(hint.key.0, hint.market);
-    }
-
-    /// Stage 2. It compares only hashes, so it does not wait for the order.
-    #[inline]
-    pub(crate) fn find_probable_slot(&self, hint: OrderHint) -> Option<OrderSlot> {
-        self.slots_by_id.find_value(self.slots_by_id.hash_key(hint.key), |_| true).copied()
-    }
-
-    /// Stage 2.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn prefetch_slot(&self, slot: OrderSlot) {
         self.slots.prefetch_order(slot);
-        self.levels.prefetch_link(slot);
+        self.levels.links.prefetch_element(slot);
         self.accounts.prefetch_link(slot);
     }
 
-    /// Stage 3.
-    #[inline]
-    pub(crate) fn prefetch_queue_end(&self, hint: OrderHint) {
-        hint.level.inspect(|key| self.levels.prefetch_last_link(*key));
-    }
-
-    /// Stage 3. `slot` holds an order.
-    #[inline]
-    pub(crate) fn prefetch_neighbors(&self, slot: OrderSlot) {
-        self.levels.prefetch_neighbors(slot);
-        self.accounts.prefetch_neighbors(slot);
-    }
-
-    /// Adds an order of a listed market to `search` if it crosses the book, and returns whether it does.
-    #[inline]
-    pub(crate) fn add_taker(&self, search: &mut MakerSearch, terms: &NewOrder) -> bool {
-        let Some(slot) = self.levels.find_maker_slot(terms) else { return false };
-        match search.0.iter_mut().find(|cursor| cursor.slot == slot) {
-            Some(MakerCursor { taker, remaining_maker_count, .. }) => {
-                taker.quantity_lots = taker.quantity_lots.saturating_add(terms.quantity_lots);
-                taker.price_ticks = match terms.side {
-                    Side::Buy => taker.price_ticks.max(terms.price_ticks),
-                    Side::Sell => taker.price_ticks.min(terms.price_ticks),
-                };
-                *remaining_maker_count += MAX_MAKERS_PER_TAKER;
-            }
-            None => {
-                let remaining_maker_count = MAX_MAKERS_PER_TAKER;
-                search.0.push(MakerCursor { taker: *terms, slot, remaining_maker_count });
-            }
+    /// `terms` name a listed market. Returns whether the order crosses the book.
+    #[inline(always)]
+    pub(crate) fn add_new_order(
+        &self,
+        prefetcher: &mut BookPrefetcher,
+        account: AccountId,
+        terms: &NewOrder,
+    ) -> bool {
+        let NewOrder { market, side, price_ticks, .. } = *terms;
+        let Some(level_index) = self.levels.find_maker_level(terms) else {
+            prefetcher.lists.push((account, market));
+            prefetcher.insertion_searches.extend(self.levels.start_search(
+                market,
+                side,
+                price_ticks,
+            ));
+            return false;
+        };
+        let is_same_side =
+            |it: &&mut MakerCursor| (it.taker.market, it.taker.side) == (market, side);
+        if let Some(cursor) = prefetcher.makers.iter_mut().find(is_same_side) {
+            let taker = &mut cursor.taker;
+            taker.quantity_lots = taker.quantity_lots.saturating_add(terms.quantity_lots);
+            taker.price_ticks = match side {
+                Side::Buy => taker.price_ticks.max(price_ticks),
+                Side::Sell => taker.price_ticks.min(price_ticks),
+            };
+            cursor.remaining_maker_count += MAX_MAKERS_PER_TAKER;
+            return true;
         }
+        self.levels.levels.prefetch_value(level_index);
+        // It loads the tree's first leaf, in which the next levels are.
+        let best_price_ticks = if side == Side::Buy { 0 } else { u64::MAX };
+        let search = self.levels.start_search(market, side.get_opposite(), best_price_ticks);
+        prefetcher.removal_searches.extend(search);
+        prefetcher.makers.push(MakerCursor {
+            taker: *terms,
+            position: MakerPosition::Level(level_index),
+            remaining_maker_count: MAX_MAKERS_PER_TAKER,
+        });
         true
     }
 
-    /// Empties `search`, and appends about the orders that its takers will fill to `makers`, after
-    /// `prefetch_slot`. It advances all book sides in turn, so that their misses overlap.
-    pub(crate) fn list_probable_makers(
+    /// It compares only hashes, so it does not wait for the order.
+    #[inline(always)]
+    pub(crate) fn add_named_order(
         &self,
-        search: &mut MakerSearch,
-        makers: &mut Vec<OrderSlot>,
+        prefetcher: &mut BookPrefetcher,
+        key: (AccountId, ClientOrderId),
+        order_use: OrderUse,
     ) {
-        while !search.0.is_empty() {
-            search.0.iter().for_each(|cursor| self.prefetch_slot(cursor.slot));
-            search.0.retain_mut(|MakerCursor { taker, slot, remaining_maker_count }| {
-                makers.push(*slot);
-                let maker = self.get_order(*slot);
-                taker.quantity_lots = taker.quantity_lots.saturating_sub(maker.remaining_lots);
-                *remaining_maker_count -= 1;
-                (taker.quantity_lots > 0 && *remaining_maker_count > 0)
-                    && (self.levels.find_next_maker_slot(*slot, &maker.terms, taker))
-                        .map(|next| *slot = next)
-                        .is_some()
-            });
+        if let Some(&slot) = self.slots_by_id.find_value(self.slots_by_id.hash_key(key), |_| true) {
+            self.prefetch_slot(slot);
+            prefetcher.orders.push((slot, order_use));
         }
+    }
+
+    /// Runs rounds until every chain has ended, and calls `visit_order` for each order that will
+    /// probably change.
+    #[inline(always)]
+    pub(crate) fn finish_prefetching(
+        &self,
+        prefetcher: &mut BookPrefetcher,
+        mut visit_order: impl FnMut(&Order, OrderUse),
+    ) {
+        // The last links come first, so that a chain advances once in a round.
+        loop {
+            self.advance_levels(prefetcher);
+            self.advance_lists(prefetcher);
+            self.advance_orders(prefetcher, &mut visit_order);
+            self.advance_makers(prefetcher);
+            let pending_count = prefetcher.makers.len()
+                + prefetcher.orders.len()
+                + prefetcher.lists.len()
+                + prefetcher.spilled_lists.len()
+                + prefetcher.insertion_searches.len()
+                + prefetcher.removal_searches.len()
+                + prefetcher.appended_levels.len();
+            if pending_count == 0 {
+                return;
+            }
+        }
+    }
+
+    fn advance_levels(&self, prefetcher: &mut BookPrefetcher) {
+        let BookPrefetcher { insertion_searches, removal_searches, appended_levels, .. } =
+            prefetcher;
+        let levels = &self.levels;
+        for index in appended_levels.drain(..) {
+            levels.links.prefetch_element(levels.levels[index].last_slot);
+        }
+        insertion_searches.retain_mut(|search| match levels.advance_search(search) {
+            SearchStep::Continue(_) => true,
+            SearchStep::Found(index) => {
+                levels.levels.prefetch_value(index);
+                appended_levels.push(index);
+                false
+            }
+            SearchStep::Absent => false,
+        });
+        removal_searches.retain_mut(|search| {
+            !search.is_at_leaf() && matches!(levels.advance_search(search), SearchStep::Continue(_))
+        });
+    }
+
+    fn advance_lists(&self, BookPrefetcher { lists, spilled_lists, .. }: &mut BookPrefetcher) {
+        for (account, market) in spilled_lists.drain(..) {
+            self.accounts.prefetch_spilled_list(account, market);
+        }
+        for (account, market) in lists.drain(..) {
+            if self.accounts.prefetch_head(account, market) {
+                spilled_lists.push((account, market));
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn advance_orders(
+        &self,
+        prefetcher: &mut BookPrefetcher,
+        visit_order: &mut impl FnMut(&Order, OrderUse),
+    ) {
+        let BookPrefetcher { orders, lists, insertion_searches, removal_searches, .. } = prefetcher;
+        let levels = &self.levels;
+        orders.iter().for_each(|(slot, _)| self.slots.prefetch_overlay_order(*slot));
+        for (slot, order_use) in orders.drain(..) {
+            let order = self.get_order(slot);
+            let NewOrder { market, side, price_ticks, .. } = order.terms;
+            let QueueLink { previous, next, level_index } = levels.links[slot];
+            self.accounts.prefetch_neighbors(slot);
+            lists.push((order.account, market));
+            visit_order(order, order_use);
+            if order_use == OrderUse::Fill {
+                self.accounts.prefetch_summary(order.account);
+                self.prefetch_id(order.get_key());
+                continue;
+            }
+            levels.links.prefetch_element(previous);
+            levels.links.prefetch_element(next);
+            levels.levels.prefetch_value(level_index);
+            if previous & next == NO_SLOT {
+                removal_searches.extend(levels.start_search(market, side, price_ticks));
+            }
+            if let OrderUse::Amend { price_ticks } = order_use {
+                insertion_searches.extend(levels.start_search(market, side, price_ticks));
+            }
+        }
+    }
+
+    fn advance_makers(&self, BookPrefetcher { makers, orders, .. }: &mut BookPrefetcher) {
+        let levels = &self.levels;
+        makers.retain_mut(|MakerCursor { taker, position, remaining_maker_count }| {
+            let next_slot = match *position {
+                MakerPosition::Level(index) => levels.levels[index].first_slot,
+                MakerPosition::Order(slot) => {
+                    let (maker, next_slot) = (self.get_order(slot), levels.links[slot].next);
+                    orders.push((slot, OrderUse::Fill));
+                    *remaining_maker_count -= 1;
+                    if taker.quantity_lots < maker.remaining_lots || *remaining_maker_count == 0 {
+                        return false;
+                    }
+                    taker.quantity_lots -= maker.remaining_lots;
+                    if next_slot == NO_SLOT {
+                        let index = levels.find_next_maker_level(maker.terms.price_ticks, taker);
+                        index.inspect(|index| levels.levels.prefetch_value(*index));
+                        return index.map(|it| *position = MakerPosition::Level(it)).is_some();
+                    }
+                    next_slot
+                }
+            };
+            self.prefetch_slot(next_slot);
+            *position = MakerPosition::Order(next_slot);
+            true
+        });
     }
 }

@@ -93,6 +93,18 @@ impl OrderSlots {
         self.entries.prefetch_element(slot as usize);
     }
 
+    /// Follows `prefetch_order`. It has an effect only while a snapshot shares the slot.
+    #[inline]
+    pub fn prefetch_overlay_order(&self, slot: OrderSlot) {
+        self.entries.prefetch_overlay_element(slot as usize);
+    }
+
+    /// Returns the slot of the next order.
+    #[inline]
+    pub fn get_vacant_slot(&self) -> OrderSlot {
+        self.cursor.first_vacant_slot.min(self.entries.len() as OrderSlot)
+    }
+
     /// Gives `order` the next priority, and stores it in the most recently vacated slot.
     pub fn insert_order(&mut self, order: &mut Order) -> OrderSlot {
         order.priority = self.cursor.next_priority;

@@ -1,10 +1,14 @@
 //! Containers whose growth never copies more than a small fraction of their contents at once.
 
+mod arena;
+mod forest;
 mod retention_log;
 mod segmented_vector;
 mod sharded_table;
 mod undo_log;
 
+pub use arena::Arena;
+pub use forest::{Forest, SearchStep, Tree};
 pub use retention_log::{Record, RetentionLog};
 pub use segmented_vector::SegmentedVector;
 pub use sharded_table::ShardedTable;

@@ -91,15 +91,15 @@ impl Segments {
 #[derive(Clone, Default)]
 pub struct RetentionLog {
     segments: Segments,
-    /// The sequence of each key's newest record. A shard has 18,000 keys at 36 million records.
-    index: ShardedTable<u32, 2_048>,
+    /// The sequence of each key's newest record. A shard has 70,000 keys at 36 million records.
+    index: ShardedTable<u32, 512>,
     /// For each speculative record, the sequence that it replaced in `index`.
     undo_log: UndoLog<Option<u32>>,
 }
 
 impl RetentionLog {
     pub fn prefetch_key(&self, key: RecordKey) {
-        self.index.prefetch_slot(self.index.hash_key(key));
+        self.index.prefetch_bucket(self.index.hash_key(key));
     }
 
     pub fn find_value<V: DeserializeOwned>(&self, key: RecordKey, now: Timestamp) -> Option<V> {

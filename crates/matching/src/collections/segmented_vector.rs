@@ -12,15 +12,23 @@ pub struct SegmentedVector<T> {
 
 impl<T: Copy + Default> SegmentedVector<T> {
     /// Makes every index below `length` valid. New elements have the default value.
+    #[inline]
     pub fn grow_to(&mut self, length: usize) {
         while self.segments.len() * SEGMENT_LENGTH < length {
-            self.segments.push(Box::new([T::default(); SEGMENT_LENGTH]));
+            self.push_segment();
         }
     }
 
+    #[cold]
+    fn push_segment(&mut self) {
+        let segment = vec![T::default(); SEGMENT_LENGTH].into_boxed_slice().try_into();
+        self.segments.push(segment.ok().expect("it has SEGMENT_LENGTH elements"));
+    }
+
     /// Accepts any index.
+    #[inline(always)]
     pub fn prefetch_element(&self, index: u32) {
-        self.get(index).inspect(|element| bexley_types::prefetch_address(*element));
+        self.get(index).inspect(|element| bexley_types::prefetch_value(*element));
     }
 
     pub fn get(&self, index: u32) -> Option<&T> {

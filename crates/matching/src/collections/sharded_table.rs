@@ -1,76 +1,113 @@
 //! A keyed hash table that resizes one shard at a time and supports prefetching.
 //!
-//! Each shard uses linear probing and always has a vacant slot. A slot stores 32 hash bits, so a
-//! resize reads no key. The caller compares keys, which may be stored outside the table.
+//! A key hashes to a bucket of whole cache lines, and overflows to the next bucket only if that one
+//! is full. So one prefetch covers about 19 of 20 lookups. A slot stores 32 hash bits, so a resize
+//! reads no key. The caller compares keys, which may be stored outside the table.
 
 use std::hash::{BuildHasher, Hash};
 
-use bexley_types::prefetch_address;
+use bexley_types::prefetch_value;
 use foldhash::quality::RandomState;
 
-const MIN_SHARD_CAPACITY: usize = 8;
-const MAX_LOAD_PERCENT: usize = 70;
+const MAX_LOAD_PERCENT: usize = 62;
+/// A resized shard's capacity, in percent of its live values. It differs by shard, so that shards do
+/// not resize simultaneously.
+const CAPACITY_PERCENT: std::ops::Range<usize> = 220..320;
+const VACANT_TAG: u32 = 0;
 
 #[derive(Clone, Copy)]
 pub struct KeyHash {
-    shard_index: usize,
-    /// Never 0, which marks a vacant slot.
+    shard_index: u32,
+    /// Never `VACANT_TAG`.
     tag: u32,
 }
 
-#[derive(Clone, Copy, Default)]
-struct Slot<V> {
-    tag: u32,
-    value: V,
+#[derive(Clone, Copy)]
+#[repr(C, align(64))]
+struct Bucket<V, const LENGTH: usize> {
+    tags: [u32; LENGTH],
+    values: [V; LENGTH],
 }
 
+impl<V, const LENGTH: usize> Bucket<V, LENGTH> {
+    /// Returns a bit for each slot with `tag`.
+    #[inline(always)]
+    fn match_tag(&self, tag: u32) -> u32 {
+        let mut mask = 0;
+        for index in 0..LENGTH {
+            mask |= u32::from(self.tags[index] == tag) << index;
+        }
+        mask
+    }
+
+    #[inline(always)]
+    fn is_full(&self) -> bool {
+        self.match_tag(VACANT_TAG) == 0
+    }
+}
+
+/// The indexes of a bucket and of one of its slots.
+type Position = (usize, usize);
+
+/// Some bucket is not full. Every bucket from a value's home to the one before its own is full.
 #[derive(Clone, Default)]
-struct Shard<V> {
-    slots: Box<[Slot<V>]>,
-    occupied_count: usize,
+struct Shard<V, const LENGTH: usize> {
+    buckets: Box<[Bucket<V, LENGTH>]>,
+    /// How many more values fit before a resize.
+    spare_count: usize,
 }
 
+/// `BUCKET_LENGTH` slots of `4 + size_of::<V>()` bytes should fill one or two cache lines.
 #[derive(Clone)]
-pub struct ShardedTable<V, const SHARD_COUNT: usize> {
+pub struct ShardedTable<V, const SHARD_COUNT: usize, const BUCKET_LENGTH: usize = 8> {
     hasher: RandomState,
-    shards: Box<[Shard<V>]>,
+    shards: Box<[Shard<V, BUCKET_LENGTH>]>,
 }
 
-impl<V: Copy + Default, const SHARD_COUNT: usize> Default for ShardedTable<V, SHARD_COUNT> {
+impl<V: Copy + Default, const SHARD_COUNT: usize, const LENGTH: usize> Default
+    for ShardedTable<V, SHARD_COUNT, LENGTH>
+{
     fn default() -> Self {
         Self { hasher: RandomState::default(), shards: vec![Shard::default(); SHARD_COUNT].into() }
     }
 }
 
-impl<V: Copy + Default, const SHARD_COUNT: usize> ShardedTable<V, SHARD_COUNT> {
+impl<V: Copy + Default, const SHARD_COUNT: usize, const LENGTH: usize>
+    ShardedTable<V, SHARD_COUNT, LENGTH>
+{
+    #[inline(always)]
     pub fn hash_key(&self, key: impl Hash) -> KeyHash {
         let hash = self.hasher.hash_one(key);
-        KeyHash { shard_index: hash as usize % SHARD_COUNT, tag: (hash >> 32) as u32 | 1 }
+        KeyHash { shard_index: hash as u32 % SHARD_COUNT as u32, tag: (hash >> 32) as u32 | 1 }
     }
 
-    /// Starts loading the first two slots that a lookup probes.
-    pub fn prefetch_slot(&self, hash: KeyHash) {
-        let shard = &self.shards[hash.shard_index];
-        let slot = shard.slots.as_ptr().wrapping_add(shard.get_home_index(hash.tag));
-        prefetch_address(slot);
-        prefetch_address(slot.wrapping_add(2).wrapping_byte_sub(1));
+    /// Starts loading the first bucket that a lookup probes.
+    #[inline(always)]
+    pub fn prefetch_bucket(&self, hash: KeyHash) {
+        let shard = &self.shards[hash.shard_index as usize];
+        prefetch_value(shard.buckets.as_ptr().wrapping_add(shard.get_home_index(hash.tag)));
     }
 
+    #[inline(always)]
     pub fn find_value(&self, hash: KeyHash, is_match: impl Fn(&V) -> bool) -> Option<&V> {
-        let shard = &self.shards[hash.shard_index];
-        shard.find_index(hash.tag, is_match).map(|index| &shard.slots[index].value)
+        let shard = &self.shards[hash.shard_index as usize];
+        let (bucket_index, slot_index) = shard.find_position(hash.tag, is_match)?;
+        Some(&shard.buckets[bucket_index].values[slot_index])
     }
 
+    #[inline(always)]
     pub fn find_value_mut(
         &mut self,
         hash: KeyHash,
         is_match: impl Fn(&V) -> bool,
     ) -> Option<&mut V> {
-        let shard = &mut self.shards[hash.shard_index];
-        shard.find_index(hash.tag, is_match).map(|index| &mut shard.slots[index].value)
+        let shard = &mut self.shards[hash.shard_index as usize];
+        let (bucket_index, slot_index) = shard.find_position(hash.tag, is_match)?;
+        Some(&mut shard.buckets[bucket_index].values[slot_index])
     }
 
     /// Inserts `value` like `insert_value`, unless one passes `is_match`.
+    #[inline(always)]
     pub fn find_or_insert(
         &mut self,
         hash: KeyHash,
@@ -78,98 +115,189 @@ impl<V: Copy + Default, const SHARD_COUNT: usize> ShardedTable<V, SHARD_COUNT> {
         value: V,
         is_live: impl Fn(&V) -> bool,
     ) -> &mut V {
-        match self.shards[hash.shard_index].find_index(hash.tag, is_match) {
-            Some(index) => &mut self.shards[hash.shard_index].slots[index].value,
+        let shard_index = hash.shard_index as usize;
+        match self.shards[shard_index].find_position(hash.tag, is_match) {
+            Some((bucket_index, slot_index)) => {
+                &mut self.shards[shard_index].buckets[bucket_index].values[slot_index]
+            }
             None => self.insert_value(hash, value, is_live),
         }
     }
 
     /// Inserts a value whose key is absent. A resize drops the values that fail `is_live`.
+    #[inline(always)]
     pub fn insert_value(
         &mut self,
         hash: KeyHash,
         value: V,
         is_live: impl Fn(&V) -> bool,
     ) -> &mut V {
-        let shard = &mut self.shards[hash.shard_index];
-        if shard.occupied_count * 100 >= shard.slots.len() * MAX_LOAD_PERCENT {
-            // The growth factor differs by shard, so that shards do not resize simultaneously.
-            shard.resize(200 + 100 * hash.shard_index / SHARD_COUNT, is_live);
+        let shard_index = hash.shard_index as usize;
+        let shard = &mut self.shards[shard_index];
+        if shard.spare_count == 0 {
+            shard.resize(Self::get_capacity_percent(shard_index), 0, is_live);
         }
-        shard.insert_slot(Slot { tag: hash.tag, value })
+        shard.insert_slot(hash.tag, value)
+    }
+
+    /// Makes room for about `added_count` more values with one resize of each shard.
+    pub fn reserve(&mut self, added_count: usize) {
+        for (shard_index, shard) in self.shards.iter_mut().enumerate() {
+            if shard.spare_count < added_count / SHARD_COUNT {
+                let capacity_percent = Self::get_capacity_percent(shard_index) * 4 / 5;
+                shard.resize(capacity_percent, added_count / SHARD_COUNT, |_| true);
+            }
+        }
+    }
+
+    fn get_capacity_percent(shard_index: usize) -> usize {
+        CAPACITY_PERCENT.start + CAPACITY_PERCENT.len() * shard_index / SHARD_COUNT
     }
 
     /// The order differs between processes.
     pub fn iter_values(&self) -> impl Iterator<Item = &V> {
-        let slots = self.shards.iter().flat_map(|shard| &shard.slots);
-        slots.filter(|slot| slot.tag != 0).map(|slot| &slot.value)
+        let buckets = self.shards.iter().flat_map(|shard| &shard.buckets);
+        let slots = buckets.flat_map(|bucket| bucket.tags.iter().zip(&bucket.values));
+        slots.filter(|(tag, _)| **tag != VACANT_TAG).map(|(_, value)| value)
     }
 
+    #[inline(always)]
     pub fn remove_value(&mut self, hash: KeyHash, is_match: impl Fn(&V) -> bool) {
-        let shard = &mut self.shards[hash.shard_index];
-        if let Some(index) = shard.find_index(hash.tag, is_match) {
-            shard.remove_slot(index);
+        let shard = &mut self.shards[hash.shard_index as usize];
+        if let Some(position) = shard.find_position(hash.tag, is_match) {
+            shard.remove_slot(position);
         }
     }
 }
 
-impl<V: Copy + Default> Shard<V> {
+impl<V: Copy + Default, const LENGTH: usize> Shard<V, LENGTH> {
+    #[inline(always)]
     fn get_home_index(&self, tag: u32) -> usize {
-        (u64::from(tag).wrapping_mul(self.slots.len() as u64) >> 32) as usize
+        (u64::from(tag).wrapping_mul(self.buckets.len() as u64) >> 32) as usize
     }
 
+    #[inline(always)]
     fn get_next_index(&self, index: usize) -> usize {
-        if index + 1 == self.slots.len() { 0 } else { index + 1 }
+        if index + 1 == self.buckets.len() { 0 } else { index + 1 }
     }
 
-    fn find_index(&self, tag: u32, is_match: impl Fn(&V) -> bool) -> Option<usize> {
-        let mut index = self.get_home_index(tag);
+    #[inline(always)]
+    fn find_position(&self, tag: u32, is_match: impl Fn(&V) -> bool) -> Option<Position> {
+        let mut bucket_index = self.get_home_index(tag);
         loop {
-            let slot = self.slots.get(index).filter(|slot| slot.tag != 0)?;
-            if slot.tag == tag && is_match(&slot.value) {
-                return Some(index);
+            let bucket = self.buckets.get(bucket_index)?;
+            let mut mask = bucket.match_tag(tag);
+            while mask != 0 {
+                let slot_index = mask.trailing_zeros() as usize;
+                if is_match(&bucket.values[slot_index]) {
+                    return Some((bucket_index, slot_index));
+                }
+                mask &= mask - 1;
             }
-            index = self.get_next_index(index);
+            if !bucket.is_full() {
+                return None;
+            }
+            bucket_index = self.get_next_index(bucket_index);
         }
     }
 
-    fn insert_slot(&mut self, slot: Slot<V>) -> &mut V {
-        let mut index = self.get_home_index(slot.tag);
-        while self.slots[index].tag != 0 {
-            index = self.get_next_index(index);
-        }
-        self.slots[index] = slot;
-        self.occupied_count += 1;
-        &mut self.slots[index].value
+    #[inline(always)]
+    fn insert_slot(&mut self, tag: u32, value: V) -> &mut V {
+        let mut bucket_index = self.get_home_index(tag);
+        let slot_index = loop {
+            match self.buckets[bucket_index].match_tag(VACANT_TAG) {
+                0 => bucket_index = self.get_next_index(bucket_index),
+                mask => break mask.trailing_zeros() as usize,
+            }
+        };
+        self.spare_count -= 1;
+        let bucket = &mut self.buckets[bucket_index];
+        (bucket.tags[slot_index], bucket.values[slot_index]) = (tag, value);
+        &mut bucket.values[slot_index]
     }
 
-    /// Backward-shift deletion, which leaves no tombstone.
-    fn remove_slot(&mut self, mut vacant_index: usize) {
-        let mut index = self.get_next_index(vacant_index);
-        while self.slots[index].tag != 0 {
-            let home_index = self.get_home_index(self.slots[index].tag);
-            if index.wrapping_sub(home_index) >= index.wrapping_sub(vacant_index) {
-                self.slots[vacant_index] = self.slots[index];
-                vacant_index = index;
-            }
-            index = self.get_next_index(index);
+    #[inline(always)]
+    fn remove_slot(&mut self, mut position: Position) {
+        if self.buckets[position.0].is_full() {
+            position = self.shift_overflow_back(position);
         }
-        self.slots[vacant_index].tag = 0;
-        self.occupied_count -= 1;
+        self.buckets[position.0].tags[position.1] = VACANT_TAG;
+        self.spare_count += 1;
+    }
+
+    /// Overwrites a slot of a full bucket with a value that has overflowed past it, and so on.
+    /// Returns the slot that is left over.
+    #[inline(never)]
+    fn shift_overflow_back(&mut self, mut vacant: Position) -> Position {
+        let mut bucket_index = vacant.0;
+        while self.buckets[bucket_index].is_full() {
+            bucket_index = self.get_next_index(bucket_index);
+            let bucket = self.buckets[bucket_index];
+            let has_passed = |tag: &u32| {
+                *tag != VACANT_TAG
+                    && bucket_index.wrapping_sub(self.get_home_index(*tag))
+                        >= bucket_index.wrapping_sub(vacant.0)
+            };
+            if let Some(slot_index) = bucket.tags.iter().position(has_passed) {
+                self.buckets[vacant.0].tags[vacant.1] = bucket.tags[slot_index];
+                self.buckets[vacant.0].values[vacant.1] = bucket.values[slot_index];
+                vacant = (bucket_index, slot_index);
+            }
+        }
+        vacant
     }
 
     #[cold]
-    fn resize(&mut self, capacity_percent: usize, is_live: impl Fn(&V) -> bool) {
-        let mut live_slots = std::mem::take(self).slots.into_vec();
+    fn resize(
+        &mut self,
+        capacity_percent: usize,
+        added_count: usize,
+        is_live: impl Fn(&V) -> bool,
+    ) {
+        let mut live_slots = vec![(VACANT_TAG, V::default()); self.buckets.len() * LENGTH];
         let mut live_count = 0;
-        // Branch-free compaction: `retain` mispredicts on every other slot.
-        for index in 0..live_slots.len() {
-            let slot = live_slots[index];
-            live_slots[live_count] = slot;
-            live_count += usize::from((slot.tag != 0) & is_live(&slot.value));
+        // Branch-free compaction: a filter mispredicts on every other slot.
+        for bucket in &std::mem::take(&mut self.buckets) {
+            for (tag, value) in bucket.tags.iter().zip(&bucket.values) {
+                live_slots[live_count] = (*tag, *value);
+                live_count += usize::from((*tag != VACANT_TAG) & is_live(value));
+            }
         }
-        let capacity = MIN_SHARD_CAPACITY + live_count * capacity_percent / 100;
-        self.slots = vec![Slot::default(); capacity].into();
-        live_slots[..live_count].iter().for_each(|slot| _ = self.insert_slot(*slot));
+        let bucket_count = 1 + (live_count + added_count) * capacity_percent / 100 / LENGTH;
+        let vacant_bucket = Bucket { tags: [VACANT_TAG; LENGTH], values: [V::default(); LENGTH] };
+        self.buckets = vec![vacant_bucket; bucket_count].into();
+        self.spare_count = bucket_count * LENGTH * MAX_LOAD_PERCENT / 100;
+        live_slots[..live_count].iter().for_each(|(tag, value)| _ = self.insert_slot(*tag, *value));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use rand::{Rng, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    /// Two slots in a bucket and few distinct tags make long, wrapping overflow runs.
+    #[test]
+    fn table_equals_a_set_under_collisions() {
+        let mut rng = ChaCha8Rng::seed_from_u64(1);
+        for key_count in [5, 20, 300] {
+            let (mut table, mut expected) = (ShardedTable::<u32, 1, 2>::default(), BTreeSet::new());
+            let tags: Vec<u32> = (0..key_count / 2).map(|_| rng.random::<u32>() | 1).collect();
+            let hash = |key: u32| KeyHash { shard_index: 0, tag: tags[key as usize % tags.len()] };
+            for _ in 0..5_000 {
+                let key = rng.random_range(0..key_count);
+                if expected.insert(key) {
+                    table.insert_value(hash(key), key, |_| true);
+                } else if expected.remove(&key) {
+                    table.remove_value(hash(key), |value| *value == key);
+                }
+                let is_found = |key: &u32| table.find_value(hash(*key), |it| it == key).is_some();
+                assert!((0..key_count).filter(is_found).eq(expected.iter().copied()));
+            }
+        }
     }
 }

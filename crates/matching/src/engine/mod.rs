@@ -192,7 +192,7 @@ impl MatchingEngine {
         for payload in payloads {
             let start_index = end_index;
             end_index += payload.get_requests().len();
-            self.post_trade.usage = PayloadUsage::new(&requests[start_index..end_index]);
+            self.post_trade.usage = PayloadUsage::with_capacity(end_index - start_index);
             results.push(self.execute_requests(&requests, start_index..end_index, &mut prefetcher));
             usage.push(std::mem::take(&mut self.post_trade.usage));
             self.close_due_orders();

@@ -134,6 +134,7 @@ impl MatchingEngine {
             match self.admit_request(request, self.risk.get_log_time()) {
                 Ok(Admission::New { key_role, is_backlogged }) => {
                     self.execute_request(request, key_role, is_backlogged, &mut results);
+                    continue;
                 }
                 Ok(Admission::Retry(ack)) => _ = results.push_ack(ack.log_height, ack.results),
                 Ok(Admission::LaterRetry(key_prefix, ack)) => {
@@ -146,6 +147,7 @@ impl MatchingEngine {
                 }
                 Err(error) => results.push_error(error),
             }
+            self.post_trade.usage.unexecuted_action_count += request.get_actions().len();
         }
         results
     }

@@ -19,7 +19,7 @@ use super::{
     timers::AccountTimers,
 };
 use crate::{
-    book::{OrderSlot, SlotEntry, StatusKey},
+    book::{BookPrefetcher, OrderSlot, SlotEntry, StatusKey},
     collections::Record,
 };
 
@@ -232,14 +232,22 @@ impl MatchingEngine {
     fn index_restored_orders(&mut self) -> io::Result<()> {
         let slots = (self.books.slots.list_restored_slots())
             .ok_or_else(|| create_error("the vacant slots or the priorities are inconsistent"))?;
-        slots.chunks(16).try_for_each(|group| self.index_orders(group))
+        slots.chunks(64).try_for_each(|group| self.index_orders(group))
     }
 
     fn index_orders(&mut self, slots: &[OrderSlot]) -> io::Result<()> {
         slots.iter().for_each(|slot| self.books.prefetch_slot(*slot));
+        let mut prefetcher = BookPrefetcher::default();
         for order in slots.iter().map(|slot| self.books.get_order(*slot)) {
-            self.prefetch_indexing(order.account, order.terms);
+            self.risk.find_market(order.terms.market).map_err(create_error)?;
+            self.books.prefetch_keys(order.get_key(), order.terms.market);
+            self.risk.timers.prefetch_account(order.account);
+            self.prefetch_claim(order.account, &order.terms);
         }
+        for order in slots.iter().map(|slot| self.books.get_order(*slot)) {
+            self.books.add_new_order(&mut prefetcher, order.account, &order.terms);
+        }
+        self.books.finish_prefetching(&mut prefetcher, |_, _| {});
         for slot in slots {
             let order = *self.books.get_order(*slot);
             let market = self.risk.find_market(order.terms.market).map_err(create_error)?;

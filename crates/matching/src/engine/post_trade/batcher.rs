@@ -10,7 +10,7 @@ use bexley_ledger::{Ledger, ReplayPosition};
 use bexley_types::{
     BatchBody, BatchHeader, BookGeneration, Digest, FeeRates, Fill, MAX_BLOCK_BATCH_BYTES,
     MAX_FILLS_PER_RECEIPT, MAX_PAYLOADS_PER_BLOCK, MarketId, Payload, Receipt, ReceiptBatch,
-    ReceiptBody, RulesVersion, Timestamp,
+    ReceiptBody, RulesVersion, Timestamp, prefetch_value,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -146,6 +146,11 @@ impl Batcher {
         let byte_count = self.unresolved_byte_count + self.cursor.open_byte_count as usize;
         (block_count as usize).saturating_mul(MAX_BLOCK_BATCH_BYTES).saturating_sub(byte_count)
             / (MAX_FILL_BYTES + MAX_RECEIPT_OVERHEAD_BYTES)
+    }
+
+    #[inline(always)]
+    pub fn prefetch_market(&self, market: MarketId) {
+        prefetch_value(self.cursor.markets.as_ptr().wrapping_add(market.0.into()));
     }
 
     pub fn get_next_fill_sequence(&self, market: MarketId) -> u64 {

@@ -24,15 +24,8 @@ pub struct PayloadUsage {
 }
 
 impl PayloadUsage {
-    pub(crate) fn new(requests: &[&Request]) -> Self {
-        Self {
-            charges: Vec::with_capacity(requests.len()),
-            unexecuted_action_count: requests
-                .iter()
-                .map(|request| request.get_actions().len())
-                .sum(),
-            ..Self::default()
-        }
+    pub(crate) fn with_capacity(request_count: usize) -> Self {
+        Self { charges: Vec::with_capacity(request_count), ..Self::default() }
     }
 
     /// Placing an order pays for its removal, so a cancel that removes one is free.
@@ -43,7 +36,6 @@ impl PayloadUsage {
         };
         let work = request.actions.iter().zip(results).map(compute_work).sum();
         self.charges.push((request.account, work));
-        self.unexecuted_action_count -= request.get_actions().len();
     }
 
     pub(super) fn record_failed_scan(&mut self, account: AccountId, visit_count: usize) {

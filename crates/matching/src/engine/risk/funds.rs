@@ -10,44 +10,49 @@ use crate::collections::{ShardedTable, UndoLog};
 
 pub type BalanceKey = (AccountId, AssetId);
 
-/// Packed to 16 bytes without padding before it in a table's slot.
+/// Packed to 14 bytes, so that seven fit a bucket of two cache lines.
 #[derive(Clone, Copy, Default)]
-#[repr(C, packed(4))]
+#[repr(C, packed(2))]
 struct Claim {
-    key: BalanceKey,
+    account: AccountId,
+    asset: AssetId,
     atoms: u64,
+}
+
+impl Claim {
+    fn get_key(&self) -> BalanceKey {
+        (self.account, self.asset)
+    }
 }
 
 #[derive(Clone, Default)]
 pub struct Funds {
     /// A resize drops the entries with no atoms.
-    table: ShardedTable<Claim, 512>,
+    table: ShardedTable<Claim, 256, 7>,
     undo_log: UndoLog<Claim>,
 }
 
 impl Funds {
     #[inline]
     pub fn prefetch_claim(&self, key: BalanceKey) {
-        self.table.prefetch_slot(self.table.hash_key(key));
+        self.table.prefetch_bucket(self.table.hash_key(key));
     }
 
     /// Returns `reserved + pending`.
     #[inline]
     pub fn get_claimed_atoms(&self, key: BalanceKey) -> u64 {
-        let claim = self.table.find_value(self.table.hash_key(key), |claim| claim.key == key);
+        let claim = self.table.find_value(self.table.hash_key(key), |claim| claim.get_key() == key);
         claim.map_or(0, |claim| claim.atoms)
     }
 
     #[inline]
     fn update_claim(&mut self, key: BalanceKey, update: impl FnOnce(u64) -> u64) {
         let hash = self.table.hash_key(key);
-        if let Some(claim) = self.table.find_value_mut(hash, |claim| claim.key == key) {
-            self.undo_log.record_change(|| *claim);
-            claim.atoms = update(claim.atoms);
-            return;
-        }
-        self.undo_log.record_change(|| Claim { key, atoms: 0 });
-        self.table.insert_value(hash, Claim { key, atoms: update(0) }, |claim| claim.atoms != 0);
+        let absent = Claim { account: key.0, asset: key.1, atoms: 0 };
+        let is_live = |claim: &Claim| claim.atoms != 0;
+        let claim = self.table.find_or_insert(hash, |it| it.get_key() == key, absent, is_live);
+        self.undo_log.record_change(|| *claim);
+        claim.atoms = update(claim.atoms);
     }
 
     pub fn start_speculation(&mut self) {
@@ -55,8 +60,8 @@ impl Funds {
     }
 
     pub fn finish_speculation(&mut self, reverts: bool) {
-        for Claim { key, atoms } in self.undo_log.finish_recording(reverts) {
-            self.update_claim(key, |_| atoms);
+        for Claim { account, asset, atoms } in self.undo_log.finish_recording(reverts) {
+            self.update_claim((account, asset), |_| atoms);
         }
     }
 

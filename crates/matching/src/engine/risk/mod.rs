@@ -8,7 +8,9 @@ pub mod order_limits;
 mod scan_budget;
 
 use bexley_ledger::Ledger;
-use bexley_types::{AccountId, BatchHeader, LedgerTime, Market, MarketId, Timestamp};
+use bexley_types::{
+    AccountId, BatchHeader, LedgerTime, Market, MarketId, Timestamp, prefetch_value,
+};
 pub use checks::check_market_limits;
 use funds::{BalanceKey, Funds, compute_payment, get_paid_asset};
 use order_limits::{ReferencePrices, UnfilledSides};
@@ -63,6 +65,12 @@ impl PreTradeRisk {
 
     pub fn get_market(&self, market: MarketId) -> &Market {
         &self.ledger.get_markets()[usize::from(market.0)]
+    }
+
+    /// Accepts any market.
+    #[inline(always)]
+    pub fn prefetch_market(&self, market: MarketId) {
+        prefetch_value(self.ledger.get_markets().as_ptr().wrapping_add(market.0.into()));
     }
 
     /// An account may trade only while a receipt's deadline is at most its `lock_deadline`.

@@ -58,7 +58,7 @@ impl MarkTable {
 
     pub fn prefetch_marks(&self, key: SessionKey) {
         let shard = &self.shards[get_shard_index(key)];
-        shard.prefetch_slot(shard.hash_key(key));
+        shard.prefetch_bucket(shard.hash_key(key));
     }
 
     /// An absent session has only zeros.

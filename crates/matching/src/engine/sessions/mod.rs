@@ -84,6 +84,8 @@ impl Sessions {
         }
     }
 
+    pub fn prefetch_session(&self, _: &Request) {}
+
     /// Records the header of a request that is about to execute.
     pub fn start_request(
         &mut self,
