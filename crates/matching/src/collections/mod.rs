@@ -9,7 +9,7 @@ mod undo_log;
 
 pub use arena::Arena;
 pub use forest::{Forest, SearchStep, Tree};
-pub use retention_log::{Record, RetentionLog};
+pub use retention_log::{RecordHeader, RecordKey, RetentionLog};
 pub use segmented_vector::SegmentedVector;
 pub use sharded_table::ShardedTable;
 pub use undo_log::UndoLog;

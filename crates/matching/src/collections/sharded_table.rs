@@ -95,17 +95,6 @@ impl<V: Copy + Default, const SHARD_COUNT: usize, const LENGTH: usize>
         Some(&shard.buckets[bucket_index].values[slot_index])
     }
 
-    #[inline(always)]
-    pub fn find_value_mut(
-        &mut self,
-        hash: KeyHash,
-        is_match: impl Fn(&V) -> bool,
-    ) -> Option<&mut V> {
-        let shard = &mut self.shards[hash.shard_index as usize];
-        let (bucket_index, slot_index) = shard.find_position(hash.tag, is_match)?;
-        Some(&mut shard.buckets[bucket_index].values[slot_index])
-    }
-
     /// Inserts `value` like `insert_value`, unless one passes `is_match`.
     #[inline(always)]
     pub fn find_or_insert(
@@ -152,13 +141,6 @@ impl<V: Copy + Default, const SHARD_COUNT: usize, const LENGTH: usize>
 
     fn get_capacity_percent(shard_index: usize) -> usize {
         CAPACITY_PERCENT.start + CAPACITY_PERCENT.len() * shard_index / SHARD_COUNT
-    }
-
-    /// The order differs between processes.
-    pub fn iter_values(&self) -> impl Iterator<Item = &V> {
-        let buckets = self.shards.iter().flat_map(|shard| &shard.buckets);
-        let slots = buckets.flat_map(|bucket| bucket.tags.iter().zip(&bucket.values));
-        slots.filter(|(tag, _)| **tag != VACANT_TAG).map(|(_, value)| value)
     }
 
     #[inline(always)]

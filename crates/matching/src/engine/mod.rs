@@ -12,10 +12,12 @@ mod expiry;
 mod halts;
 mod ledger_age;
 mod ledger_lease;
+mod legacy_records;
 mod legacy_snapshot;
 mod post_trade;
 mod prefetch;
 mod queries;
+mod records;
 mod removals;
 mod requests;
 mod restore;
@@ -41,7 +43,7 @@ pub use requests::AdmissionRule;
 pub use restore::{EngineRestorer, RestoreError};
 pub use results::PayloadResults;
 use risk::{PreTradeRisk, funds::list_receipt_debits};
-use sessions::RequestSession;
+use sessions::{RequestSession, Sessions};
 use speculation::Savepoint;
 
 use crate::{
@@ -160,9 +162,8 @@ impl MatchingEngine {
         self.assert_final();
         // The previous block's time is final, even if this block is speculative.
         let final_time = self.risk.get_log_time();
-        self.retained_results.free_expired_segments(final_time);
-        self.post_trade.closed_orders.free_expired_segments(final_time);
-        self.risk.sessions.free_expired_state(final_time);
+        self.list_retention_logs().into_iter().for_each(|it| it.free_expired_segments(final_time));
+        self.risk.sessions.marks.free_expired_entries(final_time);
 
         let header = block.get_header();
         let is_first_block = self.log_height == self.log_height.round_down_to_anchor();
@@ -217,6 +218,16 @@ impl MatchingEngine {
             }
         }
         Ok(self.take_feed_events())
+    }
+
+    fn list_retention_logs(&mut self) -> [&mut RetentionLog; 4] {
+        let Sessions { tombstones, suspensions, .. } = &mut self.risk.sessions;
+        [
+            &mut self.retained_results,
+            &mut self.post_trade.closed_orders,
+            &mut tombstones.records,
+            &mut suspensions.additions,
+        ]
     }
 
     /// Passes the pending events to both consumers. It precedes each read of the funds or the
@@ -337,8 +348,10 @@ impl MatchingEngine {
         self.books.grow_to(markets.len(), account_count);
         timers.grow_to(account_count);
         self.post_trade.batcher.add_listed_markets(ledger);
+        let has_sections = ledger.get_protocol_config().has_snapshot_sections;
+        self.list_retention_logs().into_iter().for_each(|log| log.set_replication(has_sections));
 
-        let halted_markets = ((0..u16::MAX).map(MarketId).zip(markets))
+        let halted_markets = ((0..u16::MAX).map(MarketId).zip(self.risk.ledger.get_markets()))
             .filter_map(|(id, market)| (market.status == MarketStatus::Halted).then_some(id))
             .collect();
         for market in std::mem::replace(&mut self.halted_markets, halted_markets) {

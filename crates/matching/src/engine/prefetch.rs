@@ -19,6 +19,7 @@ pub(super) struct Prefetcher {
     end_index: usize,
     /// The group's actions that name an order.
     actions: Vec<(AccountId, Action)>,
+    mark_indexes: Vec<u32>,
     books: BookPrefetcher,
 }
 
@@ -47,7 +48,7 @@ impl MatchingEngine {
         };
         let (group, later) = requests.split_at(requests.iter().take_while(is_in_group).count());
         let (ledger, sessions) = (&self.risk.ledger, &self.risk.sessions);
-        let Prefetcher { actions, books, .. } = prefetcher;
+        let Prefetcher { actions, mark_indexes, books, .. } = prefetcher;
         actions.clear();
         for request in group {
             let account = request.account;
@@ -71,9 +72,13 @@ impl MatchingEngine {
             prefetch_value(request.actions.as_ptr().wrapping_add(1));
         }
         actions.iter().for_each(|(account, action)| self.prefetch_action(books, *account, action));
-        group.iter().for_each(|request| sessions.prefetch_session(request));
+        mark_indexes.clear();
+        mark_indexes.extend(group.iter().filter_map(|request| {
+            sessions.marks.prefetch_entry((request.account, request.get_session()?.session_id))
+        }));
         self.books
             .finish_prefetching(books, |order, order_use| self.prefetch_order(order, order_use));
+        mark_indexes.iter().for_each(|index| sessions.marks.prefetch_overlay_entry(*index));
         for (account, action) in &*actions {
             if let Action::Place(NewOrder { market, .. })
             | Action::Amend { market, .. }

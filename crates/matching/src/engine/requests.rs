@@ -7,15 +7,18 @@ use std::{cmp::Ordering, ops::Range};
 
 use bexley_ledger::{KeyDirectory, KeyRole};
 use bexley_types::{
-    Action, ActionError, BlockHeight, BookGeneration, MAX_ACTIONS_PER_REQUEST,
+    Action, ActionError, ActionResult, BlockHeight, BookGeneration, MAX_ACTIONS_PER_REQUEST,
     MAX_REQUEST_LIFETIME_US, Request, RequestAck, RequestError, RequestIdentity, RequestStatus,
     RulesVersion, SECOND_US, Timestamp, client_protocol::LogPosition,
 };
 
-use super::{MatchingEngine, PayloadResults, prefetch::Prefetcher, risk::order_limits::RequestKey};
-
-/// Lets a retry pass after its key is revoked. It guards no secret: the order log is public.
-type KeyPrefix = [u8; 4];
+use super::{
+    MatchingEngine, PayloadResults,
+    prefetch::Prefetcher,
+    records::{KeyPrefix, append_results, decode_results},
+    risk::order_limits::RequestKey,
+};
+use crate::collections::{RecordHeader, RecordKey};
 
 /// Admission allows for a matcher's clock that is this far ahead of the next block's timestamp.
 const MAX_CLOCK_LEAD_US: u64 = 5 * SECOND_US;
@@ -108,8 +111,7 @@ impl MatchingEngine {
     pub fn get_request_status(&self, request: &RequestIdentity) -> RequestStatus {
         let LogPosition { log_time, book_generation, .. } = self.get_position();
         let retention_us = self.risk.ledger.get_parameters().result_retention_us;
-        let result: Option<(KeyPrefix, RequestAck)> =
-            self.retained_results.find_value((request.account, request.request_id), log_time);
+        let result = self.find_result((request.account, request.request_id), log_time);
         match (request.book_generation.cmp(&book_generation), result) {
             (Ordering::Less, _) => RequestStatus::Unknown,
             (Ordering::Greater, _) => RequestStatus::Pending,
@@ -138,11 +140,7 @@ impl MatchingEngine {
                 }
                 Ok(Admission::Retry(ack)) => _ = results.push_ack(ack.log_height, ack.results),
                 Ok(Admission::LaterRetry(key_prefix, ack)) => {
-                    self.retained_results.insert_value(
-                        (request.account, request.request_id),
-                        self.compute_retention_end(request),
-                        &(key_prefix, &ack),
-                    );
+                    self.retain_result(request, key_prefix, ack.log_height, &ack.results);
                     results.push_ack(ack.log_height, ack.results);
                 }
                 Err(error) => results.push_error(error),
@@ -183,14 +181,25 @@ impl MatchingEngine {
             payload_results.push_ack(log_height, request.get_actions().iter().map(execute_action));
         self.post_trade.usage.record_request(request, results);
         (self.request_expires_at, self.request_session) = (Timestamp(0), None);
+        self.retain_result(request, get_key_prefix(request), log_height, results);
+    }
 
-        // It has the encoding of a `RequestAck`.
-        let ack = (log_height, results);
-        self.retained_results.insert_value(
-            (request.account, request.request_id),
-            self.compute_retention_end(request),
-            &(get_key_prefix(request), ack),
-        );
+    #[inline]
+    fn find_result(&self, key: RecordKey, now: Timestamp) -> Option<(KeyPrefix, RequestAck)> {
+        decode_results(self.retained_results.find_record(key, now)?)
+    }
+
+    fn retain_result(
+        &mut self,
+        request: &Request,
+        key_prefix: KeyPrefix,
+        log_height: BlockHeight,
+        results: &[ActionResult],
+    ) {
+        let key = (request.account, request.request_id);
+        let header =
+            RecordHeader { key, retain_until: self.compute_retention_end(request), log_height };
+        self.retained_results.insert_record(header, |it| append_results(it, key_prefix, results));
     }
 
     /// `Superseded` comes first, because a client may repeat an action after `SettlementBacklog`.
@@ -222,9 +231,7 @@ impl MatchingEngine {
                 *role == KeyRole::Owner
                     || !self.risk.sessions.suspensions.is_suspended((account, request.public_key))
             });
-        let find_result = |time| -> Option<(KeyPrefix, RequestAck)> {
-            self.retained_results.find_value((account, request.request_id), time)
-        };
+        let find_result = |time| self.find_result((account, request.request_id), time);
         let is_expiry_too_far = request.expires_at > now.add_us(MAX_REQUEST_LIFETIME_US);
         if let Some((key_prefix, ack)) = find_result(log_time)
             && (key_role.is_some() || key_prefix == get_key_prefix(request))

@@ -13,15 +13,14 @@ use bexley_types::{
 use borsh::BorshDeserialize;
 
 use super::{
-    MatchingEngine, legacy_snapshot,
+    MatchingEngine,
+    legacy_records::{restore_closed_orders, restore_results},
+    legacy_snapshot,
     risk::{check_market_limits, funds::list_receipt_debits},
     snapshot::{MAGIC, Part, Section, Summary},
     timers::AccountTimers,
 };
-use crate::{
-    book::{BookPrefetcher, OrderSlot, SlotEntry, StatusKey},
-    collections::Record,
-};
+use crate::book::{BookPrefetcher, OrderSlot, SlotEntry, StatusKey};
 
 #[derive(Debug, thiserror::Error)]
 pub enum RestoreError {
@@ -122,7 +121,10 @@ impl EngineRestorer {
     }
 
     pub fn finish(self) -> Result<MatchingEngine, RestoreError> {
-        self.engine.filter(|_| self.is_complete).ok_or(RestoreError::Truncated)
+        let mut engine = self.engine.filter(|_| self.is_complete).ok_or(RestoreError::Truncated)?;
+        let is_replicated = engine.get_ledger().get_protocol_config().has_snapshot_sections;
+        engine.list_retention_logs().into_iter().for_each(|log| log.finish_restore(is_replicated));
+        Ok(engine)
     }
 }
 
@@ -157,12 +159,16 @@ impl MatchingEngine {
             Section::UnresolvedBatches => (decode_items(body, ReceiptBatch::deserialize)?
                 .into_iter())
             .try_for_each(|batch| self.restore_batch(batch))?,
-            Section::RetainedResults => {
-                self.retained_results.restore_records(&decode_items(body, Record::decode)?);
+            Section::LegacyResults => {
+                self.retained_results.set_replication(false);
+                restore_results(&mut self.retained_results, body)?;
             }
-            Section::ClosedOrders => {
-                self.post_trade.closed_orders.restore_records(&decode_items(body, Record::decode)?);
+            Section::LegacyClosedOrders => {
+                self.post_trade.closed_orders.set_replication(false);
+                restore_closed_orders(&mut self.post_trade.closed_orders, body)?;
             }
+            Section::RetainedResults => self.retained_results.restore_segment(body)?,
+            Section::ClosedOrders => self.post_trade.closed_orders.restore_segment(body)?,
             Section::DeferredCancels => {
                 for (key, cancel) in decode_items(body, BorshDeserialize::deserialize)? {
                     if !self.books.restore_deferred_cancel(key, cancel) {
@@ -189,13 +195,12 @@ impl MatchingEngine {
                     .extend(decode_items(body, <(MarketId, Side)>::deserialize)?);
             }
             Section::LedgerAge => self.ledger_age = Some(borsh::from_slice(body)?),
-            Section::SessionMarks => (decode_items(body, BorshDeserialize::deserialize)?
-                .into_iter())
-            .for_each(|marks| self.risk.sessions.restore_marks(marks)),
-            Section::Tombstones => {
-                let records = decode_items(body, Record::decode)?;
-                self.risk.sessions.tombstones.records.restore_records(&records);
+            Section::SessionMarks => {
+                self.risk
+                    .sessions
+                    .restore_marks(&decode_items(body, BorshDeserialize::deserialize)?);
             }
+            Section::Tombstones => self.risk.sessions.tombstones.records.restore_segment(body)?,
             Section::SessionTriggers => {
                 for (key, trigger_at) in decode_items(body, BorshDeserialize::deserialize)? {
                     self.risk.sessions.switches.set_trigger(key, Some(trigger_at));
@@ -212,8 +217,7 @@ impl MatchingEngine {
                 }
             }
             Section::KeyAdditions => {
-                let records = decode_items(body, Record::decode)?;
-                self.risk.sessions.suspensions.additions.restore_records(&records);
+                self.risk.sessions.suspensions.additions.restore_segment(body)?
             }
             Section::LedgerLease => self.ledger_lease = Some(borsh::from_slice(body)?),
         }

@@ -8,12 +8,17 @@ use std::io;
 
 use bexley_types::{
     BlockHeight, BookGeneration, Receipt, Timestamp,
-    sections::{Bodies, Magic, SectionId, encode_items, encode_sections, fill_bodies},
+    sections::{Bodies, Magic, SectionId, encode_items, encode_sections},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{
-    MatchingEngine, legacy_snapshot, post_trade::batcher::BatchCursor, sessions::Sessions,
+    MatchingEngine,
+    legacy_records::capture_records,
+    legacy_snapshot,
+    post_trade::batcher::BatchCursor,
+    records::{decode_closed_order, decode_results},
+    sessions::Sessions,
 };
 use crate::book::SlotCursor;
 
@@ -30,8 +35,8 @@ pub enum Section {
     /// Every slot, vacant ones included, in ascending order.
     Orders = 3,
     UnresolvedBatches = 4,
-    RetainedResults = 5,
-    ClosedOrders = 6,
+    LegacyResults = 5,
+    LegacyClosedOrders = 6,
     DeferredCancels = 7,
     EarlierStatuses = 8,
     HaltCancels = 9,
@@ -44,6 +49,8 @@ pub enum Section {
     KeySuspensions = 16,
     KeyAdditions = 17,
     LedgerLease = 18,
+    RetainedResults = 19,
+    ClosedOrders = 20,
 }
 
 impl Section {
@@ -84,6 +91,7 @@ impl MatchingEngine {
         self.risk.ledger.estimate_snapshot_bytes()
             + self.books.slots.estimate_snapshot_bytes()
             + self.risk.sessions.tombstones.records.estimate_snapshot_bytes()
+            + self.risk.sessions.marks.estimate_snapshot_bytes()
             + self.retained_results.estimate_snapshot_bytes()
             + self.post_trade.closed_orders.estimate_snapshot_bytes()
     }
@@ -112,32 +120,29 @@ impl MatchingEngine {
         };
         let reference_prices = Some(risk.reference_prices.clone()).filter(|it| !it.is_empty());
         let Sessions { marks, tombstones, switches, suspensions, .. } = &risk.sessions;
+        let (results, orders) = (&self.retained_results, &post_trade.closed_orders);
         vec![
             (Section::Summary, encode_items([summary])),
             (Section::ReferencePrices, encode_items(reference_prices)),
             (Section::Timers, encode_items(risk.timers.capture_accounts())),
             (Section::Orders, encode_items(self.books.slots.capture_entries())),
             (Section::UnresolvedBatches, encode_items(self.get_unresolved_batches().clone())),
-            (
-                Section::RetainedResults,
-                fill_bodies(self.retained_results.capture_records(log_time)),
-            ),
-            (
-                Section::ClosedOrders,
-                fill_bodies(post_trade.closed_orders.capture_records(log_time)),
-            ),
+            (Section::LegacyResults, capture_records(results, log_time, decode_results)),
+            (Section::LegacyClosedOrders, capture_records(orders, log_time, decode_closed_order)),
             (Section::DeferredCancels, encode_items(self.books.capture_deferred_cancels())),
             (Section::EarlierStatuses, encode_items(self.books.earlier_statuses.clone())),
             (Section::HaltCancels, encode_items(risk.halt_cancels.clone())),
             (Section::LedgerAge, encode_items(self.ledger_age)),
             (Section::UnfilledSides, encode_items(risk.unfilled_sides.clone())),
             (Section::SessionMarks, encode_items(marks.capture_marks(log_time))),
-            (Section::Tombstones, fill_bodies(tombstones.records.capture_records(log_time))),
+            (Section::Tombstones, tombstones.records.capture_segments(log_time)),
             (Section::SessionTriggers, encode_items(switches.capture_triggers())),
             (Section::FiredSwitches, encode_items(switches.capture_fired())),
             (Section::KeySuspensions, encode_items(suspensions.capture_suspensions())),
-            (Section::KeyAdditions, fill_bodies(suspensions.additions.capture_records(log_time))),
+            (Section::KeyAdditions, suspensions.additions.capture_segments(log_time)),
             (Section::LedgerLease, encode_items(self.ledger_lease)),
+            (Section::RetainedResults, results.capture_segments(log_time)),
+            (Section::ClosedOrders, orders.capture_segments(log_time)),
         ]
     }
 }

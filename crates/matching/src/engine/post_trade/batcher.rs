@@ -14,7 +14,7 @@ use bexley_types::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::encoding::append_encoding;
+use crate::encoding::append_value as append_encoding;
 
 /// Bounds a receipt without its fills: the length prefix (2), `market` (3), `sequence` (10), the
 /// variant (1), and the larger variant's fields (10 + 5 + 5 + 2).

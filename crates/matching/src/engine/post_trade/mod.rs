@@ -10,15 +10,16 @@ mod usage;
 use batcher::Batcher;
 use bexley_ledger::Ledger;
 use bexley_types::{
-    BatchHeader, Fill, MarketId, ReceiptBody, Timestamp,
+    AccountId, BatchHeader, BlockHeight, ClientOrderId, Fill, MarketId, ReceiptBody, Timestamp,
     client_protocol::{OrderStatus, OrderView},
 };
 pub use feed::Feed;
 pub use usage::PayloadUsage;
 
+use super::records::{append_closed_order, decode_closed_order};
 use crate::{
     book::{MatchEvent, Order},
-    collections::RetentionLog,
+    collections::{RecordHeader, RetentionLog},
 };
 
 /// What consecutive events have in common.
@@ -111,8 +112,18 @@ impl PostTrade {
         let retain_until = expires_at.max(context.template.log_time).add_us(retention_us);
         let (key, view) = ((order.account, order.terms.client_order_id.0), order.to_view(status));
         let original = self.find_original_order(context, order, &view);
-        self.closed_orders.insert_value(key, retain_until, original.as_ref().unwrap_or(&view));
+        let header = RecordHeader { key, retain_until, log_height: BlockHeight(0) };
+        let retained = original.as_ref().unwrap_or(&view);
+        self.closed_orders.insert_record(header, |output| append_closed_order(output, retained));
         original.is_none()
+    }
+
+    pub fn find_closed_order(
+        &self,
+        (account, id): (AccountId, ClientOrderId),
+        now: Timestamp,
+    ) -> Option<OrderView> {
+        decode_closed_order(self.closed_orders.find_record((account, id.0), now)?)
     }
 
     /// Returns the retained order that `closed` must not replace. A lookup by client order ID is
@@ -130,8 +141,7 @@ impl PostTrade {
         {
             return None;
         }
-        let key = (order.account, order.terms.client_order_id.0);
-        let earlier: OrderView = self.closed_orders.find_value(key, context.template.log_time)?;
+        let earlier = self.find_closed_order(order.get_key(), context.template.log_time)?;
         (earlier.filled_lots > 0 || (is_rejected && earlier.status != OrderStatus::Rejected))
             .then_some(earlier)
     }

@@ -7,11 +7,14 @@ use std::collections::BTreeMap;
 
 use bexley_ledger::{KeyRole, Ledger};
 use bexley_types::{
-    AccountId, ActionError, Ed25519PublicKey, MAX_REQUEST_LIFETIME_US,
+    AccountId, ActionError, BlockHeight, Ed25519PublicKey, MAX_REQUEST_LIFETIME_US,
     MAX_SUSPENDED_KEYS_PER_ACCOUNT, Timestamp, client_protocol::AccountSelector,
 };
 
-use crate::collections::{RetentionLog, UndoLog};
+use crate::{
+    collections::{RecordHeader, RetentionLog, UndoLog},
+    encoding::{append_value, take_value},
+};
 
 pub type SuspendedKey = (AccountId, Ed25519PublicKey);
 
@@ -62,7 +65,8 @@ impl KeySuspensions {
             return Err(ActionError::OwnerKeyNotSuspendable);
         }
         let addition: Option<([u8; 32], u64)> =
-            self.additions.find_value(get_record_key(key), log_time);
+            (self.additions.find_record(get_record_key(key), log_time))
+                .and_then(|(_, mut value)| take_value(&mut value));
         if addition
             .is_some_and(|(added_key, nonce)| added_key == public_key.0 && nonce >= next_nonce)
         {
@@ -82,7 +86,9 @@ impl KeySuspensions {
     /// Follows a successful `AddTradingKey`.
     pub fn record_addition(&mut self, key: SuspendedKey, nonce: u64, log_time: Timestamp) {
         let retain_until = log_time.add_us(MAX_REQUEST_LIFETIME_US);
-        self.additions.insert_value(get_record_key(key), retain_until, &(key.1.0, nonce));
+        let header =
+            RecordHeader { key: get_record_key(key), retain_until, log_height: BlockHeight(0) };
+        self.additions.insert_record(header, |output| append_value(output, &(key.1.0, nonce)));
         if self.suspended.get(&key).is_some_and(|next_nonce| nonce >= *next_nonce) {
             self.set_suspension(key, None);
         }

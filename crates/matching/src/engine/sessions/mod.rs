@@ -73,18 +73,17 @@ pub struct Sessions {
 }
 
 impl Sessions {
+    #[inline(always)]
     pub fn prefetch_request(&self, request: &Request) {
         let Some(header) = request.get_session() else { return };
         let key = (request.account, header.session_id);
-        self.marks.prefetch_marks(key);
+        self.marks.prefetch_index(key);
         for action in request.get_actions().iter().filter(|_| header.floor < header.sequence) {
             if let Action::Cancel { client_order_id, market } = *action {
                 self.tombstones.prefetch_target(key, CancelTarget::Order(client_order_id, market));
             }
         }
     }
-
-    pub fn prefetch_session(&self, _: &Request) {}
 
     /// Records the header of a request that is about to execute.
     pub fn start_request(
@@ -225,19 +224,11 @@ impl Sessions {
         }
     }
 
-    /// `final_time` is final, because no speculation restores what this frees.
-    pub fn free_expired_state(&mut self, final_time: Timestamp) {
-        self.marks.set_final_time(final_time);
-        self.tombstones.records.free_expired_segments(final_time);
-        self.suspensions.additions.free_expired_segments(final_time);
-    }
-
-    /// Adds an item of `MarkTable::capture_marks`.
-    pub fn restore_marks(&mut self, restored: SessionMarks) {
-        if restored.key.1 == FENCE_ID {
-            self.fence_bound = self.fence_bound.max(restored.floor);
-        }
-        self.marks.update_marks(restored.key, Timestamp(0), |marks| *marks = restored);
+    /// Adds items of `MarkTable::capture_marks`.
+    pub fn restore_marks(&mut self, restored: &[SessionMarks]) {
+        let fences = restored.iter().filter(|marks| marks.key.1 == FENCE_ID);
+        self.fence_bound = fences.fold(self.fence_bound, |bound, marks| bound.max(marks.floor));
+        self.marks.restore_marks(restored);
     }
 
     pub fn start_speculation(&mut self) {

@@ -1,10 +1,10 @@
 //! The sequence of each session's newest cancel of a target, for as long as an order that it covers
 //! could still arrive.
 
-use bexley_types::{ClientOrderId, MarketId, Timestamp};
+use bexley_types::{BlockHeight, ClientOrderId, MAX_REQUEST_LIFETIME_US, MarketId, Timestamp};
 
 use super::{SessionKey, compute_retention_end};
-use crate::collections::RetentionLog;
+use crate::collections::{RecordHeader, RetentionLog};
 
 #[derive(Clone, Copy)]
 pub enum CancelTarget {
@@ -15,6 +15,7 @@ pub enum CancelTarget {
 
 #[derive(Clone, Default)]
 pub struct Tombstones {
+    /// A record has no value, because its `retain_until` gives the sequence.
     pub records: RetentionLog,
 }
 
@@ -43,11 +44,17 @@ impl Tombstones {
 
     /// Returns 0 if there is none.
     pub fn get_sequence(&self, key: SessionKey, target: CancelTarget, now: Timestamp) -> u64 {
-        self.records.find_value((key.0, compute_record_id(key, target)), now).unwrap_or(0)
+        let record = self.records.find_record((key.0, compute_record_id(key, target)), now);
+        record
+            .map_or(0, |(header, _)| header.retain_until.0.saturating_sub(MAX_REQUEST_LIFETIME_US))
     }
 
     pub fn set_sequence(&mut self, key: SessionKey, target: CancelTarget, sequence: u64) {
-        let record_key = (key.0, compute_record_id(key, target));
-        self.records.insert_value(record_key, compute_retention_end(sequence), &sequence);
+        let header = RecordHeader {
+            key: (key.0, compute_record_id(key, target)),
+            retain_until: compute_retention_end(sequence),
+            log_height: BlockHeight(0),
+        };
+        self.records.insert_record(header, |_| {});
     }
 }
