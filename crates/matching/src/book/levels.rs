@@ -107,8 +107,12 @@ impl PriceLevels {
         Some(compute_sort_key(side, self.get_side(market, side).best?.0))
     }
 
+    pub(super) fn find_best_level(&self, market: MarketId, side: Side) -> Option<LevelIndex> {
+        Some(self.get_side(market, side).best?.1)
+    }
+
     pub fn find_best_slot(&self, market: MarketId, side: Side) -> Option<OrderSlot> {
-        Some(self.levels[self.get_side(market, side).best?.1].first_slot)
+        Some(self.levels[self.find_best_level(market, side)?].first_slot)
     }
 
     /// Returns the first order of the lowest level, on either side, at or above `min_price_ticks`.

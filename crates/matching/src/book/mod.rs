@@ -86,10 +86,18 @@ impl OrderBooks {
         self.accounts.iter_slots(account, market)
     }
 
-    /// Returns how many orders of `iter_account_slots` are not closed.
-    pub(crate) fn count_open_orders(&self, account: AccountId, market: Option<MarketId>) -> u32 {
-        let lists = self.accounts.iter_lists(account, market);
-        lists.map(|list| list.order_count - self.count_closed_orders((account, list.market))).sum()
+    /// Yields the markets in which the account has an order, in ascending order.
+    pub(crate) fn iter_account_markets(
+        &self,
+        account: AccountId,
+    ) -> impl Iterator<Item = MarketId> {
+        self.accounts.iter_lists(account, None).map(|list| list.market)
+    }
+
+    /// Returns whether an order of `iter_account_slots` is not closed.
+    pub(crate) fn has_open_orders(&self, account: AccountId, market: Option<MarketId>) -> bool {
+        (self.accounts.iter_lists(account, market))
+            .any(|list| list.order_count > self.count_closed_orders((account, list.market)))
     }
 
     /// Yields the best price first.
@@ -169,6 +177,13 @@ impl OrderBooks {
     #[inline]
     pub(crate) fn find_best_price(&self, market: MarketId, side: Side) -> Option<u64> {
         self.levels.find_best_price(market, side)
+    }
+
+    #[inline]
+    pub(crate) fn has_orders(&self, market: MarketId) -> bool {
+        self.find_best_price(market, Side::Buy)
+            .or(self.find_best_price(market, Side::Sell))
+            .is_some()
     }
 
     /// Returns the best bid, or the best ask if there is no bid.

@@ -72,6 +72,15 @@ impl OrderBooks {
         self.accounts.prefetch_link(slot);
     }
 
+    /// Starts loading the first order of each side of `markets`.
+    pub(crate) fn prefetch_best_orders(&self, markets: &[MarketId]) {
+        let sides = markets.iter().flat_map(|market| [(*market, Side::Buy), (*market, Side::Sell)]);
+        let indexes = sides.filter_map(|(market, side)| self.levels.find_best_level(market, side));
+        let levels = &self.levels.levels;
+        indexes.clone().for_each(|index| levels.prefetch_value(index));
+        indexes.for_each(|index| self.slots.prefetch_order(levels[index].first_slot));
+    }
+
     /// `terms` name a listed market. Returns whether the order crosses the book.
     #[inline(always)]
     pub(crate) fn add_new_order(

@@ -60,7 +60,7 @@ impl MatchingEngine {
             return Some(DueWork::Account(account));
         }
         let switches = &self.risk.sessions.switches;
-        let has_order = |market: &MarketId| self.books.find_market_slot(*market).is_some();
+        let has_order = |market: &MarketId| self.books.has_orders(*market);
         (self.halted_markets.iter().copied().find(has_order).map(DueWork::Market))
             .or_else(|| self.risk.halt_cancels.keys().next().copied().map(DueWork::HaltCancel))
             .or_else(|| switches.find_due_switch(log_time).map(DueWork::DueSwitch))

@@ -30,8 +30,29 @@ impl HaltCancel {
 }
 
 impl MatchingEngine {
-    /// Precedes `refresh_from_ledger`, which does not see a halt that the same block ended.
-    pub(super) fn record_halt(&mut self, executed: &ExecutedTransaction) {
+    /// Follows a settlement block. Only a proposal changes a market's status.
+    pub(super) fn apply_halts(&mut self, transactions: &[ExecutedTransaction]) {
+        if transactions.iter().any(|it| matches!(it.transaction, Transaction::Governance { .. })) {
+            transactions.iter().for_each(|executed| self.record_halt(executed));
+            self.refresh_halted_markets();
+        }
+        self.halted_markets.retain(|market| self.books.has_orders(*market));
+    }
+
+    pub(super) fn refresh_halted_markets(&mut self) {
+        let halted_markets = ((0..u16::MAX).map(MarketId).zip(self.risk.ledger.get_markets()))
+            .filter_map(|(id, market)| (market.status == MarketStatus::Halted).then_some(id))
+            .filter(|market| self.books.has_orders(*market))
+            .collect();
+        for market in std::mem::replace(&mut self.halted_markets, halted_markets) {
+            if self.risk.get_market(market).status != MarketStatus::Halted {
+                self.end_halt(market);
+            }
+        }
+    }
+
+    /// Precedes `refresh_halted_markets`, which does not see a halt that the same block ended.
+    fn record_halt(&mut self, executed: &ExecutedTransaction) {
         if let (Transaction::Governance { proposal, .. }, Ok(_)) =
             (&executed.transaction, &executed.outcome)
             && let GovernanceOperation::SetMarketStatus { market, status: MarketStatus::Halted } =
@@ -43,10 +64,10 @@ impl MatchingEngine {
     }
 
     /// No order survives a halt, however short.
-    pub(super) fn end_halt(&mut self, market: MarketId) {
+    fn end_halt(&mut self, market: MarketId) {
         if !self.risk.ledger.get_protocol_config().closes_orders_on_every_halt {
             self.close_market_orders(market, usize::MAX);
-        } else if self.books.find_market_slot(market).is_some() {
+        } else if self.books.has_orders(market) {
             let first_open_priority = self.books.slots.get_next_priority();
             let cancel = HaltCancel { first_open_priority, min_price_ticks: 0 };
             self.risk.halt_cancels.insert(market, cancel);
@@ -57,8 +78,20 @@ impl MatchingEngine {
     /// can remove them. It precedes each new order, so all of a list's orders are closed, or it has moved.
     #[inline]
     pub(super) fn adopt_halted_orders(&mut self, account: AccountId) {
-        let Self { books, risk, .. } = self;
-        for (&market, cancel) in &risk.halt_cancels {
+        if !self.risk.halt_cancels.is_empty() {
+            self.move_halted_orders(account);
+        }
+    }
+
+    /// It visits the reopened markets or the account's, whichever are fewer.
+    #[cold]
+    fn move_halted_orders(&mut self, account: AccountId) {
+        let (books, cancels) = (&mut self.books, &self.risk.halt_cancels);
+        let markets: Vec<_> = match (books.count_account_orders(account) as usize) < cancels.len() {
+            true => books.iter_account_markets(account).collect(),
+            false => cancels.keys().copied().collect(),
+        };
+        for (&market, cancel) in markets.iter().filter_map(|it| cancels.get_key_value(it)) {
             let scope = (account, Some(market));
             let newest_slot = books.iter_account_slots(account, Some(market)).next();
             if newest_slot.is_some_and(|slot| cancel.contains_order(books.get_order(slot))) {

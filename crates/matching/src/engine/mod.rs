@@ -32,7 +32,7 @@ mod timers;
 use bexley_ledger::{BlockError, Ledger};
 use bexley_types::{
     BatchHeader, Block, BlockHeader, BlockHeight, Digest, Epoch, LedgerTime, LogPayload, MarketId,
-    MarketStatus, Payload, ReceiptBatch, RequestResult, SettlementBlock, Timestamp,
+    Payload, ReceiptBatch, RequestResult, SECOND_US, SettlementBlock, Timestamp,
 };
 use ledger_age::LedgerAge;
 use ledger_lease::LedgerLease;
@@ -42,7 +42,7 @@ use prefetch::Prefetcher;
 pub use requests::AdmissionRule;
 pub use restore::{EngineRestorer, RestoreError};
 pub use results::PayloadResults;
-use risk::{PreTradeRisk, funds::list_receipt_debits};
+use risk::PreTradeRisk;
 use sessions::{RequestSession, Sessions};
 use speculation::Savepoint;
 
@@ -88,7 +88,7 @@ pub struct MatchingEngine {
     /// The retry record, by account and request ID.
     retained_results: RetentionLog,
     log_height: BlockHeight,
-    /// The markets whose books are empty or being emptied.
+    /// The halted markets that had an order after the last settlement block, in ascending order.
     halted_markets: Vec<MarketId>,
     /// Present only under rules version 3, once the log holds a settlement block of those rules.
     ledger_age: Option<LedgerAge>,
@@ -177,7 +177,10 @@ impl MatchingEngine {
         if is_first_block {
             self.schedule_closure_cancels();
         }
-        self.risk.advance_reference_prices(&self.books, final_time);
+        if final_time.0 / SECOND_US != log_time.0 / SECOND_US {
+            let has_closed_orders = self.has_deferred_work();
+            self.risk.advance_reference_prices(&self.books, has_closed_orders);
+        }
         if let Some(feed) = &mut self.post_trade.feed {
             feed.start_block(self.risk.template.book_generation, header.height);
         }
@@ -316,7 +319,8 @@ impl MatchingEngine {
 
         // Whatever a receipt's outcome, `locked` now reflects it.
         let position = risk.ledger.get_finalized_replay_position();
-        while let Some(batch) = post_trade.batcher.pop_resolved_batch(position.next_batch_sequence)
+        while let Some((batch, debits)) =
+            post_trade.batcher.pop_resolved_batch(position.next_batch_sequence)
         {
             // After a forced closure, the ledger's batches of these sequences are another log's.
             if let Some(lease) = &mut self.ledger_lease
@@ -324,12 +328,11 @@ impl MatchingEngine {
             {
                 lease.renew(batch.get_header().log_time);
             }
-            let debits = list_receipt_debits(risk.ledger.get_markets(), batch.get_body().iter());
-            risk.funds.release_pending(&debits.expect("the engine's own batch is valid"));
+            risk.funds.release_pending(&debits);
         }
         let previous_receipt_deadline = risk.template.deadline;
-        settlement.block.get_transactions().iter().for_each(|executed| self.record_halt(executed));
         self.refresh_from_ledger();
+        self.apply_halts(settlement.block.get_transactions());
         self.update_key_suspensions(settlement);
         for executed in settlement.block.get_transactions() {
             self.risk.reference_prices.apply_transaction(executed);
@@ -347,17 +350,8 @@ impl MatchingEngine {
         let (markets, account_count) = (ledger.get_markets(), ledger.get_account_count() as usize);
         self.books.grow_to(markets.len(), account_count);
         timers.grow_to(account_count);
-        self.post_trade.batcher.add_listed_markets(ledger);
+        self.post_trade.batcher.refresh_from_ledger(ledger);
         let has_sections = ledger.get_protocol_config().has_snapshot_sections;
         self.list_retention_logs().into_iter().for_each(|log| log.set_replication(has_sections));
-
-        let halted_markets = ((0..u16::MAX).map(MarketId).zip(self.risk.ledger.get_markets()))
-            .filter_map(|(id, market)| (market.status == MarketStatus::Halted).then_some(id))
-            .collect();
-        for market in std::mem::replace(&mut self.halted_markets, halted_markets) {
-            if self.risk.get_market(market).status != MarketStatus::Halted {
-                self.end_halt(market);
-            }
-        }
     }
 }

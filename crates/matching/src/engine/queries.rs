@@ -82,8 +82,8 @@ impl MatchingEngine {
                 .find_slot(account, client_order_id))
             .map(|slot| self.create_order_view(slot))
             .is_some_and(|view| view.status == OrderStatus::Resting && view.order.market == market),
-            Action::CancelAll { market } => self.books.count_open_orders(account, market) > 0,
-            Action::FenceAccount => self.books.count_open_orders(account, None) > 0,
+            Action::CancelAll { market } => self.books.has_open_orders(account, market),
+            Action::FenceAccount => self.books.has_open_orders(account, None),
             _ => false,
         }
     }

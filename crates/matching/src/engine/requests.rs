@@ -165,8 +165,7 @@ impl MatchingEngine {
             .map(|header| self.risk.sessions.start_request(request.account, *header, log_time));
         let key = RequestKey { role: key_role, public_key: &request.public_key };
         let execute_action = |action: &Action| {
-            self.risk.fill_capacity =
-                self.post_trade.batcher.compute_fill_capacity(&self.risk.ledger);
+            self.risk.fill_capacity = self.post_trade.batcher.compute_fill_capacity();
             let result = match self.admit_action(action, is_backlogged) {
                 Ok(()) => self.execute_action(request.account, key, action),
                 Err(error) => {
@@ -305,7 +304,7 @@ impl MatchingEngine {
     }
 
     fn has_settlement_capacity(&self) -> bool {
-        self.post_trade.batcher.compute_fill_capacity(&self.risk.ledger) > 0
+        self.post_trade.batcher.compute_fill_capacity() > 0
     }
 }
 

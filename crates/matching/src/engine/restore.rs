@@ -133,14 +133,14 @@ impl MatchingEngine {
         self.books.slots.cursor = summary.slot_cursor;
         let Self { risk, post_trade, .. } = self;
         risk.template.book_generation = summary.book_generation;
-        post_trade.batcher.cursor = summary.batch_cursor;
-        post_trade.batcher.add_listed_markets(&risk.ledger);
         let open_receipts = summary.open_receipts.iter().map(Vec::as_slice);
         let debits = list_receipt_debits(risk.ledger.get_markets(), open_receipts.clone())
             .ok_or_else(|| create_error("an open receipt is invalid"))?;
-        post_trade.batcher.open_receipts =
+        let receipts: Vec<_> =
             open_receipts.map(Receipt::decode).collect::<Result<_, _>>().map_err(create_error)?;
-        debits.into_iter().for_each(|debit| risk.funds.add_claim(debit));
+        debits.iter().for_each(|debit| risk.funds.add_claim(*debit));
+        post_trade.batcher.restore_open_batch(summary.batcher_cursors, &receipts, debits);
+        post_trade.batcher.refresh_from_ledger(&risk.ledger);
         Ok(())
     }
 
@@ -236,7 +236,9 @@ impl MatchingEngine {
     fn index_restored_orders(&mut self) -> io::Result<()> {
         let slots = (self.books.slots.list_restored_slots())
             .ok_or_else(|| create_error("the vacant slots or the priorities are inconsistent"))?;
-        slots.chunks(64).try_for_each(|group| self.index_orders(group))
+        slots.chunks(64).try_for_each(|group| self.index_orders(group))?;
+        self.refresh_halted_markets();
+        Ok(())
     }
 
     fn index_orders(&mut self, slots: &[OrderSlot]) -> io::Result<()> {
@@ -274,8 +276,8 @@ impl MatchingEngine {
     fn restore_batch(&mut self, batch: ReceiptBatch) -> io::Result<()> {
         let debits = list_receipt_debits(self.risk.ledger.get_markets(), batch.get_body().iter())
             .ok_or_else(|| create_error("an unresolved batch holds an invalid receipt"))?;
-        debits.into_iter().for_each(|debit| self.risk.funds.add_claim(debit));
-        self.post_trade.batcher.push_unresolved_batch(batch);
+        debits.iter().for_each(|debit| self.risk.funds.add_claim(*debit));
+        self.post_trade.batcher.push_unresolved_batch(batch, debits);
         Ok(())
     }
 }

@@ -7,7 +7,7 @@
 use std::io;
 
 use bexley_types::{
-    BlockHeight, BookGeneration, Receipt, Timestamp,
+    BlockHeight, BookGeneration, Timestamp,
     sections::{Bodies, Magic, SectionId, encode_items, encode_sections},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -16,7 +16,7 @@ use super::{
     MatchingEngine,
     legacy_records::capture_records,
     legacy_snapshot,
-    post_trade::batcher::BatchCursor,
+    post_trade::batcher::BatcherCursors,
     records::{decode_closed_order, decode_results},
     sessions::Sessions,
 };
@@ -80,7 +80,7 @@ pub struct Summary {
     pub log_height: BlockHeight,
     pub log_time: Timestamp,
     pub book_generation: BookGeneration,
-    pub batch_cursor: BatchCursor,
+    pub batcher_cursors: BatcherCursors,
     pub slot_cursor: SlotCursor,
     pub open_receipts: Vec<Vec<u8>>,
 }
@@ -110,13 +110,14 @@ impl MatchingEngine {
     fn capture_sections(&self) -> Vec<(Section, Bodies)> {
         let Self { risk, post_trade, .. } = self;
         let log_time = risk.get_log_time();
+        let (batcher_cursors, open_receipts) = post_trade.batcher.capture_open_batch();
         let summary = Summary {
             log_height: self.log_height,
             log_time,
             book_generation: risk.template.book_generation,
-            batch_cursor: post_trade.batcher.cursor.clone(),
+            batcher_cursors,
             slot_cursor: self.books.slots.cursor,
-            open_receipts: post_trade.batcher.open_receipts.iter().map(Receipt::encode).collect(),
+            open_receipts,
         };
         let reference_prices = Some(risk.reference_prices.clone()).filter(|it| !it.is_empty());
         let Sessions { marks, tombstones, switches, suspensions, .. } = &risk.sessions;

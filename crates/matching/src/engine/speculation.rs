@@ -80,7 +80,7 @@ impl MatchingEngine {
         let savepoint = Savepoint {
             log_height: *log_height,
             template: *template,
-            batcher: batcher.create_savepoint(),
+            batcher: batcher.start_speculation(),
             reference_prices: reference_prices.clone(),
             unfilled_sides: unfilled_sides.clone(),
             halt_cancels: halt_cancels.clone(),
@@ -123,6 +123,7 @@ impl MatchingEngine {
         self.risk.funds.finish_speculation(reverts);
         self.risk.timers.finish_speculation(reverts);
         self.risk.sessions.finish_speculation(reverts);
+        self.post_trade.batcher.finish_speculation(reverts);
         self.post_trade.closed_orders.finish_speculation(reverts);
         self.retained_results.finish_speculation(reverts);
         self.books.finish_speculation(reverts);

@@ -61,6 +61,8 @@ pub struct Timers {
     group_minimums: Vec<Option<LockEntry>>,
     /// The entries of `group_minimums`.
     lock_deadlines: BTreeSet<LockEntry>,
+    /// The first of them, which each action and each fill reads.
+    first_lock_deadline: Option<LockEntry>,
     triggers: BTreeSet<(Timestamp, AccountId)>,
     undo_log: UndoLog<(AccountId, AccountTimers)>,
 }
@@ -101,7 +103,7 @@ impl Timers {
     }
 
     pub fn get_first_lock_deadline(&self) -> Option<(LedgerTime, AccountId)> {
-        self.lock_deadlines.first().copied()
+        self.first_lock_deadline
     }
 
     pub fn get_first_trigger(&self) -> Option<(Timestamp, AccountId)> {
@@ -142,6 +144,7 @@ impl Timers {
         if minimum != previous {
             self.group_minimums[group_index] = minimum;
             replace_entry(&mut self.lock_deadlines, previous, minimum);
+            self.first_lock_deadline = self.lock_deadlines.first().copied();
         }
     }
 

@@ -8,21 +8,20 @@ use std::collections::VecDeque;
 
 use bexley_ledger::{Ledger, ReplayPosition};
 use bexley_types::{
-    BatchBody, BatchHeader, BookGeneration, Digest, FeeRates, Fill, MAX_BLOCK_BATCH_BYTES,
-    MAX_FILLS_PER_RECEIPT, MAX_PAYLOADS_PER_BLOCK, MarketId, Payload, Receipt, ReceiptBatch,
+    AccountId, AssetId, BatchBody, BatchHeader, BookGeneration, Digest, FeeRates, Fill,
+    MAX_BLOCK_BATCH_BYTES, MAX_PAYLOADS_PER_BLOCK, MarketId, Payload, Receipt, ReceiptBatch,
     ReceiptBody, RulesVersion, Timestamp, prefetch_value,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::encoding::append_value as append_encoding;
+use super::open_batch::{FillsHeader, OpenBatch, count_fill_bytes};
+use crate::{collections::UndoLog, engine::risk::funds::Debit};
 
 /// Bounds a receipt without its fills: the length prefix (2), `market` (3), `sequence` (10), the
 /// variant (1), and the larger variant's fields (10 + 5 + 5 + 2).
 const MAX_RECEIPT_OVERHEAD_BYTES: usize = 38;
 /// Bounds `count_fill_bytes`.
 const MAX_FILL_BYTES: usize = 51;
-/// They hold at most 12 MiB.
-const MAX_SPARE_FILL_LIST_COUNT: usize = 512;
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 struct MarketCursor {
@@ -32,9 +31,8 @@ struct MarketCursor {
     open_receipt_index: Option<u32>,
 }
 
-/// Everything that a snapshot stores about the batcher, except receipts.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub struct BatchCursor {
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+struct BatchCursor {
     next_batch_sequence: u64,
     last_header_digest: Digest,
     /// Zero until the generation's first batch.
@@ -42,29 +40,38 @@ pub struct BatchCursor {
     next_unlock_sequence: u64,
     /// An upper bound on the open batch's body.
     open_byte_count: u32,
-    markets: Vec<MarketCursor>,
 }
+
+/// Everything that a snapshot stores about the batcher, except receipts.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct BatcherCursors(BatchCursor, Vec<MarketCursor>);
 
 #[derive(Clone)]
 pub struct Batcher {
-    pub cursor: BatchCursor,
-    pub open_receipts: Vec<Receipt>,
+    cursor: BatchCursor,
+    /// By market.
+    markets: Vec<MarketCursor>,
+    market_undo_log: UndoLog<(MarketId, MarketCursor)>,
+    open: OpenBatch,
     /// Closed batches that the embedded ledger has not consumed, oldest first.
     unresolved: VecDeque<ReceiptBatch>,
+    /// One list for each of `unresolved`.
+    unresolved_debits: VecDeque<Vec<Debit>>,
     unresolved_receipt_count: u64,
     /// The sum of `count_block_bytes` over `unresolved`.
     unresolved_byte_count: usize,
+    /// What fits the settlement blocks that advance the ledger clock by half of `receipt_ttl_us`.
+    /// It is `None` before rules version 3.
+    max_unresolved_byte_count: Option<usize>,
     /// The batches that the current block has closed.
     pub newly_closed: Vec<ReceiptBatch>,
-    /// Empty lists for the fills of new receipts.
-    spare_fill_lists: Vec<Vec<Fill>>,
 }
 
-/// What executing requests can change: it only appends to `Batcher::unresolved`.
+/// What executing requests can change, apart from the markets: it only appends to `unresolved`.
 #[derive(Clone)]
 pub struct BatcherSavepoint {
     cursor: BatchCursor,
-    open_receipts: Vec<Receipt>,
+    open: OpenBatch,
     unresolved_batch_count: usize,
     unresolved_receipt_count: u64,
     unresolved_byte_count: usize,
@@ -79,44 +86,87 @@ impl Batcher {
             last_closed_at: Timestamp(0),
             next_unlock_sequence: ledger.get_next_receipt_sequence(MarketId::UNLOCK),
             open_byte_count: 0,
-            markets: Vec::new(),
         };
         Self {
             cursor,
-            open_receipts: Vec::new(),
+            markets: Vec::new(),
+            market_undo_log: UndoLog::default(),
+            open: OpenBatch::default(),
             unresolved: VecDeque::new(),
+            unresolved_debits: VecDeque::new(),
             unresolved_receipt_count: 0,
             unresolved_byte_count: 0,
+            max_unresolved_byte_count: None,
             newly_closed: Vec::new(),
-            spare_fill_lists: Vec::new(),
         }
     }
 
-    pub fn create_savepoint(&self) -> BatcherSavepoint {
+    pub fn start_speculation(&mut self) -> BatcherSavepoint {
+        self.market_undo_log.start_recording();
         BatcherSavepoint {
-            cursor: self.cursor.clone(),
-            open_receipts: self.open_receipts.clone(),
+            cursor: self.cursor,
+            open: self.open.clone(),
             unresolved_batch_count: self.unresolved.len(),
             unresolved_receipt_count: self.unresolved_receipt_count,
             unresolved_byte_count: self.unresolved_byte_count,
         }
     }
 
+    pub fn finish_speculation(&mut self, reverts: bool) {
+        for (market, previous) in self.market_undo_log.finish_recording(reverts) {
+            self.markets[usize::from(market.0)] = previous;
+        }
+    }
+
     pub fn restore_savepoint(&mut self, savepoint: BatcherSavepoint) {
-        (self.cursor, self.open_receipts) = (savepoint.cursor, savepoint.open_receipts);
+        (self.cursor, self.open) = (savepoint.cursor, savepoint.open);
         self.unresolved.truncate(savepoint.unresolved_batch_count);
+        self.unresolved_debits.truncate(savepoint.unresolved_batch_count);
         self.unresolved_receipt_count = savepoint.unresolved_receipt_count;
         self.unresolved_byte_count = savepoint.unresolved_byte_count;
     }
 
-    pub fn add_listed_markets(&mut self, ledger: &Ledger) {
-        for index in self.cursor.markets.len()..ledger.get_markets().len() {
-            self.cursor.markets.push(MarketCursor {
+    /// Returns the cursors, and the encoding of each open receipt.
+    pub fn capture_open_batch(&self) -> (BatcherCursors, Vec<Vec<u8>>) {
+        let mut receipts = Vec::new();
+        self.open.encode_receipts(|bytes| receipts.push(bytes.to_vec()));
+        (BatcherCursors(self.cursor, self.markets.clone()), receipts)
+    }
+
+    /// Takes the output of `capture_open_batch`, and the receipts' debits.
+    pub fn restore_open_batch(
+        &mut self,
+        cursors: BatcherCursors,
+        receipts: &[Receipt],
+        debits: Vec<Debit>,
+    ) {
+        BatcherCursors(self.cursor, self.markets) = cursors;
+        self.open.debits = debits;
+        for receipt @ &Receipt { market, sequence, ref body } in receipts {
+            let &ReceiptBody::Fills { first_fill_sequence, fee_rates, ref fills } = body else {
+                self.open.push_unlock(receipt);
+                continue;
+            };
+            let header = FillsHeader { market, sequence, first_fill_sequence, fee_rates };
+            let index = self.open.push_receipt(Some(header));
+            fills.iter().for_each(|fill| self.open.push_fill(index, fill));
+        }
+    }
+
+    /// Follows the ledger's listings and parameters.
+    pub fn refresh_from_ledger(&mut self, ledger: &Ledger) {
+        for index in self.markets.len()..ledger.get_markets().len() {
+            self.markets.push(MarketCursor {
                 next_receipt_sequence: ledger.get_next_receipt_sequence(MarketId(index as u16)),
                 next_fill_sequence: 1,
                 open_receipt_index: None,
             });
         }
+        let parameters = ledger.get_parameters();
+        let block_count =
+            (parameters.receipt_ttl_us / 2 / parameters.max_clock_step_us.max(1)).max(1);
+        self.max_unresolved_byte_count = (ledger.get_protocol_config().bounds_unresolved_bytes)
+            .then(|| (block_count as usize).saturating_mul(MAX_BLOCK_BATCH_BYTES));
     }
 
     pub fn get_position(&self) -> ReplayPosition {
@@ -130,31 +180,25 @@ impl Batcher {
 
     /// Includes the open batch.
     pub fn count_unresolved_receipts(&self) -> u64 {
-        self.unresolved_receipt_count + self.open_receipts.len() as u64
+        self.unresolved_receipt_count + self.open.count_receipts() as u64
     }
 
-    /// Returns how many more fills are sure to fit the settlement blocks that advance the ledger
-    /// clock by half of `receipt_ttl_us`. There is no limit before rules version 3.
+    /// Returns how many more fills are sure to fit `max_unresolved_byte_count`.
     #[inline]
-    pub fn compute_fill_capacity(&self, ledger: &Ledger) -> usize {
-        if !ledger.get_protocol_config().bounds_unresolved_bytes {
-            return usize::MAX;
-        }
-        let parameters = ledger.get_parameters();
-        let block_count =
-            (parameters.receipt_ttl_us / 2 / parameters.max_clock_step_us.max(1)).max(1);
+    pub fn compute_fill_capacity(&self) -> usize {
         let byte_count = self.unresolved_byte_count + self.cursor.open_byte_count as usize;
-        (block_count as usize).saturating_mul(MAX_BLOCK_BATCH_BYTES).saturating_sub(byte_count)
-            / (MAX_FILL_BYTES + MAX_RECEIPT_OVERHEAD_BYTES)
+        self.max_unresolved_byte_count.map_or(usize::MAX, |max_count| {
+            max_count.saturating_sub(byte_count) / (MAX_FILL_BYTES + MAX_RECEIPT_OVERHEAD_BYTES)
+        })
     }
 
     #[inline(always)]
     pub fn prefetch_market(&self, market: MarketId) {
-        prefetch_value(self.cursor.markets.as_ptr().wrapping_add(market.0.into()));
+        prefetch_value(self.markets.as_ptr().wrapping_add(market.0.into()));
     }
 
     pub fn get_next_fill_sequence(&self, market: MarketId) -> u64 {
-        self.cursor.markets[usize::from(market.0)].next_fill_sequence
+        self.markets[usize::from(market.0)].next_fill_sequence
     }
 
     pub fn get_next_unlock_sequence(&self) -> u64 {
@@ -168,7 +212,7 @@ impl Batcher {
 
     /// Returns `None` if the open batch is empty.
     pub fn get_close_time(&self, batch_interval_us: u64) -> Option<Timestamp> {
-        (!self.open_receipts.is_empty())
+        (self.open.count_receipts() > 0)
             .then(|| self.cursor.last_closed_at.add_us(batch_interval_us))
     }
 
@@ -178,49 +222,43 @@ impl Batcher {
         (template, rules_version): (&BatchHeader, RulesVersion),
         market: MarketId,
         fee_rates: FeeRates,
-        fill: Fill,
+        fill: &Fill,
+        debits: [Debit; 2],
     ) -> u64 {
-        let fill_byte_count = count_fill_bytes(&fill);
+        let fill_byte_count = count_fill_bytes(fill);
         self.close_batch_if_full((template, rules_version), fill_byte_count);
         self.cursor.open_byte_count += fill_byte_count as u32;
-        let cursor = &mut self.cursor.markets[usize::from(market.0)];
-        let fill_sequence = cursor.next_fill_sequence;
+        let cursor = &mut self.markets[usize::from(market.0)];
+        self.market_undo_log.record_change(|| (market, *cursor));
+        let (sequence, first_fill_sequence) =
+            (cursor.next_receipt_sequence, cursor.next_fill_sequence);
         cursor.next_fill_sequence += 1;
-        let receipt =
-            cursor.open_receipt_index.and_then(|i| self.open_receipts.get_mut(i as usize));
-        if let Some(Receipt {
-            body: ReceiptBody::Fills { fills, fee_rates: open_rates, .. }, ..
-        }) = receipt
-            && *open_rates == fee_rates
-            && fills.len() < MAX_FILLS_PER_RECEIPT
-        {
-            fills.push(fill);
-            return fill_sequence;
-        }
-        let sequence = cursor.next_receipt_sequence;
-        cursor.next_receipt_sequence += 1;
-        cursor.open_receipt_index = Some(self.open_receipts.len() as u32);
-        let mut fills = self.spare_fill_lists.pop().unwrap_or_default();
-        fills.push(fill);
-        let body = ReceiptBody::Fills { first_fill_sequence: fill_sequence, fee_rates, fills };
-        self.open_receipt(Receipt { market, sequence, body });
-        fill_sequence
+        let open_index =
+            cursor.open_receipt_index.filter(|it| self.open.accepts_fill(*it, fee_rates));
+        let index = open_index.unwrap_or_else(|| {
+            cursor.next_receipt_sequence += 1;
+            self.cursor.open_byte_count += MAX_RECEIPT_OVERHEAD_BYTES as u32;
+            let header = FillsHeader { market, sequence, first_fill_sequence, fee_rates };
+            *cursor.open_receipt_index.insert(self.open.push_receipt(Some(header)))
+        });
+        self.open.push_fill(index, fill);
+        self.open.debits.extend(debits);
+        first_fill_sequence
     }
 
     pub fn append_unlock(
         &mut self,
         (template, rules_version): (&BatchHeader, RulesVersion),
-        body: ReceiptBody,
+        (account, asset): (AccountId, AssetId),
+        atoms: u64,
     ) {
         self.close_batch_if_full((template, rules_version), 0);
         let sequence = self.cursor.next_unlock_sequence;
         self.cursor.next_unlock_sequence += 1;
-        self.open_receipt(Receipt { market: MarketId::UNLOCK, sequence, body });
-    }
-
-    fn open_receipt(&mut self, receipt: Receipt) {
         self.cursor.open_byte_count += MAX_RECEIPT_OVERHEAD_BYTES as u32;
-        self.open_receipts.push(receipt);
+        let body = ReceiptBody::Unlock { account, asset, atoms };
+        self.open.push_unlock(&Receipt { market: MarketId::UNLOCK, sequence, body });
+        self.open.debits.push(((account, asset), atoms));
     }
 
     fn close_batch_if_full(
@@ -237,7 +275,7 @@ impl Batcher {
 
     /// Does nothing if the open batch is empty.
     pub fn close_batch(&mut self, template: &BatchHeader) {
-        if !self.open_receipts.is_empty() {
+        if self.open.count_receipts() > 0 {
             self.issue_batch(template);
         }
     }
@@ -255,21 +293,14 @@ impl Batcher {
 
     /// Closes the open batch, even if it is empty.
     pub fn issue_batch(&mut self, template: &BatchHeader) {
-        let cursor = &mut self.cursor;
-        let (mut body, mut bytes) = (BatchBody::default(), Vec::new());
-        for receipt in self.open_receipts.drain(..) {
-            bytes.clear();
-            append_encoding(&mut bytes, &receipt);
-            assert!(body.try_append(&bytes), "open_byte_count bounds the batch body");
-            if let Some(market) = cursor.markets.get_mut(usize::from(receipt.market.0)) {
-                market.open_receipt_index = None;
-            }
-            if let ReceiptBody::Fills { mut fills, .. } = receipt.body
-                && self.spare_fill_lists.len() < MAX_SPARE_FILL_LIST_COUNT
-            {
-                fills.clear();
-                self.spare_fill_lists.push(fills);
-            }
+        let (cursor, mut body) = (&mut self.cursor, BatchBody::default());
+        self.open.encode_receipts(|bytes| {
+            assert!(body.try_append(bytes), "open_byte_count bounds the batch body");
+        });
+        for market in self.open.iter_markets() {
+            let cursor = &mut self.markets[usize::from(market.0)];
+            self.market_undo_log.record_change(|| (market, *cursor));
+            cursor.open_receipt_index = None;
         }
         let (batch_sequence, parent_digest) =
             (cursor.next_batch_sequence, cursor.last_header_digest);
@@ -280,39 +311,31 @@ impl Batcher {
         cursor.last_closed_at = template.log_time;
         cursor.open_byte_count = 0;
         self.newly_closed.push(batch.clone());
-        self.push_unresolved_batch(batch);
+        let debits = self.open.clear();
+        self.push_unresolved_batch(batch, debits);
     }
 
-    pub fn push_unresolved_batch(&mut self, batch: ReceiptBatch) {
+    pub fn push_unresolved_batch(&mut self, batch: ReceiptBatch, debits: Vec<Debit>) {
         self.unresolved_receipt_count += u64::from(batch.get_header().receipt_count);
         self.unresolved_byte_count += count_block_bytes(&batch);
         self.unresolved.push_back(batch);
+        self.unresolved_debits.push_back(debits);
     }
 
     /// Removes the oldest batch if its sequence is below the ledger's `next_batch_sequence`.
-    pub fn pop_resolved_batch(&mut self, next_batch_sequence: u64) -> Option<ReceiptBatch> {
+    pub fn pop_resolved_batch(
+        &mut self,
+        next_batch_sequence: u64,
+    ) -> Option<(ReceiptBatch, Vec<Debit>)> {
         let batch = (self.unresolved)
             .pop_front_if(|batch| batch.get_header().batch_sequence < next_batch_sequence)?;
         self.unresolved_receipt_count -= u64::from(batch.get_header().receipt_count);
         self.unresolved_byte_count -= count_block_bytes(&batch);
-        Some(batch)
+        Some((batch, self.unresolved_debits.pop_front()?))
     }
 }
 
 /// Returns the part of a settlement block's capacity that `batch` takes, by its length or by count.
 fn count_block_bytes(batch: &ReceiptBatch) -> usize {
     batch.count_bytes().max(MAX_BLOCK_BATCH_BYTES / MAX_PAYLOADS_PER_BLOCK)
-}
-
-/// The length of the fill's Postcard encoding: `taker_side` and six varints.
-fn count_fill_bytes(fill: &Fill) -> usize {
-    let integers = [
-        u64::from(fill.maker_account.0),
-        fill.maker_client_order_id.0,
-        u64::from(fill.taker_account.0),
-        fill.taker_client_order_id.0,
-        fill.price_ticks,
-        fill.quantity_lots,
-    ];
-    1 + integers.iter().map(|integer| (integer | 1).ilog2() as usize / 7 + 1).sum::<usize>()
 }

@@ -5,18 +5,22 @@
 
 pub mod batcher;
 mod feed;
+mod open_batch;
 mod usage;
 
 use batcher::Batcher;
 use bexley_ledger::Ledger;
 use bexley_types::{
-    AccountId, BatchHeader, BlockHeight, ClientOrderId, Fill, MarketId, ReceiptBody, Timestamp,
+    AccountId, BatchHeader, BlockHeight, ClientOrderId, Fill, MarketId, Timestamp,
     client_protocol::{OrderStatus, OrderView},
 };
 pub use feed::Feed;
 pub use usage::PayloadUsage;
 
-use super::records::{append_closed_order, decode_closed_order};
+use super::{
+    records::{append_closed_order, decode_closed_order},
+    risk::funds::compute_fill_debits,
+};
 use crate::{
     book::{MatchEvent, Order},
     collections::{RecordHeader, RetentionLog},
@@ -76,8 +80,7 @@ impl PostTrade {
             }
             &MatchEvent::Unlocked { account, asset, atoms } => {
                 let batch_rules = (context.template, context.ledger.get_rules_version());
-                self.batcher
-                    .append_unlock(batch_rules, ReceiptBody::Unlock { account, asset, atoms });
+                self.batcher.append_unlock(batch_rules, (account, asset), atoms);
             }
             MatchEvent::Rested { .. }
             | MatchEvent::Reduced { .. }
@@ -96,7 +99,9 @@ impl PostTrade {
         let fee_rates = ledger.get_fee_tiers().select_fill_rates(listing.fee_rates, fill);
         self.block_fill_count += 1;
         self.usage.record_fill(ledger, listing, fee_rates, fill);
-        self.batcher.append_fill((template, ledger.get_rules_version()), market, fee_rates, *fill)
+        let debits = compute_fill_debits(listing, fill).expect("admission checked both orders");
+        let batch_rules = (template, ledger.get_rules_version());
+        self.batcher.append_fill(batch_rules, market, fee_rates, fill, debits)
     }
 
     /// Returns `false` if the record keeps an earlier order with the same key instead.

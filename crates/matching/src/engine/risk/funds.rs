@@ -9,6 +9,8 @@ use bexley_types::{AccountId, Amount, AssetId, Fill, Market, Receipt, ReceiptBod
 use crate::collections::{ShardedTable, UndoLog};
 
 pub type BalanceKey = (AccountId, AssetId);
+/// The atoms that a receipt takes from a balance.
+pub type Debit = (BalanceKey, u64);
 
 /// Packed to 14 bytes, so that seven fit a bucket of two cache lines.
 #[derive(Clone, Copy, Default)]
@@ -75,7 +77,7 @@ impl Funds {
         self.update_claim(key, |claimed| claimed - atoms);
     }
 
-    pub fn release_pending(&mut self, debits: &[(BalanceKey, u64)]) {
+    pub fn release_pending(&mut self, debits: &[Debit]) {
         for group in debits.chunks(64) {
             group.iter().for_each(|(key, _)| self.prefetch_claim(*key));
             group.iter().for_each(|debit| self.release_claim(*debit));
@@ -104,16 +106,25 @@ pub fn compute_debit(
     fill: &Fill,
     account: AccountId,
     side: Side,
-) -> Option<(BalanceKey, u64)> {
+) -> Option<Debit> {
     let payment = compute_payment(market, side, fill.price_ticks, fill.quantity_lots)?;
     Some(((account, get_paid_asset(market, side)), payment.0))
+}
+
+/// Returns `None` on overflow.
+#[inline]
+pub fn compute_fill_debits(market: &Market, fill: &Fill) -> Option<[Debit; 2]> {
+    Some([
+        compute_debit(market, fill, fill.taker_account, fill.taker_side)?,
+        compute_debit(market, fill, fill.maker_account, fill.taker_side.get_opposite())?,
+    ])
 }
 
 /// Returns `None` on a malformed receipt, an unlisted market or an overflow.
 pub fn list_receipt_debits<'a>(
     markets: &[Market],
     encoded_receipts: impl Iterator<Item = &'a [u8]>,
-) -> Option<Vec<(BalanceKey, u64)>> {
+) -> Option<Vec<Debit>> {
     let (mut debits, mut fills) = (Vec::new(), Vec::new());
     for bytes in encoded_receipts {
         let receipt = Receipt::decode_into(bytes, &mut fills)?;
@@ -122,10 +133,7 @@ pub fn list_receipt_debits<'a>(
             ReceiptBody::Fills { .. } => {
                 let market = markets.get(usize::from(receipt.market.0))?;
                 for fill in fills.drain(..) {
-                    let (taker_side, maker_side) =
-                        (fill.taker_side, fill.taker_side.get_opposite());
-                    debits.push(compute_debit(market, &fill, fill.taker_account, taker_side)?);
-                    debits.push(compute_debit(market, &fill, fill.maker_account, maker_side)?);
+                    debits.extend(compute_fill_debits(market, &fill)?);
                 }
             }
         }

@@ -30,6 +30,7 @@ const PROVISIONAL_DURATION_US: u64 = 60 * SECOND_US;
 /// A side that starts with this many closed orders has no best price until they are removed. It is a
 /// consensus rule.
 const MAX_PRICE_SCAN_COUNT: usize = 256;
+const PREFETCH_MARKET_COUNT: usize = 32;
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 struct Reference {
@@ -176,16 +177,22 @@ impl PreTradeRisk {
             .map(|order| order.terms.price_ticks)
     }
 
-    /// Takes one step if log time has entered a new second since `previous_time`.
-    pub fn advance_reference_prices(&mut self, books: &OrderBooks, previous_time: Timestamp) {
-        if previous_time.0 / SECOND_US == self.get_log_time().0 / SECOND_US {
-            return;
-        }
+    /// Takes one step in each market with an order. Without `has_closed_orders`, every resting order
+    /// can match, so it reads none.
+    pub fn advance_reference_prices(&mut self, books: &OrderBooks, has_closed_orders: bool) {
         let unfilled_sides = std::mem::take(&mut self.unfilled_sides);
-        for market in (0..self.ledger.get_markets().len() as u16).map(MarketId) {
+        let markets = (0..self.ledger.get_markets().len() as u16).map(MarketId);
+        let markets: Vec<_> = markets.filter(|market| books.has_orders(*market)).collect();
+        for (index, &market) in markets.iter().enumerate() {
+            if has_closed_orders && index.is_multiple_of(PREFETCH_MARKET_COUNT) {
+                let end_index = markets.len().min(index + PREFETCH_MARKET_COUNT);
+                books.prefetch_best_orders(&markets[index..end_index]);
+            }
             let Some(limits) = self.ledger.get_market_limits(market) else { return };
-            let best_prices =
-                [Side::Buy, Side::Sell].map(|side| self.find_best_price(books, market, side));
+            let best_prices = [Side::Buy, Side::Sell].map(|side| match has_closed_orders {
+                true => self.find_best_price(books, market, side),
+                false => books.find_best_price(market, side),
+            });
             let (reference, log_time) = (self.find_reference(market), self.get_log_time());
             let provisional_until = reference
                 .map_or(log_time.add_us(PROVISIONAL_DURATION_US), |it| it.provisional_until);
