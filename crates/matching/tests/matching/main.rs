@@ -7,6 +7,7 @@ mod funds;
 mod golden;
 mod harness;
 mod lease;
+mod many_markets;
 mod order_events;
 mod orders;
 mod properties;

@@ -3,7 +3,9 @@
 use bexley_matching::RestoreError;
 use bexley_types::*;
 
-use crate::{harness::*, random_traffic::RandomTraffic};
+use crate::{
+    harness::*, random_traffic::RandomTraffic, speculation::assert_reverts_change_nothing,
+};
 
 /// Replays the rest of the history on a restore of each snapshot. `snapshots[i]` follows block `i`.
 pub fn assert_restores_match(exchange: &Exchange, snapshots: &[Vec<Vec<u8>>], first_index: usize) {
@@ -56,6 +58,44 @@ fn chunks_do_not_depend_on_segment_boundaries() {
         snapshots.push(list_chunks(&exchange.engine));
     }
     assert_restores_match(&exchange, &snapshots, 0);
+}
+
+/// Nodes have different segments of the old records, and must have equal segments of the new ones.
+#[test]
+fn records_from_both_sides_of_an_activation_restore_identically() {
+    let mut exchange = Exchange::with_config(|config| {
+        config.rules_version = RulesVersion::V3;
+        config.parameters.result_retention_us = 0;
+    });
+    let (first_engine, mut snapshots) = (exchange.engine.clone(), Vec::new());
+    for round in 0..16 {
+        let mut payloads = Vec::new();
+        if let 3 | 4 = round {
+            let activation = RulesActivation { version: RulesVersion::V4, height: BlockHeight(0) };
+            let proposal =
+                exchange.chain.create_proposal(GovernanceOperation::ActivateRules(activation));
+            let transactions = Vec::from_iter((round == 3).then_some(proposal));
+            payloads.push(LogPayload::Settlement(exchange.commit_settlement(0, &transactions, 0)));
+        }
+        // The later blocks are so far apart that an open segment expires.
+        let (elapsed_us, request_count) =
+            if round < 10 { (SECOND_US, 1_500) } else { (round % 2 * 70 * SECOND_US, 100) };
+        let log_time = exchange.get_log_time().add_us(elapsed_us);
+        let requests = (0..request_count).map(|index| {
+            let order =
+                set_time_in_force(TimeInForce::Ioc, create_bid(index * round % 2_003, 1, 1));
+            // A few long results end their segments by length.
+            let actions = vec![Action::Place(order); if index % 50 == 0 { 200 } else { 1 }];
+            let expires_at = log_time.add_us(index % 4 * SECOND_US);
+            Request { expires_at, ..exchange.create_request(ALICE, actions) }
+        });
+        payloads.push(create_payload(requests.collect()));
+        exchange.execute_block(elapsed_us, payloads);
+        snapshots.push(list_chunks(&exchange.engine));
+    }
+    assert_eq!(exchange.engine.get_ledger().get_rules_version(), RulesVersion::V4);
+    assert_restores_match(&exchange, &snapshots, 0);
+    assert_reverts_change_nothing(first_engine, &exchange, 3);
 }
 
 #[test]
