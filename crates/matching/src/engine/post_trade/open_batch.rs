@@ -162,3 +162,55 @@ impl OpenBatch {
         std::mem::replace(&mut self.debits, Vec::with_capacity(capacity))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use bexley_types::{AccountId, AssetId, ClientOrderId, ReceiptBody, Side};
+
+    use super::*;
+
+    #[test]
+    fn interleaved_receipts_equal_their_postcard_encoding() {
+        let values = [0, 1, 127, 128, u32::MAX.into(), (1 << 56) - 1, 1 << 56, u64::MAX];
+        let (mut batch, mut expected) = (OpenBatch::default(), Vec::new());
+        for (value, maker_ppm) in values.into_iter().zip([0, -1, i32::MIN, i32::MAX].repeat(2)) {
+            let (market, sequence) = (MarketId(value as u16), value);
+            let (first_fill_sequence, fee_rates) =
+                (!value, FeeRates { maker_ppm, taker_ppm: value as u32 });
+            batch.push_receipt(Some(FillsHeader {
+                market,
+                sequence,
+                first_fill_sequence,
+                fee_rates,
+            }));
+            let body = ReceiptBody::Fills { first_fill_sequence, fee_rates, fills: Vec::new() };
+            expected.push(Receipt { market, sequence, body });
+        }
+        let body =
+            ReceiptBody::Unlock { account: AccountId(9), asset: AssetId(8), atoms: u64::MAX };
+        expected.push(Receipt { market: MarketId::UNLOCK, sequence: 7, body });
+        batch.push_unlock(&expected[values.len()]);
+        for step in 0..1_500 {
+            let get_value = |divisor: usize| values[step / divisor % values.len()];
+            let fill = Fill {
+                maker_account: AccountId(get_value(1) as u32),
+                maker_client_order_id: ClientOrderId(get_value(3)),
+                taker_account: AccountId(get_value(5) as u32),
+                taker_client_order_id: ClientOrderId(get_value(7)),
+                taker_side: [Side::Buy, Side::Sell][step % 2],
+                price_ticks: get_value(11),
+                quantity_lots: get_value(13),
+            };
+            assert_eq!(count_fill_bytes(&fill), postcard::to_stdvec(&fill).unwrap().len());
+            let index = step / 3 % values.len();
+            batch.push_fill(index as u32, &fill);
+            let ReceiptBody::Fills { fills, .. } = &mut expected[index].body else {
+                unreachable!()
+            };
+            fills.push(fill);
+        }
+        let mut actual = Vec::new();
+        batch.encode_receipts(|bytes| actual.push(bytes.to_vec()));
+        assert_eq!(actual, expected.iter().map(Receipt::encode).collect::<Vec<_>>());
+    }
+}
