@@ -4,7 +4,7 @@ use bexley_types::{self as types, ReceiptOutcome, encode_value};
 use borsh::BorshSerialize;
 use serde::Serialize;
 
-use super::{FillId, LedgerTime, Side, Uint64, json_types};
+use super::{FillId, LedgerTime, Level, Side, Uint64, json_types};
 use crate::error::get_variant_name;
 
 json_types! {
@@ -42,6 +42,21 @@ json_types! {
         pub receipt_sequence: Uint64,
         /// The settlement block. Null for `certified` and `void`.
         pub height: Option<Uint64>,
+    }
+
+    /// A market's settled fills in one settlement block, summed by the taker's side and price.
+    pub struct AggregatedTrades {
+        pub market: u16,
+        pub height: Uint64,
+        pub fill_count: u32,
+        /// The log time of the first fill.
+        pub first_time_us: Uint64,
+        /// The log time of the last fill.
+        pub time_us: Uint64,
+        pub last_price_ticks: Uint64,
+        /// What takers bought, ascending by price, like `sells`.
+        pub buys: Vec<Level>,
+        pub sells: Vec<Level>,
     }
 
     pub struct FillPage {

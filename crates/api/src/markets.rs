@@ -80,6 +80,9 @@ json_types! {
         pub market: u16,
         /// The order log height that the book includes.
         pub sequence: Uint64,
+        /// In a published message of `book:MARKET:DEPTH`: no change that it adds has an earlier log time.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub first_time_us: Option<Uint64>,
         pub time_us: Uint64,
         /// Best price first, like `asks`.
         pub bids: Vec<Level>,

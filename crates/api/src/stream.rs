@@ -8,10 +8,15 @@ use serde_with::{DeserializeFromStr, SerializeDisplay};
 use utoipa::ToSchema;
 
 use crate::{
-    ApiError, BlockSummary, BookSnapshot, BookUpdate, Fill, OrderList, RequestAck, json_types,
+    AggregatedTrades, ApiError, BlockSummary, BookSnapshot, BookUpdate, Fill, OrderList,
+    RequestAck, Uint64, json_types,
 };
 
-/// `book:MARKET`, `trades:MARKET`, `orders:ACCOUNT`, `fills:ACCOUNT` or `blocks`.
+/// The depths of `book:MARKET:DEPTH`.
+pub const BOOK_DEPTHS: [u8; 3] = [5, 20, 100];
+
+/// `book:MARKET`, `book:MARKET:DEPTH` with a `DEPTH` of 5, 20 or 100, `trades:MARKET`,
+/// `aggregated_trades:MARKET`, `orders:ACCOUNT`, `fills:ACCOUNT` or `blocks`.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, Hash, SerializeDisplay, DeserializeFromStr, ToSchema,
 )]
@@ -21,7 +26,10 @@ pub struct TopicName(pub Topic);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Topic {
     Book(MarketId),
+    /// The best levels of each side, up to one of `BOOK_DEPTHS`.
+    BookTop(MarketId, u8),
     Trades(MarketId),
+    AggregatedTrades(MarketId),
     Orders(AccountId),
     Fills(AccountId),
     Blocks,
@@ -30,7 +38,24 @@ pub enum Topic {
 impl Topic {
     /// The other topics follow the settlement chain.
     pub fn is_of_order_log(self) -> bool {
-        matches!(self, Self::Book(_) | Self::Orders(_))
+        matches!(self, Self::Book(_) | Self::BookTop(..) | Self::Orders(_))
+    }
+
+    /// Returns the number of the market or the account, or else 0.
+    pub fn get_subject(self) -> u32 {
+        match self {
+            Self::Book(market)
+            | Self::BookTop(market, _)
+            | Self::Trades(market)
+            | Self::AggregatedTrades(market) => market.0.into(),
+            Self::Orders(account) | Self::Fills(account) => account.0,
+            Self::Blocks => 0,
+        }
+    }
+
+    /// Returns whether a subscription without a cursor starts with a snapshot.
+    pub fn has_snapshots(self) -> bool {
+        matches!(self, Self::Book(_) | Self::BookTop(..) | Self::Orders(_))
     }
 }
 
@@ -38,6 +63,8 @@ impl fmt::Display for TopicName {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self.0 {
             Topic::Book(market) => write!(formatter, "book:{market}"),
+            Topic::BookTop(market, depth) => write!(formatter, "book:{market}:{depth}"),
+            Topic::AggregatedTrades(market) => write!(formatter, "aggregated_trades:{market}"),
             Topic::Trades(market) => write!(formatter, "trades:{market}"),
             Topic::Orders(account) => write!(formatter, "orders:{account}"),
             Topic::Fills(account) => write!(formatter, "fills:{account}"),
@@ -51,7 +78,14 @@ impl FromStr for TopicName {
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         let topic = match text.split_once(':') {
-            Some(("book", market)) => market.parse().ok().map(Topic::Book),
+            Some(("book", rest)) => match rest.split_once(':') {
+                None => rest.parse().ok().map(Topic::Book),
+                Some((market, depth)) => {
+                    let depth = depth.parse().ok().filter(|depth| BOOK_DEPTHS.contains(depth));
+                    market.parse().ok().zip(depth).map(|(id, depth)| Topic::BookTop(id, depth))
+                }
+            },
+            Some(("aggregated_trades", market)) => market.parse().ok().map(Topic::AggregatedTrades),
             Some(("trades", market)) => market.parse().ok().map(Topic::Trades),
             Some(("orders", account)) => account.parse().ok().map(Topic::Orders),
             Some(("fills", account)) => account.parse().ok().map(Topic::Fills),
@@ -59,8 +93,9 @@ impl FromStr for TopicName {
         };
         topic.map(Self).ok_or_else(|| {
             format!(
-                "topic {text:?} is not book:MARKET, trades:MARKET, orders:ACCOUNT, fills:ACCOUNT \
-                 or blocks"
+                "topic {text:?} is not book:MARKET, book:MARKET:DEPTH with a DEPTH in \
+                 {BOOK_DEPTHS:?}, trades:MARKET, aggregated_trades:MARKET, orders:ACCOUNT, \
+                 fills:ACCOUNT or blocks"
             )
         })
     }
@@ -99,6 +134,16 @@ json_types! {
         pub body: MessageBody,
     }
 
+    /// What a subscription would send first.
+    pub struct StreamPage {
+        pub messages: Vec<ServerMessage>,
+        /// The next page, or a subscription, continues with this `after`.
+        pub cursor: String,
+        /// Null unless this page is the last. The topic then has no further message with a cursor
+        /// up to this height of its chain.
+        pub complete_height: Option<Uint64>,
+    }
+
     #[serde(tag = "type", content = "data")]
     pub enum MessageBody {
         Subscribed,
@@ -113,6 +158,7 @@ json_types! {
         /// Each change in one order log block, in order.
         OrdersUpdate(OrderList),
         Fill(Fill),
+        AggregatedTrades(AggregatedTrades),
         /// Each certified fill of an earlier generation that has not come as final is void.
         GenerationStarted { book_generation: u32 },
         Block(BlockSummary),

@@ -71,6 +71,7 @@ impl Fixture {
             url: None,
         };
         let manifest = ClusterManifest {
+            relays: Vec::new(),
             version: 1,
             account_seed: 0,
             account_count: 8,

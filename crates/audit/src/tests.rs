@@ -481,6 +481,7 @@ fn rematch_confirms_only_the_batches_of_a_final_log_of_signed_requests() {
     let result = engine.execute_block(&log_block.block, &log_block.payloads).unwrap();
     fixture.commit_block(&[], &result.closed_batches);
     let manifest = ClusterManifest {
+        relays: Vec::new(),
         version: 1,
         account_seed: 0,
         account_count: 8,

@@ -3,7 +3,9 @@
 use std::process::ExitCode;
 
 use anyhow::Result;
-use bexley_cluster::{ClusterCommand, capacity::raise_descriptor_limit, node::NodeCommand};
+use bexley_cluster::{
+    ClusterCommand, capacity::raise_descriptor_limit, node::NodeCommand, relays::RelayCommand,
+};
 use bexley_node::NodeOptions;
 use bexley_terminal::output::Output;
 use bexley_terminal::{block_on, block_on_threads};
@@ -57,6 +59,8 @@ enum Command {
     Adapter(AdapterCommand),
     /// Run one node in the foreground
     Node(NodeCommand),
+    /// Serve the streams of gateways to many WebSocket clients
+    Relay(RelayCommand),
     /// Generate, start, inspect and stop a test cluster
     #[command(subcommand)]
     Cluster(ClusterCommand),
@@ -96,6 +100,7 @@ impl Arguments {
             Command::Node(command) => {
                 command.run_command(NodeOptions::new(bexley_replica::create_replica))
             }
+            Command::Relay(command) => command.run_command(output),
             Command::Cluster(command) => command.run_command(output),
             Command::Admin(command) => command.run_command(output),
             Command::Governance(command) => block_on(command.run_command(output)),

@@ -41,6 +41,15 @@ pub struct Host {
     slot_counts: Option<[usize; SLOT_KEYS.len()]>,
 }
 
+pub fn get_listen_address(host_name: &str) -> IpAddr {
+    match host_name.parse::<IpAddr>() {
+        Ok(address) if address.is_loopback() => address,
+        Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+        _ if host_name == "localhost" => Ipv4Addr::LOCALHOST.into(),
+        _ => Ipv4Addr::UNSPECIFIED.into(),
+    }
+}
+
 impl Host {
     pub fn for_loopback() -> Self {
         Self { name: Ipv4Addr::LOCALHOST.to_string(), ..Self::default() }
@@ -54,12 +63,7 @@ impl Host {
     /// A loopback host listens on loopback only. Any other listens on every interface, because
     /// its name may resolve to a translated address.
     pub fn get_listen_address(&self) -> IpAddr {
-        match self.name.parse::<IpAddr>() {
-            Ok(address) if address.is_loopback() => address,
-            Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
-            _ if self.name == "localhost" => Ipv4Addr::LOCALHOST.into(),
-            _ => Ipv4Addr::UNSPECIFIED.into(),
-        }
+        get_listen_address(&self.name)
     }
 
     fn apply_setting(&mut self, key: &str, value: &str) -> Result<()> {

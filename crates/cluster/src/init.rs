@@ -23,7 +23,11 @@ use super::{
     layout::{NodeLayout, SharedSettings, check_capacity, plan_nodes, select_block_intervals},
     manifest::{self, MANIFEST_FILE, MANIFEST_VERSION},
 };
-use crate::{keys::create_key_file, operator::GenesisDraft};
+use crate::{
+    keys::create_key_file,
+    operator::GenesisDraft,
+    relays::{list_relay_addresses, plan_relays},
+};
 
 /// On failure, it removes what it wrote.
 pub fn init_cluster(options: &InitOptions) -> Result<Cluster> {
@@ -90,7 +94,9 @@ fn write_cluster(options: &InitOptions, layouts: &[NodeLayout]) -> Result<()> {
         draft.ledger.set_reference_prices(price_ticks);
     }
     draft.write_genesis(directory)?;
-    write_configs(directory, layouts, &SharedSettings::new(&chain_name, &nodes, intervals))?;
+    let relays = plan_relays(&nodes, options.relays)?;
+    let shared = SharedSettings::new(&chain_name, &nodes, intervals);
+    write_configs(directory, layouts, &shared, &list_relay_addresses(&relays)?)?;
     let (account_count, market_count) = (options.accounts, options.markets);
     let manifest = ClusterManifest {
         version: MANIFEST_VERSION,
@@ -98,6 +104,7 @@ fn write_cluster(options: &InitOptions, layouts: &[NodeLayout]) -> Result<()> {
         account_count,
         market_count,
         nodes,
+        relays,
     };
     create_private_json_file(&directory.join(MANIFEST_FILE), &manifest)
 }
@@ -144,9 +151,17 @@ fn create_node_keys(
         .collect()
 }
 
-fn write_configs(directory: &Path, layouts: &[NodeLayout], shared: &SharedSettings) -> Result<()> {
+fn write_configs(
+    directory: &Path,
+    layouts: &[NodeLayout],
+    shared: &SharedSettings,
+    relay_addresses: &[std::net::IpAddr],
+) -> Result<()> {
     layouts.par_iter().try_for_each(|layout| {
-        let config = layout.create_config(shared);
+        let mut config = layout.create_config(shared);
+        if let Some(gateway) = &mut config.gateway {
+            gateway.relay_addresses = relay_addresses.into();
+        }
         config.validate()?;
         let path =
             manifest::get_node_directory(directory, &config.name).join(manifest::CONFIG_FILE);

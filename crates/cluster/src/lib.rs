@@ -20,6 +20,7 @@ mod options;
 mod ports;
 mod process;
 mod readiness;
+pub mod relays;
 mod status;
 
 pub use anchor::AnchorFile;

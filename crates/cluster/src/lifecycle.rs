@@ -17,6 +17,7 @@ use super::{
     hosts::is_local_host,
     process::{Launcher, NodeProcess, Signal},
     readiness::Startup,
+    relays::RelayEntry,
 };
 
 const SIGNAL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -36,14 +37,26 @@ impl NodeFilter {
         self.node_names.is_empty() && self.host.is_none()
     }
 
+    fn is_selected(&self, name: &String, host: &String) -> bool {
+        (self.node_names.is_empty() || self.node_names.contains(name))
+            && self.host.as_ref().is_none_or(|other| other == host)
+    }
+
+    fn select_relays<'a>(&self, cluster: &'a Cluster) -> Vec<&'a RelayEntry> {
+        cluster.manifest.relays.iter().filter(|it| self.is_selected(&it.name, &it.host)).collect()
+    }
+
     fn select_nodes<'a>(&self, cluster: &'a Cluster) -> Result<Vec<&'a NodeEntry>> {
-        self.node_names.iter().try_for_each(|name| cluster.find_node(name).map(drop))?;
-        let nodes: Vec<_> = (cluster.manifest.nodes.iter())
-            .filter(|node| self.node_names.is_empty() || self.node_names.contains(&node.name))
-            .filter(|node| self.host.as_ref().is_none_or(|host| *host == node.host))
-            .collect();
+        let relays = self.select_relays(cluster);
+        for name in self.node_names.iter().filter(|name| relays.iter().all(|it| it.name != **name))
+        {
+            cluster.find_node(name)?;
+        }
+        let nodes =
+            cluster.manifest.nodes.iter().filter(|node| self.is_selected(&node.name, &node.host));
+        let nodes: Vec<_> = nodes.collect();
         let host = self.host.as_deref().unwrap_or_default();
-        ensure!(!nodes.is_empty(), "host {host:?} has no selected node");
+        ensure!(!nodes.is_empty() || !relays.is_empty(), "host {host:?} has no selected node");
         Ok(nodes)
     }
 
@@ -79,7 +92,13 @@ pub async fn start_cluster(
     let counts = NodeCounts::count_roles(nodes.iter().map(|node| node.role));
     let manifest = &cluster.manifest;
     counts.check_machine(Machine::detect(), manifest.account_count, manifest.nodes.len())?;
-    let mut started_names = Vec::new();
+    let (mut started_names, deadline) = (Vec::new(), Instant::now() + timeout);
+    for relay in filter.select_relays(cluster) {
+        if filter.host.is_some() || is_local_host(&relay.host) {
+            let is_new = relay.start_process(cluster, launcher, deadline)?;
+            started_names.extend(is_new.then(|| relay.name.clone()));
+        }
+    }
     loop {
         let (processes, names) = spawn_nodes(cluster, &nodes, launcher)?;
         started_names.extend(names);
@@ -122,10 +141,12 @@ fn spawn_nodes(
 /// Sends `signal`, which is normally `TERM`, and `KILL` to a node that outlives it. Returns the
 /// names of the nodes that were running, once they have exited.
 pub fn stop_cluster(cluster: &Cluster, filter: &NodeFilter, signal: Signal) -> Result<Vec<String>> {
+    let relays = filter.select_relays(cluster).into_iter();
     let (names, mut processes): (Vec<_>, Vec<_>) = (filter.select_nodes(cluster)?.into_iter())
         .filter_map(|node| {
             Some((node.name.clone(), NodeProcess::find(&cluster.get_node_directory(node))?))
         })
+        .chain(relays.filter_map(|relay| Some((relay.name.clone(), relay.find_process(cluster)?))))
         .unzip();
     for signal in [signal, Signal::KILL] {
         for process in &processes {

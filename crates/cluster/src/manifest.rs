@@ -24,7 +24,7 @@ use bexley_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::AnchorFile;
+use crate::{AnchorFile, relays::RelayEntry};
 
 pub const MANIFEST_VERSION: u16 = 1;
 /// Starts the `chain_name` of every generated cluster.
@@ -51,6 +51,8 @@ pub struct ClusterManifest {
     /// The matchers of epoch 0, then the standby matchers, the validators, their standbys and the
     /// gateways.
     pub nodes: Vec<NodeEntry>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub relays: Vec<RelayEntry>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -168,6 +170,7 @@ impl Cluster {
             account_count: 0,
             market_count: 0,
             nodes: nodes.collect(),
+            relays: Vec::new(),
         };
         Ok(Self { directory, manifest, genesis })
     }
@@ -223,6 +226,11 @@ impl Cluster {
 
     pub fn get_node_directory(&self, node: &NodeEntry) -> PathBuf {
         get_node_directory(&self.directory, &node.name)
+    }
+
+    /// It holds the log and the PID file.
+    pub fn get_relay_directory(&self, relay: &RelayEntry) -> PathBuf {
+        get_node_directory(&self.directory, &relay.name)
     }
 
     pub fn get_config_path(&self, node: &NodeEntry) -> PathBuf {

@@ -30,14 +30,18 @@ pub struct NodeCommand {
     restart_epoch: u64,
 }
 
+pub(crate) fn exit_on_stdin_close() {
+    thread::spawn(|| {
+        let _ = io::copy(&mut io::stdin(), &mut io::sink());
+        process::exit(0);
+    });
+}
+
 impl NodeCommand {
     /// Returns after SIGTERM or SIGINT. A test binary passes `options` that inject faults.
     pub fn run_command(self, options: NodeOptions) -> Result<()> {
         if self.exit_on_stdin_close {
-            thread::spawn(|| {
-                let _ = io::copy(&mut io::stdin(), &mut io::sink());
-                process::exit(0);
-            });
+            exit_on_stdin_close();
         }
         let mut config = NodeConfig::load(&self.config)?;
         config.restart_survivor_count = self.restart_with_survivors;

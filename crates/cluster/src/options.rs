@@ -32,6 +32,9 @@ pub struct InitOptions {
     /// The count of gateways, which serve REST, WebSocket and the web page
     #[arg(long, default_value_t = 1, value_parser = parse_count(0, 64))]
     pub gateways: usize,
+    /// The count of relays, which serve the gateways' streams to more clients
+    #[arg(long, default_value_t = 0, value_parser = parse_count(0, 256))]
+    pub relays: usize,
     /// The count of funded test accounts
     #[arg(long, default_value_t = 100, value_parser = value_parser!(u32).range(1..=100_000_000))]
     pub accounts: u32,
@@ -50,7 +53,7 @@ pub struct InitOptions {
     /// The seed of the test accounts' keys [default: random]
     #[arg(long)]
     pub account_seed: Option<u64>,
-    /// The first of three consecutive ports per node, and six per gateway [default: a free range below 16384]
+    /// The first of three consecutive ports per node or relay, and six per gateway [default: a free range below 16384]
     #[arg(long, value_parser = value_parser!(u16).range(1..))]
     pub base_port: Option<u16>,
     /// Spread the nodes over the machines in this file [default: loopback]
@@ -108,7 +111,7 @@ impl InitOptions {
 
     /// The argument of `reserve_ports`. A gateway takes a second slot, for its HTTP port.
     pub fn count_port_slots(&self) -> usize {
-        self.get_node_count() + self.gateways
+        self.get_node_count() + self.gateways + self.relays
     }
 }
 

@@ -4,6 +4,7 @@
 //! that is opened before those are compared. So a recycled PID is never signalled.
 
 use std::{
+    ffi::OsString,
     fs::{self, File},
     io::{PipeReader, Read, Seek, SeekFrom},
     os::{
@@ -49,14 +50,22 @@ impl Launcher {
 
     /// Starts the node in its own process group, with its output appended to its log.
     pub fn spawn_node(&self, node_directory: &Path, needs_huge_pages: bool) -> Result<NodeProcess> {
+        let arguments = ["node".into(), "--config".into(), node_directory.join(CONFIG_FILE).into()];
+        let arguments = arguments.into_iter().chain(self.options.iter().map(OsString::from));
+        self.spawn_process(node_directory, &Vec::from_iter(arguments), needs_huge_pages)
+    }
+
+    pub(crate) fn spawn_process(
+        &self,
+        node_directory: &Path,
+        arguments: &[OsString],
+        needs_huge_pages: bool,
+    ) -> Result<NodeProcess> {
         let log_path = node_directory.join(LOG_FILE);
         let log = (File::options().create(true).append(true).open(&log_path))
             .with_context(|| format!("cannot open {}", log_path.display()))?;
         let mut command = Command::new(&self.executable);
-        command
-            .args(["node", "--config"])
-            .arg(node_directory.join(CONFIG_FILE))
-            .args(&self.options);
+        command.args(arguments);
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).process_group(0);
         if !needs_huge_pages && std::env::var_os(HUGE_PAGE_VARIABLE).is_none() {
             command.env(HUGE_PAGE_VARIABLE, "0");

@@ -15,7 +15,7 @@ use rayon::prelude::*;
 use serde::Serialize;
 use tokio::sync::Semaphore;
 
-use super::{Cluster, NodeEntry, process::NodeProcess};
+use super::{Cluster, NodeEntry, process::NodeProcess, relays::RelayReport};
 
 pub(crate) const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 /// Bounds the TLS handshakes in flight, so that their own CPU time does not cause timeouts.
@@ -30,6 +30,8 @@ pub struct ClusterStatus {
     /// As of the same block.
     pub validator_epoch: Option<Epoch>,
     pub nodes: Vec<NodeReport>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub relays: Vec<RelayReport>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -70,6 +72,12 @@ pub async fn get_cluster_status(cluster: &Cluster) -> Result<ClusterStatus> {
         |(node, status): (_, &Option<_>)| create_node_report(cluster, node, status.as_ref());
     let ledger = query_newest_ledger(cluster, &statuses).await;
     Ok(ClusterStatus {
+        relays: cluster
+            .manifest
+            .relays
+            .par_iter()
+            .map(|relay| relay.create_report(cluster))
+            .collect(),
         validator_epoch: ledger.as_ref().map(|ledger| ledger.validator_epoch),
         rules_version: ledger.map(|ledger| ledger.rules_version),
         matcher_epoch: statuses.iter().flatten().map(|status| status.matcher_epoch).max(),
@@ -116,8 +124,8 @@ pub async fn query_statuses(cluster: &Cluster, nodes: &[&NodeEntry]) -> Vec<Opti
     join_all(queries).await
 }
 
-/// Returns whether a gateway's index has caught up too.
-fn query_gateway_ready(url: &str) -> Result<bool> {
+/// Returns whether a gateway's index has caught up too, or a relay has its gateways.
+pub(crate) fn query_gateway_ready(url: &str) -> Result<bool> {
     let config = ureq::Agent::config_builder().timeout_global(Some(STATUS_TIMEOUT)).proxy(None);
     let mut response = config.build().new_agent().get(format!("{url}/v1/status")).call()?;
     let status: serde_json::Value = serde_json::from_reader(response.body_mut().as_reader())?;
@@ -180,6 +188,18 @@ impl fmt::Display for ClusterStatus {
                 flags.join(","),
             ]
         });
+        let rows = rows.chain(self.relays.iter().map(|relay| {
+            let (state, pid) = (format!("{:?}", relay.state), relay.pid.map(|pid| pid.to_string()));
+            let pid = pid.unwrap_or("-".into());
+            [
+                relay.name.clone(),
+                state.to_lowercase(),
+                pid,
+                "-".into(),
+                relay.url.clone(),
+                String::new(),
+            ]
+        }));
         writeln!(
             formatter,
             "{}",

@@ -9,8 +9,8 @@ use crate::index::IndexError;
 
 #[derive(Debug, thiserror::Error)]
 pub enum GatewayError {
-    #[error("cannot listen on gateway.http_address {address}: {source}")]
-    Bind { address: SocketAddr, source: io::Error },
+    #[error("cannot listen on {setting} {address}: {source}")]
+    Bind { setting: &'static str, address: SocketAddr, source: io::Error },
     #[error("cannot start the gateway's threads: {0}")]
     Thread(#[from] io::Error),
     #[error(

@@ -16,6 +16,7 @@ mod limits;
 mod listener;
 mod order_history;
 mod readiness;
+pub mod relay;
 mod request_outcome;
 mod server;
 mod signatures;

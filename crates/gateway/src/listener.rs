@@ -1,6 +1,11 @@
 //! Accepts HTTP connections, and closes those that stop reading.
 
-use std::{io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    io,
+    net::{IpAddr, SocketAddr},
+    sync::Arc,
+    time::Duration,
+};
 
 use axum::{Extension, Router};
 use bexley_network::get_source;
@@ -12,7 +17,7 @@ use hyper_util::{
 };
 use rustix::net::sockopt::set_tcp_user_timeout;
 use tokio::{
-    net::{TcpListener, TcpSocket},
+    net::{TcpListener, TcpSocket, TcpStream},
     sync::{Notify, Semaphore},
 };
 use tower_layer::Layer;
@@ -49,6 +54,25 @@ pub fn bind_listener(address: SocketAddr) -> io::Result<(TcpListener, SocketAddr
     Ok((socket.listen(LISTEN_BACKLOG)?, bound_address))
 }
 
+pub fn create_http_builder() -> http1::Builder {
+    let mut builder = http1::Builder::new();
+    builder.timer(TokioTimer::new()).header_read_timeout(HEADER_TIMEOUT);
+    // A vectored write keeps a body, and so its reservation, until the socket has taken it.
+    builder.max_buf_size(MAX_HEADER_BYTES).writev(true);
+    builder
+}
+
+/// Also returns the source that limits count.
+pub async fn accept_stream(listener: &TcpListener) -> (TcpStream, IpAddr) {
+    loop {
+        match listener.accept().await {
+            Ok((stream, address)) => return (stream, get_source(address)),
+            Err(error) => tracing::warn!(%error, "cannot accept an HTTP connection"),
+        }
+        tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+    }
+}
+
 /// A connection above a limit is closed at once. An upgraded one counts only for its address.
 pub async fn accept_connections(
     state: SharedState,
@@ -59,20 +83,9 @@ pub async fn accept_connections(
     let permits = Arc::new(Semaphore::new(settings.max_http_connections as usize));
     let address_limit =
         ConnectionLimit::new(usize::MAX, settings.max_connections_per_address as usize);
-    let mut builder = http1::Builder::new();
-    builder.timer(TokioTimer::new()).header_read_timeout(HEADER_TIMEOUT);
-    // A vectored write keeps a body, and so its reservation, until the socket has taken it.
-    builder.max_buf_size(MAX_HEADER_BYTES).writev(true);
+    let builder = create_http_builder();
     loop {
-        let (stream, address) = match listener.accept().await {
-            Ok(connection) => connection,
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept an HTTP connection");
-                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
-                continue;
-            }
-        };
-        let source = get_source(address);
+        let (stream, source) = accept_stream(&listener).await;
         let Some(_address_permit) = address_limit.acquire_permit(source) else { continue };
         let Ok(permit) = permits.clone().try_acquire_owned() else { continue };
         let limits = state.limits.get_address_limits(source);

@@ -120,8 +120,12 @@ impl Gateway {
         let feed_events = events.resubscribe();
         let (runtime, read_runtime) = create_runtimes()?;
         let _runtime_guard = runtime.enter();
-        let (listener, address) = bind_listener(settings.http_address)
-            .map_err(|source| GatewayError::Bind { address: settings.http_address, source })?;
+        let (listener, address) =
+            bind_listener(settings.http_address).map_err(|source| GatewayError::Bind {
+                setting: "gateway.http_address",
+                address: settings.http_address,
+                source,
+            })?;
         // The follower replays its blocks while the history opens.
         let (queue_blocks, blocks) = create_block_queue(events);
         runtime.spawn(queue_blocks);
@@ -173,12 +177,12 @@ fn create_runtimes() -> io::Result<(Runtime, Runtime)> {
 }
 
 /// A thread inherits the priority of the one that starts it, so the value is absolute.
-fn lower_thread_priority() {
+pub fn lower_thread_priority() {
     restore_time_slice();
     let lowered = getpriority_process(Some(getpid()))
         .and_then(|nice| setpriority_process(None, nice + READ_NICE_INCREMENT));
     if let Err(error) = lowered {
-        tracing::warn!(%error, "cannot lower the priority of a read thread");
+        tracing::warn!(%error, "cannot lower the priority of a thread");
     }
 }
 
@@ -196,7 +200,11 @@ fn create_state(
         index: Index::open(index_directory, settings.fill_retention_hours)?,
         order_history,
         feeds: Feeds::default(),
-        limits: Limits::new(settings.max_weight_per_second, read_runtime.clone()),
+        limits: Limits::new(
+            settings.max_weight_per_second,
+            &settings.relay_addresses,
+            read_runtime.clone(),
+        ),
         connection_runtime: runtime::Handle::current(),
         websocket_permits: Arc::new(Semaphore::new(settings.max_websocket_connections as usize)),
         demo_key: demo_seed.map_err(Arc::new)?.map(|seed| DemoKey { seed: hex::encode(seed.0) }),

@@ -10,6 +10,7 @@ from .codec import decode_json
 from .errors import (
     ProofError,
 )
+from .gateways import Relays
 from .genesis import GenesisHeader
 from .ledger_client import LedgerClient
 from .order_lookups import OrderLookupClient
@@ -82,10 +83,17 @@ class Client(OrderLookupClient, LedgerClient):
     def list_orders(self, account: int) -> list[views.Order]:
         return decode_json(views.OrderList, self._read(f"/accounts/{account}/orders")).orders
 
-    def subscribe(self, topic: str, after: str | None = None) -> Subscription:
-        """Subscribes to a topic such as `book:0`, after the cursor `after`."""
-        cursor = after or self._get_newest_cursor(topic)
-        return Subscription(self._gateways, topic, cursor, self.timeout_s)
+    def subscribe(
+        self, topic: str, after: str | None = None, *, relay_urls: Sequence[str] = ()
+    ) -> Subscription:
+        """Subscribes to a topic such as `book:0:20`, after the cursor `after`.
+
+        With `relay_urls`, the messages come from those relays instead of the gateways.
+        """
+        cursor, servers = after or self._get_newest_cursor(topic), self._gateways
+        if relay_urls:
+            servers = Relays(relay_urls, self.chain_id, self.timeout_s)
+        return Subscription(servers, topic, cursor, self.timeout_s)
 
     def get_fill_proof(self, fill_id: FillId) -> bytes:
         """Waits until the fill is final, and returns its Borsh proof without verifying it."""
@@ -103,7 +111,7 @@ class Client(OrderLookupClient, LedgerClient):
     def _get_newest_cursor(self, topic: str) -> str | None:
         """Without a cursor, a disconnection before the first message would leave a gap."""
         match topic.split(":"):
-            case ["blocks"]:
+            case ["blocks"] | ["aggregated_trades", _]:
                 return str(self.get_status().indexed_height)
             case ["trades", market]:
                 page = self.get_json(f"/markets/{market}/trades", limit=1)

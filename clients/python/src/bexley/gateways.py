@@ -90,7 +90,7 @@ class Gateways:
         url = self._urls[0]
         try:
             if url not in self._checked_urls:
-                self._read_status(url, timeout_s)
+                self._check_chain(url, timeout_s)
             return attempt(url)
         except GatewayError as error:
             self.report_error(url, error)
@@ -168,6 +168,9 @@ class Gateways:
             return replace(status, is_ready=False, is_log_stale=True)
         return status
 
+    def _check_chain(self, url: str, timeout_s: float | None) -> None:
+        self._read_status(url, timeout_s)
+
     def _read_status(self, url: str, timeout_s: float | None) -> views.Status:
         try:
             status = decode_json(views.Status, self._call_url(url + "/status", None, timeout_s))
@@ -192,6 +195,19 @@ class Gateways:
                     raise decode_error(_read_json(failure)) from None
         except (OSError, ValueError, http.client.HTTPException) as error:
             raise GatewayError("connection_failed", f"{url}: {error}") from error
+
+
+class Relays(Gateways):
+    """Servers of the streams only."""
+
+    def _check_chain(self, url: str, timeout_s: float | None) -> None:
+        status = self._call_url(url + "/status", None, timeout_s)
+        chain_id = status.get("chain_id") if isinstance(status, dict) else None
+        if chain_id is None:
+            raise GatewayError("unavailable", f"{url} has not reached a gateway")
+        if chain_id != self._chain_id.hex():
+            message = f"{url} has chain ID {chain_id}; expected {self._chain_id.hex()}"
+            raise GatewayError("chain_mismatch", message)
 
 
 def _rank_status(status: views.Status) -> tuple[int, ...]:

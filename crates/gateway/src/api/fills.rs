@@ -21,7 +21,7 @@ use crate::{
 };
 
 /// The cursor before every fill.
-const START_CURSOR: &str = "start";
+pub const START_CURSOR: &str = "start";
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]

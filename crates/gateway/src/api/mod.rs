@@ -30,7 +30,7 @@ use axum::{
 };
 use bexley_api::{ApiError, ApiResult, ClientMessage, FillId, ServerMessage, Uint64};
 use bexley_types::client_protocol::MAX_CLIENT_FRAME_BYTES;
-pub use fills::resolve_fill_cursor;
+pub use fills::{START_CURSOR, resolve_fill_cursor};
 pub use guard::get_submission_weight;
 pub use members::MemberProbes;
 pub use relay::SignedBytes;
@@ -107,6 +107,7 @@ fn create_api() -> OpenApiRouter<SharedState> {
         .routes(routes!(transactions::submit_transaction))
         .routes(routes!(transactions::get_transaction))
         .routes(routes!(stream::open_stream))
+        .routes(routes!(stream::get_stream_page))
 }
 
 pub fn create_openapi_document() -> Value {

@@ -2,7 +2,10 @@
 
 use std::{
     collections::{HashMap, VecDeque},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -17,7 +20,7 @@ use tokio_tungstenite::tungstenite::Message;
 use super::{
     hub::{Content, Delivery, MAX_LAG},
     item::Item,
-    replay::{ReplayPage, read_replay_page},
+    replay::{REPLAY_PAGE_WEIGHT, ReplayPage, read_replay_page},
     socket::{CloseCause, Socket},
     submissions::Submissions,
 };
@@ -28,15 +31,17 @@ use crate::{
     state::SharedState,
 };
 
-const MAX_SUBSCRIPTION_COUNT: usize = 1_024;
+pub const MAX_SUBSCRIPTION_COUNT: usize = 1_024;
 const MAX_DELIVERIES_PER_WRITE: usize = 256;
-const REPLAY_PAGE_WEIGHT: u32 = 4;
 const REPLAY_RETRY_DELAY: Duration = Duration::from_millis(10);
-const PING_INTERVAL: Duration = Duration::from_secs(20);
+pub const PING_INTERVAL: Duration = Duration::from_secs(20);
 
 type LimitedPage = (ReplayPage, Option<ByteReservation>);
 
+static NEXT_CONNECTION_ID: AtomicU64 = AtomicU64::new(0);
+
 struct Connection<'a> {
+    id: u64,
     state: &'a SharedState,
     limits: &'a Arc<AddressLimits>,
     socket: Socket,
@@ -60,6 +65,7 @@ struct Replay {
 pub async fn serve_connection(state: SharedState, client: Arc<ClientConnection>, socket: Socket) {
     let (queue, deliveries) = unbounded_channel();
     let mut connection = Connection {
+        id: NEXT_CONNECTION_ID.fetch_add(1, Relaxed),
         state: &state,
         limits: &client.limits,
         socket,
@@ -74,7 +80,7 @@ pub async fn serve_connection(state: SharedState, client: Arc<ClientConnection>,
     // This withdraws the refused orders, which must not wait for the close frame's timeout.
     drop(connection.submissions);
     for &topic in connection.positions.keys() {
-        connection.state.feeds.hub.remove_subscriber(topic, &connection.queue);
+        connection.state.feeds.hub.remove_subscriber(topic, connection.id);
     }
     if let CloseCause::Refused { reason } = close_cause {
         tracing::debug!(reason, "dropping a WebSocket client");
@@ -136,23 +142,25 @@ impl Connection<'_> {
     fn subscribe(&mut self, topic: Topic, after: Option<String>) -> ApiResult<()> {
         self.limits.reads.take_weight(1)?;
         self.remove_subscription(topic);
-        if self.positions.len() == MAX_SUBSCRIPTION_COUNT {
-            let message = format!("a connection has at most {MAX_SUBSCRIPTION_COUNT} topics");
-            return Err(ApiError::new(ErrorCode::TooManySubscriptions, message));
+        if self.positions.len() == MAX_SUBSCRIPTION_COUNT && !self.limits.is_relay {
+            return Err(describe_subscription_limit());
         }
-        self.state.feeds.hub.add_subscriber(topic, self.queue.clone());
+        self.state.feeds.hub.add_subscriber(topic, self.id, self.queue.clone());
         self.positions.insert(topic, None);
         self.replays.push_back(Replay { topic, after, needs_confirmation: true });
         Ok(())
     }
 
     fn remove_subscription(&mut self, topic: Topic) {
-        if self.positions.remove(&topic).is_some() {
-            self.state.feeds.hub.remove_subscriber(topic, &self.queue);
+        if let Some(position) = self.positions.remove(&topic) {
+            self.state.feeds.hub.remove_subscriber(topic, self.id);
             if self.replays.front().is_some_and(|replay| replay.topic == topic) {
                 self.page_read = None;
             }
-            self.replays.retain(|replay| replay.topic != topic);
+            // A relay can have 100,000 replays, and none of this topic.
+            if position.is_none() {
+                self.replays.retain(|replay| replay.topic != topic);
+            }
         }
     }
 
@@ -191,9 +199,7 @@ impl Connection<'_> {
             let after = page.next_cursor;
             self.replays.push_back(Replay { topic, after, needs_confirmation: false });
         } else {
-            let last_item = page.items.iter().rfind(|item| item.has_cursor);
-            let position = last_item.map_or(page.start_position, |item| item.position);
-            self.positions.insert(topic, Some(position));
+            self.positions.insert(topic, Some(page.get_end_position()));
         }
         let confirmation =
             needs_confirmation.then(|| Item::for_notice(Some(topic), MessageBody::Subscribed));
@@ -244,6 +250,11 @@ impl Connection<'_> {
     ) -> Result<(), CloseCause> {
         self.socket.write_messages(messages, Instant::now() + MAX_LAG).await
     }
+}
+
+pub fn describe_subscription_limit() -> ApiError {
+    let message = format!("a connection has at most {MAX_SUBSCRIPTION_COUNT} topics");
+    ApiError::new(ErrorCode::TooManySubscriptions, message)
 }
 
 async fn read_limited_page(

@@ -14,6 +14,7 @@ use tokio::sync::{
 
 use super::{
     Feeds,
+    aggregated_trades::queue_aggregated_trades,
     fills::{encode_generation_start, publish_fills},
     hub::Content,
     item::Item,
@@ -95,6 +96,7 @@ impl Publisher<'_> {
         void_records
             .retain(|record| matches!(self.index.find_fill(record.id), Ok(FillLookup::Void)));
         publish_fills(&feeds.hub, &entries.fills);
+        queue_aggregated_trades(feeds, entries);
         publish_fills(&feeds.hub, &void_records);
         if self.book_generation > previous_generation {
             feeds.hub.publish_to_topics(|topic| {
@@ -180,7 +182,7 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let (feeds, index) = (&Feeds::default(), &Index::open(directory.path(), 0).unwrap());
         let (queue, deliveries) = mpsc::unbounded_channel();
-        feeds.hub.add_subscriber(Topic::Trades(MarketId(0)), queue);
+        feeds.hub.add_subscriber(Topic::Trades(MarketId(0)), 0, queue);
         let (events, event_receiver) = broadcast::channel(1);
         let (blocks, block_receiver) = mpsc::channel(1);
         let publisher =

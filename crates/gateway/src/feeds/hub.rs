@@ -3,9 +3,10 @@
 //! A queue holds only references to shared items. Its connection closes once the oldest delivery
 //! passes its deadline, so all queues together retain at most `MAX_LAG` of the feeds' output.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use bexley_api::{ApiError, Topic};
+use foldhash::HashMap;
 use parking_lot::RwLock;
 use tokio::{sync::mpsc::UnboundedSender, time::Instant};
 
@@ -29,23 +30,35 @@ pub enum Content {
     Error(Arc<ApiError>),
 }
 
+/// By connection ID.
+type Queues = HashMap<u64, UnboundedSender<Delivery>>;
+
 #[derive(Default)]
 pub struct Hub {
-    subscribers: RwLock<HashMap<Topic, Vec<UnboundedSender<Delivery>>>>,
+    subscribers: RwLock<HashMap<Topic, Queues>>,
 }
 
 impl Hub {
-    pub fn add_subscriber(&self, topic: Topic, queue: UnboundedSender<Delivery>) {
-        self.subscribers.write().entry(topic).or_default().push(queue);
+    pub fn add_subscriber(
+        &self,
+        topic: Topic,
+        connection_id: u64,
+        queue: UnboundedSender<Delivery>,
+    ) {
+        self.subscribers.write().entry(topic).or_default().insert(connection_id, queue);
     }
 
-    pub fn remove_subscriber(&self, topic: Topic, queue: &UnboundedSender<Delivery>) {
+    pub fn remove_subscriber(&self, topic: Topic, connection_id: u64) {
         let mut subscribers = self.subscribers.write();
         let Some(queues) = subscribers.get_mut(&topic) else { return };
-        queues.retain(|other| !other.same_channel(queue));
+        queues.remove(&connection_id);
         if queues.is_empty() {
             subscribers.remove(&topic);
         }
+    }
+
+    pub fn is_subscribed(&self, topic: Topic) -> bool {
+        self.subscribers.read().contains_key(&topic)
     }
 
     /// Groups the `values` whose topics have subscribers, keeping their order.
@@ -53,7 +66,7 @@ impl Hub {
         &self,
         values: impl Iterator<Item = (Topic, T)>,
     ) -> HashMap<Topic, Vec<T>> {
-        let (subscribers, mut groups) = (self.subscribers.read(), HashMap::<_, Vec<_>>::new());
+        let (subscribers, mut groups) = (self.subscribers.read(), HashMap::<_, Vec<_>>::default());
         for (topic, value) in values.filter(|(topic, _)| subscribers.contains_key(topic)) {
             groups.entry(topic).or_default().push(value);
         }
@@ -76,9 +89,9 @@ impl Hub {
     }
 }
 
-fn send_to_queues(queues: &[UnboundedSender<Delivery>], topic: Topic, content: Content) {
+fn send_to_queues(queues: &Queues, topic: Topic, content: Content) {
     let delivery = Delivery { topic, deadline: Instant::now() + MAX_LAG, content };
-    for queue in queues {
+    for queue in queues.values() {
         // A closed connection removes its own subscriptions.
         let _ = queue.send(delivery.clone());
     }

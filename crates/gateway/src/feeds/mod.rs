@@ -4,6 +4,7 @@
 //! subscribes, then reads the history, and skips each published item that the history covered.
 //! So a subscription has no gap and no duplicate. Publishing never waits for a connection.
 
+mod aggregated_trades;
 mod book_side;
 mod books;
 mod connection;
@@ -13,6 +14,7 @@ mod hub;
 mod item;
 mod order_log;
 mod orders;
+mod phases;
 mod replay;
 mod settlement;
 mod socket;
@@ -24,9 +26,14 @@ mod throughput;
 use std::sync::atomic::AtomicBool;
 
 use bexley_types::BlockHeight;
-pub use connection::serve_connection;
+pub use connection::{
+    MAX_SUBSCRIPTION_COUNT, PING_INTERVAL, describe_subscription_limit, serve_connection,
+};
+pub use hub::MAX_LAG;
+pub use item::Item;
 use parking_lot::Mutex;
-pub use socket::Socket;
+pub use replay::{REPLAY_PAGE_WEIGHT, read_replay_page};
+pub use socket::{MAX_CLIENT_MESSAGE_BYTES, Socket};
 pub use staleness::end_stale_subscriptions;
 pub use threads::FeedThreads;
 use tokio::sync::watch;
@@ -38,6 +45,7 @@ pub struct Feeds {
     /// The log height of `books`; `None` while they are not readable.
     pub book_height: watch::Sender<Option<BlockHeight>>,
     orders: Mutex<orders::RecentOrders>,
+    due_trades: Mutex<phases::PhaseQueue<(bexley_api::Topic, Item)>>,
     pub fills: fills::FillFeed,
     /// The index lacks a block that the follower has had for five seconds.
     pub is_index_stalled: AtomicBool,

@@ -1,8 +1,6 @@
 //! Turns executed order log blocks into the book and order feeds.
 
-use std::time::Duration;
-
-use bexley_api::{ApiResult, Topic};
+use bexley_api::{ApiResult, MessageBody, Topic};
 use bexley_matching::{BookEvent, OrderEvent};
 use bexley_replica::Event;
 use bexley_types::{
@@ -18,26 +16,24 @@ use tokio::{
 use super::{
     books::Books,
     hub::Content,
+    item::Item,
     orders::{OrderChange, RecentOrders, encode_changes},
+    phases::{PHASE_COUNT, PHASE_DURATION},
 };
 use crate::{
     order_history::convert_close_reason,
     state::{GatewayState, SharedState, query_follower},
 };
 
-/// Each update costs one socket write per subscriber: 200,000 a second for 10,000 clients.
-const BOOK_UPDATE_INTERVAL: Duration = Duration::from_millis(50);
-/// Each market has one phase of the interval, so that the writes do not come in one burst.
-const PHASE_COUNT: u16 = 10;
 const MAX_CONCURRENT_BOOK_QUERIES: usize = 256;
 
 pub async fn follow_order_log(state: SharedState, mut events: Receiver<Event>) {
     let mut publisher = Publisher { state: &state, log_height: None };
-    let (mut timer, mut phase) = (interval(BOOK_UPDATE_INTERVAL / u32::from(PHASE_COUNT)), 0);
+    let (mut timer, mut phase) = (interval(PHASE_DURATION), 0);
     loop {
         tokio::select! {
             _ = timer.tick() => {
-                publisher.publish_book_updates(phase);
+                publisher.publish_phase(phase);
                 phase = (phase + 1) % PHASE_COUNT;
             }
             event = events.recv() => match event {
@@ -97,17 +93,32 @@ impl Publisher<'_> {
                 );
             }
         }
+        history.last_height = position.log_height;
         drop(history);
         for (topic, changes) in feeds.hub.group_by_topic(entries.into_iter()) {
             feeds.hub.publish_items(topic, encode_changes(&changes).collect());
         }
     }
 
-    fn publish_book_updates(&self, phase: u16) {
-        let feeds = &self.state.feeds;
-        let updates = feeds.books.lock().append_updates(|market| market.0 % PHASE_COUNT == phase);
-        for (market, item) in updates {
-            feeds.hub.publish_items(Topic::Book(market), [item].into());
+    fn publish_phase(&self, phase: usize) {
+        let (feeds, hub) = (&self.state.feeds, &self.state.feeds.hub);
+        let (updates, tops) = {
+            let mut books = feeds.books.lock();
+            // A whole book has two updates in each cycle.
+            let updates = [phase, phase + PHASE_COUNT / 2].map(|it| books.append_updates(it));
+            (updates, books.take_changed_tops(phase, |topic| hub.is_subscribed(topic)))
+        };
+        for update in updates.iter().flatten().filter(|it| hub.is_subscribed(it.get_topic())) {
+            hub.publish_items(update.get_topic(), [update.encode_item()].into());
+        }
+        let tops = tops.into_iter().map(|(topic, book)| {
+            (topic, Item::for_height(topic, book.sequence.0, MessageBody::BookSnapshot(book)))
+        });
+        let mut items = feeds.due_trades.lock().take_values(phase);
+        items.extend(tops);
+        items.sort_by_key(|(topic, _)| topic.get_subject());
+        for group in items.chunk_by(|left, right| left.0 == right.0) {
+            hub.publish_items(group[0].0, group.iter().map(|(_, item)| item.clone()).collect());
         }
     }
 }

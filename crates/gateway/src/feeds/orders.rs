@@ -35,6 +35,8 @@ impl OrderChange {
 pub struct RecentOrders {
     /// Every change after this log height is retained; `None` before the first block.
     start_height: Option<u64>,
+    /// Of the last block whose changes are appended.
+    pub last_height: BlockHeight,
     /// Each change with the index of its account's previous one.
     changes: VecDeque<(OrderChange, Option<u64>)>,
     /// The index of `changes[0]`.

@@ -1,25 +1,29 @@
 //! Reads what a subscription must send before it follows published items.
 
-use bexley_api::{ApiError, ApiResult, MessageBody, OrderList, Topic};
+use bexley_api::{ApiError, ApiResult, ErrorCode, FillId, MessageBody, OrderList, Topic};
 use bexley_types::{
     AccountId, BlockHeight, BookGeneration, MarketId, client_protocol::MAX_BOOK_LEVEL_COUNT,
 };
 use tokio::time::timeout;
 
 use super::{
+    aggregated_trades::encode_aggregated_trades,
     fill_publisher::encode_block,
     fills::{encode_fill, encode_generation_start},
     item::Item,
     orders::{OrderChange, encode_changes, encode_update},
 };
 use crate::{
-    api::resolve_fill_cursor,
-    index::{FillScope, IndexError, PageRange},
+    api::{START_CURSOR, resolve_fill_cursor},
+    index::{FillRecord, FillScope, Index, IndexError, PageRange},
     order_history::HistoryReader,
     state::{CATCH_UP_TIMEOUT, GatewayState, SharedState},
 };
 
+pub const REPLAY_PAGE_WEIGHT: u32 = 4;
 const PAGE_SIZE: usize = 500;
+/// A page of aggregated trades ends with the block that reaches this many fills.
+const AGGREGATED_FILL_COUNT: usize = 2_000;
 const MAX_MERGED_ORDER_COUNT: usize = 50_000;
 /// Each costs a lookup in every table of the order history.
 const MAX_MERGED_REJECTION_COUNT: usize = 500;
@@ -31,6 +35,17 @@ pub struct ReplayPage {
     pub items: Vec<Item>,
     /// `None` if the page reaches the end of the history.
     pub next_cursor: Option<String>,
+    /// For the last page of a topic whose cursors are not heights: the cursor of its end.
+    pub end_cursor: Option<String>,
+    /// The last page has every item up to this height, and perhaps later ones.
+    pub min_complete_height: BlockHeight,
+}
+
+impl ReplayPage {
+    pub fn get_end_position(&self) -> u64 {
+        let last_item = self.items.iter().rfind(|item| item.has_cursor);
+        last_item.map_or(self.start_position, |item| item.position)
+    }
 }
 
 pub async fn read_replay_page(
@@ -41,6 +56,12 @@ pub async fn read_replay_page(
     if topic.is_of_order_log() { state.check_log_current() } else { state.check_ledger_current() }?;
     match topic {
         Topic::Book(market) => replay_book(state, market, parse_height(after)?).await,
+        Topic::BookTop(market, depth) => {
+            read_book_snapshot(state, topic, market, depth.into(), parse_height(after)?).await
+        }
+        Topic::AggregatedTrades(market) => {
+            replay_aggregated_trades(state, market, parse_height(after)?).await
+        }
         Topic::Orders(account) => replay_orders(state, account, parse_height(after)?).await,
         Topic::Trades(market) => {
             state.check_market(market.0).await?;
@@ -73,15 +94,24 @@ async fn replay_book(
     after: Option<u64>,
 ) -> ApiResult<ReplayPage> {
     state.check_market(market.0).await?;
-    if let Some(start_position) = after
-        && let Some(items) = state.feeds.books.lock().list_updates(market, start_position)
-    {
-        return Ok(ReplayPage { start_position, items, next_cursor: None });
+    let updates =
+        after.and_then(|sequence| state.feeds.books.lock().list_updates(market, sequence));
+    if let Some((start_position, updates)) = after.zip(updates) {
+        let items = updates.iter().map(|update| update.encode_item()).collect();
+        return Ok(ReplayPage { start_position, items, ..ReplayPage::default() });
     }
-    let book =
-        state.get_book(market.0, MAX_BOOK_LEVEL_COUNT, BlockHeight(after.unwrap_or(0))).await?;
-    let sequence = book.sequence.0;
-    let item = Item::for_height(Topic::Book(market), sequence, MessageBody::BookSnapshot(book));
+    read_book_snapshot(state, Topic::Book(market), market, MAX_BOOK_LEVEL_COUNT, after).await
+}
+
+async fn read_book_snapshot(
+    state: &SharedState,
+    topic: Topic,
+    market: MarketId,
+    depth: u32,
+    after: Option<u64>,
+) -> ApiResult<ReplayPage> {
+    let book = state.get_book(market.0, depth, BlockHeight(after.unwrap_or(0))).await?;
+    let item = Item::for_height(topic, book.sequence.0, MessageBody::BookSnapshot(book));
     Ok(ReplayPage { items: vec![item], ..ReplayPage::default() })
 }
 
@@ -91,10 +121,18 @@ async fn replay_orders(
     after: Option<u64>,
 ) -> ApiResult<ReplayPage> {
     if let Some(start_position) = filter_reached(state, after) {
-        let changes = state.feeds.orders.lock().list_changes(account, start_position);
+        let (changes, min_complete_height) = {
+            let orders = state.feeds.orders.lock();
+            (orders.list_changes(account, start_position), orders.last_height)
+        };
         if let Some(changes) = changes {
             let items = encode_changes(&changes).collect();
-            return Ok(ReplayPage { start_position, items, next_cursor: None });
+            return Ok(ReplayPage {
+                start_position,
+                items,
+                min_complete_height,
+                ..ReplayPage::default()
+            });
         }
         let after = BlockHeight(start_position);
         let wait = state.order_history.wait_for_block(|height, _| height > after);
@@ -143,7 +181,7 @@ fn read_stored_changes(
     }
     let items = encode_update(&changes).into_iter().collect();
     let next_cursor = Some(reader.get_position().0.to_string());
-    Ok(Some(ReplayPage { start_position: after.0, items, next_cursor }))
+    Ok(Some(ReplayPage { start_position: after.0, items, next_cursor, ..ReplayPage::default() }))
 }
 
 async fn replay_fills(
@@ -152,8 +190,16 @@ async fn replay_fills(
     scope: FillScope,
     after: Option<&str>,
 ) -> ApiResult<ReplayPage> {
+    let staged_height = state.index.get_staged_height();
+    let create_last_page = |last: Option<&FillRecord>| ReplayPage {
+        end_cursor: Some(last.map_or(START_CURSOR.into(), |record| FillId(record.id).to_string())),
+        min_complete_height: last
+            .map_or(staged_height, |it| it.get_final_height().max(staged_height)),
+        ..ReplayPage::default()
+    };
     let Some(after) = after else {
-        return state.check_index_synced().map(|()| ReplayPage::default());
+        let read_newest = move |index: &Index| index.list_fills(scope, PageRange::Before(None), 1);
+        return Ok(create_last_page(state.read_index(read_newest).await?.items.last()));
     };
     let cursor = resolve_fill_cursor(state, scope, after).await?;
     let range = PageRange::After(cursor);
@@ -176,19 +222,50 @@ async fn replay_fills(
     Ok(ReplayPage {
         start_position: cursor.map_or(0, |record| record.position),
         items,
-        next_cursor: page.next_cursor.map(|id| bexley_api::FillId(id).to_string()),
+        next_cursor: page.next_cursor.map(|id| FillId(id).to_string()),
+        ..create_last_page(page.items.last().or(cursor.as_ref()))
     })
 }
 
+/// Returns the last page, without items, of a topic whose cursors are settlement heights.
+fn create_current_page(state: &SharedState) -> ApiResult<ReplayPage> {
+    let min_complete_height = state.index.get_staged_height();
+    state.check_index_synced().map(|()| ReplayPage { min_complete_height, ..ReplayPage::default() })
+}
+
 async fn replay_blocks(state: &SharedState, after: Option<u64>) -> ApiResult<ReplayPage> {
-    let Some(start_position) = after else {
-        return state.check_index_synced().map(|()| ReplayPage::default());
-    };
+    let current_page = create_current_page(state)?;
+    let Some(start_position) = after else { return Ok(current_page) };
     let range = PageRange::After(Some(BlockHeight(start_position)));
     let page = state.read_index(move |index| index.list_blocks(range, PAGE_SIZE)).await?;
     Ok(ReplayPage {
         start_position,
         items: page.items.iter().map(encode_block).collect(),
         next_cursor: page.next_cursor.map(|height| height.to_string()),
+        ..current_page
+    })
+}
+
+async fn replay_aggregated_trades(
+    state: &SharedState,
+    market: MarketId,
+    after: Option<u64>,
+) -> ApiResult<ReplayPage> {
+    state.check_market(market.0).await?;
+    let current_page = create_current_page(state)?;
+    let Some(start_position) = after else { return Ok(current_page) };
+    let after = BlockHeight(start_position);
+    let read_page =
+        move |index: &Index| index.list_market_blocks(market, after, AGGREGATED_FILL_COUNT);
+    let page = state.read_index(read_page).await?.ok_or_else(|| {
+        let message = format!("the fills after height {after} are older than fill_retention_hours");
+        ApiError::new(ErrorCode::FillPruned, message)
+    })?;
+    let items = page.items.iter().filter_map(|(height, it)| encode_aggregated_trades(*height, it));
+    Ok(ReplayPage {
+        start_position,
+        items: items.collect(),
+        next_cursor: page.next_cursor.map(|height| height.to_string()),
+        ..current_page
     })
 }

@@ -22,7 +22,7 @@ use tokio_tungstenite::{
 };
 
 /// Fits a request of 256 orders in hexadecimal.
-const MAX_CLIENT_MESSAGE_BYTES: usize = 32 << 10;
+pub const MAX_CLIENT_MESSAGE_BYTES: usize = 32 << 10;
 const READ_BUFFER_BYTES: usize = 4 << 10;
 /// The write buffer never shrinks, so a longer message is sent in fragments of this size.
 const FRAGMENT_BYTES: usize = 32 << 10;

@@ -3,7 +3,7 @@
 use bexley_types::{AccountId, BlockHeight, FillId, MarketId};
 
 use super::{
-    FillRecord, FillRun, FillState, Index, IndexError, IndexState, RunOwner,
+    FillRecord, FillRun, Index, IndexError, IndexState, RunOwner,
     fill_log::FillReader,
     reads::{Page, PageRange, collect_page},
 };
@@ -44,6 +44,8 @@ pub enum FillLookup {
     /// It may still become final.
     Unknown,
 }
+
+pub type BlockFills = (BlockHeight, Vec<FillRecord>);
 
 /// A page's item, before its record is read.
 #[derive(Clone, Copy)]
@@ -126,6 +128,43 @@ impl Index {
         })
     }
 
+    /// Returns the fills of `market` in each block above `after` that has any, up to the block that
+    /// reaches `fill_count`. It returns `None` if such a block may be pruned.
+    pub fn list_market_blocks(
+        &self,
+        market: MarketId,
+        after: BlockHeight,
+        fill_count: usize,
+    ) -> Result<Option<Page<BlockFills, BlockHeight>>, IndexError> {
+        let (state, first_height) = (self.get_state(), BlockHeight(after.0.saturating_add(1)));
+        if first_height < state.written.segments.get_first_height() {
+            return Ok(None);
+        }
+        let mut reader = self.create_reader(&state);
+        let runs =
+            self.scan_runs(&state, RunOwner::Market(market), first_height..=BlockHeight(u64::MAX));
+        let written = runs.map(|run| {
+            let (height, run) = run?;
+            let records = run.into_iter().map(|(offset, _)| reader.read_record(height, offset));
+            Ok::<BlockFills, IndexError>((height, records.collect::<Result<_, _>>()?))
+        });
+        let staged = state.staged.iter().filter(|entries| entries.block.height > after).map(|it| {
+            let records = it.fills.iter().filter(|record| record.id.market == market);
+            Ok((it.block.height, records.copied().collect()))
+        });
+        let (mut page, mut total_count) = (Page { items: Vec::new(), next_cursor: None }, 0);
+        for block in written.chain(staged) {
+            let (height, records) = block?;
+            total_count += records.len();
+            page.items.push((height, records));
+            if total_count >= fill_count {
+                page.next_cursor = Some(height);
+                break;
+            }
+        }
+        Ok(Some(page))
+    }
+
     /// Yields the written fills of `owner` in `range`, ascending.
     fn scan_candidates<'a>(
         &'a self,
@@ -133,7 +172,7 @@ impl Index {
         owner: RunOwner,
         range: PageRange<FillRecord>,
     ) -> impl DoubleEndedIterator<Item = Result<Candidate<'a>, IndexError>> {
-        let heights = match range.map_cursor(|cursor| get_final_height(&cursor)) {
+        let heights = match range.map_cursor(|cursor| cursor.get_final_height()) {
             PageRange::After(height) => height.unwrap_or_default()..=BlockHeight(u64::MAX),
             PageRange::Before(height) => BlockHeight(0)..=height.unwrap_or(BlockHeight(u64::MAX)),
         };
@@ -162,11 +201,6 @@ impl IndexState {
     }
 }
 
-fn get_final_height(record: &FillRecord) -> BlockHeight {
-    let FillState::Final { height, .. } = record.state else { panic!("{record:?} is not final") };
-    height
-}
-
 /// Removes the fills outside `range`, which only the run of the cursor's block can have.
 fn trim_run(
     reader: &mut FillReader<'_>,
@@ -175,11 +209,11 @@ fn trim_run(
     range: PageRange<FillRecord>,
 ) -> Result<FillRun, IndexError> {
     match range {
-        PageRange::After(Some(cursor)) if get_final_height(&cursor) == height => {
+        PageRange::After(Some(cursor)) if cursor.get_final_height() == height => {
             let is_excluded = |record: &FillRecord| record.position <= cursor.position;
             run.drain(..find_partition(reader, height, &run, is_excluded)?);
         }
-        PageRange::Before(Some(cursor)) if get_final_height(&cursor) == height => {
+        PageRange::Before(Some(cursor)) if cursor.get_final_height() == height => {
             let is_included = |record: &FillRecord| record.position < cursor.position;
             run.truncate(find_partition(reader, height, &run, is_included)?);
         }

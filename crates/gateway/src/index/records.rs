@@ -72,6 +72,12 @@ impl FillRecord {
         std::iter::once(maker).chain((taker != maker).then_some(taker))
     }
 
+    /// The fill must be final.
+    pub fn get_final_height(&self) -> BlockHeight {
+        let FillState::Final { height, .. } = self.state else { panic!("{self:?} is not final") };
+        height
+    }
+
     pub fn is_settled(&self) -> bool {
         matches!(self.state, FillState::Final { outcome: ReceiptOutcome::Settled, .. })
     }

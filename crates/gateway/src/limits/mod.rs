@@ -8,6 +8,7 @@ mod unlisted_keys;
 use std::{collections::HashMap, net::IpAddr, num::NonZeroU32, sync::Arc};
 
 use bexley_api::{ApiError, ApiResult, ErrorCode};
+use bexley_network::get_source;
 use bexley_types::Request;
 pub use bytes::{ByteReservation, MAX_UNCOUNTED_BYTES};
 use parking_lot::Mutex;
@@ -22,6 +23,7 @@ use crate::Backend;
 /// An address may run one read at a time for each this much of `max_weight_per_second`.
 const WEIGHT_PER_CONCURRENT_READ: u32 = 125;
 const MAX_CONCURRENT_READS: usize = 512;
+const MAX_CONCURRENT_RELAY_READS: u32 = 128;
 /// About 100 microseconds of encoding.
 const READ_BYTES_PER_WEIGHT: usize = 32 << 10;
 const MIN_LOOKUP_WEIGHT_PER_SECOND: NonZeroU32 = NonZeroU32::new(10_000).unwrap();
@@ -29,6 +31,8 @@ const MIN_LOOKUP_WEIGHT_PER_SECOND: NonZeroU32 = NonZeroU32::new(10_000).unwrap(
 /// The limits of one IPv4 address or IPv6 /64.
 pub struct AddressLimits {
     address: IpAddr,
+    /// It is in `relay_addresses`, so its reads have no rate limit.
+    pub is_relay: bool,
     pub reads: RateLimit,
     /// Apart from `reads`, so that no read causes the refusal of an order.
     pub submissions: RateLimit,
@@ -57,11 +61,18 @@ struct SharedLimits {
 pub struct Limits {
     addresses: Mutex<HashMap<IpAddr, Arc<AddressLimits>>>,
     max_weight_per_second: NonZeroU32,
+    relay_sources: Vec<IpAddr>,
     shared: Arc<SharedLimits>,
 }
 
 impl Limits {
-    pub fn new(max_weight_per_second: NonZeroU32, read_runtime: Handle) -> Self {
+    pub fn new(
+        max_weight_per_second: NonZeroU32,
+        relay_addresses: &[IpAddr],
+        read_runtime: Handle,
+    ) -> Self {
+        let relay_sources =
+            relay_addresses.iter().map(|address| get_source((*address, 0).into())).collect();
         let shared = Arc::new(SharedLimits {
             read_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_READS)),
             byte_permits: Arc::new(Semaphore::new(bytes::MAX_TOTAL_BYTES)),
@@ -70,15 +81,19 @@ impl Limits {
             transactions: TransactionLimit::new(max_weight_per_second.get() as usize),
             unlisted_keys: UnlistedKeyLimit::default(),
         });
-        Self { addresses: Mutex::default(), max_weight_per_second, shared }
+        Self { addresses: Mutex::default(), max_weight_per_second, relay_sources, shared }
     }
 
     pub fn get_address_limits(&self, source: IpAddr) -> Arc<AddressLimits> {
         let max_weight = self.max_weight_per_second;
+        let is_relay = self.relay_sources.contains(&source);
         let read_count = max_weight.get().div_ceil(WEIGHT_PER_CONCURRENT_READ);
+        let read_count =
+            if is_relay { read_count.max(MAX_CONCURRENT_RELAY_READS) } else { read_count };
         let create_limits = || AddressLimits {
             address: source,
-            reads: RateLimit::new(max_weight),
+            is_relay,
+            reads: RateLimit::new(if is_relay { NonZeroU32::MAX } else { max_weight }),
             submissions: RateLimit::new(max_weight),
             pings: RateLimit::new(max_weight),
             lookups: RateLimit::new(max_weight.max(MIN_LOOKUP_WEIGHT_PER_SECOND)),

@@ -207,16 +207,11 @@ impl TestGateway {
     }
 
     pub fn open_connection(&self) -> TcpStream {
-        let stream = TcpStream::connect(self.get_address()).unwrap();
-        stream.set_read_timeout(Some(TIMEOUT)).unwrap();
-        stream.set_write_timeout(Some(TIMEOUT)).unwrap();
-        stream
+        open_connection(self.get_address())
     }
 
     pub fn try_connect(&self) -> Option<TestSocket> {
-        let stream = self.open_connection();
-        let url = format!("ws://{}/v1/stream", self.get_address());
-        tungstenite::client(url, stream).ok().map(|(socket, _)| TestSocket(socket))
+        connect_socket(self.get_address())
     }
 
     pub fn wait_for_socket(&self) -> TestSocket {
@@ -235,6 +230,18 @@ impl TestGateway {
         socket.read_typed("subscribed");
         socket
     }
+}
+
+fn open_connection(address: SocketAddr) -> TcpStream {
+    let stream = TcpStream::connect(address).unwrap();
+    stream.set_read_timeout(Some(TIMEOUT)).unwrap();
+    stream.set_write_timeout(Some(TIMEOUT)).unwrap();
+    stream
+}
+
+pub fn connect_socket(address: SocketAddr) -> Option<TestSocket> {
+    let result = tungstenite::client(format!("ws://{address}/v1/stream"), open_connection(address));
+    result.ok().map(|(socket, _)| TestSocket(socket))
 }
 
 pub struct TestSocket(pub WebSocket<TcpStream>);

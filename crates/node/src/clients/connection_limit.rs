@@ -18,6 +18,7 @@ static DESCRIPTOR_PERMITS: LazyLock<Semaphore> =
 pub struct ConnectionLimit {
     max_total_count: usize,
     max_source_count: usize,
+    reserves_descriptors: bool,
     counts: Arc<Mutex<ConnectionCounts>>,
 }
 
@@ -31,12 +32,22 @@ struct ConnectionCounts {
 pub struct ConnectionPermit {
     source: IpAddr,
     counts: Arc<Mutex<ConnectionCounts>>,
-    _descriptor_permit: SemaphorePermit<'static>,
+    _descriptor_permit: Option<SemaphorePermit<'static>>,
 }
 
 impl ConnectionLimit {
     pub fn new(max_total_count: usize, max_source_count: usize) -> Self {
-        Self { max_total_count, max_source_count, counts: Arc::default() }
+        Self {
+            max_total_count,
+            max_source_count,
+            reserves_descriptors: true,
+            counts: Arc::default(),
+        }
+    }
+
+    /// For a process that is not a node, and whose `max_total_count` leaves it enough descriptors.
+    pub fn without_descriptor_reserve(max_total_count: usize, max_source_count: usize) -> Self {
+        Self { reserves_descriptors: false, ..Self::new(max_total_count, max_source_count) }
     }
 
     pub fn acquire_permit(&self, source: IpAddr) -> Option<ConnectionPermit> {
@@ -45,7 +56,8 @@ impl ConnectionLimit {
         if counts.total >= self.max_total_count || source_count >= self.max_source_count {
             return None;
         }
-        let _descriptor_permit = DESCRIPTOR_PERMITS.try_acquire().ok()?;
+        let _descriptor_permit =
+            self.reserves_descriptors.then(|| DESCRIPTOR_PERMITS.try_acquire()).transpose().ok()?;
         counts.total += 1;
         counts.by_source.insert(source, source_count + 1);
         Some(ConnectionPermit { source, counts: Arc::clone(&self.counts), _descriptor_permit })

@@ -5,7 +5,7 @@ mod render;
 
 use std::{
     fs,
-    net::SocketAddr,
+    net::{IpAddr, SocketAddr},
     num::{NonZeroU16, NonZeroU32, NonZeroU64},
     path::{Path, PathBuf},
 };
@@ -145,6 +145,9 @@ pub struct GatewaySettings {
     pub max_websocket_connections: u32,
     #[serde(default = "get_default_max_connections_per_address")]
     pub max_connections_per_address: u32,
+    /// Their reads have no rate limit, and their connections no limit on topics.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub relay_addresses: Vec<IpAddr>,
     /// 0 retains every fill.
     #[serde(default)]
     pub fill_retention_hours: u32,
@@ -162,6 +165,7 @@ impl GatewaySettings {
             max_http_connections: get_default_max_connections(),
             max_websocket_connections: get_default_max_connections(),
             max_connections_per_address: get_default_max_connections_per_address(),
+            relay_addresses: Vec::new(),
             fill_retention_hours: 0,
             max_order_history_bytes: get_default_max_order_history_bytes(),
             demo_key_file: None,

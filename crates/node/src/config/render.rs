@@ -63,6 +63,7 @@ const KEY_COMMENTS: &[(&str, &str)] = &[
     ("max_http_connections", "Further HTTP connections are closed at once."),
     ("max_websocket_connections", "Further WebSocket upgrades are refused."),
     ("max_connections_per_address", "HTTP and WebSocket connections of one IP address."),
+    ("relay_addresses", "The IP addresses of relays. Their reads and topics have no limit."),
     ("fill_retention_hours", "Older fills are deleted from the index. 0 retains every fill."),
     ("max_order_history_bytes", "Beyond this size, the oldest closed orders are deleted."),
     ("demo_key_file", "A secret key that the gateway gives to EVERY visitor. Only for a demo."),

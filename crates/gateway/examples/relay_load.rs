@@ -1,0 +1,177 @@
+//! Subscribes many clients to one 20-level book and its aggregated trades each, and records their lag.
+//!
+//! `scripts/relay-benchmark` runs several of these, and controls them through standard input. Lag starts
+//! at the log time of a message's oldest change, so it includes consensus, and for trades settlement. A
+//! client checks that its cursors ascend. Trades are checked by a sum that the script compares.
+
+use std::{
+    cell::RefCell,
+    collections::BTreeMap,
+    io::stdin,
+    net::{Ipv4Addr, SocketAddr},
+    rc::Rc,
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, ensure};
+use bexley_client::get_wall_time;
+use clap::Parser;
+use futures_util::{SinkExt, StreamExt};
+use rand::Rng;
+use rand_distr::Zipf;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use serde_json::json;
+use tokio::{
+    net::TcpSocket,
+    sync::{Semaphore, mpsc::unbounded_channel},
+    task::{LocalSet, spawn_local},
+};
+use tokio_tungstenite::{
+    client_async_with_config,
+    tungstenite::{Message, protocol::WebSocketConfig},
+};
+
+const CLIENTS_PER_ADDRESS: usize = 200;
+/// Bounds the time for which handshakes delay this process's other clients.
+const MAX_CONCURRENT_HANDSHAKES: usize = 64;
+
+#[derive(Parser)]
+struct Options {
+    /// Loopback addresses. A client moves to the next one when its connection ends
+    #[arg(required = true)]
+    relays: Vec<SocketAddr>,
+    #[arg(long)]
+    clients: usize,
+    /// Clients choose among these with a Zipf distribution, as orders do
+    #[arg(long)]
+    markets: u16,
+}
+
+#[derive(Default)]
+struct Totals {
+    subscribed_count: usize,
+    disconnection_count: usize,
+    last_error: String,
+    byte_count: usize,
+    /// For books and for trades: the number of messages by their lag in milliseconds.
+    lags: [Vec<u64>; 2],
+    /// Each client's market, and the fills that it has counted.
+    fill_counts: Vec<(u16, u64)>,
+}
+
+struct Load {
+    options: Options,
+    totals: RefCell<Totals>,
+    handshakes: Semaphore,
+}
+
+fn parse_field(text: &str, prefix: &str) -> Option<u64> {
+    let rest = &text[text.find(prefix)? + prefix.len()..];
+    rest[..rest.find(|it: char| !it.is_ascii_digit())?].parse().ok()
+}
+
+/// `cursors` are those of the book and of the trades.
+async fn follow_relay(
+    load: &Load,
+    client_index: usize,
+    relay: SocketAddr,
+    cursors: &mut [Option<u64>; 2],
+) -> Result<()> {
+    let (permit, socket) = (load.handshakes.acquire().await?, TcpSocket::new_v4()?);
+    let source_index =
+        std::process::id() % 10_000 * 256 + (client_index / CLIENTS_PER_ADDRESS) as u32;
+    socket.bind((Ipv4Addr::from(0x7f01_0000 + source_index), 0).into())?;
+    let (url, stream) = (format!("ws://{relay}/v1/stream"), socket.connect(relay).await?);
+    let config = WebSocketConfig::default().read_buffer_size(4 << 10);
+    let (mut socket, _) = client_async_with_config(url, stream, Some(config)).await?;
+    let market = load.totals.borrow().fill_counts[client_index].0;
+    let topics = [format!("book:{market}:20"), format!("aggregated_trades:{market}")];
+    for (topic, cursor) in topics.iter().zip(*cursors) {
+        let after = cursor.map(|cursor| cursor.to_string());
+        let request = json!({ "op": "subscribe", "topic": topic, "after": after });
+        socket.feed(Message::text(request.to_string())).await?;
+    }
+    socket.flush().await?;
+    drop(permit);
+    loop {
+        let Message::Text(text) = socket.next().await.context("disconnected")?? else { continue };
+        let (head, totals) = (&text[..text.len().min(220)], &mut *load.totals.borrow_mut());
+        let Some(cursor) = parse_field(head, "\"cursor\":\"") else {
+            ensure!(head.contains("\"subscribed\""), "{text}");
+            totals.subscribed_count += 1;
+            continue;
+        };
+        let kind_index = usize::from(!head.starts_with("{\"topic\":\"book"));
+        let previous = cursors[kind_index].replace(cursor);
+        assert!(previous < Some(cursor + u64::from(kind_index == 0)), "{text} after {previous:?}");
+        if kind_index == 1 {
+            totals.fill_counts[client_index].1 += parse_field(head, "\"fill_count\":").unwrap_or(0);
+        }
+        totals.byte_count += text.len();
+        if let Some(time_us) = parse_field(head, "\"first_time_us\":\"") {
+            let lag_ms = get_wall_time().0.saturating_sub(time_us).div_ceil(1_000) as usize;
+            let lags = &mut totals.lags[kind_index];
+            lags.resize(lags.len().max(lag_ms + 1), 0);
+            lags[lag_ms] += 1;
+        }
+    }
+}
+
+async fn run_client(load: Rc<Load>, client_index: usize) {
+    let mut cursors = [None; 2];
+    for (attempt_index, relay) in load.options.relays.iter().cycle().enumerate() {
+        if let Err(error) = follow_relay(&load, client_index, *relay, &mut cursors).await {
+            let mut totals = load.totals.borrow_mut();
+            (totals.last_error, totals.disconnection_count) =
+                (error.to_string(), totals.disconnection_count + 1);
+        }
+        tokio::time::sleep(Duration::from_millis(100) * attempt_index.min(10) as u32).await;
+    }
+}
+
+/// Prints one JSON line, and starts the next interval.
+fn report_interval(totals: &mut Totals, duration: Duration) {
+    let mut fill_counts = BTreeMap::new();
+    for &(market, count) in &totals.fill_counts {
+        let [min, max] = fill_counts.entry(market).or_insert([count; 2]);
+        (*min, *max) = (count.min(*min), count.max(*max));
+    }
+    let report = json!({
+        "seconds": duration.as_secs_f64(),
+        "subscribed_count": totals.subscribed_count,
+        "disconnection_count": totals.disconnection_count,
+        "last_error": totals.last_error,
+        "byte_count": std::mem::take(&mut totals.byte_count),
+        "lags": std::mem::take(&mut totals.lags),
+        "fill_counts": fill_counts,
+    });
+    println!("{report}");
+}
+
+#[global_allocator]
+static ALLOCATOR: bexley_allocator::Allocator = bexley_allocator::Allocator;
+
+#[tokio::main(flavor = "current_thread")]
+async fn main() -> Result<()> {
+    let (options, limit) = (Options::parse(), getrlimit(Resource::Nofile));
+    setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?;
+    let markets = Zipf::new(f64::from(options.markets), 1.0)?;
+    let fill_counts = (0..options.clients).map(|_| (rand::rng().sample(markets) as u16 - 1, 0));
+    let totals = Totals { fill_counts: fill_counts.collect(), ..Totals::default() }.into();
+    let load =
+        Rc::new(Load { options, totals, handshakes: Semaphore::new(MAX_CONCURRENT_HANDSHAKES) });
+    let (sender, mut requests) = unbounded_channel();
+    thread::spawn(move || stdin().lines().try_for_each(|_| sender.send(())));
+    let run_clients = async {
+        (0..load.options.clients)
+            .for_each(|index| drop(spawn_local(run_client(load.clone(), index))));
+        let mut start_time = Instant::now();
+        while requests.recv().await.is_some() {
+            report_interval(&mut load.totals.borrow_mut(), start_time.elapsed());
+            start_time = Instant::now();
+        }
+    };
+    LocalSet::new().run_until(run_clients).await;
+    Ok(())
+}
