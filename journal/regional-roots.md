@@ -63,12 +63,21 @@ The middle column has verifications of 3 to 10 ms. My first measurement was only
 | 0.5% of all messages are lost for good | 2 of 52 blocks took 206 and 249 ms |
 | Three in ten members die at random | A gap of 1.0 to 3.8 s, with up to two lost views, then up to 0.7 s at each change of leader. Substitutes need a dial across an ocean. |
 
+That last figure is from before the next leader opened its links in advance. It now chooses a standby for each row whose member in its column is absent or slow, and
+that standby dials the likely regional roots. With five members of one Frankfurt row down, 14 of 171 blocks took 200 to 250 ms without this, and none of 210 with it. My first test of it
+passed without the change, because its quorum needed Tokyo anyway, and so had rows to spare. The gain from avoiding slow relays is not measured.
+
+With 33 Byzantine members of 100, the median block took 247 ms when they corrupted their votes and sums, 163 when they relayed nothing, 206 when they sent sums to only some roots, and 339 when they forged
+certificates. The longest gaps, of 1.1 to 8.8 s, include their own terms.
+
 ## What went wrong first
 
 - **The leader's own row had a relay outside the column,** as it does in one site. That relay had no link to the regional roots. With 100 members, its row was missing from
   Frankfurt's quorum, and blocks took 201 ms instead of 168, with 104 dials in 150 blocks. The leader now relays for its row.
 - **Certificates without Tokyo and Singapore looked like a barely sufficient quorum.** Every member that missed two views was then taken for dead, and new leaders dialed
   substitutes for live relays. Presence is now judged by region.
+- **A slow leader ended its term before it knew of a lost region.** With Frankfurt cut off, every leader is slower than the recent median. One handed over after four blocks, with no marks,
+  and two dead leaders followed. A leader now ends its term early only after 500 ms of sums.
 - **A regional root counts its own row's shares before it has sent their sum.** It could finalize, drop the task, and leave the other roots just short of a quorum. I found
   that by reading, and it now sends the pending sum first. For the same reason, a member answers a request for a vote that it no longer needs with its certificates.
 - **Two rejected sums got a relay replaced.** Across an ocean, one invalid share spoils several sums before the relay hears of it, and the substitute knows nothing of that member.

@@ -174,6 +174,9 @@ impl Consensus {
                 router.handle_sum(context, simplex, sender, vote, signers, sum);
             }
             Message::SumRejected(vote) => router.handle_rejected_sum(context, sender, vote),
+            Message::PrepareRelay { roots } => {
+                router.prepare_relay(context, simplex, sender, roots)
+            }
             Message::SyncRequest(request) => {
                 answer_sync_request(context, simplex, verifier, sender, &request);
             }
@@ -326,7 +329,7 @@ impl Consensus {
             match event {
                 Event::ViewEntered { has_late_leader } => {
                     recovery.request_review();
-                    router.handle_view_entry();
+                    router.handle_view_entry(context, simplex);
                     // A root that fails during a broadcast would otherwise cost two timeouts.
                     if has_late_leader && router.is_relaying() {
                         simplex.shorten_view(context);

@@ -47,6 +47,9 @@ message_types! {
             certificate: Option<VoteCertificate>,
         },
         RecoveryResponse(RecoveryResponse),
+        /// From the next leader to a relay outside its column, which opens its links to these likely
+        /// regional roots. Needs rules version 4.
+        PrepareRelay { roots: Vec<MemberIndex> },
     }
 
     pub enum Hop {

@@ -134,6 +134,10 @@ impl Peers {
         self.regions = regions;
     }
 
+    pub fn observes_all_regions(&self) -> bool {
+        self.observes_all_regions
+    }
+
     /// Returns whether this node would have seen the votes of the region's members.
     fn is_observed(&self, totals: &RegionTotals) -> bool {
         self.observes_all_regions || 2 * totals.present_count >= totals.member_count

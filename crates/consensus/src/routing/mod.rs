@@ -109,6 +109,16 @@ pub(crate) trait Router: Send {
 
     fn handle_rejected_sum(&mut self, _context: &mut Context, _root: MemberIndex, _vote: Vote) {}
 
+    /// See `Message::PrepareRelay`.
+    fn prepare_relay(
+        &mut self,
+        _context: &mut Context,
+        _simplex: &Simplex,
+        _sender: MemberIndex,
+        _roots: Vec<MemberIndex>,
+    ) {
+    }
+
     /// Returns whether `publish_certificate` had left a finalization to send.
     fn send_finalization(&mut self, _context: &mut Context, _simplex: &Simplex) -> bool {
         false
@@ -140,7 +150,7 @@ pub(crate) trait Router: Send {
         false
     }
 
-    fn handle_view_entry(&mut self) {}
+    fn handle_view_entry(&mut self, _context: &mut Context, _simplex: &Simplex) {}
 
     fn handle_abandoned_view(&mut self, _context: &Context, _simplex: &Simplex) {}
 }

@@ -163,3 +163,32 @@ fn successive_leaders_with_slow_rounds_raise_the_timeout_gradually() {
         assert!(cluster.find_longest_gap_us(height) < 10 * SECOND_US, "seed {seed}");
     }
 }
+
+#[test]
+fn five_regions_stay_live_with_f_members_that_corrupt_or_withhold() {
+    let behaviors: [fn(MemberIndex, &mut Message) -> bool; 4] = [
+        |_, message| {
+            corrupt_vote(message, 0);
+            true
+        },
+        |_, message| matches!(message, Message::Vote(_)),
+        // Gives only some roots a quorum.
+        |recipient, message| recipient.0 % 4 == 0 || !matches!(message, Message::VoteSum { .. }),
+        corrupt_certificate,
+    ];
+    for (seed, behavior) in (0..).zip(behaviors) {
+        let mut cluster = Cluster::create_stopped(Tier::Settlement, 100, seed);
+        cluster.set_five_regions();
+        cluster.dial_delay_us = 300 * MILLISECOND_US;
+        cluster.start_stopped_nodes();
+        cluster.wait_for_blocks(10);
+        cluster.wait_for_voters();
+        corrupt_members(&mut cluster, compute_fault_limit(100), behavior);
+        let height = cluster.get_height();
+        cluster.wait_for_blocks(100);
+        let (gap_us, latency_us) =
+            (cluster.find_longest_gap_us(height), cluster.find_median_latency_us(height));
+        println!("behavior {seed}: gap {gap_us} us, median {latency_us} us");
+        assert!(gap_us < 15 * SECOND_US && latency_us < SECOND_US);
+    }
+}

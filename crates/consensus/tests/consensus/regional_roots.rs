@@ -3,7 +3,9 @@
 //! From a leader in Virginia, propagation alone takes 149 ms for both votes, 184 ms along the
 //! leader's path, and 221 ms without Frankfurt. Hops, syncs and pairings add about 20 ms.
 
-use bexley_consensus::{Broadcast, Hop, Message, VoteSignature};
+use std::sync::Arc;
+
+use bexley_consensus::{Broadcast, Hop, Message, RegionalRoutes, VoteSignature};
 use bexley_types::{MILLISECOND_US, MemberIndex, QuorumSignature, Tier, Vote};
 
 use crate::harness::Cluster;
@@ -208,6 +210,18 @@ fn dead_relays_of_a_needed_region_are_replaced_without_a_stall() {
     assert!(measure_max_latency_ms(&mut cluster, 30) < MAX_REGIONAL_MS);
 }
 
+/// The three nearest regions still have a quorum, but not without the row of a dead relay.
+#[test]
+fn next_leader_opens_its_links_to_substitutes_before_its_term() {
+    let mut cluster = create_cluster(1);
+    let member = MemberIndex(list_members(&cluster, "frankfurt")[0] as u16);
+    for member in &cluster.topology.clone().grid.get_row(member)[..5] {
+        cluster.kill_node(member.0.into());
+    }
+    cluster.wait_for_blocks(60);
+    assert!(measure_max_latency_ms(&mut cluster, 400) < MAX_LEADER_PATH_MS);
+}
+
 #[test]
 fn lost_messages_cost_at_most_the_distance_to_further_votes() {
     let mut cluster = create_cluster(1);
@@ -215,6 +229,32 @@ fn lost_messages_cost_at_most_the_distance_to_further_votes() {
     let latencies_ms = measure_latencies_ms(&mut cluster, 60, "virginia");
     assert!(latencies_ms[latencies_ms.len() / 2] < MAX_REGIONAL_MS);
     assert!(latencies_ms[latencies_ms.len() * 9 / 10] < MAX_WITHOUT_FRANKFURT_MS);
+}
+
+/// Such a leader may delay its own blocks, but no recipient may panic or dial many members.
+#[test]
+fn malformed_or_hostile_routes_cost_only_their_leaders_term() {
+    let changes: [fn(&mut RegionalRoutes); 5] = [
+        |routes| routes.relays.truncate(3),
+        |routes| routes.relays.reverse(),
+        |routes| routes.roots.push(MemberIndex(u16::MAX)),
+        |routes| routes.roots = (0..100).map(MemberIndex).collect(),
+        |routes| routes.roots = routes.relays[..8].to_vec(),
+    ];
+    for change_routes in changes {
+        let mut cluster = create_cluster(1);
+        let (leader, height) = (MemberIndex(cluster.find_leader() as u16), cluster.get_height());
+        cluster.filter = Box::new(move |sender, _, message| {
+            if let Message::Broadcast { hop: Hop::ToRegionalRelay(routes), .. } = message
+                && sender == leader
+            {
+                change_routes(Arc::make_mut(routes));
+            }
+            true
+        });
+        cluster.wait_for_blocks(30);
+        assert!(cluster.count_lost_views(height) <= 5 && cluster.dialed_links.len() < 300);
+    }
 }
 
 /// Tokyo and Singapore sign none of the certificates that Virginia sees.

@@ -18,7 +18,7 @@ use super::{
     sum_pools::SumPools,
 };
 use crate::{
-    Broadcast, Grid, Hop, RegionalRoutes,
+    Broadcast, Grid, Hop, Message, RegionalRoutes,
     context::Context,
     routing::vote_pools::{Contribution, PoolKey, VotePools, get_pool_key},
     simplex::{Simplex, Timeouts},
@@ -198,10 +198,7 @@ impl Collector {
         let relays = self.relay_table.select_relays(context, timeouts.get_widening_delay_us());
         let is_regional =
             matches!(content, Broadcast::Proposal(_)) && context.topology.regions.is_wide_area();
-        let routes = is_regional.then(|| {
-            let has_answered = |relay| self.relay_table.has_answered(&context.topology.grid, relay);
-            Arc::new(RegionalRoutes::new(context, relays.clone(), has_answered))
-        });
+        let routes = is_regional.then(|| Arc::new(RegionalRoutes::new(context, relays.clone())));
         let (mut relays, mut members) = (BTreeSet::from_iter(relays), BTreeSet::new());
         for (member, hop) in extra_routes {
             if hop == Hop::ToRelay { &mut relays } else { &mut members }.insert(member);
@@ -236,28 +233,27 @@ impl Collector {
         routes
     }
 
+    /// This node may lead next. A dial across an ocean takes several rounds, so it opens the links of
+    /// the members that will replace absent or slow relays.
+    pub fn prepare_routes(&mut self, context: &mut Context) {
+        let new_standbys = self.relay_table.select_standbys(context);
+        if !new_standbys.is_empty() {
+            let relays = self.relay_table.list_first_relays(context);
+            let roots = RegionalRoutes::new(context, relays).roots;
+            context.send_message(new_standbys, Message::PrepareRelay { roots });
+        }
+    }
+
     /// Returns whether the sum was requested, and is the largest from its sender.
     pub fn insert_sum(
         &mut self,
-        context: &mut Context,
+        context: &Context,
         simplex: &Simplex,
         vote: Vote,
         sum: Contribution,
     ) -> bool {
-        let Contribution { sender, ref signers, .. } = sum;
-        let row = context.topology.grid.get_row(sender);
-        let signer_count = row.iter().filter(|member| signers.contains(**member)).count();
-        if !signers.is_well_formed(context.get_member_count())
-            || signer_count == 0
-            || signer_count != signers.count_signers()
-        {
-            context.peers.ban_member(sender);
-            return false;
-        }
+        let sender = sum.sender;
         self.relay_table.record_answer(&context.topology.grid, sender);
-        if context.topology.regions.is_wide_area() && vote.get_view() <= simplex.get_view() {
-            context.peers.record_summed_votes(signers, vote.get_view(), context.now);
-        }
         let is_accepted = self.sums.insert_sum(context, simplex, vote, sum);
         let collection = self.collections.get_mut(&get_pool_key(&vote));
         if let Some(collection) = collection.filter(|it| is_accepted && it.vote == vote) {
@@ -326,8 +322,7 @@ impl Collector {
         if self.relay_table.get_relay(row_index) != Some(member) {
             return;
         }
-        let relay =
-            self.relay_table.replace_relay(&context.topology.grid, &context.peers, row_index);
+        let relay = self.relay_table.replace_relay(context, row_index);
         for collection in self.collections.values_mut() {
             if !self.sums.is_relay(collection.vote, relay) {
                 collection.add_relays(context, &mut self.sums, vec![relay]);

@@ -20,7 +20,7 @@ use bexley_types::{
 
 use self::{
     collector::{Collector, Route},
-    regional::{Forwarding, RegionalViews},
+    regional::{Forwarding, MAX_ROOT_COUNT, RegionalViews},
     relay::Relay,
 };
 use super::{
@@ -337,6 +337,17 @@ impl Router for GridRouter {
         signers: SignerBitmap,
         share: BlsShare,
     ) {
+        let row = context.topology.grid.get_row(sender);
+        let signer_count = row.iter().filter(|member| signers.contains(**member)).count();
+        if !signers.is_well_formed(context.get_member_count())
+            || signer_count == 0
+            || signer_count != signers.count_signers()
+        {
+            return context.peers.ban_member(sender);
+        }
+        if self.regional_views.has_route(&vote, sender, context.get_own_index()) {
+            context.peers.record_summed_votes(&signers, vote.get_view(), context.now);
+        }
         let sum = Contribution { sender, signers, share, is_sum: true };
         if self.collector.insert_sum(context, simplex, vote, sum) {
             self.update_candidate(context, vote);
@@ -345,6 +356,23 @@ impl Router for GridRouter {
 
     fn handle_rejected_sum(&mut self, context: &mut Context, root: MemberIndex, vote: Vote) {
         self.relay.handle_rejected_sum(context, root, vote);
+    }
+
+    fn prepare_relay(
+        &mut self,
+        context: &mut Context,
+        simplex: &Simplex,
+        sender: MemberIndex,
+        mut roots: Vec<MemberIndex>,
+    ) {
+        // The dial may have outlasted the previous term.
+        let leaders = [Some(simplex.get_leader()), simplex.find_successor(1)];
+        if leaders.contains(&Some(sender)) && context.peers.admit_request(sender, context.now) {
+            roots.truncate(MAX_ROOT_COUNT);
+            roots.retain(|root| context.is_peer(*root) && !context.is_neighbor(*root));
+            let certificates = Vec::new();
+            context.send_message(roots, Message::SyncResponse { certificates, header: None });
+        }
     }
 
     fn send_due_sums(&mut self, context: &mut Context) -> bool {
@@ -367,12 +395,19 @@ impl Router for GridRouter {
     }
 
     fn should_end_term(&self, context: &Context) -> bool {
-        // Below this, the block interval sets most of the latency.
-        self.view_durations.is_slow_leader(context.config.min_block_interval_us * 3 / 4)
+        // A term's last block must mark a lost region's members. Below three quarters of the block
+        // interval, that interval sets most of the latency.
+        context.peers.observes_all_regions()
+            && self.view_durations.is_slow_leader(context.config.min_block_interval_us * 3 / 4)
     }
 
-    fn handle_view_entry(&mut self) {
+    fn handle_view_entry(&mut self, context: &mut Context, simplex: &Simplex) {
         self.nullify_request_at = MonotonicTime::MAX;
+        if context.topology.regions.is_wide_area()
+            && simplex.find_successor(1) == Some(context.get_own_index())
+        {
+            self.collector.prepare_routes(context);
+        }
     }
 
     fn handle_abandoned_view(&mut self, context: &Context, simplex: &Simplex) {

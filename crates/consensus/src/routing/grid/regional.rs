@@ -12,18 +12,14 @@ use bexley_types::{BlockReference, MemberIndex, View, Vote, VoteCertificate};
 use crate::{Broadcast, Grid, Hop, Message, RegionalRoutes, VoteKind, context::Context};
 
 /// Each regional root costs every relay one frame per sum. Smaller regions use the leader's path.
-const MAX_ROOT_COUNT: usize = 8;
+pub(super) const MAX_ROOT_COUNT: usize = 8;
 /// The leader's certificate can trail a regional root's by many pipelined views.
 const MAX_VIEW_COUNT: usize = 64;
 
 impl RegionalRoutes {
-    /// `relays` has the relay of each row. Prefers a root that `has_answered`, and then one in a
-    /// long row, which has persistent links to the most relays.
-    pub(super) fn new(
-        context: &Context,
-        relays: Vec<MemberIndex>,
-        has_answered: impl Fn(MemberIndex) -> bool,
-    ) -> Self {
+    /// `relays` has the relay of each row. Prefers a root in this node's column, to which the other
+    /// relays have persistent links.
+    pub(super) fn new(context: &Context, relays: Vec<MemberIndex>) -> Self {
         let grid = &context.topology.grid;
         let own_region = grid.get_row_region(grid.get_row_index(context.get_own_index()));
         let mut relays_by_region = BTreeMap::<_, Vec<_>>::new();
@@ -37,7 +33,9 @@ impl RegionalRoutes {
         let mut groups = Vec::from_iter(relays_by_region.into_values());
         groups.sort_by_key(|group| Reverse(group.len()));
         let select_root = |group: Vec<MemberIndex>| {
-            group.into_iter().max_by_key(|it| (has_answered(*it), grid.get_row(*it).len()))
+            group
+                .into_iter()
+                .max_by_key(|it| (context.is_neighbor(*it), !context.peers.is_slow(*it)))
         };
         let roots = groups.into_iter().take(MAX_ROOT_COUNT).filter_map(select_root).collect();
         Self { relays, roots }
@@ -111,6 +109,13 @@ impl RegionalViews {
     pub fn is_root(&self, block: &BlockReference, member: MemberIndex) -> bool {
         let view = self.views.get(&block.view);
         view.is_some_and(|view| view.block == *block && view.routes.roots.contains(&member))
+    }
+
+    /// Returns whether the routes of the block of `vote` have `relay` send its sums to `root`.
+    pub fn has_route(&mut self, vote: &Vote, relay: MemberIndex, root: MemberIndex) -> bool {
+        self.find_view(vote).is_some_and(|RegionalView { leader, routes, .. }| {
+            routes.relays.contains(&relay) && (*leader == root || routes.roots.contains(&root))
+        })
     }
 
     pub fn select_forwarding(

@@ -3,7 +3,7 @@
 //! The default is the root's column, to which it has persistent links. A relay that is
 //! unreachable, absent, silent or repeatedly wrong is replaced by the next member of its row.
 
-use bexley_types::{MILLISECOND_US, MemberIndex, MonotonicTime, View};
+use bexley_types::{MILLISECOND_US, MemberIndex, MonotonicTime, SECOND_US, View};
 
 use crate::{Grid, context::Context, peers::Peers};
 
@@ -13,6 +13,8 @@ const MAX_REJECTED_SUMS: u8 = 2;
 pub(super) const MAX_ROUND_TRIP_US: u64 = 400 * MILLISECOND_US;
 /// A dial and the first request.
 const ROUND_TRIPS_TO_FIRST_ANSWER: u64 = 4;
+/// Below the time after which an idle link closes.
+const STANDBY_LIFETIME_US: u64 = 20 * SECOND_US;
 
 #[derive(Clone, Copy)]
 struct RowRoute {
@@ -25,14 +27,23 @@ struct RowRoute {
     ignores_rejections_until: MonotonicTime,
 }
 
+/// A member to which this node has opened a link, to relay for its row in this node's next term.
+#[derive(Clone, Copy)]
+struct Standby {
+    member: MemberIndex,
+    dialed_at: MonotonicTime,
+}
+
 pub(crate) struct RelayTable {
     own_index: MemberIndex,
     routes: Vec<Option<RowRoute>>,
+    standbys: Vec<Option<Standby>>,
 }
 
 impl RelayTable {
     pub fn new(grid: &Grid, own_index: MemberIndex) -> Self {
-        Self { own_index, routes: vec![None; grid.list_rows().len()] }
+        let row_count = grid.list_rows().len();
+        Self { own_index, routes: vec![None; row_count], standbys: vec![None; row_count] }
     }
 
     /// Returns to the persistent links.
@@ -72,13 +83,66 @@ impl RelayTable {
         row
     }
 
-    pub fn replace_relay(&mut self, grid: &Grid, peers: &Peers, row_index: usize) -> MemberIndex {
+    fn get_neighbor(&self, grid: &Grid, row_index: usize) -> MemberIndex {
         let row = &grid.list_rows()[row_index];
-        let neighbor = row[grid.get_column_index(self.own_index) % row.len()];
-        let relay = match self.get_relay(row_index) {
-            None if neighbor != self.own_index && peers.is_present(neighbor) => neighbor,
-            _ => self.list_substitutes(grid, peers, row_index)[0],
+        row[grid.get_column_index(self.own_index) % row.len()]
+    }
+
+    /// Chooses a standby for each other row whose member in this node's column is absent or slow.
+    /// Returns those that are new.
+    pub fn select_standbys(&mut self, context: &Context) -> Vec<MemberIndex> {
+        let (grid, peers, mut new_standbys) = (&context.topology.grid, &context.peers, Vec::new());
+        for row_index in 0..self.standbys.len() {
+            let neighbor = self.get_neighbor(grid, row_index);
+            if neighbor != self.own_index
+                && !is_fast(peers, neighbor)
+                && self.find_standby(context, row_index).is_none()
+                && let Some(member) = (self.list_substitutes(grid, peers, row_index).into_iter())
+                    .find(|member| is_fast(peers, *member))
+            {
+                self.standbys[row_index] = Some(Standby { member, dialed_at: context.now });
+                new_standbys.push(member);
+            }
+        }
+        new_standbys
+    }
+
+    fn find_standby(&self, context: &Context, row_index: usize) -> Option<Standby> {
+        self.standbys[row_index].filter(|standby| {
+            context.peers.is_present(standby.member)
+                && context.now.get_us_since(standby.dialed_at) < STANDBY_LIFETIME_US
+        })
+    }
+
+    /// Returns each row's standby, or else its member in this node's column.
+    pub fn list_first_relays(&self, context: &Context) -> Vec<MemberIndex> {
+        let select_relay = |row_index| match self.find_standby(context, row_index) {
+            Some(standby) => standby.member,
+            None => self.get_neighbor(&context.topology.grid, row_index),
         };
+        (0..self.standbys.len()).map(select_relay).collect()
+    }
+
+    pub fn replace_relay(&mut self, context: &Context, row_index: usize) -> MemberIndex {
+        let (grid, peers) = (&context.topology.grid, &context.peers);
+        let (current, neighbor) = (self.get_relay(row_index), self.get_neighbor(grid, row_index));
+        let has_neighbor =
+            current.is_none() && neighbor != self.own_index && peers.is_present(neighbor);
+        // A slow neighbor is faster than a link that is still opening.
+        let is_preferred = |standby: &Standby| {
+            let dial_us = ROUND_TRIPS_TO_FIRST_ANSWER * MAX_ROUND_TRIP_US;
+            let is_linked = context.now.get_us_since(standby.dialed_at) >= dial_us;
+            current != Some(standby.member)
+                && (!has_neighbor || is_linked && peers.is_slow(neighbor))
+        };
+        let relay = match self.find_standby(context, row_index).filter(is_preferred) {
+            Some(standby) => standby.member,
+            None if has_neighbor => neighbor,
+            None => self.list_substitutes(grid, peers, row_index)[0],
+        };
+        if self.standbys[row_index].is_some_and(|standby| Some(standby.member) == current) {
+            self.standbys[row_index] = None;
+        }
         self.set_relay(row_index, relay);
         relay
     }
@@ -103,7 +167,7 @@ impl RelayTable {
         let select_relay = |row_index: usize| match self.routes[row_index].filter(is_usable) {
             _ if Some(row_index) == own_row_index => self.own_index,
             Some(route) => route.relay,
-            None => self.replace_relay(grid, peers, row_index),
+            None => self.replace_relay(context, row_index),
         };
         (0..grid.list_rows().len()).map(select_relay).collect()
     }
@@ -140,11 +204,6 @@ impl RelayTable {
         }
     }
 
-    pub fn has_answered(&self, grid: &Grid, relay: MemberIndex) -> bool {
-        self.routes[grid.get_row_index(relay)]
-            .is_some_and(|it| it.relay == relay && it.has_answered)
-    }
-
     pub fn record_rejected_sum(&mut self, context: &Context, relay: MemberIndex) {
         let route = self.find_route(&context.topology.grid, relay);
         if let Some(route) = route.filter(|route| route.ignores_rejections_until <= context.now) {
@@ -152,6 +211,10 @@ impl RelayTable {
             route.ignores_rejections_until = context.now.add_us(get_max_round_trip_us(context));
         }
     }
+}
+
+fn is_fast(peers: &Peers, member: MemberIndex) -> bool {
+    peers.is_present(member) && !peers.is_slow(member)
 }
 
 /// Returns 0 in one site, where the round measures the distance to every relay.

@@ -28,6 +28,7 @@ fn describe_message(message: &Message) -> String {
             format!("sum {} signers={}", describe_vote(vote), signers.count_signers())
         }
         Message::SumRejected(vote) => format!("sum_rejected {}", describe_vote(vote)),
+        Message::PrepareRelay { .. } => "prepare_relay".into(),
         Message::SyncRequest(_) => "sync_request".into(),
         Message::SyncResponse { .. } => "sync_response".into(),
         _ => "recovery".into(),
