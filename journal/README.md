@@ -61,6 +61,8 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [vector-pairing](vector-pairing.md) | A pairing with AVX-512 IFMA |
 | [topology](topology.md) | One topology for each epoch |
 | [wide-area-baseline](wide-area-baseline.md) | Five regions in simulated time, and where the time goes |
+| [regions](regions.md) | Regions on the ledger, rows for uneven shares, and false regions |
+| [wide-area-links](wide-area-links.md) | TCP over long links, stable batch relays, and lost packets |
 | [regional-roots](regional-roots.md) | Certificates that form in each region; relay delays, presence and faulty relays across regions |
 | [where-the-time-goes](where-the-time-goes.md) | Each phase with 1,000 validators in five regions, against the limit |
 
