@@ -13,6 +13,7 @@ The scripts and their support had 3,350 lines; the tests and the harness have 1,
 - **Isolation.** A fixture calls `unshare` for new network and mount namespaces before each test, and the whole run has one PID namespace. A subprocess for each test, as before, would lose fixtures and assertion messages.
 - **No `--control`.** It showed once that a script passes without its trigger. For a fixed bug the test passes with the trigger too, and CI never ran the controls.
 - **CI** runs the suite beside the others, with a worker for four cores and `nice -10`, so that no build delays a timed fault.
+- **The longest example** ran five schedules of the fault test in sequence: 126, 37, 36, 65 and 181 s in one run at a load average of 35 to 76. The last now runs beside the others.
 - `tests/faults` keeps its own testbed. It is written from the documentation, and shares no code with the product or its Python client on purpose.
 
 ## Is it as strict?

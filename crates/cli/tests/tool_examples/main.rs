@@ -58,5 +58,6 @@ define_tests! {
     runs_the_matching_comparison: "matching_peers.bash",
     runs_the_monitoring_files: "monitoring.bash",
     runs_the_scenario_examples: "scenarios.bash",
+    runs_the_session_fault_example: "session_faults.bash",
     runs_the_simulator_examples: "simulator.bash",
 }

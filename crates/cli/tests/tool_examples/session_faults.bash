@@ -1,0 +1,3 @@
+run_example '/--size sessions/!d' <<'EXAMPLE'
+# include failure-testing.md: scripts/scenario faults
+EXAMPLE
