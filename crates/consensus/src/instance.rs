@@ -10,7 +10,7 @@ use bexley_types::{
 
 use crate::{
     Broadcast, ConsensusConfig, Hop, Input, MAX_CERTIFICATES_PER_MESSAGE, Message, Output,
-    VoteRecord,
+    RegionIndex, VoteRecord,
     certificate_verifier::{CertificateVerdict, CertificateVerifier},
     context::Context,
     recovery::{Recovery, RecoveryRelay},
@@ -76,6 +76,7 @@ impl Consensus {
             }
             Input::RecordsSynced { record_count } => self.simplex.record_sync(record_count),
             Input::BlockCommitted { header, proof } => self.handle_commit(header, proof),
+            Input::MatcherRegionChanged(region) => self.simplex.set_matcher_region(context, region),
         }
         self.run_protocol_steps();
         outputs.append(&mut self.context.outputs);
@@ -123,6 +124,10 @@ impl Consensus {
 
     pub fn get_leader(&self) -> MemberIndex {
         self.simplex.get_leader()
+    }
+
+    pub fn get_matcher_region(&self) -> Option<RegionIndex> {
+        self.simplex.get_matcher_region()
     }
 
     /// Returns the median time from a proposal to its notarization.

@@ -8,7 +8,7 @@ use bexley_types::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Message, Topology};
+use crate::{Message, RegionIndex, Topology};
 
 #[derive(Clone)]
 pub struct ConsensusConfig {
@@ -57,6 +57,9 @@ pub enum Input {
     RecordsSynced { record_count: u64 },
     /// Each committed block in order, from consensus or from catch-up. `proof` is verified.
     BlockCommitted { header: BlockHeader, proof: FinalityProof },
+    /// The region of the active matchers, from which the leaders should come. Until this input, it is
+    /// that of the topology.
+    MatcherRegionChanged(Option<RegionIndex>),
 }
 
 #[derive(Clone, Debug)]
@@ -77,7 +80,8 @@ pub enum Output {
     /// A proposal that its leader signed. There are at most a few per view.
     BlockReceived(Block),
     /// The epoch, view, proposer, parent and `consensus_data` are checked. The caller checks the
-    /// height, timestamp, payloads and execution, and fetches any ancestor that it lacks.
+    /// height, timestamp, payloads and execution, and fetches any ancestor that it lacks. For omissions, see
+    /// [`crate::find_retained_region`] and [`crate::is_continued_term`].
     VerifyBlock(Block),
     /// Check the certificate on another thread, so that this node keeps relaying. Only a grid
     /// delegates checks. `is_urgent` is false if no vote waits for the result.

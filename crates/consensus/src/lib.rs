@@ -27,5 +27,8 @@ pub use instance::Consensus;
 pub use interface::*;
 pub use message::*;
 pub use regions::{RegionIndex, Regions};
-pub use simplex::{LeaderSchedule, MemberState, VoteKind, VotingRules, compute_proposal_limit};
+pub use simplex::{
+    LeaderSchedule, MemberState, VoteKind, VotingRules, compute_proposal_limit,
+    find_retained_region, is_continued_term,
+};
 pub use topology::Topology;

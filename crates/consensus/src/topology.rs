@@ -26,7 +26,7 @@ impl Topology {
     pub fn with_regions(committee: Arc<Committee>, declared: &EpochRegions) -> Arc<Self> {
         let regions = Regions::new(&committee, declared);
         let grid = Grid::new(&committee, &regions);
-        let leader_schedule = LeaderSchedule::new(&committee);
+        let leader_schedule = LeaderSchedule::new(&committee, &regions);
         Arc::new(Self { committee, regions, grid, leader_schedule })
     }
 

@@ -62,7 +62,8 @@ fn count_items(message: &PeerMessage) -> usize {
             LogPayload::Settlement(block) => block.payloads.iter().map(count_receipts).sum(),
         }),
         PeerMessage::ReceiptBatch(delivery) => count_receipts(&delivery.certified.batch),
-        PeerMessage::Transactions(transactions) => transactions.len(),
+        PeerMessage::Transactions(transactions)
+        | PeerMessage::OverdueTransactions(transactions) => transactions.len(),
         PeerMessage::Matcher(MatcherMessage::Requests { batch, .. }) => batch.count_actions(),
         PeerMessage::Handovers(handovers) => handovers.len(),
         PeerMessage::Addresses(records) => records.len(),

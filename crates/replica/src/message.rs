@@ -35,6 +35,8 @@ pub enum PeerMessage {
     Pong {
         nonce: u64,
     },
+    /// To a validator's row and column, in a wide-area committee: the leaders omit these.
+    OverdueTransactions(#[borsh(deserialize_with = "decode_short_list")] Vec<Transaction>),
 }
 
 impl PeerMessage {

@@ -15,7 +15,8 @@ mod voter;
 use std::{collections::VecDeque, sync::Arc};
 
 use bexley_types::{
-    Block, BlockHeader, BlockReference, MemberIndex, MonotonicTime, View, Vote, VoteCertificate,
+    Block, BlockHeader, BlockReference, MemberIndex, MonotonicTime, SECOND_US, View, Vote,
+    VoteCertificate,
 };
 
 pub(crate) use self::{chain::Chain, proposals::ProposalStore, timeouts::Timeouts};
@@ -23,11 +24,12 @@ use self::{
     chain::get_block_reference, leaders::Term, timeouts::Pace, view_state::ViewState, voter::Voter,
 };
 pub use self::{
-    leaders::LeaderSchedule,
+    leaders::{LeaderSchedule, find_retained_region, is_continued_term},
     rules::{MemberState, VoteKind, VotingRules, compute_proposal_limit},
 };
 use crate::{
-    Output, Proposal, SignedVote, Topology, VoteRecord, context::Context, create_proposal_message,
+    Output, Proposal, RegionIndex, SignedVote, Topology, VoteRecord, context::Context,
+    create_proposal_message,
 };
 
 /// Divided by the member count, this is the distance from the current view within which votes
@@ -36,6 +38,15 @@ const VIEW_WINDOW_BUDGET: usize = 1_024;
 
 /// A leader that keeps repeating its proposal gets at most this many view timeouts for its votes.
 const MAX_TIMEOUTS_PER_ROUND: u64 = 3;
+
+/// After near leaders have lost the lead by nullified views, this node marks their region's members as
+/// absent for so long.
+const NEAR_SUSPENSION_US: u64 = 10 * SECOND_US;
+
+/// A member of the matchers' region without a vote in this many views counts as absent.
+const MAX_NEAR_SILENT_VIEW_COUNT: u64 = 32;
+/// For this long after the matchers have moved, a block may still name their previous region.
+const REGION_CHANGE_DELAY_US: u64 = SECOND_US;
 
 pub(crate) enum Event {
     /// `has_late_leader`: the previous view timed out, and then turned out to be notarized.
@@ -58,6 +69,11 @@ pub(crate) struct Simplex {
     topology: Arc<Topology>,
     /// The term of the current view. It is stale while the tip's header is missing.
     term: Term,
+    matcher_region: Option<RegionIndex>,
+    /// When `matcher_region` changed, plus `REGION_CHANGE_DELAY_US`.
+    region_enforced_from: MonotonicTime,
+    /// See `NEAR_SUSPENSION_US`.
+    suspension: Option<(RegionIndex, MonotonicTime)>,
     view_window: u64,
     view_state: ViewState,
     timeouts: Timeouts,
@@ -77,6 +93,9 @@ impl Simplex {
             proposals: ProposalStore::new(view_window),
             topology: context.topology.clone(),
             term: Term::default(),
+            matcher_region: context.topology.regions.get_matcher_region(),
+            region_enforced_from: context.now,
+            suspension: None,
             view_window: view_window as u64,
             view_state: ViewState::new(context.now, 0),
             timeouts: Timeouts::new(&context.config),
@@ -153,14 +172,16 @@ impl Simplex {
         self.topology.leader_schedule.get_leader(&self.term)
     }
 
+    pub fn get_matcher_region(&self) -> Option<RegionIndex> {
+        self.matcher_region
+    }
+
     /// Returns the leader `view_count` views from now, if all until then are nullified.
     pub fn find_successor(&self, view_count: u64) -> Option<MemberIndex> {
-        let view = View(self.get_view().0 + view_count);
-        let term = self.topology.leader_schedule.compute_term(self.chain.get_tip_header(), view);
-        self.chain
-            .get_missing_tip()
-            .is_none()
-            .then(|| self.topology.leader_schedule.get_leader(&term))
+        let (schedule, tip) = (&self.topology.leader_schedule, self.chain.get_tip_header());
+        let failure_count = schedule.count_failures(tip, self.get_view()) + view_count;
+        let term = schedule.compute_next_term(tip, failure_count);
+        self.chain.get_missing_tip().is_none().then(|| schedule.get_leader(&term))
     }
 
     /// Returns the index of `member` in an order that depends on the current view alone.
@@ -281,6 +302,9 @@ impl Simplex {
         if self.term.is_first_block() {
             self.timeouts.record_term_start();
         }
+        if let Some(region) = self.term.find_failed_region() {
+            self.suspension = Some((region, context.now.add_us(NEAR_SUSPENSION_US)));
+        }
         let has_late_leader = follows_timeout
             && self.chain.get_missing_tip().is_none()
             && !self.term.is_first_block();
@@ -360,13 +384,42 @@ impl Simplex {
         if is_due { self.next_proposal_at } else { MonotonicTime::MAX }
     }
 
+    pub fn set_matcher_region(&mut self, context: &Context, region: Option<RegionIndex>) {
+        self.matcher_region = region;
+        self.region_enforced_from = context.now.add_us(REGION_CHANGE_DELAY_US);
+    }
+
+    /// Returns whether `header` keeps the lead in a region without the matchers.
+    fn retains_wrong_region(&self, context: &Context, header: &BlockHeader) -> bool {
+        context.now >= self.region_enforced_from
+            && find_retained_region(header)
+                .is_some_and(|region| Some(region) != self.matcher_region)
+    }
+
     pub fn request_block(&mut self, context: &mut Context, is_last_block: bool) {
         self.view_state.has_requested_block = true;
-        let is_absent = |member| !context.peers.is_present(member);
+        let suspended_region =
+            self.suspension.filter(|(_, until)| context.now < *until).map(|(region, _)| region);
+        // `is_present` takes a region without votes to be distant. Naming a lost one would cost two views.
+        let is_absent = |member| {
+            let region = self
+                .topology
+                .regions
+                .get_region(member)
+                .filter(|_| self.topology.regions.is_wide_area());
+            let silent_view_count =
+                self.get_view().0.saturating_sub(context.peers.get_voted_view(member).0);
+            !context.peers.is_present(member)
+                || region.is_some() && region == suspended_region
+                || region.is_some()
+                    && region == self.matcher_region
+                    && silent_view_count > MAX_NEAR_SILENT_VIEW_COUNT
+        };
         let is_slow = |member| context.peers.is_slow(member);
         let consensus_data = self.topology.leader_schedule.create_consensus_data(
             self.term,
             is_last_block,
+            self.matcher_region,
             is_absent,
             is_slow,
         );
@@ -466,7 +519,7 @@ impl Simplex {
     }
 
     /// Passes the leader's first proposal on for verification, or abandons the view if that
-    /// proposal has the wrong `consensus_data`.
+    /// proposal has the wrong `consensus_data`, or keeps the lead in a region without the matchers.
     pub fn review_proposals(&mut self, context: &mut Context) {
         if self.view_state.reviewed_block.is_some() || !self.can_notarize() {
             return;
@@ -479,7 +532,9 @@ impl Simplex {
         let Some(block) = from_leader.cloned() else { return };
         self.view_state.reviewed_block = Some(block.get_reference());
         self.view_state.has_verdict = false;
-        if !self.is_current_block(block.get_header()) {
+        if !self.is_current_block(block.get_header())
+            || self.retains_wrong_region(context, block.get_header())
+        {
             return self.abandon_view();
         }
         if !self.view_state.has_timed_out {

@@ -6,6 +6,7 @@ mod failover;
 mod harness;
 mod liveness;
 mod model;
+mod near_leaders;
 mod proposal_model;
 mod random_faults;
 mod recovery;

@@ -207,7 +207,9 @@ fn dead_relays_of_a_needed_region_are_replaced_without_a_stall() {
     members.retain(|member| relays.contains(&MemberIndex(*member as u16)));
     members.into_iter().for_each(|member| cluster.cut_power(member));
     assert!(measure_max_latency_ms(&mut cluster, 12) < MAX_WITHOUT_FRANKFURT_MS);
-    assert!(measure_max_latency_ms(&mut cluster, 30) < MAX_REGIONAL_MS);
+    // The next leader may be in the same column, and must then replace the same relays.
+    assert!(measure_max_latency_ms(&mut cluster, 3) < MAX_REGIONAL_MS);
+    assert!(measure_max_latency_ms(&mut cluster, 30) < MAX_WITHOUT_FRANKFURT_MS);
 }
 
 /// The three nearest regions still have a quorum, but not without the row of a dead relay.

@@ -99,7 +99,8 @@ impl<A: Application> Chain<A> {
                 self.pacer
                     .record_block(header.timestamp.get_us_since(self.state.get_header().timestamp));
             }
-            self.state.pace = self.pacer.compute_pace(&self.state.config);
+            self.state.pace =
+                self.pacer.compute_pace(&self.state.config, self.voter.is_wide_area());
         } else {
             self.history.discard_deferred_blocks();
         }

@@ -33,7 +33,7 @@ use bexley_consensus::Topology;
 use bexley_crypto::Committee;
 use bexley_types::{
     ArchiveNode, Block, BlockHeader, BlockHeight, BookGeneration, Digest, Epoch, FinalHeader,
-    MonotonicTime, NodeKey, VoteCertificate,
+    MonotonicTime, NodeKey, RegionName, VoteCertificate,
     client_protocol::{CallError, ChainStatus, EpochStart, Response},
 };
 pub(crate) use checkpoints::{SnapshotLoader, apply_checkpoint_suspension};
@@ -145,7 +145,7 @@ impl<A: Application> Chain<A> {
             is_halted: false,
             startup: None,
             state: ChainState {
-                pace: Pacer::default().compute_pace(&config),
+                pace: Pacer::default().compute_pace(&config, false),
                 config,
                 committed: Block::from_header(committed),
                 committed_at: context.now,
@@ -347,8 +347,39 @@ impl<A: Application> Chain<A> {
         self.voter.can_vote_in(epoch)
     }
 
+    /// Both omit this node, and are empty while it only follows.
+    pub fn list_row_and_column(&self) -> [Vec<NodeKey>; 2] {
+        self.voter.list_row_and_column()
+    }
+
+    /// Returns whether this node is in a committee whose members declare several regions.
+    pub fn is_wide_area(&self) -> bool {
+        self.voter.is_wide_area()
+    }
+
+    /// Sets the region from which the leaders should come.
+    pub fn set_matcher_region(
+        &mut self,
+        context: &mut Context<'_>,
+        application: &A,
+        region: Option<&RegionName>,
+    ) {
+        let events = self.voter.set_matcher_region(context, region);
+        self.handle_voter_events(context, application, events);
+    }
+
     pub fn get_leader(&self) -> Option<NodeKey> {
         self.voter.get_leader()
+    }
+
+    /// Returns whether `peer` is a member of a wide-area committee outside this node's region.
+    pub fn is_distant(&self, peer: &NodeKey) -> bool {
+        self.voter.is_distant(peer)
+    }
+
+    /// Returns the leader, or a neighbor in its row if it is distant: a dial could outlast its term.
+    pub fn find_route_to_leader(&self, context: &Context<'_>) -> Option<NodeKey> {
+        self.voter.find_route_to_leader(context)
     }
 
     pub fn is_leader(&self) -> bool {

@@ -81,14 +81,14 @@ impl Pacer {
     }
 
     /// A mesh has no samples, so it keeps the values of `config`.
-    pub fn compute_pace(&self, config: &ChainConfig) -> Pace {
+    pub fn compute_pace(&self, config: &ChainConfig, is_wide_area: bool) -> Pace {
         let recent_us = self.intervals.median_us;
         let own_us =
             (CHECKS_PER_INTERVAL * self.checks.median_us).max(config.min_block_interval_us);
         let limit_us = recent_us.saturating_add(recent_us / MAX_EXCESS_DIVISOR);
         let block_interval_us = own_us.min(limit_us).max(config.min_block_interval_us);
         // Such a round waits for the network, so the cores are free for the next block.
-        let overlaps_rounds = self.finalize_rounds.median_us > own_us;
+        let overlaps_rounds = is_wide_area || self.finalize_rounds.median_us > own_us;
         let finality_wait_us = if overlaps_rounds { 0 } else { config.max_finality_wait_us };
         Pace { block_interval_us, finality_wait_us }
     }
@@ -118,7 +118,8 @@ mod tests {
                 pacer.record_check(check_us);
                 pacer.record_block(chain_interval_us);
             }
-            let Pace { block_interval_us, finality_wait_us } = pacer.compute_pace(&config);
+            let Pace { block_interval_us, finality_wait_us } = pacer.compute_pace(&config, false);
+            assert_eq!(pacer.compute_pace(&config, true).finality_wait_us, 0, "{name}");
             assert_eq!([block_interval_us, finality_wait_us], expected_us, "{name}");
         }
     }

@@ -172,7 +172,8 @@ impl Matcher {
                     self.chains.restart_books(context, *start);
                     self.handle_order_log_events(context);
                 }
-                SettlementEvent::TransactionsChecked(_) => {}
+                SettlementEvent::TransactionsChecked(_)
+                | SettlementEvent::TransactionsScanned(_) => {}
             }
         }
         self.chains.update_ledger_freshness(context);

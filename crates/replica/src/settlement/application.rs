@@ -3,13 +3,14 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use bexley_consensus::Topology;
+use bexley_consensus::{Topology, find_retained_region, is_continued_term};
 use bexley_crypto::{Committee, SharedCrypto, ValidatorHistory};
 use bexley_ledger::{BlockError, KeyDirectory, Ledger, LedgerRestorer, SignatureVerifier};
 use bexley_types::{
     ArchiveNode, Block, BlockHeader, BlockHeight, BookGeneration, Digest, Epoch, EpochStart,
-    EpochStatus, GenesisHeader, MAX_BLOCK_BATCH_BYTES, MatcherSet, NodeKey, Payload, ReceiptBatch,
-    ReceiptOutcome, SettlementBlock, Tier, client_protocol::EpochView,
+    EpochStatus, GenesisHeader, MAX_BLOCK_BATCH_BYTES, MAX_TRANSACTIONS_PER_BLOCK, MatcherSet,
+    MonotonicTime, NodeKey, Payload, ReceiptBatch, ReceiptOutcome, SettlementBlock, Tier,
+    client_protocol::EpochView,
 };
 
 use super::{
@@ -25,6 +26,7 @@ use super::{
     preexecutor::Preexecutor,
     stale_reports::StaleReportPolicy,
     unstored_checkpoints::UnstoredCheckpoints,
+    waiting_transactions::{MAX_OMISSION_US, WaitingTransaction},
 };
 use crate::{
     ChainMessage, ChainRecord, Event, JobPriority, Output, PeerMessage, Record, StartError,
@@ -62,6 +64,7 @@ pub(crate) enum SettlementEvent {
     EpochsChanged,
     ArchivesChanged,
     TransactionsChecked(CheckedTransactions),
+    TransactionsScanned(Vec<WaitingTransaction>),
 }
 
 pub(crate) struct SettlementApplication {
@@ -330,6 +333,40 @@ impl SettlementApplication {
         context.record_duration("apply_lag_seconds", lag_us);
     }
 
+    /// Returns why this node refuses `proposal`, which it has just executed. Outside a near term, a block
+    /// that is half full may omit anything, so that an overloaded chain loses no view.
+    fn find_omission(
+        &mut self,
+        context: &mut Context<'_>,
+        CompleteBlock { block, payloads }: &CompleteBlock<ReceiptBatch>,
+    ) -> Option<&'static str> {
+        let (header, view) = (block.get_header(), self.executor.get_view());
+        let is_near = find_retained_region(header).is_some();
+        if view.tip_digest != block.get_digest() || !(is_near || is_continued_term(header)) {
+            return None;
+        }
+        // A leader that holds the timestamps back can later advance the ledger clock at any rate.
+        let max_lag_us = context.environment.config.clock_tolerance_us + MAX_OMISSION_US;
+        if is_near && context.wall_time.get_us_since(header.timestamp) > max_lag_us {
+            return Some("a near leader's timestamp lags this node's clock");
+        }
+        if view.has_omitted_transaction
+            && (is_near || block.get_transactions().len() < MAX_TRANSACTIONS_PER_BLOCK / 2)
+        {
+            return Some("the leader omits an overdue transaction");
+        }
+        let batch_bytes: usize = payloads.iter().map(Payload::count_bytes).sum();
+        let overdue_at = MonotonicTime(context.now.0.saturating_sub(MAX_OMISSION_US));
+        ((is_near || batch_bytes < MAX_BLOCK_BATCH_BYTES / 2)
+            && self.batches.has_batch_older_than(
+                context,
+                &view.tip,
+                &mut self.verifier,
+                overdue_at,
+            ))
+        .then_some("the leader omits an overdue batch")
+    }
+
     /// Does nothing while an earlier execution runs.
     fn start_execution(
         &mut self,
@@ -417,6 +454,9 @@ impl Application for SettlementApplication {
             }
             LedgerOutcome::TransactionsChecked(checked) => {
                 self.events.push_back(SettlementEvent::TransactionsChecked(checked));
+            }
+            LedgerOutcome::TransactionsScanned(waiting) => {
+                self.events.push_back(SettlementEvent::TransactionsScanned(waiting));
             }
             LedgerOutcome::TransactionsForwarded { leader, transactions, expired } => {
                 context.send_responses(expired);
@@ -514,10 +554,14 @@ impl Application for SettlementApplication {
                     "readiness reports from before the restart end the epoch".into(),
                 );
             }
-            return (result.as_ref()).map_or_else(
-                |error| Verdict::Invalid(error.to_string()),
-                |()| epoch_end::verify_handover(self.tracker.get_history(), &proposal.block),
-            );
+            if let Err(error) = result {
+                return Verdict::Invalid(error.to_string());
+            }
+            if let Some(reason) = self.find_omission(context, proposal) {
+                context.increment_counter("omitting_blocks_refused_total", 1);
+                return Verdict::Invalid(reason.into());
+            }
+            return epoch_end::verify_handover(self.tracker.get_history(), &proposal.block);
         }
         let committed_height = parent.height.0 - branch.ancestors.len() as u64;
         if committed_height > self.executor.get_finalized_height().0 + MAX_UNAPPLIED_BLOCK_COUNT {

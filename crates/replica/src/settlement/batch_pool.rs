@@ -82,6 +82,16 @@ struct ReachableBatch<'a> {
     run_bytes: usize,
 }
 
+/// Yields `last`, and then its ancestors in `reachable`.
+fn iter_ancestors<'a>(
+    reachable: &BTreeMap<Digest, ReachableBatch<'a>>,
+    last: Option<&'a ReceiptBatch>,
+) -> impl Iterator<Item = &'a ReceiptBatch> {
+    std::iter::successors(last, |batch| {
+        Some(reachable.get(&batch.get_header().parent_digest)?.batch)
+    })
+}
+
 impl BatchPool {
     pub fn new() -> Self {
         Self {
@@ -126,8 +136,10 @@ impl BatchPool {
         {
             return;
         }
+        let received_at =
+            known.filter(|known| known.batch == batch).map_or(now, |it| it.received_at);
         self.remove_candidate(&key);
-        let candidate = Candidate { batch, certificate, is_verified, received_at: now };
+        let candidate = Candidate { batch, certificate, is_verified, received_at };
         let usage = self.sources.entry(source).or_default();
         usage.sequences.insert(key.0);
         usage.byte_count += candidate.count_bytes();
@@ -263,11 +275,7 @@ impl BatchPool {
     ) -> Option<(BatchRun, Vec<ReceiptBatch>)> {
         let (ends, reachable) = self.find_reachable(ledger);
         let (_, last) = ends.iter().rfind(|(_, candidate)| candidate.is_verified)?;
-        let find_parent = |batch: &&ReceiptBatch| {
-            reachable.get(&batch.get_header().parent_digest).map(|parent| parent.batch)
-        };
-        let mut batches: Vec<_> =
-            std::iter::successors(Some(&last.batch), find_parent).cloned().collect();
+        let mut batches: Vec<_> = iter_ancestors(&reachable, Some(&last.batch)).cloned().collect();
         batches.reverse();
         let (header, digest) = (last.batch.get_header(), last.batch.get_digest());
         let set_digest = *verifier
@@ -291,6 +299,31 @@ impl BatchPool {
             certificate,
         };
         Some((run, batches))
+    }
+
+    /// Returns whether a certified batch that could start the next run arrived before `time`. It checks
+    /// a certificate only if some candidate is that old.
+    pub fn has_batch_older_than(
+        &mut self,
+        context: &mut Context<'_>,
+        ledger: &LedgerHead,
+        verifier: &mut SignatureVerifier,
+        time: MonotonicTime,
+    ) -> bool {
+        let sequence = ledger.get_replay_position().next_batch_sequence;
+        let candidates =
+            self.candidates.range((sequence, FIRST_SOURCE)..(sequence + 1, FIRST_SOURCE));
+        let old = candidates.filter(|(_, candidate)| candidate.received_at < time);
+        let old_digests: Vec<_> = old.map(|(_, candidate)| candidate.batch.get_digest()).collect();
+        if old_digests.is_empty() {
+            return false;
+        }
+        self.check_newest_certificate(context, ledger, verifier);
+        self.start_certificate_check(context, ledger, verifier);
+        let (ends, reachable) = self.find_reachable(ledger);
+        let last = ends.iter().rfind(|(_, candidate)| candidate.is_verified);
+        iter_ancestors(&reachable, last.map(|(_, candidate)| &candidate.batch))
+            .any(|batch| old_digests.contains(&batch.get_digest()))
     }
 
     /// Checks the certificate that would extend the next run most, if it is from a matcher with no

@@ -18,6 +18,7 @@ use super::{
     stale_reports::StaleReportPolicy,
     transaction_pool::{Responses, Submission, TransactionPool},
     unstored_checkpoints::UnstoredCheckpoints,
+    waiting_transactions::{WaitingTransaction, WaitingTransactions},
 };
 use crate::{
     chain::{Branch, CommitSource, CompleteBlock, apply_checkpoint_suspension},
@@ -66,6 +67,7 @@ pub(crate) enum LedgerOutcome {
         is_kept: bool,
     },
     TransactionsChecked(CheckedTransactions),
+    TransactionsScanned(Vec<WaitingTransaction>),
     TransactionsForwarded {
         leader: Option<NodeKey>,
         transactions: Vec<Transaction>,
@@ -111,12 +113,15 @@ pub(crate) struct SettlementView {
     pub may_end_epoch: bool,
     pub has_transactions: bool,
     pub has_unforwarded_transaction: bool,
+    /// Whether `tip` leaves a transaction waiting for longer than a near leader may.
+    pub has_omitted_transaction: bool,
 }
 
 pub(crate) struct LedgerMachine {
     ledger: Ledger,
     verifier: SignatureVerifier,
     transactions: TransactionPool,
+    waiting_transactions: WaitingTransactions,
     finalized_block: Block,
     unstored_checkpoints: UnstoredCheckpoints,
     /// The ledger's speculative blocks, oldest first, with their fill counts.
@@ -140,6 +145,7 @@ impl LedgerMachine {
             ledger,
             verifier,
             transactions: TransactionPool::new(),
+            waiting_transactions: WaitingTransactions::default(),
             finalized_block: Block::from_header(header),
             speculative: VecDeque::new(),
             unstored_checkpoints,
@@ -190,6 +196,11 @@ impl LedgerMachine {
         let expired = if sends_all { self.transactions.expire_entries(now) } else { Vec::new() };
         let transactions = self.transactions.list_for_forwarding(sends_all);
         LedgerOutcome::TransactionsForwarded { leader, transactions, expired }
+    }
+
+    pub fn scan_transactions(&mut self, now: MonotonicTime) -> LedgerOutcome {
+        let waiting = self.waiting_transactions.scan_pool(now, &self.transactions, &self.ledger);
+        LedgerOutcome::TransactionsScanned(waiting)
     }
 
     fn describe_installation(&self) -> LedgerOutcome {
@@ -403,6 +414,8 @@ impl StateMachine for LedgerMachine {
                 .is_none_or(|round| self.report_policy.may_vote_for_end(round)),
             has_transactions: !self.transactions.is_empty(),
             has_unforwarded_transaction: self.transactions.has_unforwarded_entry(),
+            has_omitted_transaction: (self.waiting_transactions)
+                .has_omitted_transaction(&self.transactions, &self.ledger),
         }
     }
 

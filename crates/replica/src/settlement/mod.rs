@@ -18,6 +18,7 @@ mod transaction_meter;
 mod transaction_pool;
 mod unstored_checkpoints;
 mod validators;
+mod waiting_transactions;
 
 pub(crate) use application::{SettlementApplication, SettlementEvent};
 pub(crate) use batch_pool::{BatchSource, CertificateChecked};
@@ -26,6 +27,7 @@ pub(crate) use machine::{BookStart, CheckedTransactions, is_invalid_signature};
 pub(crate) use queries::answer_ledger_query;
 pub(crate) use transaction_pool::{Submission, Submitter};
 pub(crate) use validators::{TrackerCompletion, ValidatorTracker};
+pub(crate) use waiting_transactions::{MAX_OVERDUE_TRANSACTION_COUNT, WaitingTransaction};
 
 use crate::{
     ChainRecord, StartError,

@@ -308,6 +308,11 @@ impl TransactionPool {
         selected.into_iter().map(|(.., entry)| entry.transaction.clone()).collect()
     }
 
+    /// Returns whether this node sends `transaction` on to each leader.
+    pub fn is_forwarded(&self, transaction: &Transaction) -> bool {
+        self.entries.get(&create_key(transaction)).is_some_and(|entry| entry.should_forward)
+    }
+
     pub fn mark_invalid(&mut self, transaction: &Transaction, error: TransactionError) {
         if let Some(entry) = self.entries.get_mut(&create_key(transaction)) {
             entry.invalidity = Some(error);

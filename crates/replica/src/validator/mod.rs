@@ -1,6 +1,7 @@
 //! The validator role: votes on settlement blocks, relays receipt batches and takes transactions.
 
 mod membership;
+mod omission_reports;
 mod retired_keys;
 mod submission_queue;
 mod submissions;
@@ -16,6 +17,7 @@ use bexley_types::{
 pub(crate) use self::submissions::SubmissionChecked;
 use self::{
     membership::Membership,
+    omission_reports::OmissionReporter,
     retired_keys::KeyEraser,
     submission_queue::SubmissionQueue,
     submissions::{INVALID_SUBMISSIONS_PER_SECOND, TOTAL_INVALID_SUBMISSIONS_PER_SECOND},
@@ -52,6 +54,7 @@ pub(crate) struct Validator {
     current_matchers: Vec<NodeKey>,
     order_log_archives: Vec<NodeKey>,
     puller: BatchPuller,
+    omission_reporter: OmissionReporter,
     relayed_bytes: Budget<NodeKey>,
     invalid_submissions: Budget<Submitter>,
     total_invalid_submissions: Budget<()>,
@@ -84,6 +87,7 @@ impl Validator {
             matchers: BTreeSet::new(),
             last_set_keys: Vec::new(),
             puller: BatchPuller::default(),
+            omission_reporter: OmissionReporter::new(),
             relayed_bytes: Budget::new(RELAYED_BYTES_PER_SECOND),
             invalid_submissions: Budget::new(INVALID_SUBMISSIONS_PER_SECOND),
             total_invalid_submissions: Budget::new(TOTAL_INVALID_SUBMISSIONS_PER_SECOND),
@@ -100,6 +104,10 @@ impl Validator {
     fn handle_ledger_events(&mut self, context: &mut Context<'_>) {
         self.ledger.get_tracker_mut().poll(context, &mut self.chain);
         self.membership.update_voting(context, &mut self.chain, &self.ledger);
+        if self.chain.is_wide_area() {
+            let matcher_region = self.ledger.get_view().finalized.find_matcher_region();
+            self.chain.set_matcher_region(context, &self.ledger, matcher_region);
+        }
         let committed_epoch = self.chain.get_committed().get_header().epoch;
         self.key_eraser.poll(context, &self.ledger, committed_epoch);
         while let Some(event) = self.ledger.take_event() {
@@ -112,6 +120,9 @@ impl Validator {
                 }
                 SettlementEvent::TransactionsChecked(checked) => {
                     self.finish_transaction_checks(context, checked);
+                }
+                SettlementEvent::TransactionsScanned(waiting) => {
+                    self.omission_reporter.finish_scan(context, &self.chain, &waiting);
                 }
                 SettlementEvent::BlockFinalized(_) | SettlementEvent::BooksStarted(_) => {}
             }
@@ -222,6 +233,10 @@ impl Validator {
 impl RoleLogic for Validator {
     fn handle_message(&mut self, context: &mut Context<'_>, sender: NodeKey, message: PeerMessage) {
         self.ledger.get_tracker_mut().handle_message(context, &mut self.chain, sender, &message);
+        let is_report = matches!(message, PeerMessage::OverdueTransactions(_));
+        if let PeerMessage::OverdueTransactions(transactions) = &message {
+            self.omission_reporter.handle_report(context, &self.chain, sender, transactions);
+        }
         match message {
             PeerMessage::Settlement(ChainMessage::CurrentView { epoch, nonce, view }) => {
                 let proof = &mut self.membership.vote_log_proof;
@@ -232,13 +247,16 @@ impl RoleLogic for Validator {
             }
             PeerMessage::ReceiptBatch(delivery) => self.handle_delivery(context, sender, delivery),
             PeerMessage::Transactions(transactions)
+            | PeerMessage::OverdueTransactions(transactions)
                 if self.is_committee_member(&sender)
                     || self.is_own_report(&sender, &transactions) =>
             {
                 let capacity = self.unchecked_transactions.get_peer_capacity();
                 let (submitter, should_forward) = (
                     Submitter::Peer(sender),
-                    self.matchers.contains(&sender) || !self.is_committee_member(&sender),
+                    self.matchers.contains(&sender)
+                        || !self.is_committee_member(&sender)
+                        || (self.chain.is_distant(&sender) && !is_report),
                 );
                 for transaction in transactions.into_iter().take(capacity) {
                     let submission =
@@ -363,7 +381,10 @@ impl RoleLogic for Validator {
             let missing_sequences = self.ledger.prepare_batches(context);
             self.puller.poll(context, missing_sequences, &self.last_set_keys);
         }
-        let leader = self.chain.get_leader();
+        if self.chain.is_wide_area() {
+            self.omission_reporter.poll(context, &self.ledger);
+        }
+        let leader = self.chain.find_route_to_leader(context);
         self.ledger.forward_transactions(context, leader);
     }
 

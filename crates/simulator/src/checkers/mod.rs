@@ -123,6 +123,12 @@ impl Checkers {
         self.committees[&(tier, epoch)].clone()
     }
 
+    /// Returns the sequence after that of the last certified batch.
+    #[cfg(test)]
+    pub fn get_certified_end(&self) -> u64 {
+        self.certificate_holders.last_key_value().map_or(0, |(sequence, _)| sequence + 1)
+    }
+
     pub fn get_last_epoch(&self) -> &EpochView {
         self.ledger.get_epochs().last().expect("epoch 0 starts at genesis")
     }

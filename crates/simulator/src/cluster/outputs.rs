@@ -10,6 +10,7 @@ use tracing::Level;
 use super::{NodeId, ProcessEvent};
 use crate::{
     checkers::{LogClaim, RecordSummary, VoteSender},
+    regions::Region,
     report::{CheckResult, create_violation, require},
     simulation::Simulation,
 };
@@ -90,7 +91,12 @@ impl Simulation {
         Ok(())
     }
 
-    fn send_frame(&mut self, node: NodeId, recipients: Vec<NodeKey>, frame: Bytes) -> CheckResult {
+    fn send_frame(
+        &mut self,
+        node: NodeId,
+        mut recipients: Vec<NodeKey>,
+        frame: Bytes,
+    ) -> CheckResult {
         (self.get_now_us(), node, &frame[frame.len().saturating_sub(128)..])
             .hash(&mut self.trace_hasher);
         let message: PeerMessage = decode_value(&frame)
@@ -122,6 +128,10 @@ impl Simulation {
             self.recover_later_epochs(node, epoch);
         }
         self.serve_forged_parent(node, &message);
+        if self.conditions.near_validator_filter.is_some_and(|is_dropped| is_dropped(&message)) {
+            recipients
+                .retain(|key| self.nodes[self.nodes_by_key[key][0]].region != Region::default());
+        }
         if self.apply_message_faults(node, &recipients, &message) {
             recipients.iter().for_each(|recipient| self.transmit_frame(node, recipient, &frame));
         }

@@ -125,6 +125,8 @@ pub(crate) struct Conditions {
     /// A side then still receives from the sides above it.
     pub is_partition_one_way: bool,
     pub receipts_held_until_us: u64,
+    /// The validators in the matchers' region receive no message for which it returns `true`.
+    pub near_validator_filter: Option<fn(&PeerMessage) -> bool>,
     /// No chunk of a settlement snapshot arrives until then.
     pub chunks_held_until_us: u64,
     /// The same for each settlement history that has a block, and for the recipient's later ones.

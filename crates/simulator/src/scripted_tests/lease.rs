@@ -13,7 +13,7 @@ const HOUR_US: u64 = 3_600 * SECOND_US;
 const VALIDATORS: [NodeId; 4] = [0, 1, 2, 3];
 
 /// A cancel-all and an order in one request, which enters the log even in a settlement backlog.
-struct Requote {
+pub(super) struct Requote {
     signed_at_us: u64,
     /// The newest final settlement block at that time.
     final_height: BlockHeight,
@@ -36,7 +36,7 @@ fn run_lease_script(script: impl Fn(&mut Simulation)) {
 
 impl Simulation {
     /// Sends one requote per step.
-    fn send_requotes(&mut self, duration_us: u64) -> Vec<Requote> {
+    pub(super) fn send_requotes(&mut self, duration_us: u64) -> Vec<Requote> {
         let send_requote = |_| {
             let order = self.create_order(MarketId(0), Side::Buy, 1_000);
             let actions = vec![Action::CancelAll { market: None }, Action::Place(order)];
@@ -52,7 +52,7 @@ impl Simulation {
     }
 
     /// Returns how many of `requotes` executed their cancel, and how many their order.
-    fn count_executions(&self, requotes: &[Requote]) -> [usize; 2] {
+    pub(super) fn count_executions(&self, requotes: &[Requote]) -> [usize; 2] {
         let acks =
             requotes.iter().filter_map(|it| self.checkers.order_log.find_result(&it.request));
         [0, 1].map(|index| acks.clone().filter(|ack| ack.results[index].is_ok()).count())

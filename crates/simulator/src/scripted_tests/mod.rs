@@ -4,6 +4,7 @@
 mod catch_up;
 mod history;
 mod lease;
+mod near_leaders;
 mod outages;
 mod rotation;
 mod stale_ledger;

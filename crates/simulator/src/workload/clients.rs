@@ -90,11 +90,15 @@ impl Simulation {
                 && (!needs_member || set.find_member(&node.key).is_some())
         });
         if let Some(node) = self.random.choose_optional(&candidates) {
-            let call_id = self.checkers.calls.record_call(node, query.clone());
-            let caller = Caller { connection_id: self.random.draw_integer(0..4), call_id };
-            let event = ProcessEvent::Input(Input::from_call(caller, query).into());
-            self.schedule_process_event(node, self.get_now_us(), event);
+            self.send_query_to(node, query);
         }
+    }
+
+    pub fn send_query_to(&mut self, node: NodeId, query: Query) {
+        let call_id = self.checkers.calls.record_call(node, query.clone());
+        let caller = Caller { connection_id: self.random.draw_integer(0..4), call_id };
+        let event = ProcessEvent::Input(Input::from_call(caller, query).into());
+        self.schedule_process_event(node, self.get_now_us(), event);
     }
 
     pub fn receive_response(

@@ -15,7 +15,7 @@ impl Simulation {
     }
 
     /// No node decrypts a destination, so the ciphertext is arbitrary.
-    pub(super) fn generate_withdrawal(&mut self, asset: AssetId, amount: Amount) -> OwnerOperation {
+    pub fn generate_withdrawal(&mut self, asset: AssetId, amount: Amount) -> OwnerOperation {
         if !self.checkers.ledger.get_protocol_config().has_encryption_keys
             || self.random.draw_bool(50)
         {

@@ -60,6 +60,8 @@ pub struct Cluster {
     pub is_idle: bool,
     /// The member whose blocks fail verification.
     pub invalid_proposer: Option<MemberIndex>,
+    /// Fails the verification of each block that keeps the lead in a region, as an omission does.
+    pub refuses_near_blocks: bool,
     /// Replaces the last field of `consensus_data` in every block.
     pub forced_absent_mask: Option<u32>,
     pub filter: Filter,
@@ -102,6 +104,7 @@ impl Cluster {
             stalled_verifiers: Vec::new(),
             is_idle: false,
             invalid_proposer: None,
+            refuses_near_blocks: false,
             forced_absent_mask: None,
             filter: Box::new(|_, _, _| true),
             message_count: 0,

@@ -5,7 +5,9 @@ use std::{
     ops::Range,
 };
 
-use bexley_consensus::{Consensus, ConsensusConfig, Input, Message, Output, VoteRecord};
+use bexley_consensus::{
+    Consensus, ConsensusConfig, Input, Message, Output, VoteRecord, find_retained_region,
+};
 use bexley_types::*;
 use rand::Rng;
 
@@ -219,7 +221,9 @@ impl Cluster {
                 if self.keys.committee.get_tier() == Tier::Settlement {
                     self.schedule_input(index, 0, Input::BlockLogged(block.get_reference()));
                 }
-                let is_valid = Some(block.get_header().proposer) != self.invalid_proposer;
+                let is_valid = Some(block.get_header().proposer) != self.invalid_proposer
+                    && !(self.refuses_near_blocks
+                        && find_retained_region(block.get_header()).is_some());
                 self.schedule_input(
                     index,
                     delay_us,

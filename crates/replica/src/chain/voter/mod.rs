@@ -11,7 +11,8 @@ use std::{collections::VecDeque, marker::PhantomData, sync::Arc};
 use bexley_consensus::{ConsensusConfig, Input, Message, Topology, VoteRecord};
 use bexley_crypto::Committee;
 use bexley_types::{
-    Block, BlockReference, Epoch, FinalizedBlock, MemberIndex, NodeKey, View, VoteCertificate,
+    Block, BlockReference, Epoch, FinalizedBlock, MemberIndex, NodeKey, RegionName, View,
+    VoteCertificate,
 };
 use rand::Rng;
 
@@ -88,6 +89,21 @@ impl<A: Application> Voter<A> {
         self.session.as_ref().map_or(&[], |session| &session.regional_holders)
     }
 
+    pub fn is_wide_area(&self) -> bool {
+        self.session.as_ref().is_some_and(|session| session.topology.regions.is_wide_area())
+    }
+
+    pub fn set_matcher_region(
+        &mut self,
+        context: &mut Context<'_>,
+        name: Option<&RegionName>,
+    ) -> Vec<VoterEvent> {
+        let Some(session) = &self.session else { return Vec::new() };
+        let region = name.and_then(|name| session.topology.regions.find_region(name));
+        let has_changed = region != session.consensus.get_matcher_region();
+        self.handle_input(context, has_changed.then_some(Input::MatcherRegionChanged(region)))
+    }
+
     pub fn find_grid_round_us(&self) -> Option<u64> {
         self.session.as_ref()?.find_grid_round_us()
     }
@@ -108,6 +124,19 @@ impl<A: Application> Voter<A> {
     pub fn get_leader(&self) -> Option<NodeKey> {
         let session = self.session.as_ref()?;
         session.committee.find_node_key(session.consensus.get_leader())
+    }
+
+    pub fn is_distant(&self, peer: &NodeKey) -> bool {
+        self.session.as_ref().is_some_and(|session| session.is_distant(peer))
+    }
+
+    pub fn find_route_to_leader(&self, context: &Context<'_>) -> Option<NodeKey> {
+        let (session, leader) = self.session.as_ref().zip(self.get_leader())?;
+        let neighbor = (session.is_distant(&leader))
+            .then(|| session.find_neighbor_toward(session.consensus.get_leader()))
+            .flatten()
+            .filter(|it| session.is_distant(it) && !context.environment.is_link_down(it));
+        neighbor.or(Some(leader))
     }
 
     pub fn is_leader(&self) -> bool {

@@ -31,7 +31,7 @@ pub(super) struct Session {
     pub neighbors: Vec<NodeKey>,
     /// See `Topology::list_regional_batch_holders`.
     pub regional_holders: Vec<NodeKey>,
-    topology: Arc<Topology>,
+    pub topology: Arc<Topology>,
     unsynced_records: VecDeque<UnsyncedRecord>,
     synced_record_count: u64,
     last_voted_view: View,
@@ -93,6 +93,17 @@ impl Session {
         let proposer_row = self.topology.grid.get_row(proposer);
         let column = self.topology.grid.list_column(self.member_index);
         self.committee.find_node_key(column.into_iter().find(|it| proposer_row.contains(it))?)
+    }
+
+    /// Returns whether `peer` is a member of a wide-area committee outside this node's region.
+    pub fn is_distant(&self, peer: &NodeKey) -> bool {
+        let regions = &self.topology.regions;
+        let own_region = regions.get_region(self.member_index);
+        regions.is_wide_area()
+            && self
+                .committee
+                .find_member(peer)
+                .is_some_and(|it| regions.get_region(it) != own_region)
     }
 
     /// Omits this node from both.

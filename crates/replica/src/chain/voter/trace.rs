@@ -50,6 +50,7 @@ pub(super) fn describe_input(input: &Input) -> String {
         }
         Input::RecordsSynced { .. } => "synced".into(),
         Input::BlockCommitted { header, .. } => format!("committed {}", header.view),
+        Input::MatcherRegionChanged(region) => format!("matcher_region {region:?}"),
     }
 }
 

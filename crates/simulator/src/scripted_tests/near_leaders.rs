@@ -1,0 +1,111 @@
+//! Every validator in the matchers' region omits something from its blocks. The full order must take over.
+
+use std::collections::VecDeque;
+
+use bexley_replica::PeerMessage;
+use bexley_types::{
+    AccountId, Amount, AssetId, MILLISECOND_US, OwnerCommand, RulesVersion, SECOND_US, Tier,
+    client_protocol::Query,
+};
+
+use super::{STEP_US, run_configured_script};
+use crate::{
+    regions::{Region, assign_regions},
+    scenario::Scenario,
+    simulation::Simulation,
+};
+
+/// Seven are near, which is within the fault limit of eight.
+const VALIDATOR_COUNT: usize = 25;
+const MAX_DELAY_US: u64 = 3_500 * MILLISECOND_US;
+
+fn use_five_regions(scenario: &mut Scenario) {
+    scenario.validator_regions = assign_regions(VALIDATOR_COUNT, 0);
+    scenario.first_rules_version = RulesVersion::NEWEST;
+    scenario.parameters.receipt_ttl_us = 600 * SECOND_US;
+    scenario.parameters.max_unresolved_receipts = 1_000_000;
+    scenario.latency_us = 300;
+}
+
+/// Runs `script` once near leaders lead, and never receive a message for which `is_omitted` holds.
+fn run_colluding_script(is_omitted: fn(&PeerMessage) -> bool, script: impl Fn(&mut Simulation)) {
+    run_configured_script((VALIDATOR_COUNT as u64, 4), false, use_five_regions, |simulation| {
+        simulation.wait_for_near_leader();
+        simulation.conditions.near_validator_filter = Some(is_omitted);
+        script(simulation);
+        simulation.conditions.near_validator_filter = None;
+    });
+}
+
+impl Simulation {
+    fn wait_for_near_leader(&mut self) {
+        self.wait_until(|it| {
+            let headers = it.checkers.chains.iter_headers(Tier::Settlement).rev().take(3);
+            let is_near = |proposer| {
+                let key = it.checkers.get_validators().get_node_key(proposer);
+                it.nodes[it.nodes_by_key[&key][0]].region == Region::default()
+            };
+            headers.filter(|header| header.height.0 > 0 && is_near(header.proposer)).count() == 3
+        });
+    }
+
+    fn measure_wait_us(&mut self, condition: impl FnMut(&mut Self) -> bool) -> u64 {
+        let started_at_us = self.get_now_us();
+        self.wait_until(condition);
+        self.get_now_us() - started_at_us
+    }
+}
+
+#[test]
+fn colluding_near_leaders_cannot_censor_a_withdrawal() {
+    let is_omitted = |message: &PeerMessage| {
+        matches!(message, PeerMessage::Transactions(_) | PeerMessage::OverdueTransactions(_))
+    };
+    run_colluding_script(is_omitted, |simulation| {
+        // The clients' other transactions are omitted too, and may end a near term first.
+        let mut max_delay_us = 0;
+        for account in [5, 6, 7].map(AccountId) {
+            simulation.wait_for_near_leader();
+            let get_nonce =
+                |it: &Simulation| it.checkers.balances.accounts[account.0 as usize].next_nonce;
+            let (nonce, operation) =
+                (get_nonce(simulation), simulation.generate_withdrawal(AssetId(0), Amount(1_000)));
+            let transaction =
+                simulation.genesis.sign_command(OwnerCommand::new(account, nonce, operation));
+            let distant = simulation.list_nodes(|node| node.region != Region::default());
+            simulation.send_query_to(distant[0], Query::SubmitTransaction(Box::new(transaction)));
+            let delay_us = simulation.measure_wait_us(|it| get_nonce(it) > nonce);
+            println!("the withdrawal is final after {delay_us} us");
+            max_delay_us = max_delay_us.max(delay_us);
+        }
+        assert!(
+            (SECOND_US..MAX_DELAY_US).contains(&max_delay_us),
+            "max_delay_us is {max_delay_us}"
+        );
+    });
+}
+
+/// The clients trade for three times the lease, which ends the orders if settlement lags.
+#[test]
+fn colluding_near_leaders_let_no_fill_expire_and_no_lease_end() {
+    let is_omitted = |message: &PeerMessage| matches!(message, PeerMessage::ReceiptBatch(_));
+    run_colluding_script(is_omitted, |simulation| {
+        let (mut requotes, mut unsettled, mut max_delay_us) = (Vec::new(), VecDeque::new(), 0);
+        for _ in 0..30 * SECOND_US / STEP_US {
+            requotes.extend(simulation.send_requotes(STEP_US));
+            let (now_us, checkers) = (simulation.get_now_us(), &simulation.checkers);
+            let settled_end = checkers.ledger.get_replay_position().next_batch_sequence;
+            unsettled.push_back((checkers.get_certified_end(), now_us));
+            max_delay_us = max_delay_us.max(now_us - unsettled[0].1);
+            unsettled.retain(|(certified_end, _)| *certified_end > settled_end);
+        }
+        simulation.advance_time(SECOND_US);
+        assert_eq!(simulation.count_executions(&requotes), [requotes.len(); 2]);
+        assert_eq!(simulation.coverage.get_count("receipts_expired_total"), 0);
+        println!("the slowest batch is final after {max_delay_us} us");
+        assert!(
+            (SECOND_US..MAX_DELAY_US).contains(&max_delay_us),
+            "max_delay_us is {max_delay_us}"
+        );
+    });
+}
