@@ -225,6 +225,13 @@ impl Simplex {
         let ends_current_view = certificate.vote.get_view() == previous_view;
         if ends_current_view {
             self.adapt_timeouts(context, &certificate.vote);
+        } else if self.topology.regions.is_wide_area() {
+            if let Vote::Finalize(block) = certificate.vote
+                && let Some(stored) = self.proposals.find_proposal(&block.digest)
+            {
+                self.timeouts
+                    .record_finalize_round(context.now.get_us_since(stored.received_at) / 2);
+            }
         } else if let Vote::Finalize(block) = certificate.vote
             && let Some((_, at)) = self.notarization_times.iter().find(|it| it.0 == block.view)
             && (context.topology.grid.is_mesh() || block.view.next() == previous_view)
@@ -242,7 +249,12 @@ impl Simplex {
             self.update_term();
         }
         let window_start = self.get_view().0.saturating_sub(self.view_window);
-        self.proposals.prune_below(self.chain.get_tip_view().max(View(window_start)));
+        // Across regions, a finalization follows later notarizations.
+        let oldest_view = match self.topology.regions.is_wide_area() {
+            true => self.chain.get_finalized_view(),
+            false => self.chain.get_tip_view(),
+        };
+        self.proposals.prune_below(oldest_view.max(View(window_start)));
         self.events.push_back(Event::ChainAdvanced);
     }
 

@@ -5,6 +5,10 @@
 //! need, and three fast rounds undo slow ones, so no timeout outlasts its cause. A leader can slow
 //! its own rounds, so the samples of one term at most double the timeout, and are discarded if the
 //! term ends in a timeout.
+//!
+//! In a wide-area committee, a round is mostly propagation, which does not vary, so the margins are
+//! smaller. A distant voter receives a proposal shortly before its notarization, so a sample is at least
+//! half of the time from a proposal to its finalization. See `journal/wide-area-failover.md`.
 
 use bexley_types::{MILLISECOND_US, SECOND_US};
 
@@ -18,7 +22,6 @@ const ABSENT_LEADERS_PER_LEVEL: u32 = 4;
 const MAX_BACKOFF_LEVEL: u32 = 12;
 /// No estimate exceeds twice the slowest of this many newest samples.
 const RECENT_SAMPLE_COUNT: usize = 3;
-const ROUNDS_PER_TIMEOUT: u64 = 4;
 /// Before any sample: 1,000 members that share a machine take about half a second per round.
 const INITIAL_ROUND_US_PER_MEMBER: u64 = 500;
 
@@ -36,6 +39,11 @@ pub(crate) struct Timeouts {
     min_block_interval_us: u64,
     block_interval_us: u64,
     min_timeout_us: u64,
+    /// Across regions, a nullification and the next proposal can each cross an ocean.
+    min_absent_leader_timeout_us: u64,
+    rounds_per_timeout: u64,
+    /// The least wait for a proposal, in median rounds.
+    rounds_per_wait: u64,
     /// Twice the first view timeout.
     max_stall_timeout_us: u64,
     samples_us: [u64; SAMPLE_COUNT],
@@ -57,11 +65,16 @@ impl Timeouts {
         let round_us =
             config.topology.committee.get_members().len() as u64 * INITIAL_ROUND_US_PER_MEMBER;
         let min_timeout_us = config.min_view_timeout_us.clamp(5 * MILLISECOND_US, MAX_TIMEOUT_US);
+        let (rounds_per_timeout, rounds_per_wait, min_absent_leader_timeout_us) =
+            if config.topology.regions.is_wide_area() { (3, 1, min_timeout_us) } else { (4, 2, 0) };
         Self {
             min_block_interval_us: config.min_block_interval_us,
             block_interval_us: config.idle_block_interval_us.max(config.min_block_interval_us),
             min_timeout_us,
-            max_stall_timeout_us: 2 * min_timeout_us.max(ROUNDS_PER_TIMEOUT * round_us),
+            min_absent_leader_timeout_us,
+            rounds_per_timeout,
+            rounds_per_wait,
+            max_stall_timeout_us: 2 * min_timeout_us.max(rounds_per_timeout * round_us),
             samples_us: [round_us; SAMPLE_COUNT],
             median_round_us: round_us,
             slow_round_us: round_us,
@@ -107,7 +120,7 @@ impl Timeouts {
     /// Undoes the backoff that a round of `round_us` does not need.
     fn reduce_backoff(&mut self, round_us: u64) {
         let (base_us, required_us) =
-            (self.get_base_timeout_us(), ROUNDS_PER_TIMEOUT.saturating_mul(round_us));
+            (self.get_base_timeout_us(), self.rounds_per_timeout.saturating_mul(round_us));
         self.backoff_level = (0..self.backoff_level)
             .find(|level| apply_backoff(base_us, *level, 2) >= required_us)
             .unwrap_or(self.backoff_level);
@@ -142,11 +155,11 @@ impl Timeouts {
 
     /// The wait for the proposal of a leader that did not help to nullify the previous view.
     pub fn get_absent_leader_timeout_us(&self) -> u64 {
-        self.get_view_timeout_us() / 6
+        (self.get_view_timeout_us() / 6).max(self.min_absent_leader_timeout_us)
     }
 
     fn get_base_timeout_us(&self) -> u64 {
-        self.min_timeout_us.max(ROUNDS_PER_TIMEOUT * self.slow_round_us)
+        self.min_timeout_us.max(self.rounds_per_timeout * self.slow_round_us)
     }
 
     /// The time allowed for a view, beyond the block interval.
@@ -154,7 +167,7 @@ impl Timeouts {
         apply_backoff(self.get_base_timeout_us(), self.backoff_level, 2).min(MAX_TIMEOUT_US)
     }
 
-    /// The longest time that a leader waits before it builds a block. Two rounds leave it room to
+    /// The longest time that a leader waits before it builds a block. The rounds leave it room to
     /// slow the chain when the machines are short of CPU.
     pub fn get_proposal_wait_us(&self, pace: Pace) -> u64 {
         let wait_us = match pace {
@@ -162,7 +175,7 @@ impl Timeouts {
             Pace::Busy => self.min_block_interval_us.max(self.block_interval_us / 2),
             Pace::Idle => self.block_interval_us,
         };
-        wait_us.max(2 * self.median_round_us)
+        wait_us.max(self.rounds_per_wait * self.median_round_us)
     }
 
     /// The time from entering a view until this node abandons it for lack of a proposal.
