@@ -31,6 +31,16 @@
 //!     `c + 2` as a floor. More than `f` of them must be honest, so every quorum has one. Then `c + 1`
 //!     can never be finalized, and `c + 2` had no certificate, so this node has not finalized it and
 //!     has signed nothing above it.
+//!
+//! Pipelining, with a `lookahead` of `k` views that is fixed for the epoch. With 0, it changes nothing:
+//! 12. A node may also notarize up to `k` views above the current one: each a child of the block that
+//!     it notarized in the view before. A notarization then shows that more than `f` honest members
+//!     voted for each ancestor, so no other block is notarized in an ancestor's view.
+//! 13. A nullify vote in `v` *covers* the views up to `v + k`: rule 3 holds for each, and its certificate
+//!     enters `v + k + 1`. So votes for a failed leader's blocks do not obstruct the next leader.
+//! 14. `c + 2` becomes `c + 2 + 2k` in rules 5, 8 and 11: both the certificate that a lost vote followed,
+//!     and that vote, can reach `k` views beyond their signers' current view.
+//! 15. In rule 8, a notarize vote shows a gap only if it is more than `k` views above the signature.
 
 use bexley_types::{View, Vote};
 
@@ -61,6 +71,7 @@ pub struct MemberState {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct VotingRules {
     quorum_size: usize,
+    lookahead: u64,
     has_complete_log: bool,
     certified_view: View,
     /// The last view signed, for each `VoteKind`.
@@ -84,6 +95,7 @@ impl VotingRules {
     pub fn new(quorum_size: usize, has_complete_log: bool) -> Self {
         Self {
             quorum_size,
+            lookahead: 0,
             has_complete_log,
             certified_view: View(0),
             signed_views: [View(0); 3],
@@ -94,6 +106,11 @@ impl VotingRules {
             floor: None,
             proposal_floor: View(0),
         }
+    }
+
+    /// Enables rules 12 to 15.
+    pub fn with_lookahead(self, lookahead: u64) -> Self {
+        Self { lookahead, ..self }
     }
 
     /// The exception to rule 4. The caller knows that no earlier process signed in this epoch.
@@ -135,13 +152,25 @@ impl VotingRules {
         self.floor.is_some_and(|floor| self.get_view() > floor)
     }
 
-    /// For a finalize vote, the caller holds a notarization of `view`.
+    /// For a finalize vote, the caller holds a notarization of `view`. For a notarize vote above the
+    /// current view, it checks that the parent is the block of its last notarize vote.
     pub fn can_sign(&self, kind: VoteKind, view: View) -> bool {
         let [notarized_view, nullified_view, finalized_view] = self.signed_views;
+        let current_view = self.get_view();
+        let is_recent = self.add_lookahead(view) >= notarized_view;
         let is_allowed = match kind {
-            VoteKind::Notarize => view == self.get_view() && view > notarized_view,
-            VoteKind::Nullify => view == self.get_view() && view >= notarized_view,
-            VoteKind::Finalize => view <= self.certified_view && view >= notarized_view,
+            VoteKind::Notarize if view > current_view => {
+                view <= self.add_lookahead(current_view)
+                    && view == notarized_view.next()
+                    && nullified_view < current_view
+            }
+            VoteKind::Notarize => view == current_view && view > notarized_view,
+            VoteKind::Nullify => view == current_view && is_recent,
+            VoteKind::Finalize => {
+                let is_covered =
+                    nullified_view > View(0) && view <= self.add_lookahead(nullified_view);
+                view < current_view && is_recent && !is_covered
+            }
         };
         is_allowed
             && (kind == VoteKind::Nullify || view > self.nullify_only_view)
@@ -153,6 +182,12 @@ impl VotingRules {
         self.can_sign(VoteKind::Notarize, view) && view > self.proposal_floor
     }
 
+    /// Returns the last view that a vote or a certificate of `kind` in `view` covers.
+    pub fn compute_last_covered_view(&self, kind: VoteKind, view: View) -> View {
+        if kind == VoteKind::Nullify { self.add_lookahead(view) } else { view }
+    }
+
+    /// `view` is the last one that the certificate covers.
     pub fn record_certificate(&mut self, view: View) {
         self.certified_view = self.certified_view.max(view);
     }
@@ -174,8 +209,10 @@ impl VotingRules {
             && !(self.has_gap && self.has_signed_above(view))
     }
 
+    /// Returns whether the log holds a vote after which the rules allow none in `view`.
     pub fn has_signed_above(&self, view: View) -> bool {
-        self.signed_views.iter().any(|signed_view| *signed_view > view)
+        let [notarized_view, nullified_view, finalized_view] = self.signed_views;
+        notarized_view > self.add_lookahead(view) || nullified_view.max(finalized_view) > view
     }
 
     /// Records a valid signature in `view` that the log lacks, below a view that it holds. Unless the
@@ -202,13 +239,13 @@ impl VotingRules {
         let voting = confirmed.clone().filter(|answer| answer.is_voting);
         if self.floor.is_none() && voting.clone().count() >= self.quorum_size {
             let known_view = self.binding_floor.max(self.missing_vote_view);
-            self.floor = Some(compute_signing_limit(voting).max(known_view));
+            self.floor = Some(self.compute_signing_limit(voting).max(known_view));
             self.bind_floor_if_required();
         }
         if is_stalled && has_enough_answers && self.is_log_trusted() && !self.is_voting() {
             self.floor = Some(self.binding_floor);
             if self.has_gap {
-                self.nullify_only_view = compute_signing_limit(confirmed);
+                self.nullify_only_view = self.compute_signing_limit(confirmed);
             }
         }
     }
@@ -220,7 +257,7 @@ impl VotingRules {
         if !self.is_voting()
             && certified_views.iter().filter(|it| **it == view).count() >= survivor_count
         {
-            self.record_binding_floor(view.next().next().max(self.missing_vote_view));
+            self.record_binding_floor(self.compute_floor(view).max(self.missing_vote_view));
             (self.floor, self.nullify_only_view) = (Some(view), self.binding_floor);
         }
     }
@@ -240,11 +277,20 @@ impl VotingRules {
             self.record_binding_floor(floor);
         }
     }
-}
 
-/// Returns `c + 2`, the highest view in which this node can have signed before it asked.
-fn compute_signing_limit<'a>(answers: impl Iterator<Item = &'a MemberState>) -> View {
-    answers.map(|answer| answer.certified_view).max().unwrap_or_default().next().next()
+    fn add_lookahead(&self, view: View) -> View {
+        View(view.0.saturating_add(self.lookahead))
+    }
+
+    /// Returns `c + 2 + 2k` for a `certified_view` of `c`.
+    fn compute_floor(&self, certified_view: View) -> View {
+        View(certified_view.0 + 2 * (1 + self.lookahead))
+    }
+
+    /// Returns the highest view that this node's votes can have covered before it asked.
+    fn compute_signing_limit<'a>(&self, answers: impl Iterator<Item = &'a MemberState>) -> View {
+        self.compute_floor(answers.map(|answer| answer.certified_view).max().unwrap_or_default())
+    }
 }
 
 /// Returns the highest view whose proposal may leave while the last durable vote is in `view`, which

@@ -7,6 +7,8 @@ mod harness;
 mod liveness;
 mod model;
 mod near_leaders;
+mod pipeline_model;
+mod pipeline_recovery_model;
 mod proposal_model;
 mod random_faults;
 mod recovery;
