@@ -172,7 +172,7 @@ impl Consensus {
                 if signed.signature.get_tier() != context.get_committee().get_tier() {
                     return context.peers.ban_member(sender);
                 }
-                context.peers.record_view_claim(sender, signed.vote.get_view());
+                context.peers.record_view_claim(sender, simplex.compute_signer_view(&signed.vote));
                 router.insert_vote(context, simplex, sender, signed);
             }
             Message::VoteSum { vote, signers, sum } => {

@@ -71,6 +71,7 @@ pub enum Output {
     /// Build a block on `parent`, or with `parent_view` 0 on the epoch's anchor. A later request
     /// replaces this one. The caller fetches any ancestor that it lacks. After `max_wait_us`, it
     /// waits no longer for content or for the parent's finality, because the voters' timers run.
+    /// With a lookahead, `parent` may be a block for which this node has only voted.
     BuildBlock {
         view: View,
         parent: Option<BlockReference>,

@@ -28,7 +28,7 @@ pub use interface::*;
 pub use message::*;
 pub use regions::{RegionIndex, Regions};
 pub use simplex::{
-    LeaderSchedule, MemberState, VoteKind, VotingRules, compute_proposal_limit,
-    find_retained_region, is_continued_term,
+    LeaderSchedule, MemberState, VoteKind, VotingRules, compute_proposal_limit, count_failed_views,
+    find_lookahead, find_retained_region, is_continued_term,
 };
 pub use topology::Topology;

@@ -1,5 +1,8 @@
 //! Repair after loss: a node that stalls, lags, or lacks a nullification or the tip's header
 //! exchanges certificates with one peer after another.
+//!
+//! The other regions certify a failed leader's last blocks, but its own region receives no certificate.
+//! So a node whose notarization is overdue asks another region, before its view times out.
 
 use bexley_types::{MemberIndex, MonotonicTime, SECOND_US};
 
@@ -22,18 +25,26 @@ pub(crate) struct Synchronizer {
     attempt_count: u64,
     /// All requests, to rotate through the peers.
     request_count: u64,
+    /// When to ask another region for the current view's notarization.
+    regional_request_at: Option<MonotonicTime>,
+    next_regional_request_at: MonotonicTime,
 }
 
 impl Synchronizer {
     pub fn get_deadline(&self) -> MonotonicTime {
-        self.request_at.unwrap_or(MonotonicTime::MAX)
+        self.request_at
+            .into_iter()
+            .chain(self.regional_request_at)
+            .min()
+            .unwrap_or(MonotonicTime::MAX)
     }
 
     pub fn schedule_request(&mut self, context: &Context, simplex: &Simplex) {
+        self.regional_request_at = (simplex.find_notarization_deadline())
+            .map(|time| time.max(self.next_regional_request_at));
         let view = simplex.get_view();
         let is_lagging = context.peers.find_peer_ahead(view).is_some();
-        let is_stalled =
-            view.0.saturating_sub(simplex.get_chain().get_tip_view().0) > STALLED_VIEW_COUNT;
+        let is_stalled = simplex.count_failures() >= STALLED_VIEW_COUNT;
         if !is_lagging
             && !is_stalled
             && !simplex.get_view_state().is_abandoned
@@ -53,6 +64,9 @@ impl Synchronizer {
 
     /// Returns whether a request was due.
     pub fn send_due_request(&mut self, context: &mut Context, simplex: &Simplex) -> bool {
+        if self.regional_request_at.take_if(|time| *time <= context.now).is_some() {
+            self.send_regional_request(context, simplex);
+        }
         if self.request_at.take_if(|time| *time <= context.now).is_none() {
             return false;
         }
@@ -63,6 +77,20 @@ impl Synchronizer {
         let request = Message::SyncRequest(simplex.get_chain().create_sync_request());
         context.send_message(leading_peer.into_iter().chain([rotating_peer]), request);
         true
+    }
+
+    /// Prefers the neighbors that voted most recently. They are in the nearest quorum.
+    fn send_regional_request(&mut self, context: &mut Context, simplex: &Simplex) {
+        self.next_regional_request_at =
+            context.now.add_us(simplex.get_timeouts().get_median_round_us());
+        let regions = &context.topology.regions;
+        let own_region = regions.get_region(context.get_own_index());
+        let mut neighbors = context.neighbors.clone();
+        neighbors.rotate_left(self.request_count as usize % context.neighbors.len());
+        self.request_count += 1;
+        let distant = neighbors.into_iter().filter(|it| regions.get_region(*it) != own_region);
+        let peer = distant.max_by_key(|member| context.peers.get_voted_view(*member));
+        context.send_message(peer, Message::SyncRequest(simplex.get_chain().create_sync_request()));
     }
 
     fn select_peer(&mut self, context: &Context) -> MemberIndex {

@@ -7,14 +7,19 @@ use bexley_types::{EpochRegions, MemberIndex};
 
 use crate::{Grid, LeaderSchedule, Regions};
 
+/// Five blocks in flight span a round of 125 ms at the least block interval. See `journal/pipelined-blocks.md`.
+pub(crate) const WIDE_AREA_LOOKAHEAD: u64 = 4;
+
 /// Who links to whom, and who leads. Consensus, block fetching and batch dissemination all route by
 /// it, so it depends only on the committee and on the regions that the ledger fixed for its epoch,
-/// which are equal on every node. It affects only liveness.
+/// which are equal on every node. Only `lookahead` affects safety.
 pub struct Topology {
     pub committee: Arc<Committee>,
     pub regions: Regions,
     pub grid: Grid,
     pub leader_schedule: LeaderSchedule,
+    /// The number of views above the current one in which a member may notarize. See `VotingRules`.
+    pub lookahead: u64,
 }
 
 impl Topology {
@@ -26,8 +31,9 @@ impl Topology {
     pub fn with_regions(committee: Arc<Committee>, declared: &EpochRegions) -> Arc<Self> {
         let regions = Regions::new(&committee, declared);
         let grid = Grid::new(&committee, &regions);
-        let leader_schedule = LeaderSchedule::new(&committee, &regions);
-        Arc::new(Self { committee, regions, grid, leader_schedule })
+        let lookahead = if regions.is_wide_area() { WIDE_AREA_LOOKAHEAD } else { 0 };
+        let leader_schedule = LeaderSchedule::new(&committee, &regions, lookahead);
+        Arc::new(Self { committee, regions, grid, leader_schedule, lookahead })
     }
 
     /// Returns the groups within which one member relays a receipt batch: the rows, or the regions

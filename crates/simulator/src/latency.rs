@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, fmt, ops::Range};
 
-use bexley_consensus::{Broadcast, Message};
+use bexley_consensus::{Broadcast, Message, count_failed_views};
 use bexley_replica::{ChainMessage, Event as ReplicaEvent, PeerMessage};
 use bexley_types::{
     AccountId, Action, ClientOrderId, Digest, MILLISECOND_US, MarketId, Payload, SECOND_US,
@@ -24,7 +24,7 @@ const ORDER_INTERVAL_US: u64 = 5 * MILLISECOND_US;
 pub struct LatencyReport {
     pub duration_us: u64,
     pub block_count: u64,
-    /// The views between those blocks and their parents.
+    /// The nullifications between those blocks and their parents.
     pub skipped_view_count: u64,
     pub samples_us: BTreeMap<Stage, Vec<u64>>,
 }
@@ -128,7 +128,7 @@ impl LatencyRecorder {
         let report = &mut self.report;
         if self.measured_us.contains(&proposed_us) {
             report.block_count += 1;
-            report.skipped_view_count += header.view.0 - header.parent_view.0 - 1;
+            report.skipped_view_count += count_failed_views(header);
             report.add_sample(Stage::BlockProposedToFinal, proposed_us, final_us);
             if let Some(&notarized_us) = self.notarized_at_us.get(&digest) {
                 report.add_sample(Stage::BlockProposedToNotarized, proposed_us, notarized_us);

@@ -2,7 +2,7 @@
 //! block (the tip), and the nullifications above it.
 //!
 //! A node builds on and votes for children of its tip only, and only once every view between the
-//! tip and the current view is nullified.
+//! tip and the current view is nullified. A nullification covers `lookahead` views after its own.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,6 +15,7 @@ use crate::{MAX_CERTIFICATES_PER_MESSAGE, SyncRequest};
 
 #[derive(Default)]
 pub(crate) struct Chain {
+    lookahead: u64,
     /// The view of the last block that the caller has committed.
     committed_view: View,
     /// May exceed the view of `finalization` after a start.
@@ -22,6 +23,7 @@ pub(crate) struct Chain {
     finalization: Option<VoteCertificate>,
     /// A notarization or a finalization.
     tip_certificate: Option<VoteCertificate>,
+    /// Those that cover a view above the tip.
     nullifications: BTreeMap<View, VoteCertificate>,
     /// Every view after the tip, up to this one, is nullified.
     contiguous_view: View,
@@ -38,6 +40,15 @@ pub(crate) fn get_block_reference(header: &BlockHeader) -> BlockReference {
 }
 
 impl Chain {
+    pub fn new(lookahead: u64) -> Self {
+        Self { lookahead, ..Self::default() }
+    }
+
+    /// Returns the lowest view whose nullification covers a view above `view`.
+    fn find_first_nullification_above(&self, view: View) -> View {
+        View(view.0.saturating_add(1).saturating_sub(self.lookahead))
+    }
+
     /// Returns `None` at the epoch's anchor.
     pub fn get_tip(&self) -> Option<BlockReference> {
         match self.tip_certificate.as_ref()?.vote {
@@ -86,18 +97,15 @@ impl Chain {
             && self.get_missing_tip().is_none()
     }
 
-    /// At the anchor, the caller of this crate checks `parent_digest`.
-    pub fn is_child_of_tip(&self, header: &BlockHeader) -> bool {
-        header.parent_view == self.get_tip_view()
-            && self.get_tip().is_none_or(|tip| tip.digest == header.parent_digest)
-    }
-
     /// Returns whether a certificate of `vote` would add anything.
     pub fn needs_certificate(&self, vote: &Vote) -> bool {
         let is_above_tip = vote.get_view() > self.get_tip_view();
         match vote {
             Vote::Notarize(_) => is_above_tip,
-            Vote::Nullify(view) => is_above_tip && !self.nullifications.contains_key(view),
+            Vote::Nullify(view) => {
+                *view >= self.find_first_nullification_above(self.get_tip_view()).max(View(1))
+                    && !self.nullifications.contains_key(view)
+            }
             Vote::Finalize(block) => is_above_tip || block.view > self.finalized_view,
         }
     }
@@ -140,14 +148,19 @@ impl Chain {
             self.nullifications.insert(view, certificate);
         } else if view > self.get_tip_view() {
             self.tip_certificate = Some(certificate);
-            self.nullifications = self.nullifications.split_off(&view.next());
+            let first_view = self.find_first_nullification_above(view);
+            self.nullifications = self.nullifications.split_off(&first_view);
             self.headers.retain(|block, _| block.view >= view);
-            self.unpersisted_votes.retain(|vote| vote.get_view() >= view);
+            self.unpersisted_votes.retain(|vote| vote.get_view() >= view.min(first_view));
             self.contiguous_view = view;
             self.adopt_offered_header();
         }
-        while self.nullifications.contains_key(&self.contiguous_view.next()) {
-            self.contiguous_view = self.contiguous_view.next();
+        let first_view = self.find_first_nullification_above(self.contiguous_view);
+        for (view, _) in self.nullifications.range(first_view..) {
+            if *view > self.contiguous_view.next() {
+                break;
+            }
+            self.contiguous_view = View(view.0 + self.lookahead);
         }
     }
 
@@ -177,7 +190,7 @@ impl Chain {
             self.finalization.iter().filter(|held| held.vote.get_view() > request.finalized_view);
         let tip =
             self.tip_certificate.iter().filter(|held| held.vote.get_view() > request.tip_view);
-        let first_missing_view = View(request.contiguous_view.0.saturating_add(1));
+        let first_missing_view = self.find_first_nullification_above(request.contiguous_view);
         let mut nullifications =
             self.nullifications.range(first_missing_view..).map(|(_, held)| held);
         let highest = nullifications.next_back();

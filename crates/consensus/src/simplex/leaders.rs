@@ -17,7 +17,7 @@ use bexley_types::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{RegionIndex, Regions, grid::shuffle_members};
+use crate::{RegionIndex, Regions, grid::shuffle_members, topology::WIDE_AREA_LOOKAHEAD};
 
 const MAX_TERM_US: u64 = 2 * SECOND_US;
 /// With the default `max_clock_step_us`, a term advances the ledger clock by at most 32 s.
@@ -111,8 +111,25 @@ pub fn find_retained_region(header: &BlockHeader) -> Option<RegionIndex> {
 /// Returns whether `header` is of a wide-area committee, and not the first block of its term. A voter
 /// refuses such a block if it omits something although it has room.
 pub fn is_continued_term(header: &BlockHeader) -> bool {
-    Term::decode(&header.consensus_data)
-        .is_some_and(|term| !term.is_first_block() && term.encode(true) == header.consensus_data)
+    find_wide_area_term(header).is_some_and(|term| !term.is_first_block())
+}
+
+/// Returns the number of nullifications between the block of `header` and its parent.
+pub fn count_failed_views(header: &BlockHeader) -> u64 {
+    count_nullifications(header.parent_view, header.view, find_lookahead(header))
+}
+
+/// Returns the `Topology::lookahead` of the epoch of `header`, a valid block.
+pub fn find_lookahead(header: &BlockHeader) -> u64 {
+    find_wide_area_term(header).map_or(0, |_| WIDE_AREA_LOOKAHEAD)
+}
+
+fn count_nullifications(parent_view: View, view: View, lookahead: u64) -> u64 {
+    view.0.saturating_sub(1).saturating_sub(parent_view.0).div_ceil(lookahead + 1)
+}
+
+fn find_wide_area_term(header: &BlockHeader) -> Option<Term> {
+    Term::decode(&header.consensus_data).filter(|term| term.encode(true) == header.consensus_data)
 }
 
 /// The members of the committee or of one region, in the order in which they lead.
@@ -170,10 +187,11 @@ pub struct LeaderSchedule {
     /// By `RegionIndex`. It is empty unless the committee is wide-area.
     near_orders: Vec<Order>,
     max_term_blocks: u16,
+    lookahead: u64,
 }
 
 impl LeaderSchedule {
-    pub(crate) fn new(committee: &Committee, regions: &Regions) -> Self {
+    pub(crate) fn new(committee: &Committee, regions: &Regions, lookahead: u64) -> Self {
         let members = shuffle_members(committee, committee.get_epoch(), "bexley leader order");
         let max_term_blocks = match committee.get_tier() {
             Tier::Settlement => MAX_VALIDATOR_TERM_BLOCKS,
@@ -188,7 +206,12 @@ impl LeaderSchedule {
                 near_orders[usize::from(region.0)].members.push(*member);
             }
         }
-        Self { full_order: Order { members, max_credit_count }, near_orders, max_term_blocks }
+        Self {
+            full_order: Order { members, max_credit_count },
+            near_orders,
+            max_term_blocks,
+            lookahead,
+        }
     }
 
     /// Returns the leader of the view after `parent`, and the member that leads if that view fails
@@ -197,14 +220,15 @@ impl LeaderSchedule {
         [0, 1].map(|failure_count| self.get_leader(&self.compute_next_term(parent, failure_count)))
     }
 
-    /// Returns the number of nullifications between `parent` and `view`.
-    pub(crate) fn count_failures(&self, parent: Option<&BlockHeader>, view: View) -> u64 {
-        view.0.saturating_sub(1).saturating_sub(parent.map_or(0, |parent| parent.view.0))
+    /// Returns the number of nullifications between `parent_view` and `view`.
+    pub(crate) fn count_failures(&self, parent_view: View, view: View) -> u64 {
+        count_nullifications(parent_view, view, self.lookahead)
     }
 
     /// Returns the term of a block in `view`. `parent` is `None` at the epoch's anchor.
     pub(crate) fn compute_term(&self, parent: Option<&BlockHeader>, view: View) -> Term {
-        self.compute_next_term(parent, self.count_failures(parent, view))
+        let parent_view = parent.map_or(View(0), |parent| parent.view);
+        self.compute_next_term(parent, self.count_failures(parent_view, view))
     }
 
     /// Returns the term of a child of `parent` that follows `failure_count` nullifications.

@@ -2,10 +2,12 @@
 //!
 //! It takes verified certificates, and reports what the other components act on as [`Event`]s.
 //! A notarize vote goes only to a valid child of the tip, from the leader that the tip and the
-//! view determine, when every view between them is nullified.
+//! view determine, when every view between them is nullified. With a lookahead, it may also go to a
+//! valid child of the block for which this node voted in the view before.
 
 mod chain;
 mod leaders;
+mod pipeline;
 mod proposals;
 mod rules;
 mod timeouts;
@@ -21,10 +23,17 @@ use bexley_types::{
 
 pub(crate) use self::{chain::Chain, proposals::ProposalStore, timeouts::Timeouts};
 use self::{
-    chain::get_block_reference, leaders::Term, timeouts::Pace, view_state::ViewState, voter::Voter,
+    chain::get_block_reference,
+    leaders::Term,
+    pipeline::{Pipeline, Review},
+    timeouts::Pace,
+    view_state::ViewState,
+    voter::Voter,
 };
 pub use self::{
-    leaders::{LeaderSchedule, find_retained_region, is_continued_term},
+    leaders::{
+        LeaderSchedule, count_failed_views, find_lookahead, find_retained_region, is_continued_term,
+    },
     rules::{MemberState, VoteKind, VotingRules, compute_proposal_limit},
 };
 use crate::{
@@ -33,7 +42,7 @@ use crate::{
 };
 
 /// Divided by the member count, this is the distance from the current view within which votes
-/// and proposals are kept: 64 views for 12 members, and 4 for 1,000.
+/// and proposals are kept: 64 views for 12 members, and 4 for 1,000. Twice the lookahead adds to it.
 const VIEW_WINDOW_BUDGET: usize = 1_024;
 
 /// A leader that keeps repeating its proposal gets at most this many view timeouts for its votes.
@@ -69,6 +78,9 @@ pub(crate) struct Simplex {
     topology: Arc<Topology>,
     /// The term of the current view. It is stale while the tip's header is missing.
     term: Term,
+    pipeline: Pipeline,
+    /// The term of the view after the pipeline's last block, if it has one.
+    next_term: Term,
     matcher_region: Option<RegionIndex>,
     /// When `matcher_region` changed, plus `REGION_CHANGE_DELAY_US`.
     region_enforced_from: MonotonicTime,
@@ -86,13 +98,17 @@ pub(crate) struct Simplex {
 /// Starting, and reading the state.
 impl Simplex {
     pub fn new(context: &mut Context, records: Vec<VoteRecord>) -> Self {
-        let view_window = (VIEW_WINDOW_BUDGET / context.get_member_count()).clamp(4, 64);
+        let lookahead = context.topology.lookahead;
+        let view_window =
+            (VIEW_WINDOW_BUDGET / context.get_member_count()).clamp(4, 64) + 2 * lookahead as usize;
         let mut simplex = Self {
             voter: Voter::new(context, &records),
-            chain: Chain::default(),
+            chain: Chain::new(lookahead),
             proposals: ProposalStore::new(view_window),
             topology: context.topology.clone(),
             term: Term::default(),
+            pipeline: Pipeline::default(),
+            next_term: Term::default(),
             matcher_region: context.topology.regions.get_matcher_region(),
             region_enforced_from: context.now,
             suspension: None,
@@ -176,11 +192,23 @@ impl Simplex {
         self.matcher_region
     }
 
-    /// Returns the leader `view_count` views from now, if all until then are nullified.
+    /// Returns the number of nullifications between the tip and the current view.
+    pub fn count_failures(&self) -> u64 {
+        self.topology.leader_schedule.count_failures(self.chain.get_tip_view(), self.get_view())
+    }
+
+    /// Returns the lowest view in which an honest member can have been when it signed `vote`.
+    pub fn compute_signer_view(&self, vote: &Vote) -> View {
+        match vote {
+            Vote::Notarize(block) => View(block.view.0.saturating_sub(self.topology.lookahead)),
+            Vote::Nullify(_) | Vote::Finalize(_) => vote.get_view(),
+        }
+    }
+
+    /// Returns the leader after `view_count` more nullifications.
     pub fn find_successor(&self, view_count: u64) -> Option<MemberIndex> {
         let (schedule, tip) = (&self.topology.leader_schedule, self.chain.get_tip_header());
-        let failure_count = schedule.count_failures(tip, self.get_view()) + view_count;
-        let term = schedule.compute_next_term(tip, failure_count);
+        let term = schedule.compute_next_term(tip, self.count_failures() + view_count);
         self.chain.get_missing_tip().is_none().then(|| schedule.get_leader(&term))
     }
 
@@ -197,8 +225,17 @@ impl Simplex {
 
     /// Returns whether `vote` notarizes the block that this node is still verifying.
     pub fn is_verifying_block_of(&self, vote: &Vote) -> bool {
-        let ViewState { reviewed_block, has_verdict, is_abandoned, .. } = self.view_state;
-        reviewed_block.map(Vote::Notarize) == Some(*vote) && !has_verdict && !is_abandoned
+        matches!(vote, Vote::Notarize(block) if self.pipeline.review == Review::Verifying(*block))
+            && !self.view_state.is_abandoned
+    }
+
+    /// Returns when the notarization of the current view's block is overdue, in a wide-area committee
+    /// and until this node abandons the view.
+    pub fn find_notarization_deadline(&self) -> Option<MonotonicTime> {
+        let is_waiting = self.topology.regions.is_wide_area() && !self.view_state.is_abandoned;
+        let block = self.pipeline.get_current_block().filter(|_| is_waiting)?;
+        let received_at = self.proposals.find_proposal(&block.digest)?.received_at;
+        Some(received_at.add_us(self.timeouts.get_slow_round_us() * 3 / 2))
     }
 
     pub fn get_deadline(&self, context: &Context) -> MonotonicTime {
@@ -241,12 +278,13 @@ impl Simplex {
         }
         self.insert_certificate(context, certificate);
         self.resolve_tip_header(context);
+        if (self.get_view(), self.chain.get_tip()) != (previous_view, previous_tip) {
+            let view = self.get_view();
+            self.pipeline.advance_to(self.chain.get_tip().filter(|tip| tip.view.next() == view));
+            self.update_term();
+        }
         if self.get_view() != previous_view {
             self.enter_view(context, ends_current_view && self.view_state.has_timed_out);
-        } else if self.chain.get_tip() != previous_tip {
-            self.view_state.reviewed_block = None;
-            self.view_state.has_requested_block = false;
-            self.update_term();
         }
         let window_start = self.get_view().0.saturating_sub(self.view_window);
         // Across regions, a finalization follows later notarizations.
@@ -263,7 +301,7 @@ impl Simplex {
         if matches!(certificate.vote, Vote::Finalize(_)) && view > self.chain.get_finalized_view() {
             context.outputs.push(Output::Finalized(certificate.clone()));
         }
-        self.voter.record_certificate(view);
+        self.voter.record_certificate(&certificate.vote);
         self.chain.insert_certificate(certificate);
     }
 
@@ -279,7 +317,11 @@ impl Simplex {
                 self.notarization_times = [self.notarization_times[1], (block.view, context.now)];
                 let due_at = self.view_state.proposal_due_at;
                 if let Some(stored) = self.proposals.find_proposal(&block.digest) {
-                    let started_at = stored.received_at.clamp(entered_at, due_at);
+                    // A pipelined round starts before its view.
+                    let started_at = match self.topology.lookahead {
+                        0 => stored.received_at.clamp(entered_at, due_at),
+                        _ => stored.received_at.min(due_at),
+                    };
                     self.timeouts.record_round(context.now.get_us_since(started_at));
                 }
             }
@@ -309,6 +351,9 @@ impl Simplex {
             self.view_state.leader_check_at =
                 context.now.add_us(self.timeouts.get_absent_leader_timeout_us());
         }
+        if self.pipeline.get_current_block().is_some() {
+            self.start_vote_timer(context);
+        }
         context.peers.record_view_entry(context.now);
         self.update_term();
         if self.term.is_first_block() {
@@ -323,11 +368,22 @@ impl Simplex {
         self.events.push_back(Event::ViewEntered { has_late_leader });
     }
 
+    /// Returns the pace of the current view.
     fn get_pace(&self) -> Pace {
-        match self.chain.get_tip_header() {
-            _ if self.get_view() > self.chain.get_tip_view().next() => Pace::Immediate,
-            Some(tip) if !tip.payload_digests.is_empty() => Pace::Busy,
-            _ => Pace::Idle,
+        match self.count_failures() {
+            0 => Pace::after_block(self.chain.get_tip_header()),
+            _ => Pace::Immediate,
+        }
+    }
+
+    /// Replaces the wait for the current view's proposal by the wait for its notarization.
+    fn start_vote_timer(&mut self, context: &Context) {
+        if !self.view_state.has_timed_out {
+            let timeout_us = self.timeouts.get_view_timeout_us();
+            self.view_state.timeout_at = context.now.add_us(timeout_us);
+            self.view_state.max_timeout_at =
+                context.now.add_us(MAX_TIMEOUTS_PER_ROUND * timeout_us);
+            self.view_state.is_shortened = false;
         }
     }
 
@@ -348,8 +404,11 @@ impl Simplex {
         *timeout_at = extended_at.min(*max_timeout_at).max(*timeout_at);
     }
 
-    /// Leaves the leader half a view timeout to propose.
+    /// Leaves the leader half a view timeout to propose, unless it has.
     pub fn shorten_view(&mut self, context: &Context) {
+        if self.pipeline.get_current_block().is_some() {
+            return;
+        }
         self.view_state.timeout_at = context.now.add_us(self.timeouts.get_view_timeout_us() / 2);
         self.view_state.is_shortened = true;
     }
@@ -358,7 +417,7 @@ impl Simplex {
         if context.now >= self.view_state.leader_check_at {
             self.view_state.leader_check_at = MonotonicTime::MAX;
             let voted_view = context.peers.get_voted_view(self.get_leader());
-            if voted_view.0.saturating_add(1) < self.get_view().0
+            if voted_view.0.saturating_add(1 + self.topology.lookahead) < self.get_view().0
                 && self.get_leader() != context.get_own_index()
             {
                 self.abandon_view_without_proposal();
@@ -374,7 +433,8 @@ impl Simplex {
 
     /// Abandons the view, unless its proposal has arrived or its leader is uncertain.
     pub fn abandon_view_without_proposal(&mut self) {
-        if self.chain.can_extend_tip(self.get_view()) && self.view_state.reviewed_block.is_none() {
+        if self.chain.can_extend_tip(self.get_view()) && self.pipeline.get_current_block().is_none()
+        {
             self.abandon_view();
         }
     }
@@ -388,10 +448,22 @@ impl Simplex {
 
 /// Proposals.
 impl Simplex {
-    /// Returns when this node asks for a block, if it leads the view and has not asked yet.
+    /// Returns the view, the parent and the term of this node's next notarize vote.
+    fn get_next_slot(&self) -> (View, Option<BlockReference>, &Term) {
+        match self.pipeline.get_last_block() {
+            Some(parent) => (parent.view.next(), Some(parent), &self.next_term),
+            None => (self.get_view(), self.chain.get_tip(), &self.term),
+        }
+    }
+
+    fn get_next_leader(&self) -> MemberIndex {
+        self.topology.leader_schedule.get_leader(self.get_next_slot().2)
+    }
+
+    /// Returns when this node asks for a block, if it leads the next one and has not asked yet.
     pub fn get_proposal_deadline(&self, context: &Context) -> MonotonicTime {
-        let is_due = self.get_leader() == context.get_own_index()
-            && !self.view_state.has_requested_block
+        let is_due = self.get_next_leader() == context.get_own_index()
+            && !self.pipeline.has_requested_block
             && self.can_propose();
         if is_due { self.next_proposal_at } else { MonotonicTime::MAX }
     }
@@ -409,7 +481,8 @@ impl Simplex {
     }
 
     pub fn request_block(&mut self, context: &mut Context, is_last_block: bool) {
-        self.view_state.has_requested_block = true;
+        self.pipeline.has_requested_block = true;
+        let (view, parent, term) = self.get_next_slot();
         let suspended_region =
             self.suspension.filter(|(_, until)| context.now < *until).map(|(region, _)| region);
         // `is_present` takes a region without votes to be distant. Naming a lost one would cost two views.
@@ -429,14 +502,23 @@ impl Simplex {
         };
         let is_slow = |member| context.peers.is_slow(member);
         let consensus_data = self.topology.leader_schedule.create_consensus_data(
-            self.term,
+            *term,
             is_last_block,
             self.matcher_region,
             is_absent,
             is_slow,
         );
-        let (view, parent) = (self.get_view(), self.chain.get_tip());
-        let max_wait_us = self.view_state.proposal_due_at.get_us_since(context.now);
+        let max_wait_us = match self.pipeline.get_last_block() {
+            None => self.view_state.proposal_due_at.get_us_since(context.now),
+            // The voters' wait starts with the notarization of the parent.
+            Some(parent) => {
+                let pace = Pace::after_block(self.chain.find_header(&parent.digest));
+                let stored = self.proposals.find_proposal(&parent.digest);
+                let received_at = stored.map_or(context.now, |stored| stored.received_at);
+                let notarized_at = received_at.add_us(self.timeouts.get_fast_round_us());
+                notarized_at.get_us_since(context.now) + self.timeouts.get_proposal_wait_us(pace)
+            }
+        };
         context.outputs.push(Output::BuildBlock { view, parent, consensus_data, max_wait_us });
     }
 
@@ -444,15 +526,11 @@ impl Simplex {
         let header = block.get_header();
         if header.proposer == context.get_own_index()
             && self.can_propose()
-            && self.is_current_block(header)
+            && self.is_next_block(header)
         {
             self.next_proposal_at = context.now.add_us(context.config.min_block_interval_us);
             self.proposals.insert_proposal(block.clone(), header.proposer, context.now, true);
-            self.view_state.reviewed_block = Some(block.get_reference());
-            self.view_state.has_verdict = true;
-            let vote = Vote::Notarize(block.get_reference());
-            self.cast_vote(context, vote, Some(block));
-            self.voter.approve_vote(vote);
+            self.vote_for_valid_block(context, block);
         }
     }
 
@@ -479,7 +557,10 @@ impl Simplex {
         // a notarization that it lacks.
         let lacks_parent =
             header.view <= self.get_view() && header.parent_view > self.chain.get_tip_view();
-        let claimed_view = if lacks_parent { self.get_view().next() } else { header.view };
+        let claimed_view = match lacks_parent {
+            true => self.get_view().next(),
+            false => self.compute_signer_view(&Vote::Notarize(block.get_reference())),
+        };
         context.peers.record_view_claim(sender, claimed_view);
         if self.proposals.find_proposal(&block.get_digest()).is_none() {
             let is_announced = self.is_from_leader(header)
@@ -489,7 +570,7 @@ impl Simplex {
             }
             self.proposals.insert_proposal(block.clone(), sender, context.now, is_announced);
             self.resolve_tip_header(context);
-        } else if self.view_state.reviewed_block == Some(block.get_reference()) {
+        } else if self.pipeline.get_current_block() == Some(block.get_reference()) {
             self.extend_view(context);
         }
         true
@@ -503,7 +584,8 @@ impl Simplex {
             .map(|stored| stored.block.get_header());
         let parent = self.chain.find_header(&header.parent_digest).or(announced);
         let parent_view = parent.map_or(View(0), |parent| parent.view);
-        let is_near = header.view.0 <= parent_view.0.max(self.get_view().0) + 1;
+        let is_near =
+            header.view.0 <= parent_view.0.max(self.get_view().0 + self.topology.lookahead) + 1;
         if !self.is_in_window(header.view) || !is_near || header.parent_view != parent_view {
             return false;
         }
@@ -513,11 +595,19 @@ impl Simplex {
         )
     }
 
-    /// Returns whether `header` is of the current view and term, on the tip.
-    fn is_current_block(&self, header: &BlockHeader) -> bool {
-        header.view == self.get_view()
-            && self.chain.is_child_of_tip(header)
-            && self.topology.leader_schedule.is_block_of_term(header, &self.term)
+    /// Returns whether `header` has the view and the parent of the next slot. At the anchor, the caller
+    /// of this crate checks `parent_digest`.
+    fn extends_pipeline(&self, header: &BlockHeader) -> bool {
+        let (view, parent, _) = self.get_next_slot();
+        header.view == view
+            && header.parent_view == parent.map_or(View(0), |parent| parent.view)
+            && parent.is_none_or(|parent| parent.digest == header.parent_digest)
+    }
+
+    /// Returns whether `header` has the view, the parent and the term of the next slot.
+    fn is_next_block(&self, header: &BlockHeader) -> bool {
+        self.extends_pipeline(header)
+            && self.topology.leader_schedule.is_block_of_term(header, self.get_next_slot().2)
     }
 
     /// Takes the tip's header from its proposal, if that is stored.
@@ -530,31 +620,34 @@ impl Simplex {
         }
     }
 
-    /// Passes the leader's first proposal on for verification, or abandons the view if that
-    /// proposal has the wrong `consensus_data`, or keeps the lead in a region without the matchers.
+    /// Passes the leader's first proposal on for verification. It refuses one that has the wrong
+    /// `consensus_data`, or keeps the lead in a region without the matchers. A refusal abandons the
+    /// block's view, once that is the current one.
     pub fn review_proposals(&mut self, context: &mut Context) {
-        if self.view_state.reviewed_block.is_some() || !self.can_notarize() {
-            return;
+        if self.pipeline.review == Review::AwaitingProposal && self.can_notarize() {
+            self.review_next_proposal(context);
         }
+        if self.pipeline.is_current_block_refused() {
+            self.abandon_view();
+        }
+    }
+
+    fn review_next_proposal(&mut self, context: &mut Context) {
+        let (view, leader) = (self.get_next_slot().0, self.get_next_leader());
         let from_leader =
-            self.proposals.iter_view(self.get_view()).map(|stored| &stored.block).find(|block| {
-                block.get_header().proposer == self.get_leader()
-                    && self.chain.is_child_of_tip(block.get_header())
+            self.proposals.iter_view(view).map(|stored| &stored.block).find(|block| {
+                block.get_header().proposer == leader && self.extends_pipeline(block.get_header())
             });
         let Some(block) = from_leader.cloned() else { return };
-        self.view_state.reviewed_block = Some(block.get_reference());
-        self.view_state.has_verdict = false;
-        if !self.is_current_block(block.get_header())
+        if !self.is_next_block(block.get_header())
             || self.retains_wrong_region(context, block.get_header())
         {
-            return self.abandon_view();
+            self.pipeline.review = Review::Refused(block.get_reference());
+            return;
         }
-        if !self.view_state.has_timed_out {
-            let timeout_us = self.timeouts.get_view_timeout_us();
-            self.view_state.timeout_at = context.now.add_us(timeout_us);
-            self.view_state.max_timeout_at =
-                context.now.add_us(MAX_TIMEOUTS_PER_ROUND * timeout_us);
-            self.view_state.is_shortened = false;
+        self.pipeline.review = Review::Verifying(block.get_reference());
+        if view == self.get_view() {
+            self.start_vote_timer(context);
         }
         context.outputs.extend(self.proposals.announce_block(&block.get_digest()));
         context.outputs.push(Output::VerifyBlock(block));
@@ -568,27 +661,37 @@ impl Simplex {
         }
     }
 
-    /// Returns `block` if it is the proposal under review, and still extends the tip.
+    /// Returns `block` if it is the proposal that is being verified.
     fn find_reviewed_block(&self, block: BlockReference) -> Option<Block> {
         let stored = &self.proposals.find_proposal(&block.digest)?.block;
-        (self.view_state.reviewed_block == Some(block)
-            && self.is_current_block(stored.get_header()))
+        (self.pipeline.review == Review::Verifying(block)
+            && self.is_next_block(stored.get_header()))
         .then(|| stored.clone())
     }
 
     pub fn handle_verdict(&mut self, context: &mut Context, block: BlockReference, is_valid: bool) {
-        if self.view_state.reviewed_block != Some(block) {
+        if self.pipeline.review != Review::Verifying(block) {
             return;
         }
-        self.view_state.has_verdict = true;
-        if !is_valid {
-            return self.abandon_view();
+        let stored = self.find_reviewed_block(block).filter(|_| is_valid);
+        self.pipeline.review =
+            if is_valid { Review::Skipped(block) } else { Review::Refused(block) };
+        if let Some(stored) = stored {
+            self.vote_for_valid_block(context, stored);
         }
-        let Some(stored) = self.find_reviewed_block(block) else { return };
+    }
+
+    /// Casts or releases the notarize vote for the block of the next slot.
+    fn vote_for_valid_block(&mut self, context: &mut Context, block: Block) {
+        let (reference, header) = (block.get_reference(), block.get_header());
         if self.can_notarize() {
-            self.cast_vote(context, Vote::Notarize(block), Some(stored));
+            self.cast_vote(context, Vote::Notarize(reference), Some(block.clone()));
         }
-        self.voter.approve_vote(Vote::Notarize(block));
+        self.voter.approve_vote(Vote::Notarize(reference));
+        if self.voter.is_last_notarized_block(reference) {
+            self.next_term = self.topology.leader_schedule.compute_next_term(Some(header), 0);
+            self.pipeline.push_block(reference);
+        }
     }
 }
 
@@ -598,13 +701,14 @@ impl Simplex {
         self.get_rules().can_sign(kind, view) && self.is_in_window(view)
     }
 
+    /// Returns whether this node may vote in the next slot.
     fn can_notarize(&self) -> bool {
-        let view = self.get_view();
-        self.can_vote(VoteKind::Notarize, view) && self.chain.can_extend_tip(view)
+        self.can_vote(VoteKind::Notarize, self.get_next_slot().0)
+            && self.chain.can_extend_tip(self.get_view())
     }
 
     fn can_propose(&self) -> bool {
-        self.can_notarize() && self.get_rules().can_propose(self.get_view())
+        self.can_notarize() && self.get_rules().can_propose(self.get_next_slot().0)
     }
 
     pub fn cast_finalize_vote(&mut self, context: &mut Context) {
@@ -629,7 +733,7 @@ impl Simplex {
         if let Some(block) = &block {
             let header = block.get_header();
             assert!(
-                self.chain.can_extend_tip(header.view) && self.chain.is_child_of_tip(header),
+                self.chain.can_extend_tip(self.get_view()) && self.extends_pipeline(header),
                 "the block of {vote:?} does not extend the tip {:?}",
                 self.chain.get_tip()
             );

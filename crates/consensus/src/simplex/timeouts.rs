@@ -10,7 +10,7 @@
 //! smaller. A distant voter receives a proposal shortly before its notarization, so a sample is at least
 //! half of the time from a proposal to its finalization. See `journal/wide-area-failover.md`.
 
-use bexley_types::{MILLISECOND_US, SECOND_US};
+use bexley_types::{BlockHeader, MILLISECOND_US, SECOND_US};
 
 use crate::ConsensusConfig;
 
@@ -33,6 +33,17 @@ pub(crate) enum Pace {
     /// The parent has a payload, so more is likely to be waiting.
     Busy,
     Idle,
+}
+
+impl Pace {
+    /// Returns the pace of the view after that of `parent`.
+    pub fn after_block(parent: Option<&BlockHeader>) -> Self {
+        if parent.is_some_and(|it| !it.payload_digests.is_empty()) {
+            Self::Busy
+        } else {
+            Self::Idle
+        }
+    }
 }
 
 pub(crate) struct Timeouts {
@@ -201,6 +212,15 @@ impl Timeouts {
     pub fn get_widening_delay_us(&self) -> u64 {
         let delay_us = (self.min_timeout_us / 5).max(2 * self.median_round_us);
         apply_backoff(delay_us, self.backoff_level, 5).min(MAX_WIDENING_DELAY_US)
+    }
+
+    /// The shortest of the recent rounds.
+    pub fn get_fast_round_us(&self) -> u64 {
+        self.samples_us.into_iter().min().unwrap_or_default()
+    }
+
+    pub fn get_slow_round_us(&self) -> u64 {
+        self.slow_round_us
     }
 
     pub fn get_median_round_us(&self) -> u64 {

@@ -1,6 +1,6 @@
-//! The timer and the progress of the current view.
+//! The timer of the current view.
 
-use bexley_types::{BlockReference, MonotonicTime};
+use bexley_types::MonotonicTime;
 
 pub(crate) struct ViewState {
     pub entered_at: MonotonicTime,
@@ -18,12 +18,6 @@ pub(crate) struct ViewState {
     pub is_shortened: bool,
     /// Set by a timeout, an invalid proposal or a disconnected leader.
     pub is_abandoned: bool,
-    /// The child of the tip that was passed on for verification.
-    pub reviewed_block: Option<BlockReference>,
-    /// Whether the verification of `reviewed_block` has ended.
-    pub has_verdict: bool,
-    /// Whether a child of the tip was requested.
-    pub has_requested_block: bool,
 }
 
 impl ViewState {
@@ -38,9 +32,6 @@ impl ViewState {
             has_timed_out: false,
             is_shortened: false,
             is_abandoned: false,
-            reviewed_block: None,
-            has_verdict: false,
-            has_requested_block: false,
         }
     }
 }

@@ -8,7 +8,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use bexley_types::{Block, Tier, View, Vote};
+use bexley_types::{Block, BlockReference, Tier, View, Vote};
 
 use super::{MemberState, VoteKind, VotingRules, compute_proposal_limit};
 use crate::{Output, SignedVote, VoteRecord, VoteSignature, context::Context, create_vote_message};
@@ -21,10 +21,13 @@ struct PendingVote {
     signature: Option<VoteSignature>,
     /// This node's proposal, until it leaves.
     proposal: Option<Block>,
+    /// Set for a notarize vote until its block has proved valid.
+    is_withheld: bool,
 }
 
 pub(super) struct Voter {
     rules: VotingRules,
+    lookahead: u64,
     /// The newest vote of each kind.
     last_votes: BTreeMap<VoteKind, Vote>,
     /// Votes that are persisted but not yet sent, in order.
@@ -33,7 +36,7 @@ pub(super) struct Voter {
     synced_count: u64,
     /// Of the last vote whose sync this instance has seen, or 0.
     durable_view: View,
-    /// Notarize votes up to this view are withheld, or 0. A crash can keep a view's mark and lose
+    /// Notarize votes that are persisted up to this view are withheld, or 0. A crash can keep a view's mark and lose
     /// its vote, and the vote before it may be unverified too.
     unverified_view: View,
 }
@@ -42,8 +45,11 @@ impl Voter {
     /// Replays the votes and floors among `records`.
     pub fn new(context: &Context, records: &[VoteRecord]) -> Self {
         let quorum_size = context.get_committee().get_quorum_size();
+        let lookahead = context.topology.lookahead;
         let mut voter = Self {
-            rules: VotingRules::new(quorum_size, context.config.has_complete_vote_log),
+            rules: VotingRules::new(quorum_size, context.config.has_complete_vote_log)
+                .with_lookahead(lookahead),
+            lookahead,
             last_votes: BTreeMap::new(),
             pending_votes: VecDeque::new(),
             persisted_count: 0,
@@ -78,6 +84,10 @@ impl Voter {
         self.last_votes.values().copied().collect()
     }
 
+    pub fn is_last_notarized_block(&self, block: BlockReference) -> bool {
+        self.last_votes.get(&VoteKind::Notarize) == Some(&Vote::Notarize(block))
+    }
+
     pub fn export_recovery_records(&self) -> impl Iterator<Item = VoteRecord> {
         let floors = [
             VoteRecord::Floor(self.rules.get_binding_floor()),
@@ -95,32 +105,33 @@ impl Voter {
     }
 
     pub fn is_unverified(&self, vote: &Vote) -> bool {
-        is_notarize_vote_up_to(vote, self.unverified_view)
+        matches!(vote, Vote::Notarize(block) if block.view <= self.unverified_view)
     }
 
     /// The block of `vote` is valid. A node that has stopped voting since keeps withholding it.
     pub fn approve_vote(&mut self, vote: Vote) {
-        if self.pending_votes.back().is_some_and(|pending| pending.vote == vote)
+        if let Some(pending) = self.pending_votes.iter_mut().find(|pending| pending.vote == vote)
             && self.rules.is_voting()
         {
-            self.unverified_view = View(0);
+            (pending.is_withheld, self.unverified_view) = (false, View(0));
         }
     }
 
-    /// A later vote makes the withheld one useless, and must not wait behind it.
-    fn discard_unverified_vote(&mut self) {
-        let view = self.unverified_view;
-        self.pending_votes.retain(|pending| !is_notarize_vote_up_to(&pending.vote, view));
+    pub fn record_certificate(&mut self, vote: &Vote) {
+        self.rules.record_certificate(self.compute_last_covered_view(vote));
     }
 
-    pub fn record_certificate(&mut self, view: View) {
-        self.rules.record_certificate(view);
+    fn compute_last_covered_view(&self, vote: &Vote) -> View {
+        self.rules.compute_last_covered_view(vote.into(), vote.get_view())
     }
 
     /// Records a new vote, which the rules allow. The assertion does not rely on them.
     pub fn record_new_vote(&mut self, vote: Vote) {
         for last_vote in self.last_votes.values() {
-            assert!(can_follow(last_vote, &vote), "vote {vote:?} must not follow {last_vote:?}");
+            assert!(
+                can_follow(last_vote, &vote, self.lookahead),
+                "vote {vote:?} must not follow {last_vote:?}"
+            );
         }
         self.record_vote(vote);
     }
@@ -139,10 +150,18 @@ impl Voter {
     /// Logs the newest vote of its kind, and queues it for signing and sending.
     pub fn persist_vote(&mut self, context: &mut Context, vote: Vote, proposal: Option<Block>) {
         assert_eq!(self.last_votes.get(&(&vote).into()), Some(&vote), "the vote is not recorded");
-        self.discard_unverified_vote();
+        // A vote that covers the view of a withheld one makes that useless.
+        let covered_view = self.compute_last_covered_view(&vote);
+        self.pending_votes.retain(|it| !it.is_withheld || it.vote.get_view() > covered_view);
         self.persist_record(context, VoteRecord::Vote(vote));
-        let record_count = self.persisted_count;
-        self.pending_votes.push_back(PendingVote { vote, record_count, signature: None, proposal });
+        let (record_count, is_withheld) = (self.persisted_count, self.is_unverified(&vote));
+        self.pending_votes.push_back(PendingVote {
+            vote,
+            record_count,
+            signature: None,
+            proposal,
+            is_withheld,
+        });
     }
 
     pub fn record_sync(&mut self, record_count: u64) {
@@ -182,14 +201,12 @@ impl Voter {
         pending.proposal.take_if(|block| block.get_header().view <= max_view)
     }
 
-    /// Returns the oldest pending vote if it is signed, durable and not withheld.
+    /// Returns the oldest pending vote that is not withheld, if it is signed and durable.
     pub fn take_durable_vote(&mut self) -> Option<SignedVote> {
-        let PendingVote { vote, record_count, signature, .. } = *self.pending_votes.front()?;
+        let index = self.pending_votes.iter().position(|pending| !pending.is_withheld)?;
+        let PendingVote { vote, record_count, signature, .. } = self.pending_votes[index];
         let signature = signature.filter(|_| record_count <= self.synced_count)?;
-        if self.is_unverified(&vote) {
-            return None;
-        }
-        self.pending_votes.pop_front();
+        self.pending_votes.remove(index);
         Some(SignedVote { vote, signature })
     }
 
@@ -240,20 +257,22 @@ impl Voter {
     }
 }
 
-fn is_notarize_vote_up_to(vote: &Vote, view: View) -> bool {
-    matches!(vote, Vote::Notarize(block) if block.view <= view)
-}
-
-/// Votes never decrease in view, and within a view only a notarize vote has a successor.
-fn can_follow(earlier: &Vote, later: &Vote) -> bool {
-    let is_notarize = |vote: &Vote| matches!(vote, Vote::Notarize(_));
-    earlier.get_view() < later.get_view()
-        || earlier.get_view() == later.get_view() && is_notarize(earlier) && !is_notarize(later)
+/// Without a `lookahead`, votes never decrease in view, and within a view only a notarize vote has a
+/// successor.
+fn can_follow(earlier: &Vote, later: &Vote, lookahead: u64) -> bool {
+    let (earlier_view, later_view) = (earlier.get_view().0, later.get_view().0);
+    match (earlier, later) {
+        (Vote::Notarize(_), Vote::Nullify(_) | Vote::Finalize(_)) => {
+            earlier_view <= later_view + lookahead
+        }
+        (Vote::Nullify(_), Vote::Finalize(_)) => earlier_view + lookahead < later_view,
+        _ => earlier_view < later_view,
+    }
 }
 
 #[cfg(test)]
 mod tests {
-    use bexley_types::{BlockHeight, BlockReference, Digest};
+    use bexley_types::{BlockHeight, Digest};
 
     use super::*;
 
@@ -264,21 +283,31 @@ mod tests {
             let block = BlockReference { view, height: BlockHeight(1), digest: Digest::ZERO };
             [Vote::Notarize(block), Vote::Nullify(view), Vote::Finalize(block)]
         };
-        for index in 0..5u64.pow(4) {
+        for (index, lookahead) in (0..5u64.pow(4)).flat_map(|index| [0, 1, 2].map(|it| (index, it)))
+        {
             let views = [0, 1, 2, 3].map(|digit| View(index / 5u64.pow(digit) % 5));
             let last_votes = [0, 1, 2].map(|kind| create_votes(views[kind])[kind]);
-            let mut rules = VotingRules::new(1, true);
+            let mut rules = VotingRules::new(1, true).with_lookahead(lookahead);
             rules.apply_answers(&[], true);
             rules.record_certificate(views[3]);
             last_votes.iter().for_each(|vote| rules.record_vote(vote.into(), vote.get_view()));
             for vote in (1..=5).map(View).flat_map(create_votes) {
                 let is_current = match vote {
                     Vote::Finalize(block) => block.view < rules.get_view(),
+                    Vote::Notarize(block) if block.view > rules.get_view() => {
+                        block.view.0 <= rules.get_view().0 + lookahead
+                            && block.view == views[0].next()
+                            && views[1] < rules.get_view()
+                    }
                     _ => vote.get_view() == rules.get_view(),
                 };
                 assert_eq!(
                     rules.can_sign((&vote).into(), vote.get_view()),
-                    is_current && last_votes.iter().all(|last| can_follow(last, &vote)),
+                    is_current
+                        && last_votes
+                            .iter()
+                            .all(|last| last.get_view() == View(0)
+                                || can_follow(last, &vote, lookahead)),
                     "{vote:?} after {last_votes:?}"
                 );
             }

@@ -124,7 +124,7 @@ fn five_regions_lose_no_view_and_a_paused_leader_costs_a_few_rounds() {
         assert_eq!(cluster.count_lost_views(height), 0, "{member_count} members, seed {seed}");
         let (latency_us, height) = (cluster.find_median_latency_us(height), cluster.get_height());
         cluster.set_paused(cluster.find_leader(), true);
-        cluster.wait_for_blocks(5);
+        cluster.wait_for_blocks(20);
         let gap_us = cluster.find_longest_gap_us(height);
         println!(
             "{member_count} members, seed {seed}: interval {interval_us} us, latency {latency_us} us, gap {gap_us} us"

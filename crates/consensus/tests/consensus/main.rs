@@ -9,6 +9,7 @@ mod model;
 mod near_leaders;
 mod pipeline_model;
 mod pipeline_recovery_model;
+mod pipelining;
 mod proposal_model;
 mod random_faults;
 mod recovery;

@@ -47,9 +47,19 @@ fn heal_cluster(cluster: &mut Cluster) {
 }
 
 fn run_seeds(tier: Tier, member_count: usize, seed_count: u64, fault_count: usize) {
+    run_configured_seeds((tier, member_count), seed_count, fault_count, |_| {});
+}
+
+fn run_configured_seeds(
+    (tier, member_count): (Tier, usize),
+    seed_count: u64,
+    fault_count: usize,
+    configure: fn(&mut Cluster),
+) {
     for seed in 0..seed_count * get_seed_factor() {
         println!("seed {seed}");
         let mut cluster = Cluster::create_stopped(tier, member_count, seed);
+        configure(&mut cluster);
         let mut faulty = cluster.select_members(compute_fault_limit(member_count));
         let twin_count = cluster.random.random_range(0..=faulty.len().min(8));
         for index in faulty.drain(..twin_count) {
@@ -96,4 +106,16 @@ fn hundred_validators_survive() {
 #[test]
 fn thousand_validators_survive() {
     run_seeds(Tier::Settlement, 1_000, 1, 6);
+}
+
+#[test]
+fn pipelined_validators_in_five_regions_survive() {
+    for (member_count, seed_count) in [(4, 150), (21, 30), (100, 3)] {
+        run_configured_seeds(
+            (Tier::Settlement, member_count),
+            seed_count,
+            30,
+            Cluster::set_five_regions,
+        );
+    }
 }

@@ -14,11 +14,13 @@ const MAX_REGIONAL_MS: u64 = 175;
 const MAX_LEADER_PATH_MS: u64 = 215;
 const MAX_WITHOUT_FRANKFURT_MS: u64 = 250;
 
-/// Returns a cluster of 100 members whose leader is in Virginia, early in its term.
+/// Returns a cluster of 100 members whose leader is in Virginia, early in its term. It proposes
+/// about one block per round, so that the tests can count rounds in blocks.
 fn create_cluster(seed: u64) -> Cluster {
     let mut cluster = Cluster::create_stopped(Tier::Settlement, 100, seed);
     cluster.set_five_regions();
     cluster.dial_delay_us = 300 * MILLISECOND_US;
+    cluster.min_block_interval_us = Some(98 * MILLISECOND_US);
     cluster.start_stopped_nodes();
     cluster.wait_for_blocks(20);
     cluster.wait_for_voters();

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bexley_consensus::count_failed_views;
 use bexley_types::{
     Block, BlockHeader, BlockHeight, FinalizedBlock, MonotonicTime, Payload, Tier,
     client_protocol::Response,
@@ -92,9 +93,7 @@ impl<A: Application> Chain<A> {
             self.resumes_replay =
                 !self.history.append_block(context, application, &finalized, is_trusted);
             context.increment_counter(A::METRIC_NAMES.blocks, 1);
-            let skipped_view_count =
-                header.view.0.saturating_sub(header.parent_view.0).saturating_sub(1);
-            context.increment_counter(A::METRIC_NAMES.skipped_views, skipped_view_count);
+            context.increment_counter(A::METRIC_NAMES.skipped_views, count_failed_views(header));
             if !finalized.payloads.is_empty() {
                 self.pacer
                     .record_block(header.timestamp.get_us_since(self.state.get_header().timestamp));

@@ -57,7 +57,7 @@ impl Harness {
 
     fn finalize_block(&mut self, block: &Block) -> Vec<Response> {
         self.ledger.finalize_block();
-        let responses = self.pool.resolve_transactions(block, &self.ledger, true);
+        let responses = self.pool.resolve_transactions(block, &self.ledger, 0);
         responses.into_iter().map(|(_, response)| response).collect()
     }
 }

@@ -326,8 +326,9 @@ impl LedgerMachine {
         };
         self.finalized_block = block.clone();
         self.unstored_checkpoints.record_block(block.get_header(), &self.ledger);
-        let is_state_final =
-            self.speculative.iter().all(|(it, _)| it.get_transactions().is_empty());
+        let speculative_depth = (self.speculative.iter())
+            .rposition(|(it, _)| !it.get_transactions().is_empty())
+            .map_or(0, |index| index + 1);
         let pairing_count = self.verifier.get_pairing_count();
         let reported_count = std::mem::replace(&mut self.reported_pairing_count, pairing_count);
         Ok(FinalizedEffects {
@@ -335,7 +336,11 @@ impl LedgerMachine {
             source,
             fill_count,
             pairing_count: pairing_count - reported_count,
-            responses: self.transactions.resolve_transactions(block, &self.ledger, is_state_final),
+            responses: self.transactions.resolve_transactions(
+                block,
+                &self.ledger,
+                speculative_depth,
+            ),
             book_start: self.find_book_start(),
             // A matcher does not vote on this chain, so `block` is the newest.
             key_changes: (self.feeds_order_log)

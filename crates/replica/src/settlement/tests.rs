@@ -171,7 +171,7 @@ fn refuses_an_account_for_as_long_as_it_exceeds_its_allowance() {
     let mut commit_block = |pools: &mut Pools, elapsed_us, transactions: &[Transaction]| {
         let block = chain.commit_block(elapsed_us, transactions, &[]).unwrap().block;
         pools.ledger = chain.ledger.clone();
-        pools.transactions.resolve_transactions(&block, &pools.ledger, true);
+        pools.transactions.resolve_transactions(&block, &pools.ledger, 0);
     };
     // The copies of nonce 0 cost nothing.
     let transactions: Vec<_> =
@@ -238,7 +238,29 @@ fn a_premature_copy_does_not_answer_the_caller() {
     let transactions = [1, 0, 1].map(|nonce| pools.sign_command(1, nonce));
     let mut chain = TestChain::from_genesis(pools.fixture.genesis.clone());
     let block = chain.commit_block(1, &transactions, &[]).unwrap().block;
-    let responses = pools.transactions.resolve_transactions(&block, &chain.ledger, true);
+    let responses = pools.transactions.resolve_transactions(&block, &chain.ledger, 0);
+    assert!(matches!(responses[..], [(_, Response::Transaction { outcome: Ok(_), .. })]));
+}
+
+#[test]
+fn a_transaction_deep_in_the_speculative_blocks_is_not_refused() {
+    let mut pools = Pools::new();
+    assert_eq!(pools.add_command(1, 0), Ok(()));
+    let mut chain = TestChain::from_genesis(pools.fixture.genesis.clone());
+    let mut blocks: Vec<_> = (0..20).map(|_| chain.commit_block(1, &[], &[]).unwrap()).collect();
+    blocks.push(chain.commit_block(1, &[pools.sign_command(1, 0)], &[]).unwrap());
+    for finalized in &blocks {
+        pools.ledger.execute_proposal(&finalized.block, &[], &mut pools.verifier).unwrap();
+    }
+    let mut responses = Vec::new();
+    for (finalized, depth) in blocks.iter().zip((0..blocks.len()).rev()) {
+        pools.ledger.finalize_block();
+        responses.extend(pools.transactions.resolve_transactions(
+            &finalized.block,
+            &pools.ledger,
+            depth,
+        ));
+    }
     assert!(matches!(responses[..], [(_, Response::Transaction { outcome: Ok(_), .. })]));
 }
 
@@ -282,7 +304,7 @@ fn checks_a_queued_proposal_again_after_its_predecessor() {
     assert_eq!(selected.len(), 1);
     let block = chain.commit_block(1, &selected, &[]).unwrap().block;
     assert_eq!(pools.transactions.select_transactions(&chain.ledger), []);
-    let responses = pools.transactions.resolve_transactions(&block, &chain.ledger, true);
+    let responses = pools.transactions.resolve_transactions(&block, &chain.ledger, 0);
     let outcome = Err(ErrorCode::DuplicateMarket.into());
     assert_eq!(responses[1].1, Response::Transaction { height: None, outcome });
 }
@@ -308,7 +330,7 @@ fn drops_the_proposals_of_replaced_governors() {
     assert_eq!(results, [Ok(()), Err(refusal.clone())], "the new governors are early");
     let block = chain.commit_block(1, &[change], &[]).unwrap().block;
     assert_eq!(pools.transactions.select_transactions(&chain.ledger), []);
-    let responses = pools.transactions.resolve_transactions(&block, &chain.ledger, true);
+    let responses = pools.transactions.resolve_transactions(&block, &chain.ledger, 0);
     assert!(responses.len() == 1 && responses[0].1 == refusal && pools.transactions.is_empty());
 }
 

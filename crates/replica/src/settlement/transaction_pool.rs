@@ -27,8 +27,9 @@ const MAX_ENTRIES_PER_SEQUENCE: usize = 4;
 const MAX_NORMAL_DEFICIT_US: u64 = 16 * SECOND_US;
 const MAX_EXCESS_TRANSACTIONS_PER_BLOCK: usize = 128;
 const ENTRY_LIFETIME_US: u64 = 30 * SECOND_US;
-/// A check against speculative state is trusted once it has failed for this many commits.
-const MAX_FAILED_CHECK_COUNT: u32 = 8;
+/// A check against speculative state is trusted once it has failed for this many commits, beyond those
+/// of the blocks that were speculative at its first failure.
+const MAX_FAILED_CHECK_COUNT: usize = 8;
 
 pub(crate) type Responses = Vec<(Caller, Response)>;
 
@@ -133,7 +134,8 @@ struct Entry {
     /// Whether this node sends the entry on to each leader.
     should_forward: bool,
     is_forwarded: bool,
-    failed_check_count: u32,
+    /// While the entry's check fails: the commits after which that is trusted.
+    remaining_check_count: Option<usize>,
     /// The error for which no block can hold the transaction.
     invalidity: Option<TransactionError>,
 }
@@ -217,7 +219,7 @@ impl TransactionPool {
             added_at: now,
             should_forward,
             is_forwarded: false,
-            failed_check_count: 0,
+            remaining_check_count: None,
             invalidity: None,
         };
         self.entries.insert(key, entry);
@@ -320,12 +322,12 @@ impl TransactionPool {
     }
 
     /// Returns the responses for the transactions in `block`, and of those that can no longer execute.
-    /// `is_state_final` tells whether no speculative block holds a transaction.
+    /// `speculative_depth` counts the speculative blocks up to the last one that holds a transaction.
     pub fn resolve_transactions(
         &mut self,
         block: &Block,
         ledger: &Ledger,
-        is_state_final: bool,
+        speculative_depth: usize,
     ) -> Responses {
         self.meter.record_block(ledger, block);
         let mut responses = Vec::new();
@@ -344,11 +346,12 @@ impl TransactionPool {
             let error = check_next(ledger, &entry.transaction).err();
             let error =
                 error.filter(|error| !matches!(error, TransactionError::SequenceAhead { .. }));
-            entry.failed_check_count =
-                if error.is_some() { entry.failed_check_count + 1 } else { 0 };
+            let check_count =
+                entry.remaining_check_count.unwrap_or(MAX_FAILED_CHECK_COUNT + speculative_depth);
+            entry.remaining_check_count = error.as_ref().map(|_| check_count.saturating_sub(1));
             let is_definite = match error.as_ref().and_then(TransactionError::get_first_height) {
                 Some(first_height) => first_height <= ledger.get_height(),
-                None => is_state_final || entry.failed_check_count >= MAX_FAILED_CHECK_COUNT,
+                None => speculative_depth == 0 || entry.remaining_check_count == Some(0),
             };
             let error = entry.invalidity.clone().or(error.filter(|_| is_definite));
             failures.extend(error.map(|error| (*key, error)));

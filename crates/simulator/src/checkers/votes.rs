@@ -9,10 +9,10 @@
 
 use std::collections::BTreeMap;
 
-use bexley_consensus::{Broadcast, Message, VoteKind, VoteRecord};
+use bexley_consensus::{Broadcast, Message, VoteKind, VoteRecord, find_lookahead};
 use bexley_crypto::Committee;
 use bexley_replica::{ChainRecord, Record, ReplicaConfig};
-use bexley_types::{BlockReference, Digest, Epoch, NodeKey, Tier, View, Vote, decode_value};
+use bexley_types::{Block, BlockReference, Digest, Epoch, NodeKey, Tier, View, Vote, decode_value};
 
 use super::lost_logs::LostLogChecker;
 use crate::{
@@ -81,15 +81,20 @@ struct Voter {
 pub(crate) struct VoteChecker {
     voters: BTreeMap<NodeId, Voter>,
     pub lost_logs: LostLogChecker,
+    /// From each epoch's first honest proposal on: the views after its own that a nullify vote covers.
+    lookaheads: BTreeMap<(Tier, Epoch), u64>,
     /// Two view durations at their shortest, by tier.
     min_stall_us: [u64; 2],
 }
 
-fn is_conflict(earlier: &Vote, later: &Vote) -> bool {
+fn is_conflict(earlier: &Vote, later: &Vote, lookahead: u64) -> bool {
     match (earlier, later) {
         (Vote::Notarize(left), Vote::Notarize(right))
-        | (Vote::Finalize(left), Vote::Finalize(right)) => left != right,
-        (Vote::Finalize(_), Vote::Nullify(_)) | (Vote::Nullify(_), Vote::Finalize(_)) => true,
+        | (Vote::Finalize(left), Vote::Finalize(right)) => left.view == right.view && left != right,
+        (Vote::Finalize(block), Vote::Nullify(view))
+        | (Vote::Nullify(view), Vote::Finalize(block)) => {
+            (view.0..=view.0 + lookahead).contains(&block.view.0)
+        }
         _ => false,
     }
 }
@@ -106,16 +111,12 @@ fn find_own_vote(sender: &NodeKey, committee: &Committee, message: &Message) -> 
 }
 
 /// Returns the block if `message` is a proposal of `sender`.
-fn find_own_proposal(
-    sender: &NodeKey,
-    committee: &Committee,
-    message: &Message,
-) -> Option<BlockReference> {
+fn find_own_proposal(sender: &NodeKey, committee: &Committee, message: &Message) -> Option<Block> {
     let Message::Broadcast { content: Broadcast::Proposal(proposal), .. } = message else {
         return None;
     };
     (committee.find_member(sender)? == proposal.block.get_header().proposer)
-        .then(|| proposal.block.get_reference())
+        .then(|| proposal.block.clone())
 }
 
 impl Voter {
@@ -135,7 +136,26 @@ impl VoteChecker {
     pub fn new(config: &ReplicaConfig) -> Self {
         let min_stall_us = [&config.settlement, &config.order_log]
             .map(|chain| 2 * (chain.idle_block_interval_us + chain.min_view_timeout_us));
-        Self { voters: BTreeMap::new(), lost_logs: LostLogChecker::default(), min_stall_us }
+        Self {
+            voters: BTreeMap::new(),
+            lost_logs: LostLogChecker::default(),
+            lookaheads: BTreeMap::new(),
+            min_stall_us,
+        }
+    }
+
+    fn get_lookahead(&self, tier: Tier, epoch: Epoch) -> u64 {
+        self.lookaheads.get(&(tier, epoch)).copied().unwrap_or(0)
+    }
+
+    /// Returns the lowest view of a vote with which `vote` can conflict.
+    fn find_first_conflicting_view(&self, tier: Tier, epoch: Epoch, vote: &Vote) -> View {
+        match vote {
+            Vote::Finalize(block) => {
+                View(block.view.0.saturating_sub(self.get_lookahead(tier, epoch)))
+            }
+            Vote::Notarize(_) | Vote::Nullify(_) => vote.get_view(),
+        }
     }
 
     pub fn record_start(&mut self, node: NodeId, now_us: u64) {
@@ -168,8 +188,11 @@ impl VoteChecker {
         let has_gap = contents.find_record(RecordSummary::Gap(epoch)).is_some();
         let min_stall_us = self.min_stall_us[tier as usize];
         Some(
-            voter.may_use_old_log((epoch, vote.get_view()), now_us, min_stall_us)
-                && (matches!(vote, Vote::Nullify(_)) || !has_gap),
+            voter.may_use_old_log(
+                (epoch, self.find_first_conflicting_view(tier, epoch, &vote)),
+                now_us,
+                min_stall_us,
+            ) && (matches!(vote, Vote::Nullify(_)) || !has_gap),
         )
     }
 
@@ -181,28 +204,36 @@ impl VoteChecker {
         message: &Message,
     ) -> CheckResult<bool> {
         if let Some(block) = find_own_proposal(&sender.key, committee, message) {
-            return self.check_proposal(sender, committee, block).map(|()| false);
+            let key = (committee.get_tier(), committee.get_epoch());
+            self.lookaheads.insert(key, find_lookahead(block.get_header()));
+            return self.check_proposal(sender, committee, block.get_reference()).map(|()| false);
         }
         let Some(vote) = find_own_vote(&sender.key, committee, message) else { return Ok(false) };
         let (node, epoch, view) = (sender.node, committee.get_epoch(), vote.get_view());
+        let lookahead = self.get_lookahead(committee.get_tier(), epoch);
+        let lost_view = self.find_first_conflicting_view(committee.get_tier(), epoch, &vote);
         let voter = self.voters.entry(node).or_default();
         let min_stall_us = self.min_stall_us[committee.get_tier() as usize];
-        let may_use_old_log = voter.may_use_old_log((epoch, view), sender.now_us, min_stall_us);
-        let earlier_votes = voter.votes.entry((epoch, view)).or_default();
-        if earlier_votes.contains(&vote) {
+        let (first_view, last_view) =
+            (View(view.0.saturating_sub(lookahead)), View(view.0 + lookahead));
+        let may_use_old_log =
+            voter.may_use_old_log((epoch, lost_view), sender.now_us, min_stall_us);
+        if voter.votes.entry((epoch, view)).or_default().contains(&vote) {
             return Ok(false);
         }
         let record = RecordSummary::Vote(epoch, vote);
         let is_exempt = sender.disk.lock_contents().find_record(record).and_then(|it| it.is_exempt);
         let may_use_old_log = is_exempt.unwrap_or(may_use_old_log)
             && (matches!(vote, Vote::Nullify(_)) || !precedes_gap(sender.disk, epoch, vote));
-        let conflict = earlier_votes.iter().find(|earlier| is_conflict(earlier, &vote));
+        let near_votes = voter.votes.range((epoch, first_view)..=(epoch, last_view));
+        let conflict =
+            near_votes.flat_map(|(_, votes)| votes).find(|it| is_conflict(it, &vote, lookahead));
         require!(
             conflict.is_none() || may_use_old_log,
             NoConflict,
             "node {node} signs {vote:?} after {conflict:?} in epoch {epoch}"
         );
-        earlier_votes.push(vote);
+        voter.votes.entry((epoch, view)).or_default().push(vote);
         check_durability(sender, committee, vote)?;
         self.lost_logs.check_vote(sender, (committee.get_tier(), epoch), view)?;
         Ok(Some((epoch, view)) > voter.lost_view)

@@ -11,6 +11,8 @@ pub struct Checker {
     pub blocks: BTreeMap<Digest, Block>,
     /// The finalized chain from height 1, with the time at which a node first finalized each block.
     pub chain: Vec<(BlockHeader, u64)>,
+    /// A nullify vote covers this many views after its own.
+    pub lookahead: u64,
     votes: BTreeMap<(MemberIndex, View, VoteKind), Vote>,
 }
 
@@ -23,11 +25,13 @@ impl Checker {
             previous.is_none_or(|previous| previous == vote),
             "member {member} equivocated: {vote:?}"
         );
-        let has_voted = |kind| self.votes.contains_key(&(member, view, kind));
-        assert!(
-            !(has_voted(VoteKind::Nullify) && has_voted(VoteKind::Finalize)),
-            "member {member} both nullified and finalized view {view}"
-        );
+        let has_voted = |view, kind| self.votes.contains_key(&(member, View(view), kind));
+        let has_conflict = (0..=self.lookahead).any(|distance| match kind {
+            VoteKind::Notarize => false,
+            VoteKind::Nullify => has_voted(view.0 + distance, VoteKind::Finalize),
+            VoteKind::Finalize => has_voted(view.0.saturating_sub(distance), VoteKind::Nullify),
+        });
+        assert!(!has_conflict, "member {member} both nullified and finalized view {view}");
     }
 
     /// Panics unless `block` is on the finalized chain or extends it.

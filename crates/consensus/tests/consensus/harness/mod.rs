@@ -9,7 +9,7 @@ mod regions;
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
-use bexley_consensus::{Consensus, Input, Message, Topology};
+use bexley_consensus::{Consensus, Input, Message, Topology, count_failed_views};
 use bexley_crypto::{FakeCrypto, SharedCrypto};
 use bexley_types::{EpochRegions, MemberIndex, SECOND_US, Tier, View};
 use rand::{Rng, SeedableRng, seq::SliceRandom};
@@ -49,6 +49,8 @@ pub struct Cluster {
     /// Tells each node that a record is durable as soon as it is appended.
     pub reports_sync_early: bool,
     pub build_delay_us: u64,
+    /// Replaces the tier's default, for the nodes that start from now on.
+    pub min_block_interval_us: Option<u64>,
     /// The duration of a certificate check that is not urgent.
     pub deferred_check_us: u64,
     /// No leader builds a block in a later view.
@@ -98,6 +100,7 @@ impl Cluster {
             restart_survivor_count: None,
             reports_sync_early: false,
             build_delay_us: 200,
+            min_block_interval_us: None,
             deferred_check_us: 1_600,
             last_proposal_view: View(u64::MAX),
             verification_delay_us: 100..101,
@@ -152,6 +155,7 @@ impl Cluster {
     /// Replaces the topology, and leaves the delays as they are. No node has started yet.
     pub fn declare_regions(&mut self, declared: &EpochRegions) {
         self.topology = Topology::with_regions(self.keys.committee.clone(), declared);
+        self.checker.lookahead = self.topology.lookahead;
         for (neighbors, index) in self.neighbors.iter_mut().zip(0..) {
             *neighbors = self.topology.grid.list_neighbors(MemberIndex(index));
         }
@@ -201,10 +205,10 @@ impl Cluster {
         self.checker.chain.len()
     }
 
-    /// Returns the number of views without a finalized block, after `height`.
+    /// Returns the number of nullifications between the finalized blocks, after `height`.
     pub fn count_lost_views(&self, height: usize) -> u64 {
         let headers = self.checker.chain[height..].iter().map(|(header, _)| header);
-        headers.map(|header| header.view.0 - header.parent_view.0 - 1).sum()
+        headers.map(count_failed_views).sum()
     }
 
     /// Returns the longest time between two finalizations, from that of `height` on.

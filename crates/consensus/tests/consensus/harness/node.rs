@@ -118,7 +118,7 @@ impl Cluster {
             committed: self.get_committed_header(node.disk.committed_height).clone(),
             has_complete_vote_log: node.disk.has_complete_vote_log,
             idle_block_interval_us: idle_ms * MILLISECOND_US,
-            min_block_interval_us: min_ms * MILLISECOND_US,
+            min_block_interval_us: self.min_block_interval_us.unwrap_or(min_ms * MILLISECOND_US),
             min_view_timeout_us: timeout_ms * MILLISECOND_US,
             random_seed: self.random.random(),
         }

@@ -1,0 +1,99 @@
+//! Several blocks in flight in five regions, and what a failed leader then costs.
+
+use bexley_consensus::{Broadcast, Message};
+use bexley_types::{MILLISECOND_US, MemberIndex, SECOND_US, View};
+
+use crate::{harness::Cluster, near_leaders::create_wide_area_cluster};
+
+/// Runs for `duration_us`, and returns the longest gap between finalizations and the lost views.
+fn measure_gap_ms(cluster: &mut Cluster, duration_us: u64) -> (u64, u64) {
+    let height = cluster.get_height();
+    cluster.run_for_us(duration_us);
+    cluster.wait_for_blocks(1);
+    (cluster.find_longest_gap_us(height) / MILLISECOND_US, cluster.count_lost_views(height))
+}
+
+#[test]
+fn blocks_follow_the_least_interval_across_changes_of_leader() {
+    for member_count in [7, 100] {
+        let mut cluster = create_wide_area_cluster(member_count, 0);
+        let height = cluster.get_height();
+        let (gap_ms, lost_count) = measure_gap_ms(&mut cluster, 10 * SECOND_US);
+        let blocks = &cluster.checker.chain[height..];
+        let term_count = blocks.chunk_by(|left, right| left.0.proposer == right.0.proposer).count();
+        println!(
+            "{member_count} members: {} blocks, {term_count} terms, gap {gap_ms} ms",
+            blocks.len()
+        );
+        assert!(term_count >= 5 && lost_count == 0);
+        assert!(blocks.len() > 350 && gap_ms < 50);
+    }
+}
+
+#[test]
+fn a_killed_or_paused_leader_costs_one_view_and_under_700_ms() {
+    for seed in 0..8 {
+        let mut cluster = create_wide_area_cluster(100, seed);
+        cluster.run_for_us(seed * 250 * MILLISECOND_US);
+        match seed % 2 {
+            0 => cluster.kill_node(cluster.find_leader()),
+            _ => cluster.set_paused(cluster.find_leader(), true),
+        }
+        let (gap_ms, lost_count) = measure_gap_ms(&mut cluster, 3 * SECOND_US);
+        println!("seed {seed}: gap {gap_ms} ms, {lost_count} lost views");
+        assert!(gap_ms < 700 && lost_count <= 1);
+    }
+}
+
+/// From one view on, only the leader's region receives its proposals. Its members vote for five blocks, none of
+/// which is notarized, and must still be able to vote for the next leader's.
+#[test]
+fn votes_for_a_failed_leaders_blocks_cost_no_further_view() {
+    for member_count in [7, 100] {
+        let mut cluster = create_wide_area_cluster(member_count, 0);
+        let previous_leader = cluster.find_leader();
+        cluster.wait_until(|it| it.find_leader() != previous_leader);
+        let leader = MemberIndex(cluster.find_leader() as u16);
+        let first_view = View(cluster.checker.chain.last().unwrap().0.view.0 + 12);
+        let regions = &cluster.topology.regions;
+        let near_members = regions.list_members(regions.get_matcher_region().unwrap()).to_vec();
+        let failed_views = first_view..View(first_view.0 + 5);
+        cluster.filter = Box::new(move |_, recipient, message| match message {
+            Message::Broadcast { content: Broadcast::Proposal(proposal), .. } => {
+                let header = proposal.block.get_header();
+                !failed_views.contains(&header.view) || near_members.contains(&recipient)
+            }
+            _ => true,
+        });
+        let height = cluster.get_height();
+        let (gap_ms, lost_count) = measure_gap_ms(&mut cluster, 3 * SECOND_US);
+        let abandoned = cluster.checker.blocks.values().map(|block| block.get_header());
+        let abandoned = abandoned.filter(|it| {
+            it.proposer == leader && (first_view.0..first_view.0 + 10).contains(&it.view.0)
+        });
+        println!("{member_count} members: gap {gap_ms} ms");
+        assert_eq!((abandoned.count(), lost_count), (5, 1));
+        let mut headers = cluster.checker.chain[height..].iter().map(|(header, _)| header);
+        assert_eq!(headers.find(|it| it.view >= first_view).unwrap().view.0, first_view.0 + 5);
+    }
+}
+
+#[test]
+fn an_invalid_block_in_flight_costs_one_view_without_a_timeout() {
+    let mut cluster = create_wide_area_cluster(100, 0);
+    cluster.invalid_proposer = Some(MemberIndex(cluster.find_leader() as u16));
+    let (gap_ms, lost_count) = measure_gap_ms(&mut cluster, 3 * SECOND_US);
+    println!("gap {gap_ms} ms");
+    assert!(gap_ms < 600 && lost_count == 1);
+}
+
+#[test]
+fn members_that_lose_their_disks_vote_again() {
+    let mut cluster = create_wide_area_cluster(100, 0);
+    for index in cluster.select_members(30) {
+        cluster.nodes[index].disk = crate::harness::Disk::new(false);
+        cluster.start_node(index);
+    }
+    cluster.wait_for_voters();
+    cluster.wait_for_blocks(20);
+}
