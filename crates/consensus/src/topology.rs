@@ -8,6 +8,7 @@ use bexley_types::{EpochRegions, MemberIndex};
 use crate::{Grid, LeaderSchedule, Regions};
 
 /// Five blocks in flight span a round of 125 ms at the least block interval. See `journal/pipelined-blocks.md`.
+/// It is a voting rule of rules version 4, so another value needs a new version, from a new epoch on.
 pub(crate) const WIDE_AREA_LOOKAHEAD: u64 = 4;
 
 /// Who links to whom, and who leads. Consensus, block fetching and batch dissemination all route by

@@ -17,6 +17,9 @@ const BLOCK_SAMPLE_COUNT: usize = 64;
 const NOTARIZATION_COUNT: usize = 4;
 /// Consensus then takes about a third of each core.
 const CHECKS_PER_INTERVAL: u64 = 20;
+/// Across regions, the members' work for a block overlaps the propagation of others, and a leader does not
+/// wait for it. See `journal/pipelined-blocks.md`.
+const WIDE_AREA_CHECKS_PER_INTERVAL: u64 = 10;
 /// A leader on a slow machine exceeds the chain's recent intervals by at most this fraction.
 const MAX_EXCESS_DIVISOR: u64 = 10;
 
@@ -83,9 +86,12 @@ impl Pacer {
     /// A mesh has no samples, so it keeps the values of `config`.
     pub fn compute_pace(&self, config: &ChainConfig, is_wide_area: bool) -> Pace {
         let recent_us = self.intervals.median_us;
-        let own_us =
-            (CHECKS_PER_INTERVAL * self.checks.median_us).max(config.min_block_interval_us);
+        let check_count =
+            if is_wide_area { WIDE_AREA_CHECKS_PER_INTERVAL } else { CHECKS_PER_INTERVAL };
+        let own_us = (check_count * self.checks.median_us).max(config.min_block_interval_us);
         let limit_us = recent_us.saturating_add(recent_us / MAX_EXCESS_DIVISOR);
+        // Nothing else paces the first pipelined blocks.
+        let limit_us = if is_wide_area && recent_us == 0 { own_us } else { limit_us };
         let block_interval_us = own_us.min(limit_us).max(config.min_block_interval_us);
         // Such a round waits for the network, so the cores are free for the next block.
         let overlaps_rounds = is_wide_area || self.finalize_rounds.median_us > own_us;
@@ -119,8 +125,15 @@ mod tests {
                 pacer.record_block(chain_interval_us);
             }
             let Pace { block_interval_us, finality_wait_us } = pacer.compute_pace(&config, false);
-            assert_eq!(pacer.compute_pace(&config, true).finality_wait_us, 0, "{name}");
             assert_eq!([block_interval_us, finality_wait_us], expected_us, "{name}");
         }
+    }
+
+    #[test]
+    fn a_wide_area_leader_is_paced_from_its_first_block_and_never_waits_for_finality() {
+        let mut pacer = Pacer::default();
+        pacer.record_check(8_000);
+        let pace = pacer.compute_pace(&ChainConfig::for_settlement(), true);
+        assert_eq!([pace.block_interval_us, pace.finality_wait_us], [80_000, 0]);
     }
 }
