@@ -358,6 +358,8 @@ impl Simplex {
         self.update_term();
         if self.term.is_first_block() {
             self.timeouts.record_term_start();
+        } else if self.topology.lookahead > 0 {
+            self.deduct_notarization_delay(context);
         }
         if let Some(region) = self.term.find_failed_region() {
             self.suspension = Some((region, context.now.add_us(NEAR_SUSPENSION_US)));
@@ -366,6 +368,19 @@ impl Simplex {
             && self.chain.get_missing_tip().is_none()
             && !self.term.is_first_block();
         self.events.push_back(Event::ViewEntered { has_late_leader });
+    }
+
+    /// A pipelining leader does not wait for the notarization of its last block, so a late one gives it no
+    /// more time to propose.
+    fn deduct_notarization_delay(&mut self, context: &Context) {
+        let parent = self.chain.get_tip().and_then(|tip| self.proposals.find_proposal(&tip.digest));
+        if let Some(parent) = parent.filter(|_| self.pipeline.get_current_block().is_none()) {
+            let expected_at = parent.received_at.add_us(self.timeouts.get_slow_round_us());
+            let timeout_us = self.timeouts.get_proposal_timeout_us(self.get_pace());
+            let min_timeout_at = context.now.add_us(self.timeouts.get_view_timeout_us() / 4);
+            let timeout_at = expected_at.add_us(timeout_us).max(min_timeout_at);
+            self.view_state.timeout_at = self.view_state.timeout_at.min(timeout_at);
+        }
     }
 
     /// Returns the pace of the current view.
