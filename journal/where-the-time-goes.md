@@ -85,3 +85,8 @@ One run each, on the same machines, again without AVX-512. They are another set 
 
 Rows halve the latency, as simulated. The roots take 54 ms from a block and 18 from its delivery, but **the chain then made fewer blocks**, which gave a third of that back; the simulator had not shown it. The last tenth is now
 distant: Singapore and Tokyo are 93% of it with rows alone. A validator's threads wait for a core three times as long as they run, although the machines are half idle, because a machine's eight validators all get the same block at once.
+
+## With near leaders, and with pipelining
+
+**Question for the cluster.** The model says that pipelining is CPU-bound on a quarter core, and may lose to near leaders alone. Which wins with 1,000 validators? And where does the time go in a `crash`, and while Frankfurt is
+cut off? On one machine with 25 validators, a crash shows no cost at all.
