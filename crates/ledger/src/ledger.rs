@@ -382,11 +382,13 @@ impl Ledger {
         &self.chain.chain_id
     }
 
+    #[inline]
     pub fn get_parameters(&self) -> &ChainParameters {
         self.globals.extended.settings.get_parameters(&self.chain.genesis)
     }
 
     /// Returns the rules under which the newest block executed.
+    #[inline]
     pub fn get_rules_version(&self) -> RulesVersion {
         self.globals.extended.rules.version
     }
@@ -397,6 +399,7 @@ impl Ledger {
     }
 
     /// Returns how old the ledger on which an order executes may be, under rules that have a lease.
+    #[inline]
     pub fn get_ledger_lease_us(&self) -> u64 {
         self.globals.ledger_lease_us.unwrap_or(DEFAULT_LEDGER_LEASE_US)
     }
@@ -456,10 +459,12 @@ impl Ledger {
         self.globals.listings.assets[usize::from(asset.0)].asset.decimals
     }
 
+    #[inline]
     pub fn get_clock(&self) -> LedgerTime {
         self.globals.clock
     }
 
+    #[inline]
     pub fn get_timestamp(&self) -> Timestamp {
         self.globals.timestamp
     }
@@ -468,10 +473,12 @@ impl Ledger {
         self.globals.epoch_registry.book_generation
     }
 
+    #[inline]
     pub fn get_markets(&self) -> &[Market] {
         &self.globals.listings.markets
     }
 
+    #[inline]
     pub fn get_account_count(&self) -> u32 {
         self.accounts.get_count()
     }
@@ -485,11 +492,13 @@ impl Ledger {
         self.globals.replay_record.get_next_sequence(market).unwrap_or(0)
     }
 
+    #[inline]
     pub fn get_lock(&self, account: AccountId) -> Option<LockStatus> {
         Some(self.accounts.get_lock(account)?.apply_expiry(self.globals.clock))
     }
 
     /// Returns 0 if the lock has expired or the account does not exist. No batch is pre-executed.
+    #[inline]
     pub fn get_locked(&self, account: AccountId, asset: AssetId) -> Amount {
         assert!(self.preexecuted.get_undo_log().is_empty(), "a batch is pre-executed");
         match self.accounts.get_lock(account) {
@@ -501,6 +510,7 @@ impl Ledger {
     }
 
     /// A trading key is valid up to and including its `expires_at`.
+    #[inline]
     pub fn authorize_key(
         &self,
         account: AccountId,

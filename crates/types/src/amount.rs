@@ -54,6 +54,7 @@ impl Amount {
 
     /// Returns the fee on a received amount: rounded up, and never above `self`.
     #[must_use]
+    #[inline]
     pub fn compute_fee(self, rate_ppm: u32) -> Self {
         let denominator = u64::from(FEE_RATE_DENOMINATOR);
         let rate = u64::from(rate_ppm).min(denominator);

@@ -67,11 +67,13 @@ impl Market {
     }
 
     /// Returns `None` on overflow.
+    #[inline]
     pub fn compute_base_amount(&self, quantity_lots: u64) -> Option<Amount> {
         quantity_lots.checked_mul(self.base_atoms_per_lot).map(Amount)
     }
 
     /// Returns `None` on overflow.
+    #[inline]
     pub fn compute_quote_amount(&self, price_ticks: u64, quantity_lots: u64) -> Option<Amount> {
         let tick_lots = price_ticks.checked_mul(quantity_lots)?;
         tick_lots.checked_mul(self.quote_atoms_per_tick_lot).map(Amount)

@@ -121,6 +121,7 @@ framed_enum! {
 
 impl Side {
     #[must_use]
+    #[inline]
     pub fn get_opposite(self) -> Self {
         match self {
             Self::Buy => Self::Sell,
@@ -135,6 +136,7 @@ impl Action {
     pub const KEEP_PRICE_TICKS: u64 = 0;
 
     /// Returns the one order that the action places, amends or cancels, and its market.
+    #[inline]
     pub fn get_order_key(&self) -> Option<(ClientOrderId, MarketId)> {
         match *self {
             Self::Place(NewOrder { client_order_id, market, .. })
@@ -146,6 +148,7 @@ impl Action {
     }
 
     /// Returns whether the action only removes or prevents orders, so that backpressure admits it.
+    #[inline]
     pub fn is_cancel(&self) -> bool {
         matches!(
             self,
@@ -158,6 +161,7 @@ impl Action {
         )
     }
 
+    #[inline]
     pub fn get_required_rules_version(&self) -> RulesVersion {
         match self {
             Self::Place(_)
@@ -204,6 +208,7 @@ impl Request {
     }
 
     /// Returns whether the request has no session header, or one valid header as its last element.
+    #[inline]
     pub fn has_valid_session(&self) -> bool {
         self.get_session().is_none_or(|header| header.is_valid(self.expires_at))
             && !self.get_actions().iter().any(|action| matches!(action, Action::Session(_)))
@@ -214,6 +219,7 @@ impl Request {
         RequestIdentity { book_generation, account, request_id, expires_at }
     }
 
+    #[inline]
     pub fn get_required_rules_version(&self) -> RulesVersion {
         let versions = self.actions.iter().map(Action::get_required_rules_version);
         versions.max().unwrap_or(RulesVersion::V1)

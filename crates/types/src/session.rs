@@ -33,6 +33,7 @@ wire_types! {
 
 impl SessionHeader {
     /// The bounds on `expires_at` let the engine forget a session 60 s after its highest sequence.
+    #[inline]
     pub fn is_valid(&self, expires_at: Timestamp) -> bool {
         let signed_at = Timestamp(self.sequence);
         self.session_id.0 != 0

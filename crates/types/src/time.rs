@@ -26,11 +26,13 @@ macro_rules! time_arithmetic {
 
             /// Saturates at `MAX`.
             #[must_use]
+            #[inline]
             pub const fn add_us(self, duration_us: u64) -> Self {
                 Self(self.0.saturating_add(duration_us))
             }
 
             /// Returns 0 if `earlier` is after `self`.
+            #[inline]
             pub const fn get_us_since(self, earlier: Self) -> u64 {
                 self.0.saturating_sub(earlier.0)
             }

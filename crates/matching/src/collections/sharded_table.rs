@@ -8,6 +8,7 @@ use std::hash::{BuildHasher, Hash};
 
 use bexley_types::prefetch_value;
 use foldhash::quality::RandomState;
+use wide::{CmpEq, i32x4};
 
 const MAX_LOAD_PERCENT: usize = 62;
 /// A resized shard's capacity, in percent of its live values. It differs by shard, so that shards do
@@ -33,11 +34,13 @@ impl<V, const LENGTH: usize> Bucket<V, LENGTH> {
     /// Returns a bit for each slot with `tag`.
     #[inline(always)]
     fn match_tag(&self, tag: u32) -> u32 {
-        let mut mask = 0;
-        for index in 0..LENGTH {
-            mask |= u32::from(self.tags[index] == tag) << index;
-        }
-        mask
+        const { assert!(4 <= LENGTH && LENGTH <= 8, "two vectors of four cover the tags") };
+        let match_four = |start: usize| {
+            let get_tag = |offset: usize| self.tags[start + offset].cast_signed();
+            let tags = i32x4::new([get_tag(0), get_tag(1), get_tag(2), get_tag(3)]);
+            tags.cmp_eq(i32x4::splat(tag.cast_signed())).move_mask().cast_unsigned() << start
+        };
+        match_four(0) | match_four(LENGTH - 4)
     }
 
     #[inline(always)]
@@ -249,7 +252,19 @@ impl<V: Copy + Default, const LENGTH: usize> Shard<V, LENGTH> {
         let vacant_bucket = Bucket { tags: [VACANT_TAG; LENGTH], values: [V::default(); LENGTH] };
         self.buckets = vec![vacant_bucket; bucket_count].into();
         self.spare_count = bucket_count * LENGTH * MAX_LOAD_PERCENT / 100;
-        live_slots[..live_count].iter().for_each(|(tag, value)| _ = self.insert_slot(*tag, *value));
+        self.spare_count -= live_count;
+        // Matching the tags of a bucket that was just written would wait for that store.
+        let mut lengths = vec![0_u8; bucket_count];
+        for (tag, value) in &live_slots[..live_count] {
+            let mut bucket_index = self.get_home_index(*tag);
+            while usize::from(lengths[bucket_index]) == LENGTH {
+                bucket_index = self.get_next_index(bucket_index);
+            }
+            let (bucket, slot_index) =
+                (&mut self.buckets[bucket_index], usize::from(lengths[bucket_index]));
+            (bucket.tags[slot_index], bucket.values[slot_index]) = (*tag, *value);
+            lengths[bucket_index] += 1;
+        }
     }
 }
 
@@ -262,13 +277,13 @@ mod tests {
 
     use super::*;
 
-    /// Two slots in a bucket and few distinct tags make long, wrapping overflow runs.
+    /// Four slots in a bucket and few distinct tags make long, wrapping overflow runs.
     #[test]
     fn table_equals_a_set_under_collisions() {
         let mut rng = ChaCha8Rng::seed_from_u64(1);
         for key_count in [5, 20, 300] {
-            let (mut table, mut expected) = (ShardedTable::<u32, 1, 2>::default(), BTreeSet::new());
-            let tags: Vec<u32> = (0..key_count / 2).map(|_| rng.random::<u32>() | 1).collect();
+            let (mut table, mut expected) = (ShardedTable::<u32, 1, 4>::default(), BTreeSet::new());
+            let tags: Vec<u32> = (0..key_count / 5).map(|_| rng.random::<u32>() | 1).collect();
             let hash = |key: u32| KeyHash { shard_index: 0, tag: tags[key as usize % tags.len()] };
             for _ in 0..5_000 {
                 let key = rng.random_range(0..key_count);
