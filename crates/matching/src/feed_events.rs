@@ -38,13 +38,15 @@ pub struct OrderId {
 
 /// What one action or timer did to one order.
 ///
-/// An event without an `order_id` belongs to the account's open order with that `client_order_id`.
+/// An event that is no placement belongs to the account's open order with that `client_order_id`.
 /// Each order has exactly one event with a `close_reason`, which precedes any reuse of that ID.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct OrderEvent {
     pub account: AccountId,
     /// The state after the event.
     pub order: OrderView,
+    /// `None` if the order was placed before rules version 4.
+    pub order_id: Option<OrderId>,
     /// `None` if the request that placed the order had no session header.
     pub session: Option<OrderSession>,
     pub log_time: Timestamp,

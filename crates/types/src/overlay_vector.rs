@@ -9,7 +9,7 @@ use std::ops::{Index, IndexMut};
 // Unlike the standard `Arc`, it has no weak count, so a uniqueness check is a plain load.
 use triomphe::Arc;
 
-use crate::prefetch_address;
+use crate::{prefetch_address, prefetch_value};
 
 /// An overlay grows by small blocks, whose memory any other allocation can reuse afterwards.
 const BLOCK_LENGTH: usize = 64;
@@ -179,7 +179,7 @@ impl<T: Clone, const SEGMENT_LENGTH: usize> OverlayVector<T, SEGMENT_LENGTH> {
     pub fn prefetch_overlay_element(&self, index: usize) {
         let overlay = self.segments.get(index / SEGMENT_LENGTH).and_then(|it| it.overlay.as_ref());
         if let Some(element) = overlay.and_then(|overlay| overlay.get(index % SEGMENT_LENGTH)) {
-            prefetch_address(element);
+            prefetch_value(element);
         }
     }
 
@@ -188,10 +188,7 @@ impl<T: Clone, const SEGMENT_LENGTH: usize> OverlayVector<T, SEGMENT_LENGTH> {
     pub fn prefetch_element(&self, index: usize) {
         if let Some(segment) = self.segments.get(index / SEGMENT_LENGTH) {
             let element = segment.base.as_slice().as_ptr().wrapping_add(index % SEGMENT_LENGTH);
-            prefetch_address(element);
-            if size_of::<T>() > align_of::<T>() {
-                prefetch_address(element.wrapping_add(1).wrapping_byte_sub(1));
-            }
+            prefetch_value(element);
             if let Some(overlay) = &segment.overlay {
                 prefetch_address(overlay.indexes.as_ptr().wrapping_add(index % SEGMENT_LENGTH));
             }

@@ -99,6 +99,8 @@ define_protocol_config! {
     has_sessions: bool = false, 4 => true;
     /// A result outlives `result_retention_us` by the longest lifetime of a copy that is signed within it.
     retains_results_for_late_copies: bool = false, 4 => true;
+    /// A resting order stores the position of the action that placed it.
+    stores_order_ids: bool = false, 4 => true;
 
     // Receipt batches
 

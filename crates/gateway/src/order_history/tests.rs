@@ -107,6 +107,7 @@ impl Model {
         let (order, session, filled_quote) =
             (record.view, record.session, u128::from(filled_lots) << 70);
         BookEvent::OrderChanged(OrderEvent {
+            order_id: None,
             account,
             order,
             session,

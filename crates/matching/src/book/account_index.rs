@@ -11,6 +11,7 @@ use super::{NO_SLOT, OrderSlot};
 use crate::collections::{SegmentedVector, ShardedTable};
 
 const MARKETS_PER_WORD: u16 = u64::BITS as u16;
+const CONCURRENT_LIST_COUNT: usize = 32;
 
 /// With an `order_count` of 0, it is absent.
 #[derive(Clone, Copy, Default)]
@@ -203,6 +204,35 @@ impl AccountIndex {
             |slot: &OrderSlot| Some(self.links[*slot].older).filter(|it| *it != NO_SLOT);
         (self.iter_lists(account, market))
             .flat_map(move |head| std::iter::successors(Some(head.newest_slot), get_older))
+    }
+
+    /// Equals `iter_slots` of every market, but follows many lists at once, so that their cache
+    /// misses overlap.
+    pub fn list_slots(&self, account: AccountId) -> Vec<OrderSlot> {
+        let mut slots = vec![NO_SLOT; self.count_orders(account) as usize];
+        // Each has the next slot of a list, and that slot's index in `slots`.
+        let (mut cursors, mut start_index) = (Vec::new(), 0);
+        let mut advance_cursors = |cursors: &mut Vec<(OrderSlot, usize)>, max_remaining_count| {
+            while cursors.len() > max_remaining_count {
+                cursors.retain_mut(|(slot, index)| {
+                    slots[*index] = *slot;
+                    (*slot, *index) = (self.links[*slot].older, *index + 1);
+                    self.prefetch_link(*slot);
+                    *slot != NO_SLOT
+                });
+            }
+        };
+        for markets in Vec::from_iter(self.iter_markets(account)).chunks(CONCURRENT_LIST_COUNT) {
+            markets.iter().for_each(|market| _ = self.prefetch_head(account, *market));
+            for head in markets.iter().filter_map(|market| self.find_head(account, *market)) {
+                self.prefetch_link(head.newest_slot);
+                cursors.push((head.newest_slot, start_index));
+                start_index += head.order_count as usize;
+            }
+            advance_cursors(&mut cursors, CONCURRENT_LIST_COUNT);
+        }
+        advance_cursors(&mut cursors, 0);
+        slots
     }
 
     /// Returns `NO_SLOT` for the newest order of its list.

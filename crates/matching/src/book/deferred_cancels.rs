@@ -6,7 +6,7 @@
 use bexley_types::{AccountId, MarketId, Timestamp, client_protocol::OrderStatus};
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{BookChange, MatchEvent, MatchPolicy, Order, OrderBooks, OrderSlot};
+use super::{BookChange, MatchEvent, MatchPolicy, NO_SLOT, Order, OrderBooks, OrderSlot};
 use crate::CloseReason;
 
 pub(crate) type DeferredCancelKey = (AccountId, MarketId);
@@ -163,20 +163,23 @@ impl OrderBooks {
         events: &mut Vec<MatchEvent>,
     ) -> usize {
         let [first, last] = [0, u16::MAX].map(|id| (account, market.unwrap_or(MarketId(id))));
-        let mut count = 0;
-        while count < max_count
-            && let Some((_, &cancel)) = self.deferred_cancels.range(first..=last).next()
-        {
-            self.close_order(cancel.newest_slot, get_generic_reason(cancel.status), events);
-            count += 1;
-        }
-        count
+        let iter_closed_slots = |(_, cancel): (_, &DeferredCancel)| {
+            let get_older = |slot: &OrderSlot| {
+                Some(self.accounts.get_older_slot(*slot)).filter(|it| *it != NO_SLOT)
+            };
+            std::iter::successors(Some(cancel.newest_slot), get_older)
+        };
+        let slots = self.deferred_cancels.range(first..=last).flat_map(iter_closed_slots);
+        let slots: Vec<_> = slots.take(max_count).collect();
+        // Each order's deferred cancel replaces the reason.
+        self.close_orders(&slots, CloseReason::UserCancel, events);
+        slots.len()
     }
 
     /// Precedes the removal of `slot`. If its order is closed, returns a reason with its status and the
     /// deferred cancel's `request_expires_at`.
     #[inline]
-    pub(super) fn detach_from_closure(
+    pub(super) fn detach_from_deferred_cancel(
         &mut self,
         slot: OrderSlot,
     ) -> Option<(CloseReason, Timestamp)> {

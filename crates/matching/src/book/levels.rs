@@ -111,10 +111,6 @@ impl PriceLevels {
         Some(self.get_side(market, side).best?.1)
     }
 
-    pub fn find_best_slot(&self, market: MarketId, side: Side) -> Option<OrderSlot> {
-        Some(self.levels[self.find_best_level(market, side)?].first_slot)
-    }
-
     /// Returns the first order of the lowest level, on either side, at or above `min_price_ticks`.
     pub fn find_lowest_slot(&self, market: MarketId, min_price_ticks: u64) -> Option<OrderSlot> {
         let [bids, asks] = [Side::Buy, Side::Sell].map(|side| self.get_side(market, side).tree);

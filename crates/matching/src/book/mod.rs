@@ -25,6 +25,7 @@ pub(crate) use deferred_cancels::StatusKey;
 use deferred_cancels::{DeferredCancel, DeferredCancelKey};
 pub use events::MatchEvent;
 use levels::PriceLevels;
+pub(crate) use order::Placement;
 pub use order::{MatchPolicy, Order, Sweep};
 pub(crate) use prefetch::{BookPrefetcher, OrderUse};
 use slots::OrderSlots;
@@ -149,7 +150,8 @@ impl OrderBooks {
         reason: CloseReason,
         events: &mut Vec<MatchEvent>,
     ) {
-        let (reason, expires_at) = self.detach_from_closure(slot).unwrap_or((reason, Timestamp(0)));
+        let (reason, expires_at) =
+            self.detach_from_deferred_cancel(slot).unwrap_or((reason, Timestamp(0)));
         let (mut order, level_lots) = self.remove_order(slot);
         order.request_expires_at = order.request_expires_at.max(expires_at);
         events.push(MatchEvent::Closed { order, reason, level_lots });
@@ -164,8 +166,20 @@ impl OrderBooks {
         events: &mut Vec<MatchEvent>,
     ) -> usize {
         let slots: Vec<_> = self.iter_account_slots(account, market).take(max_count).collect();
-        slots.iter().for_each(|slot| self.close_order(*slot, reason, events));
+        self.close_orders(&slots, reason, events);
         slots.len()
+    }
+
+    pub(crate) fn close_orders(
+        &mut self,
+        slots: &[OrderSlot],
+        reason: CloseReason,
+        events: &mut Vec<MatchEvent>,
+    ) {
+        for (index, slot) in slots.iter().enumerate() {
+            self.prefetch_removals(slots, index);
+            self.close_order(*slot, reason, events);
+        }
     }
 
     pub(crate) fn create_deferral(&self, slot: OrderSlot, reason: CloseReason) -> MatchEvent {
@@ -186,10 +200,9 @@ impl OrderBooks {
             .is_some()
     }
 
-    /// Returns the best bid, or the best ask if there is no bid.
-    pub(crate) fn find_market_slot(&self, market: MarketId) -> Option<OrderSlot> {
-        let find_best = |side| self.levels.find_best_slot(market, side);
-        find_best(Side::Buy).or_else(|| find_best(Side::Sell))
+    /// Yields the bids and then the asks, each in match order.
+    pub(crate) fn iter_market_slots(&self, market: MarketId) -> impl Iterator<Item = OrderSlot> {
+        [Side::Buy, Side::Sell].into_iter().flat_map(move |side| self.iter_slots(market, side))
     }
 
     /// Returns the resting order that an order with `terms` would match first.

@@ -1,12 +1,13 @@
 //! An order's state, and the interface through which pre-trade risk limits matching.
 
 use bexley_types::{
-    AccountId, ClientOrderId, NewOrder, OrderSession, Side, TimeInForce, Timestamp,
+    AccountId, BlockHeight, BookGeneration, ClientOrderId, NewOrder, OrderSession, Side,
+    TimeInForce, Timestamp,
     client_protocol::{OrderStatus, OrderView},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::CloseReason;
+use crate::{CloseReason, OrderId};
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Order {
@@ -21,6 +22,24 @@ pub struct Order {
     /// Its `session_id` is 0 if no session placed the order. `SlotEntry` encodes it.
     #[borsh(skip)]
     pub(crate) session: OrderSession,
+    /// The height is 0 if the rules did not store it. `SlotEntry` encodes it.
+    #[borsh(skip)]
+    pub(crate) placement: Placement,
+}
+
+/// The position of a `Place` action in its generation's order log. It is packed, so that it and the
+/// order's account share 16 bytes.
+#[derive(Clone, Copy, Debug, Default)]
+#[repr(C, packed(4))]
+pub(crate) struct Placement {
+    pub log_height: BlockHeight,
+    pub index: u32,
+}
+
+impl Placement {
+    pub fn to_order_id(self, book_generation: BookGeneration) -> OrderId {
+        OrderId { book_generation, log_height: self.log_height, index: self.index }
+    }
 }
 
 impl Order {
@@ -32,12 +51,17 @@ impl Order {
             request_expires_at,
             priority: 0,
             session: OrderSession::default(),
+            placement: Placement::default(),
         }
     }
 
     #[inline]
     pub fn get_session(&self) -> Option<OrderSession> {
         Some(self.session).filter(|session| session.session_id.0 != 0)
+    }
+
+    pub(crate) fn get_placement(&self) -> Option<Placement> {
+        Some(self.placement).filter(|placement| placement.log_height.0 != 0)
     }
 
     /// Returns the order with a new price and a new remaining quantity.

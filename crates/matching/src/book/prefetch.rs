@@ -14,6 +14,7 @@ use crate::collections::SearchStep;
 
 /// Bounds the work for an order that is then rejected, and keeps the loaded lines in the cache.
 const MAX_MAKERS_PER_TAKER: usize = 16;
+const GROUP_ORDER_COUNT: usize = 64;
 
 /// Why a resting order will probably change.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -70,6 +71,34 @@ impl OrderBooks {
         self.slots.prefetch_order(slot);
         self.levels.links.prefetch_element(slot);
         self.accounts.prefetch_link(slot);
+    }
+
+    /// Visits the orders of `iter_account_slots` in every market.
+    pub(crate) fn visit_account_orders(
+        &self,
+        account: AccountId,
+        mut visit_order: impl FnMut(OrderSlot, &Order),
+    ) {
+        for slots in self.accounts.list_slots(account).chunks(GROUP_ORDER_COUNT) {
+            slots.iter().for_each(|slot| self.slots.prefetch_order(*slot));
+            slots.iter().for_each(|slot| self.slots.prefetch_overlay_order(*slot));
+            slots.iter().for_each(|slot| visit_order(*slot, self.get_order(*slot)));
+        }
+    }
+
+    /// Precedes the removal of `slots[index]`, in a loop that removes all of `slots`.
+    pub(crate) fn prefetch_removals(&self, slots: &[OrderSlot], index: usize) {
+        if !index.is_multiple_of(GROUP_ORDER_COUNT) || slots.len() - index < 2 {
+            return;
+        }
+        let mut prefetcher = BookPrefetcher::default();
+        for slot in slots[index..].iter().take(GROUP_ORDER_COUNT) {
+            self.prefetch_slot(*slot);
+            prefetcher.orders.push((*slot, OrderUse::Cancel));
+        }
+        self.finish_prefetching(&mut prefetcher, |order, _| {
+            self.prefetch_keys(order.get_key(), order.terms.market);
+        });
     }
 
     /// Starts loading the first order of each side of `markets`.

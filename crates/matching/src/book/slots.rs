@@ -5,13 +5,13 @@
 
 use std::io;
 
-use bexley_types::{OrderSession, OverlayVector};
+use bexley_types::{BlockHeight, OrderSession, OverlayVector};
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{NO_SLOT, Order, OrderSlot};
+use super::{NO_SLOT, Order, OrderSlot, Placement};
 
-/// The encoded length of a good-till-cancel order's entry with a session, about.
-const RESTING_ENTRY_BYTES: u64 = 80;
+/// The encoded length of a good-till-cancel order's entry from rules version 4 on.
+const RESTING_ENTRY_BYTES: u64 = 86;
 const VACANT_ENTRY_BYTES: u64 = 5;
 
 #[derive(Clone, Copy)]
@@ -20,21 +20,24 @@ pub enum SlotEntry {
     Resting(Order),
 }
 
-/// A `SlotEntry` in a snapshot. An order without a session has the encoding of rules version 1.
+/// A `SlotEntry` in a snapshot.
 #[derive(BorshSerialize, BorshDeserialize)]
 enum StoredEntry {
     Vacant(OrderSlot),
-    Resting(Order),
-    RestingInSession(Order, OrderSession),
+    /// An order from before rules version 4, which has no session and no placement.
+    LegacyResting(Order),
+    Resting(Order, OrderSession, BlockHeight, u32),
 }
 
 impl BorshSerialize for SlotEntry {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let stored = match *self {
             Self::Vacant { next_vacant_slot } => StoredEntry::Vacant(next_vacant_slot),
-            Self::Resting(order) => match order.get_session() {
-                Some(session) => StoredEntry::RestingInSession(order, session),
-                None => StoredEntry::Resting(order),
+            Self::Resting(order) => match order.get_placement() {
+                Some(Placement { log_height, index }) => {
+                    StoredEntry::Resting(order, order.session, log_height, index)
+                }
+                None => StoredEntry::LegacyResting(order),
             },
         };
         stored.serialize(writer)
@@ -45,10 +48,12 @@ impl BorshDeserialize for SlotEntry {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         Ok(match StoredEntry::deserialize_reader(reader)? {
             StoredEntry::Vacant(next_vacant_slot) => Self::Vacant { next_vacant_slot },
-            StoredEntry::Resting(order) => Self::Resting(order),
-            StoredEntry::RestingInSession(order, session) => {
-                Self::Resting(Order { session, ..order })
-            }
+            StoredEntry::LegacyResting(order) => Self::Resting(order),
+            StoredEntry::Resting(order, session, log_height, index) => Self::Resting(Order {
+                session,
+                placement: Placement { log_height, index },
+                ..order
+            }),
         })
     }
 }

@@ -14,7 +14,7 @@ use super::{
 };
 use crate::{
     CloseReason,
-    book::{MatchEvent, Order, OrderSlot},
+    book::{MatchEvent, Order, OrderSlot, Placement},
 };
 
 impl MatchingEngine {
@@ -100,8 +100,10 @@ impl MatchingEngine {
 
     fn create_order(&self, account: AccountId, terms: NewOrder) -> Order {
         let session = self.request_session.map(RequestSession::to_order_session);
+        let stores_id = self.risk.ledger.get_protocol_config().stores_order_ids;
         Order {
             session: session.unwrap_or_default(),
+            placement: if stores_id { self.placement } else { Placement::default() },
             ..Order::new(account, terms, self.request_expires_at)
         }
     }

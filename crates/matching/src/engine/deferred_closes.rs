@@ -8,7 +8,7 @@
 use std::{collections::BTreeSet, ops::Range};
 
 use bexley_types::{
-    AccountId, LedgerTime, MarketId, MarketStatus, SettlementBlock, Side, Timestamp, Transaction,
+    AccountId, LedgerTime, MarketId, MarketStatus, SettlementBlock, Timestamp, Transaction,
 };
 
 use super::{MatchingEngine, post_trade::Feed};
@@ -27,7 +27,7 @@ impl MatchingEngine {
         let mut feed = Feed::default();
         if self.has_deferred_work() {
             let markets = (0..self.risk.ledger.get_markets().len() as u16).map(MarketId);
-            (markets.flat_map(|market| self.iter_market_slots(market)))
+            (markets.flat_map(|market| self.books.iter_market_slots(market)))
                 .map(|slot| self.books.get_order(slot))
                 .filter(|order| self.find_close_reason(order).is_some())
                 .for_each(|order| _ = feed.insert_closed_order(order));
@@ -89,14 +89,8 @@ impl MatchingEngine {
         accounts.retain(|account| self.risk.find_account_close_reason(*account).is_some());
         let slots = (accounts.into_iter())
             .flat_map(|account| self.books.iter_account_slots(account, None))
-            .chain(markets.into_iter().flat_map(|market| self.iter_market_slots(market)));
+            .chain(markets.into_iter().flat_map(|market| self.books.iter_market_slots(market)));
         self.report_closed_orders(slots.collect());
-    }
-
-    fn iter_market_slots(&self, market: MarketId) -> impl Iterator<Item = OrderSlot> {
-        [Side::Buy, Side::Sell]
-            .into_iter()
-            .flat_map(move |side| self.books.iter_slots(market, side))
     }
 
     /// Skips the orders in `slots` that are open or already reported.

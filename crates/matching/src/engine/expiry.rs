@@ -136,14 +136,9 @@ impl MatchingEngine {
     }
 
     pub(super) fn close_market_orders(&mut self, market: MarketId, max_count: usize) -> usize {
-        let mut count = 0;
-        while count < max_count
-            && let Some(slot) = self.books.find_market_slot(market)
-        {
-            self.books.close_order(slot, CloseReason::Halted, &mut self.events);
-            count += 1;
-        }
-        count
+        let slots: Vec<_> = self.books.iter_market_slots(market).take(max_count).collect();
+        self.books.close_orders(&slots, CloseReason::Halted, &mut self.events);
+        slots.len()
     }
 
     /// Follows an owner's transaction, the only event that moves a `lock_deadline`. A renewal

@@ -48,12 +48,15 @@ use speculation::Savepoint;
 
 use crate::{
     BookEvent,
-    book::{MatchEvent, OrderBooks},
+    book::{MatchEvent, OrderBooks, Placement},
     collections::RetentionLog,
 };
 
 /// Between blocks, the event buffer keeps at most this capacity, which one large sweep can exceed.
 const MAX_IDLE_EVENT_CAPACITY: usize = 4_096;
+/// More events than this come from a sweep or a mass removal, which no group's prefetch covers.
+const MAX_PREFETCHED_EVENT_COUNT: usize = 8;
+const EVENT_GROUP_LENGTH: usize = 64;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct LogBlockResult {
@@ -85,6 +88,8 @@ pub struct MatchingEngine {
     request_expires_at: Timestamp,
     /// The session of the executing request; `None` between requests.
     request_session: Option<RequestSession>,
+    /// That of the executing `Place` action, or of the block's next one.
+    placement: Placement,
     /// The retry record, by account and request ID.
     retained_results: RetentionLog,
     log_height: BlockHeight,
@@ -136,6 +141,7 @@ impl MatchingEngine {
             events: Vec::new(),
             request_expires_at: Timestamp(0),
             request_session: None,
+            placement: Placement::default(),
         };
         engine.refresh_from_ledger();
         engine
@@ -181,9 +187,7 @@ impl MatchingEngine {
             let has_closed_orders = self.has_deferred_work();
             self.risk.advance_reference_prices(&self.books, has_closed_orders);
         }
-        if let Some(feed) = &mut self.post_trade.feed {
-            feed.start_block(self.risk.template.book_generation, header.height);
-        }
+        self.placement = Placement { log_height: header.height, index: 0 };
 
         let mut results = Vec::with_capacity(payloads.len());
         let mut usage = Vec::with_capacity(payloads.len());
@@ -244,12 +248,19 @@ impl MatchingEngine {
 
     #[inline(never)]
     fn drain_events(&mut self) {
-        let Self { risk, post_trade, events, request_expires_at, .. } = self;
-        events.iter().for_each(|event| risk.apply_event(event));
-        let (ledger, template) = (&risk.ledger, &risk.template);
-        let context = EventContext { ledger, template, request_expires_at: *request_expires_at };
-        events.iter().for_each(|event| post_trade.apply_event(&context, event));
-        events.clear();
+        let (request_expires_at, placement) = (self.request_expires_at, self.placement);
+        for start_index in (0..self.events.len()).step_by(EVENT_GROUP_LENGTH) {
+            let range = start_index..self.events.len().min(start_index + EVENT_GROUP_LENGTH);
+            if self.events.len() > MAX_PREFETCHED_EVENT_COUNT {
+                self.prefetch_events(&self.events[range.clone()]);
+            }
+            let (events, risk) = (&self.events[range], &mut self.risk);
+            events.iter().for_each(|event| risk.apply_event(event));
+            let (ledger, template) = (&risk.ledger, &risk.template);
+            let context = EventContext { ledger, template, request_expires_at, placement };
+            events.iter().for_each(|event| self.post_trade.apply_event(&context, event));
+        }
+        self.events.clear();
     }
 
     fn take_feed_events(&mut self) -> Vec<BookEvent> {

@@ -7,7 +7,7 @@
 use bexley_types::{AccountId, Action, NewOrder, Request, prefetch_address, prefetch_value};
 
 use super::{MatchingEngine, risk::funds::get_paid_asset};
-use crate::book::{BookPrefetcher, Order, OrderUse};
+use crate::book::{BookPrefetcher, MatchEvent, Order, OrderUse};
 
 /// A larger group's pages would no longer fit in the address translation cache.
 const GROUP_ACTION_COUNT: usize = 64;
@@ -116,8 +116,19 @@ impl MatchingEngine {
         }
     }
 
+    #[inline(never)]
+    pub(super) fn prefetch_events(&self, events: &[MatchEvent]) {
+        for event in events {
+            match event {
+                MatchEvent::Closed { order, .. } => self.prefetch_order(order, OrderUse::Cancel),
+                MatchEvent::Filled { order, .. } => self.prefetch_order(order, OrderUse::Fill),
+                _ => {}
+            }
+        }
+    }
+
     #[inline(always)]
-    pub(super) fn prefetch_order(&self, order: &Order, order_use: OrderUse) {
+    fn prefetch_order(&self, order: &Order, order_use: OrderUse) {
         if order_use != OrderUse::Fill {
             self.prefetch_claim(order.account, &order.terms);
         }

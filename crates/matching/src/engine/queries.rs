@@ -1,6 +1,6 @@
 //! Read-only views of the state after the last executed block.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use bexley_ledger::{Ledger, ReplayPosition};
 use bexley_types::{
@@ -45,22 +45,37 @@ impl MatchingEngine {
 
     pub fn get_trading_account(&self, account: AccountId) -> Option<TradingAccountView> {
         let view = self.risk.ledger.get_account_view(AccountSelector::Id(account))?;
-        let mut reservations = BTreeMap::<_, u64>::new();
-        for slot in self.books.iter_account_slots(account, None) {
-            let order = self.books.get_order(slot);
+        let (mut reservations, mut open_orders) = (Vec::new(), Vec::new());
+        self.books.visit_account_orders(account, |_, order| {
             let ((_, asset), atoms) = self.risk.compute_reservation(order, order.remaining_lots);
-            *reservations.entry(asset).or_default() += atoms;
+            // A market's orders are consecutive, and pay in one of two assets.
+            match reservations.iter_mut().rev().take(2).find(|(other, _)| *other == asset) {
+                Some((_, reserved_atoms)) => *reserved_atoms += atoms,
+                None => reservations.push((asset, atoms)),
+            }
+            if self.find_close_reason(order).is_none() {
+                open_orders.push(order.to_view(OrderStatus::Resting));
+            }
+        });
+        let mut funds = Vec::with_capacity(view.balances.len());
+        for group in view.balances.chunks(64) {
+            group
+                .iter()
+                .for_each(|balance| self.risk.funds.prefetch_claim((account, balance.asset)));
+            funds.extend(group.iter().map(|&BalanceView { asset, locked, .. }| {
+                let pending = Amount(self.risk.funds.get_claimed_atoms((account, asset)));
+                TradingFundsView { asset, locked, reserved: Amount::ZERO, pending }
+            }));
         }
-        let create_funds_view = |&BalanceView { asset, locked, .. }| {
-            let reserved = reservations.get(&asset).copied().unwrap_or(0);
-            let pending = self.risk.funds.get_claimed_atoms((account, asset)) - reserved;
-            TradingFundsView { asset, locked, reserved: Amount(reserved), pending: Amount(pending) }
-        };
-        let orders =
-            self.books.iter_account_slots(account, None).map(|slot| self.create_order_view(slot));
+        for (asset, atoms) in reservations {
+            if let Ok(index) = funds.binary_search_by_key(&asset, |view| view.asset) {
+                funds[index].reserved.0 += atoms;
+                funds[index].pending.0 -= atoms;
+            }
+        }
         Some(TradingAccountView {
-            funds: view.balances.iter().map(create_funds_view).collect(),
-            open_orders: orders.filter(|view| view.status == OrderStatus::Resting).collect(),
+            funds,
+            open_orders,
             cancel_all_trigger_at: self.risk.timers.get_account(account).cancel_all_trigger_at,
             fee_tier: self.risk.ledger.get_fee_tiers().find_account_tier(account),
         })

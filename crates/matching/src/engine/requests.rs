@@ -174,6 +174,7 @@ impl MatchingEngine {
                 }
             };
             self.process_events();
+            self.placement.index += u32::from(matches!(action, Action::Place(_)));
             result
         };
         let results =

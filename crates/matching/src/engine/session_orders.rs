@@ -2,13 +2,13 @@
 
 use bexley_types::{
     AccountId, MarketId, OwnerOperation, SettlementBlock,
-    client_protocol::{SessionOrderView, SessionSwitchView, SessionsView},
+    client_protocol::{OrderPlacementView, SessionOrderView, SessionSwitchView, SessionsView},
 };
 
 use super::{MatchingEngine, sessions::SessionKey};
 use crate::{
     CloseReason,
-    book::{MatchEvent, MatchPolicy, OrderSlot, Sweep},
+    book::{MatchEvent, MatchPolicy, OrderSlot, Placement, Sweep},
 };
 
 /// Visiting this many orders costs as much of a block's `expiry_budget` as removing one.
@@ -57,17 +57,19 @@ impl MatchingEngine {
     pub(super) fn remove_session_orders(&mut self, key: SessionKey, budget: usize) -> usize {
         let ((account, session_id), log_time) = (key, self.risk.get_log_time());
         let switches = &self.risk.sessions.switches;
-        let is_closed = |slot: &OrderSlot| {
-            self.books.get_order(*slot).get_session().is_some_and(|session| {
-                session.session_id == session_id
-                    && switches.has_closed_order(account, session, log_time)
-            })
-        };
-        let visit_count = self.books.count_account_orders(account) as usize;
-        let mut slots: Vec<_> =
-            self.books.iter_account_slots(account, None).filter(is_closed).collect();
+        let (visit_count, mut slots) =
+            (self.books.count_account_orders(account) as usize, Vec::new());
+        self.books.visit_account_orders(account, |slot, order| {
+            let session = order.get_session().filter(|session| session.session_id == session_id);
+            slots.extend(
+                session
+                    .filter(|it| switches.has_closed_order(account, *it, log_time))
+                    .map(|_| slot),
+            );
+        });
         let remaining_slots = slots.split_off(budget.min(slots.len()));
-        for slot in &slots {
+        for (index, slot) in slots.iter().enumerate() {
+            self.books.prefetch_removals(&slots, index);
             let reason = self.find_close_reason(self.books.get_order(*slot));
             self.books.close_order(*slot, reason.expect("the switch closed it"), &mut self.events);
         }
@@ -102,19 +104,24 @@ impl MatchingEngine {
     /// Returns `None` if the account does not exist.
     pub fn get_sessions(&self, account: AccountId) -> Option<SessionsView> {
         let sessions = &self.risk.sessions;
-        let orders = (self.books.iter_account_slots(account, None))
-            .map(|slot| self.books.get_order(slot))
-            .filter(|order| self.find_close_reason(order).is_none())
-            .filter_map(|order| {
+        let (mut orders, mut placements) = (Vec::new(), Vec::new());
+        self.books.visit_account_orders(account, |_, order| {
+            if self.find_close_reason(order).is_none() {
                 let client_order_id = order.terms.client_order_id;
-                Some(SessionOrderView { client_order_id, session: order.get_session()? })
-            });
+                let session = order.get_session();
+                orders.extend(session.map(|session| SessionOrderView { client_order_id, session }));
+                placements.extend(order.get_placement().map(|Placement { log_height, index }| {
+                    OrderPlacementView { client_order_id, log_height, index }
+                }));
+            }
+        });
         let switches = (sessions.switches.iter_triggers_of(account))
             .filter(|(_, trigger_at)| *trigger_at >= self.risk.get_log_time())
             .map(|((_, session_id), trigger_at)| SessionSwitchView { session_id, trigger_at });
         let suspended_keys = sessions.suspensions.iter_keys_of(account).map(|((_, key), _)| key);
         (account.0 < self.risk.ledger.get_account_count()).then(|| SessionsView {
-            orders: orders.collect(),
+            orders,
+            placements,
             switches: switches.collect(),
             suspended_keys: suspended_keys.collect(),
         })

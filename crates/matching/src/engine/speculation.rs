@@ -47,6 +47,7 @@ impl MatchingEngine {
             ledger_lease: _,
             // Each block resets these.
             expiry_budget: _,
+            placement: _,
             savepoint: _,
             // These are empty between blocks.
             events: _,

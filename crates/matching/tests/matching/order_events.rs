@@ -20,6 +20,8 @@ struct Subscriber {
     levels: BTreeMap<(MarketId, Side, u64), u64>,
     /// The lots and quote atoms of the fills that no `OrderChanged` has reported yet.
     unreported_fills: BTreeMap<OrderKey, (u64, u128)>,
+    /// Of the resting orders that store one.
+    order_ids: BTreeMap<OrderKey, OrderId>,
     last_order_id: Option<OrderId>,
     close_reasons: BTreeSet<CloseReason>,
 }
@@ -52,6 +54,9 @@ impl Subscriber {
             event.kind
         {
             assert!(self.last_order_id.replace(order_id) < Some(order_id), "{event:?}");
+            assert!(event.order_id.is_none_or(|stored| stored == order_id), "{event:?}");
+        } else {
+            assert_eq!(self.order_ids.remove(&key), event.order_id);
         }
         if event.close_reason == Some(CloseReason::Rejected) {
             return assert!(event.is_rejected_repeat() || !self.orders.contains_key(&key));
@@ -64,12 +69,21 @@ impl Subscriber {
         assert_eq!(previous.map_or(0, |it| it.filled_lots) + fills.0, event.order.filled_lots);
         if event.close_reason.is_none() {
             self.orders.insert(key, event.order);
+            self.order_ids.extend(event.order_id.map(|order_id| (key, order_id)));
         }
     }
 
     fn assert_equals_queries(&self, exchange: &Exchange) {
         let (mut orders, mut levels) = (BTreeMap::new(), BTreeMap::new());
+        let stores_ids = exchange.engine.get_ledger().get_protocol_config().stores_order_ids;
+        assert_eq!(self.order_ids.len(), if stores_ids { self.orders.len() } else { 0 });
+        let mut placement_count = 0;
         for account in (0..ACCOUNT_COUNT as u32).map(AccountId) {
+            for view in exchange.engine.get_sessions(account).unwrap().placements {
+                let order_id = self.order_ids[&(account, view.client_order_id)];
+                assert_eq!((view.log_height, view.index), (order_id.log_height, order_id.index));
+                placement_count += 1;
+            }
             let views = exchange.engine.get_trading_account(account).unwrap().open_orders;
             orders.extend(views.iter().map(|view| ((account, view.order.client_order_id), *view)));
         }
@@ -86,6 +100,7 @@ impl Subscriber {
             *order_totals.entry((order.market, order.side, order.price_ticks)).or_default() +=
                 resting_lots;
         }
+        assert_eq!(placement_count, self.order_ids.len());
         assert_eq!(levels, order_totals);
         assert_eq!(self.levels, levels);
         assert!(self.orders == orders && self.unreported_fills.is_empty());

@@ -158,6 +158,17 @@ wire_types! {
         /// The armed switches, ascending by `session_id`.
         pub switches: Vec<SessionSwitchView>,
         pub suspended_keys: Vec<Ed25519PublicKey>,
+        /// The resting orders that were placed under rules version 4 or later, with a session or not.
+        pub placements: Vec<OrderPlacementView>,
+    }
+
+    /// The position in the order log of the action that placed an order.
+    #[derive(Copy)]
+    pub struct OrderPlacementView {
+        pub client_order_id: ClientOrderId,
+        pub log_height: BlockHeight,
+        /// The number of the block's earlier `Place` actions, rejected ones included.
+        pub index: u32,
     }
 
     #[derive(Copy)]

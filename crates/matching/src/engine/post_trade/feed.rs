@@ -2,9 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bexley_types::{
-    BlockHeight, BookGeneration, FillId, MarketId, NewOrder, client_protocol::OrderStatus,
-};
+use bexley_types::{FillId, MarketId, NewOrder, client_protocol::OrderStatus};
 
 use super::EventContext;
 use crate::{
@@ -21,7 +19,6 @@ struct FillTotal {
 #[derive(Clone, Default)]
 pub struct Feed {
     events: Vec<BookEvent>,
-    next_order_id: OrderId,
     /// The fills of the order that is being matched.
     taker_fills: FillTotal,
     /// The priorities of the orders that it reported as closed, and that await removal.
@@ -31,10 +28,6 @@ pub struct Feed {
 }
 
 impl Feed {
-    pub fn start_block(&mut self, book_generation: BookGeneration, log_height: BlockHeight) {
-        self.next_order_id = OrderId { book_generation, log_height, index: 0 };
-    }
-
     pub fn take_events(&mut self) -> Vec<BookEvent> {
         std::mem::take(&mut self.events)
     }
@@ -48,16 +41,15 @@ impl Feed {
         fill_sequence: u64,
         is_repeat: bool,
     ) {
-        let no_fills = FillTotal::default();
+        let (no_fills, book_generation) = (FillTotal::default(), context.template.book_generation);
+        let order_id = context.placement.to_order_id(book_generation);
         let (order, kind, fills, close_reason) = match *event {
             MatchEvent::Rejected { order, error, .. } => {
-                let order_id = self.assign_order_id();
                 let kind = OrderEventKind::Rejected { order_id, error, is_repeat };
                 (order, kind, no_fills, Some(CloseReason::Rejected))
             }
             MatchEvent::Filled { order, fill, level_lots } => {
-                let (book_generation, market) =
-                    (context.template.book_generation, order.terms.market);
+                let market = order.terms.market;
                 let fill_id = FillId { book_generation, market, fill_sequence };
                 self.events.push(BookEvent::Filled { fill_id, fill });
                 self.report_level(&order, level_lots);
@@ -72,11 +64,11 @@ impl Feed {
             }
             MatchEvent::Rested { order, is_amend, level_lots } => {
                 self.report_level(&order, level_lots);
-                let (kind, fills) = self.finish_taker(is_amend);
+                let (kind, fills) = self.finish_taker(is_amend, order_id);
                 (order, kind, fills, None)
             }
             MatchEvent::Finished { order, is_amend, reason } => {
-                let (kind, fills) = self.finish_taker(is_amend);
+                let (kind, fills) = self.finish_taker(is_amend, order_id);
                 (order, kind, fills, Some(reason))
             }
             MatchEvent::Reduced { order, level_lots, .. } => {
@@ -106,6 +98,7 @@ impl Feed {
             account: order.account,
             order: order
                 .to_view(close_reason.map_or(OrderStatus::Resting, CloseReason::get_status)),
+            order_id: order.get_placement().map(|it| it.to_order_id(book_generation)),
             session: order.get_session(),
             log_time: context.template.log_time,
             kind,
@@ -115,16 +108,10 @@ impl Feed {
         }));
     }
 
-    fn assign_order_id(&mut self) -> OrderId {
-        let order_id = self.next_order_id;
-        self.next_order_id.index += 1;
-        order_id
-    }
-
-    fn finish_taker(&mut self, is_amend: bool) -> (OrderEventKind, FillTotal) {
+    fn finish_taker(&mut self, is_amend: bool, order_id: OrderId) -> (OrderEventKind, FillTotal) {
         let kind = match is_amend {
             true => OrderEventKind::Amended,
-            false => OrderEventKind::Placed { order_id: self.assign_order_id() },
+            false => OrderEventKind::Placed { order_id },
         };
         (kind, std::mem::take(&mut self.taker_fills))
     }

@@ -22,7 +22,7 @@ use super::{
     risk::funds::compute_fill_debits,
 };
 use crate::{
-    book::{MatchEvent, Order},
+    book::{MatchEvent, Order, Placement},
     collections::{RecordHeader, RetentionLog},
 };
 
@@ -32,6 +32,8 @@ pub struct EventContext<'a> {
     pub template: &'a BatchHeader,
     /// The `expires_at` of the request that caused the events, or 0.
     pub request_expires_at: Timestamp,
+    /// That of the action that caused the events, if it is a `Place`.
+    pub placement: Placement,
 }
 
 #[derive(Clone)]
