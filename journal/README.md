@@ -38,6 +38,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [calls-that-execute-nothing](calls-that-execute-nothing.md) | Limiting refusals and replays, and shares of common queues |
 | [bounded-removals](bounded-removals.md) | Bounding `cancel_all` and sweeps per block |
 | [flood-latency](flood-latency.md) | Why five floods raised honest latency |
+| [overload-control](overload-control.md) | Windows, stalls and refusals, from the SDK to the order log |
 | [cancels-under-overload](cancels-under-overload.md) | The queues that delay a cancel |
 | [signed-sessions](signed-sessions.md) | How the engine keeps a client's order |
 | [engine-stages](engine-stages.md) | The engine's stages and its event stream |

@@ -67,7 +67,7 @@ struct BenchOptions {
     /// The Unix time, in seconds, at which the trace starts
     #[arg(long)]
     start_at: Option<u32>,
-    /// SDK clients, each with one connection per matcher [default: one per 75,000 actions/s at the trace's peak]
+    /// SDK clients, each with one connection per matcher [default: one per 50,000 actions/s at the trace's peak]
     #[arg(long, value_parser = value_parser!(u16).range(1..=16_384))]
     clients: Option<u16>,
     /// Also submit this many ledger transactions a second: transfers between test accounts

@@ -34,7 +34,7 @@ const MIN_LEAD_TIME_US: u64 = SECOND_US;
 /// counts as latency.
 const MIN_SLEEP: Duration = Duration::from_micros(500);
 const RECORDING_INTERVAL: Duration = Duration::from_millis(20);
-const RATE_PER_CLIENT: u64 = 75_000;
+const RATE_PER_CLIENT: u64 = 50_000;
 /// Transfers are signed and checked on the runtime's threads, which orders share.
 const TRANSFER_RATE_PER_WORKER: u32 = 4_000;
 
@@ -86,7 +86,7 @@ pub fn replay_trace(
     let transfers = transfers
         .map(|load| runtime.spawn(load.send_transfers(start, settings, summary.duration_us)));
     let planner = RequestPlanner::open(trace, shard, settings.batch_window_us)?;
-    let chunks = sign_requests(planner, keys.clone(), settings, client);
+    let chunks = sign_requests(planner, keys.clone(), settings, client)?;
     let sender = Sender { run: &run, clients: &clients, keys: &keys };
     let recorder = Recorder::new(Measurements { settings, shard, ..Measurements::default() });
     let measurements = thread::scope(|scope| {

@@ -84,8 +84,6 @@ pub(crate) struct Environment {
     pub timestamp_trends: [TimestampTrend; 2],
     pub appended_record_count: u64,
     pub synced_record_count: u64,
-    /// The time and the `appended_record_count` of a vote's sync that has not finished.
-    pub pending_vote_sync: Option<(MonotonicTime, u64)>,
     /// The earliest time that a component asked to be polled, since the last poll began.
     pub deadline: MonotonicTime,
     /// The peer that was last asked for handovers. It may answer once, even if it is unregistered.
@@ -111,7 +109,6 @@ impl Environment {
             timestamp_trends: Default::default(),
             appended_record_count: 0,
             synced_record_count: 0,
-            pending_vote_sync: None,
             deadline: MonotonicTime(0),
             handover_source: None,
             peers: BTreeMap::new(),

@@ -228,7 +228,6 @@ impl Replica for RoleReplica {
             }
             Input::VoteLogSynced { record_count } => {
                 context.environment.synced_record_count = record_count;
-                context.environment.pending_vote_sync.take_if(|(_, end)| *end <= record_count);
                 self.role.handle_vote_log_sync(context);
             }
             Input::DiskSpaceLow => self.role.handle_low_disk_space(context),

@@ -1,6 +1,6 @@
 //! The unsent requests that wait for capacity in each link's window.
 //!
-//! This is controlled delay: a burst may queue, but a queue that never drains only adds latency.
+//! This is controlled delay: a burst may queue, but a queue that keeps growing only adds latency.
 //! Only `advance_cancels` visits more requests than it removes, so a long queue does not slow the client.
 
 use std::{
@@ -12,9 +12,9 @@ use bexley_types::{AccountId, Action, MonotonicTime, Request};
 use foldhash::{HashMap, HashSet};
 
 use crate::{
-    SubmissionOptions,
     conflicts::{
-        ConflictIndex, Overtaking, SCAN_INTERVAL_PER_QUEUED_REQUEST, extract_passing_cancels,
+        ConflictIndex, Overtaking, OvertakingRule, SCAN_INTERVAL_PER_QUEUED_REQUEST,
+        extract_passing_cancels,
     },
     pending::PendingRequest,
 };
@@ -23,6 +23,11 @@ use crate::{
 pub const OVERLOAD_QUEUE_DELAY: Duration = Duration::from_millis(100);
 /// Refusals can empty a queue, so an overload ends only once none has been needed for this long.
 const OVERLOAD_MEMORY: Duration = Duration::from_secs(1);
+
+/// The queues' length is compared over this period. It spans several of the matchers' blocks.
+const TREND_PERIOD: Duration = Duration::from_millis(250);
+/// The queues count as shrinking if they would be empty after this many periods.
+const MAX_DRAIN_PERIOD_COUNT: usize = 64;
 
 /// Tells a burst in one queue from a sustained overload.
 #[derive(Default)]
@@ -49,6 +54,11 @@ impl OverloadDetector {
         if !self.is_paused {
             (self.nonempty_since, self.earlier_duration) = (None, Duration::ZERO);
         }
+    }
+
+    /// The queue has become shorter over `duration`, which therefore does not count toward the burst.
+    fn discount_duration(&mut self, duration: Duration, now: MonotonicTime) {
+        self.nonempty_since = self.nonempty_since.map(|since| (since + duration).min(now));
     }
 
     fn set_paused(&mut self, is_paused: bool, now: MonotonicTime) {
@@ -105,6 +115,9 @@ pub struct Backlogs<Caller> {
     cancelling_accounts: HashSet<AccountId>,
     session_cancel_count: usize,
     next_scan_at: MonotonicTime,
+    sampled_at: MonotonicTime,
+    /// The length of all queues at `sampled_at`.
+    sampled_length: usize,
 }
 
 impl<Caller> Backlogs<Caller> {
@@ -116,6 +129,8 @@ impl<Caller> Backlogs<Caller> {
             cancelling_accounts: HashSet::default(),
             session_cancel_count: 0,
             next_scan_at: MonotonicTime(0),
+            sampled_at: MonotonicTime(0),
+            sampled_length: 0,
         }
     }
 
@@ -133,6 +148,40 @@ impl<Caller> Backlogs<Caller> {
 
     pub fn has_requests(&self, link_index: usize) -> bool {
         !self.queues[link_index].requests.is_empty()
+    }
+
+    pub fn count_requests(&self) -> usize {
+        self.queues.iter().map(|queue| queue.requests.len()).sum()
+    }
+
+    /// Returns whether a new order must be refused, because the link's overload is sustained and
+    /// `max_length` requests already wait.
+    pub fn refuses_arrival(
+        &mut self,
+        link_index: usize,
+        max_length: usize,
+        now: MonotonicTime,
+    ) -> bool {
+        let Queue { requests, overload, .. } = &mut self.queues[link_index];
+        let is_refused =
+            requests.len() >= max_length && !overload.is_paused && overload.is_overloaded(now);
+        if is_refused {
+            overload.overloaded_until = Some(now + OVERLOAD_MEMORY);
+        }
+        is_refused
+    }
+
+    /// Backlogs that shrink are no overload, however long the stall or the burst that filled them. The
+    /// busiest link's may grow until the others are empty, so only their sum counts.
+    pub fn sample_length(&mut self, now: MonotonicTime) {
+        let (duration, length) = (now - self.sampled_at, self.count_requests());
+        if duration < TREND_PERIOD {
+            return;
+        }
+        if length + self.sampled_length / MAX_DRAIN_PERIOD_COUNT < self.sampled_length {
+            self.queues.iter_mut().for_each(|it| it.overload.discount_duration(duration, now));
+        }
+        (self.sampled_at, self.sampled_length) = (now, length);
     }
 
     pub fn find_link_index(&self, account: AccountId) -> Option<usize> {
@@ -162,10 +211,9 @@ impl<Caller> Backlogs<Caller> {
     /// orders can fill while that waits.
     pub fn advance_cancels(
         &mut self,
-        options: &SubmissionOptions,
-        now: MonotonicTime,
+        rule: OvertakingRule,
     ) -> VecDeque<Box<PendingRequest<Caller>>> {
-        let mut cancels = VecDeque::new();
+        let (mut cancels, now) = (VecDeque::new(), rule.now);
         if now < self.next_scan_at
             || (self.cancelling_accounts.is_empty() && self.session_cancel_count == 0)
         {
@@ -175,12 +223,7 @@ impl<Caller> Backlogs<Caller> {
         for Queue { requests, .. } in &mut self.queues {
             request_count += requests.len() as u32;
             if self.session_cancel_count > 0 {
-                cancels.extend(extract_passing_cancels(
-                    requests,
-                    |it| &it.submission,
-                    options,
-                    now,
-                ));
+                cancels.extend(extract_passing_cancels(requests, |it| &it.submission, rule));
             }
             let (mut promoted, mut others): (VecDeque<_>, _) =
                 requests.drain(..).partition(|pending| accounts.contains(&pending.get_account()));
@@ -300,7 +343,7 @@ mod tests {
             }
             backlogs.push_request(0, pending);
         }
-        backlogs.advance_cancels(&SubmissionOptions::default(), now);
+        backlogs.advance_cancels(OvertakingRule { is_enabled: true, is_congested: false, now });
         let request_ids = [(); 5].map(|()| backlogs.pop_oldest(0).get_request().request_id);
         assert_eq!(request_ids, [1, 3, 4, 0, 2]);
     }

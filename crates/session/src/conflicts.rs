@@ -8,7 +8,7 @@ use std::{
 use bexley_types::{AccountId, Action, ClientOrderId, MonotonicTime, Request};
 use foldhash::{HashMap, HashSet};
 
-use crate::{Submission, SubmissionOptions};
+use crate::Submission;
 
 /// How long a cancel stays behind the orders that it removes, so that both normally succeed.
 pub const MAX_CANCEL_DELAY: Duration = Duration::from_millis(250);
@@ -25,18 +25,26 @@ pub enum Overtaking {
     Sessions,
 }
 
-impl Overtaking {
-    pub fn new<Caller>(
-        submission: &Submission<Caller>,
-        options: &SubmissionOptions,
-        now: MonotonicTime,
-    ) -> Self {
-        if !(options.permits_cancel_overtaking && submission.request.request.is_cancel_only()) {
-            Self::None
-        } else if is_overdue_session_request(submission, now) {
-            Self::Sessions
+/// Decides each request's `Overtaking` at one instant.
+#[derive(Clone, Copy)]
+pub struct OvertakingRule {
+    pub is_enabled: bool,
+    /// Whether many requests are queued, so that no cancel of a session waits for its orders.
+    pub is_congested: bool,
+    pub now: MonotonicTime,
+}
+
+impl OvertakingRule {
+    pub fn classify_submission<Caller>(self, submission: &Submission<Caller>) -> Overtaking {
+        let request = &submission.request.request;
+        if !(self.is_enabled && request.is_cancel_only()) {
+            Overtaking::None
+        } else if (self.is_congested && request.get_session().is_some())
+            || is_overdue_session_request(submission, self.now)
+        {
+            Overtaking::Sessions
         } else {
-            Self::Unrelated
+            Overtaking::Unrelated
         }
     }
 }
@@ -107,8 +115,7 @@ impl ConflictIndex {
 pub fn extract_passing_cancels<Item, Caller>(
     queue: &mut VecDeque<Item>,
     get_submission: impl Fn(&Item) -> &Submission<Caller>,
-    options: &SubmissionOptions,
-    now: MonotonicTime,
+    rule: OvertakingRule,
 ) -> VecDeque<Item> {
     let requests = queue.iter().map(|item| &get_submission(item).request.request);
     let accounts: HashSet<_> =
@@ -126,8 +133,7 @@ pub fn extract_passing_cancels<Item, Caller>(
         let may_pass = request.is_cancel_only()
             && (!earlier.0.contains_key(&(request.account, None))
                 || (request.get_session().is_some()
-                    && earlier
-                        .permits_overtaking(request, Overtaking::new(submission, options, now))));
+                    && earlier.permits_overtaking(request, rule.classify_submission(submission))));
         if !may_pass {
             earlier.add_request(request);
         }

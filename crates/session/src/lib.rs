@@ -9,6 +9,7 @@ mod backlog;
 mod client_session;
 mod conflicts;
 mod congestion;
+mod delay_window;
 mod driver;
 mod error;
 mod link;

@@ -15,14 +15,16 @@ use bexley_types::{
     client_protocol::{Call, ClientFrame, Query},
 };
 
-use crate::{Driver, LinkTag, compute_backoff, congestion::OVERLOAD_GAP};
+use crate::{
+    Driver, LinkTag, compute_backoff, congestion::OVERLOAD_GAP, delay_window::DelayWindow,
+};
 
 /// No request has this `call_id`.
 pub const PROBE_CALL_ID: u64 = 0;
 /// A connection that is silent this long is replaced, because its packets may be dropped.
 const REDIAL_TIMEOUT: Duration = Duration::from_secs(5);
-/// The windows are within a matcher's limit for one connection. A burst waits better there than
-/// here, because the matcher lets a cancel take the order that it names past the queue.
+/// The windows are within a matcher's limit for one connection. A burst without a session waits better
+/// there than here, because the matcher lets a cancel take the order that it names past the queue.
 const WINDOW_REQUEST_COUNT: usize = 12_288;
 const CANCEL_WINDOW_REQUEST_COUNT: usize = 16_384;
 /// The largest window and a probe.
@@ -51,6 +53,7 @@ pub struct Link {
     /// The window for orders, times `ACKS_PER_WINDOW_INCREMENT`.
     scaled_window: usize,
     window_doubles_at: MonotonicTime,
+    delay_window: DelayWindow,
     /// Set by each suspension, until the session has moved the link's backlog.
     pub has_new_failure: bool,
     /// The later of the last frame and the first request since none was pending.
@@ -75,6 +78,7 @@ impl Link {
             has_blocked_request: false,
             scaled_window: WINDOW_REQUEST_COUNT * ACKS_PER_WINDOW_INCREMENT,
             window_doubles_at: now,
+            delay_window: DelayWindow::default(),
             has_new_failure: false,
             idle_since: now,
             probed_at: None,
@@ -88,6 +92,11 @@ impl Link {
         self.used_window_count < self.scaled_window / ACKS_PER_WINDOW_INCREMENT
             || (self.used_window_count < CANCEL_WINDOW_REQUEST_COUNT
                 && signed.request.is_cancel_only())
+    }
+
+    /// Returns the limit on unanswered requests for the first attempt of a session's own order.
+    pub fn get_delay_window(&self) -> usize {
+        self.delay_window.get_size()
     }
 
     /// Returns whether the link may take other links' accounts.
@@ -123,7 +132,8 @@ impl Link {
         (self.idle_since, self.probed_at) = (now, None);
     }
 
-    pub fn record_ack(&mut self) {
+    pub fn record_ack(&mut self, latency: Duration) {
+        self.delay_window.record_ack(latency);
         self.failure_count = 0;
         self.grow_window(1);
     }
@@ -172,6 +182,7 @@ impl Link {
         probe_interval: Duration,
         now: MonotonicTime,
     ) {
+        self.delay_window.decay_acks(now);
         if now >= self.window_doubles_at {
             self.window_doubles_at = now + WINDOW_DOUBLING_INTERVAL;
             self.grow_window(self.scaled_window);

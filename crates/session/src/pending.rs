@@ -81,7 +81,13 @@ pub struct Refusal {
 
 pub struct PendingRequest<Caller> {
     pub submission: Submission<Caller>,
+    /// These three spare a scan the cache miss of reading the actions.
+    has_session: bool,
+    has_cancel: bool,
+    is_cancel_only: bool,
     pub position: Position,
+    /// Whether it is a cancel that was allowed to pass the orders that it removes.
+    pub passes_own_orders: bool,
     validity: Validity,
     pub submitted_at: MonotonicTime,
     /// The session's `outage_duration` at `submitted_at`.
@@ -137,8 +143,12 @@ impl<Caller> PendingRequest<Caller> {
             _ => None,
         });
         Self {
+            has_session: request.get_session().is_some(),
+            has_cancel: request.get_actions().iter().any(Action::is_cancel),
+            is_cancel_only: request.is_cancel_only(),
             submission,
             position: Position::Queued,
+            passes_own_orders: false,
             validity: Validity::Presumed,
             submitted_at: now,
             earlier_outage_duration: Duration::ZERO,
@@ -164,11 +174,11 @@ impl<Caller> PendingRequest<Caller> {
     }
 
     pub fn has_session(&self) -> bool {
-        self.get_request().get_session().is_some()
+        self.has_session
     }
 
     pub fn has_cancel(&self) -> bool {
-        self.get_request().get_actions().iter().any(Action::is_cancel)
+        self.has_cancel
     }
 
     pub fn is_ahead(&self) -> bool {
@@ -195,7 +205,7 @@ impl<Caller> PendingRequest<Caller> {
     }
 
     pub fn is_cancel_only(&self) -> bool {
-        self.get_request().is_cancel_only()
+        self.is_cancel_only
     }
 
     pub fn has_ack(&self) -> bool {

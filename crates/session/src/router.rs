@@ -163,7 +163,7 @@ impl<D: Driver> Router<D> {
         pending: &PendingRequest<D::Caller>,
         now: MonotonicTime,
     ) -> bool {
-        self.links[link_index].record_ack();
+        self.links[link_index].record_ack(now - pending.started_at);
         self.steering.record_ack(link_index, now - pending.started_at, now);
         let account = pending.get_account();
         let faster_index = self.steering.find_much_faster_link(link_index, account.0 as usize);

@@ -14,7 +14,7 @@
 //! Liveness: a refusal makes the matcher refuse the successors too. The account is then put on
 //! hold, and once its attempts are answered, it resends from its oldest request (go-back-N).
 
-use std::collections::BTreeMap;
+use std::collections::{VecDeque, hash_map::Entry};
 
 use bexley_types::{
     AccountId, Action,
@@ -31,8 +31,12 @@ use crate::{
 
 #[derive(Clone, Copy)]
 struct StartedRequest {
+    call_id: u64,
     request_id: u64,
+    source_id: Option<u64>,
     may_run_ahead: bool,
+    /// Whether it is no known copy.
+    is_original: bool,
 }
 
 /// Why an account's requests wait for the next resend.
@@ -47,10 +51,8 @@ enum Hold {
 
 #[derive(Default)]
 pub struct Sequencer {
-    /// The pending requests that have left the backlogs, by account and `call_id`.
-    started: BTreeMap<(AccountId, u64), StartedRequest>,
-    /// Those of them that are no known copies, by account, `source_id` and `call_id`.
-    originals: BTreeMap<(AccountId, Option<u64>, u64), StartedRequest>,
+    /// The pending requests that have left the backlogs, by ascending `call_id`. No list is empty.
+    started: HashMap<AccountId, VecDeque<StartedRequest>>,
     recent_ids: RecentIds,
     /// The started requests that may not run ahead.
     ordered: ConflictIndex,
@@ -58,22 +60,31 @@ pub struct Sequencer {
     holds: HashMap<AccountId, (Hold, Option<RefusalReason>)>,
 }
 
-/// Appends the IDs of `earlier`, back to its last request that may not run ahead. Returns that one's
-/// `call_id`, or 0 without one, or `None` if the IDs exceed `MAX_PREDECESSOR_COUNT`.
+/// Appends the IDs of `earlier`, which is newest first, up to its first request that may not run ahead.
+/// Returns that one, if any, or `None` if the IDs exceed `MAX_PREDECESSOR_COUNT`.
 fn append_predecessors<'a>(
     request_ids: &mut Vec<u64>,
-    earlier: impl DoubleEndedIterator<Item = (u64, &'a StartedRequest)>,
-) -> Option<u64> {
-    for (call_id, request) in earlier.rev() {
+    earlier: impl Iterator<Item = &'a StartedRequest>,
+) -> Option<Option<&'a StartedRequest>> {
+    for request in earlier {
         if request_ids.len() == MAX_PREDECESSOR_COUNT {
             return None;
         }
         request_ids.push(request.request_id);
         if !request.may_run_ahead {
-            return Some(call_id);
+            return Some(Some(request));
         }
     }
-    Some(0)
+    Some(None)
+}
+
+/// Returns how many of `requests` precede `call_id`. Answers concern the oldest, and attempts the newest.
+fn count_earlier(requests: &VecDeque<StartedRequest>, call_id: u64) -> usize {
+    match (requests.front(), requests.back()) {
+        (Some(oldest), _) if oldest.call_id >= call_id => 0,
+        (_, Some(newest)) if newest.call_id == call_id => requests.len() - 1,
+        _ => requests.partition_point(|request| request.call_id < call_id),
+    }
 }
 
 impl Sequencer {
@@ -97,24 +108,23 @@ impl Sequencer {
         if !may_run_ahead {
             self.ordered.add_request(request);
         }
-        let started = StartedRequest { request_id: request.request_id, may_run_ahead };
-        let pending_keys = self.started.iter().map(|((account, _), it)| (*account, it.request_id));
-        let key = (request.account, request.request_id);
-        if self.recent_ids.insert_key(key, pending_keys, pending.started_at) {
-            self.originals
-                .insert((request.account, pending.submission.source_id, call_id), started);
-        }
-        self.started.insert((request.account, call_id), started);
+        let pending_keys = (self.started.iter())
+            .flat_map(|(account, requests)| requests.iter().map(|it| (*account, it.request_id)));
+        let (account, request_id) = (request.account, request.request_id);
+        let is_original =
+            self.recent_ids.insert_key((account, request_id), pending_keys, pending.started_at);
+        let source_id = pending.submission.source_id;
+        let started = StartedRequest { call_id, request_id, source_id, may_run_ahead, is_original };
+        self.started.entry(account).or_default().push_back(started);
         pending.position = if may_run_ahead { Position::Ahead } else { Position::InOrder };
     }
 
     /// Lets a cancel that was in order drop its predecessors.
     pub fn move_ahead<Caller>(&mut self, call_id: u64, pending: &mut PendingRequest<Caller>) {
-        let (account, source_id) = (pending.get_account(), pending.submission.source_id);
-        let original = self.originals.get_mut(&(account, source_id, call_id));
-        for request in self.started.get_mut(&(account, call_id)).into_iter().chain(original) {
-            request.may_run_ahead = true;
-        }
+        let requests =
+            self.started.get_mut(&pending.get_account()).expect("the request has started");
+        let index = count_earlier(requests, call_id);
+        requests[index].may_run_ahead = true;
         self.ordered.remove_request(pending.get_request());
         pending.position = Position::Ahead;
     }
@@ -127,12 +137,16 @@ impl Sequencer {
         has_failed: bool,
     ) {
         let account = pending.get_account();
-        self.started.remove(&(account, call_id));
-        if let Some(original) =
-            self.originals.remove(&(account, pending.submission.source_id, call_id))
-            && has_failed
-        {
-            self.recent_ids.remove_key((account, original.request_id));
+        let Entry::Occupied(mut requests) = self.started.entry(account) else {
+            unreachable!("the request has started");
+        };
+        let index = count_earlier(requests.get(), call_id);
+        let started = requests.get_mut().remove(index).expect("the request has started");
+        if requests.get().is_empty() {
+            requests.remove();
+        }
+        if started.is_original && has_failed {
+            self.recent_ids.remove_key((account, started.request_id));
         }
         if !pending.is_ahead() {
             self.ordered.remove_request(pending.get_request());
@@ -141,11 +155,12 @@ impl Sequencer {
 
     /// Yields the `call_id` of the account's started requests before `call_id`.
     pub fn iter_earlier(&self, account: AccountId, call_id: u64) -> impl Iterator<Item = u64> {
-        self.started.range((account, 0)..(account, call_id)).map(|((_, call_id), _)| *call_id)
+        let requests = self.started.get(&account).into_iter().flatten();
+        requests.map(|request| request.call_id).take_while(move |earlier_id| *earlier_id < call_id)
     }
 
     pub fn has_successor(&self, account: AccountId, call_id: u64) -> bool {
-        self.started.range((account, call_id + 1)..=(account, u64::MAX)).next().is_some()
+        self.started.get(&account).and_then(VecDeque::back).is_some_and(|it| it.call_id > call_id)
     }
 
     /// Returns the ID of each chain's previous request that may not run ahead, and those of the cancels
@@ -159,14 +174,15 @@ impl Sequencer {
         if pending.is_ahead() {
             return Some(request_ids);
         }
-        let earlier = self.started.range((account, 0)..(account, call_id));
-        let first_call_id =
-            append_predecessors(&mut request_ids, earlier.map(|(key, it)| (key.1, it)))?;
-        let source_key = |call_id| (account, pending.submission.source_id, call_id);
+        let requests = &self.started[&account];
+        let mut earlier = requests.range(..count_earlier(requests, call_id)).rev();
+        let is_in_second_chain =
+            |it: &&StartedRequest| it.is_original && it.source_id == pending.submission.source_id;
         // The second chain ends at the same request if that is one of its own.
-        if !self.originals.contains_key(&source_key(first_call_id)) {
-            let earlier = self.originals.range(source_key(0)..source_key(first_call_id));
-            append_predecessors(&mut request_ids, earlier.map(|(key, it)| (key.2, it)))?;
+        if append_predecessors(&mut request_ids, &mut earlier)?
+            .is_some_and(|it| !is_in_second_chain(&it))
+        {
+            append_predecessors(&mut request_ids, earlier.filter(is_in_second_chain))?;
         }
         // An older matcher answers the marker with `PredecessorMissing`, which clears it.
         if matches!(pending.position, Position::BlockingCancel | Position::Overtaken)

@@ -162,9 +162,9 @@ impl Fixture {
 }
 
 #[test]
-fn an_overdue_cancel_passes_the_intake_unless_an_order_has_no_session() {
+fn a_cancel_passes_a_delayed_intake_unless_an_order_has_no_session() {
     for (wait_ms, has_session, expected) in
-        [(250, true, true), (249, true, false), (250, false, false)]
+        [(30, true, true), (29, true, false), (250, false, false)]
     {
         let mut fixture = Fixture::new();
         fixture.add_request(ORDER, has_session);
@@ -177,21 +177,19 @@ fn an_overdue_cancel_passes_the_intake_unless_an_order_has_no_session() {
 }
 
 #[test]
-fn an_overdue_cancel_passes_a_backlog_unless_an_order_has_no_session() {
+fn a_cancel_passes_a_delayed_backlog_at_once_unless_an_order_has_no_session() {
     for sessionless_index in [None, Some(0), Some(15_000)] {
         let mut fixture = Fixture::new();
         (0..20_000)
             .for_each(|index| _ = fixture.add_request(ORDER, Some(index) != sessionless_index));
         fixture.run_for_ms(200, |_| None);
         let cancel = fixture.add_request(CANCEL_ALL, true);
-        fixture.run_for_ms(240, |_| None);
-        assert!(!fixture.is_sent_alone(cancel));
-        fixture.run_for_ms(60, |_| None);
-        assert_eq!(
-            fixture.is_sent_alone(cancel),
-            sessionless_index.is_none(),
-            "{sessionless_index:?}"
-        );
+        fixture.start_submissions();
+        for duration_ms in [0, 300] {
+            fixture.run_for_ms(duration_ms, |_| None);
+            let expected = sessionless_index.is_none();
+            assert_eq!(fixture.is_sent_alone(cancel), expected, "{sessionless_index:?}");
+        }
     }
 }
 

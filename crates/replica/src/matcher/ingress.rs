@@ -172,9 +172,6 @@ impl Ingress {
         if admission.has_queue()
             && context.take_interval(&mut self.next_expiry_at, EXPIRY_INTERVAL_US)
         {
-            if let Some((requested_at, _)) = context.environment.pending_vote_sync {
-                admission.record_pending_sync(now, requested_at);
-            }
             admission.expire_requests(now);
         }
         while admission.find_release_time().is_some_and(|time| context.is_due(time)) {

@@ -19,7 +19,9 @@ use self::relays::HeldOrigins;
 use crate::{
     Clocks, Driver, RefusalReason, RequestOutcome, Submission, SubmissionOptions, SubmitError,
     backlog::{Backlogs, OverloadDetector},
-    conflicts::{Overtaking, SCAN_INTERVAL_PER_QUEUED_REQUEST, extract_passing_cancels},
+    conflicts::{
+        Overtaking, OvertakingRule, SCAN_INTERVAL_PER_QUEUED_REQUEST, extract_passing_cancels,
+    },
     congestion::Congestion,
     link::{Link, PROBE_CALL_ID},
     log_time::LogTimeSamples,
@@ -37,8 +39,21 @@ pub const STEP_CAPACITY: usize = 4_096;
 /// started requests, so without a limit the client would stop reading answers in an overload. It is
 /// above what a gateway admits, so that its users cannot block each other.
 const MAX_UNSENT_STARTED_COUNT: usize = 16_384;
-/// A scan takes up to 0.5 µs per pending request, so this interval limits scans to 5% of the task.
+/// No timeout ends earlier after a request's start, apart from `attempt_timeout` and a schedule's.
+const MIN_SCANNED_AGE: Duration = Duration::from_millis(500);
+/// A scan takes up to 0.5 µs per request, so this interval limits scans to 5% of the task.
 const SCAN_INTERVAL_PER_REQUEST: Duration = Duration::from_micros(10);
+
+/// With this many pending requests, of which one has waited `CONGESTION_DELAY`, the client is congested.
+/// A smaller client's cancel takes its few orders past the matcher's queue.
+const MIN_CONGESTED_REQUEST_COUNT: usize = 1_024;
+const CONGESTION_DELAY: Duration = Duration::from_millis(30);
+/// Without any answer for this long, the matchers are stalled and not overloaded.
+const STALL_TIMEOUT: Duration = Duration::from_millis(350);
+/// In a sustained overload, a backlog holds this fraction of its link's window.
+const WINDOWS_PER_BACKLOG_DIVISOR: usize = 4;
+/// The most orders of one backlog that are refused at a time, so that answers and cancels do not wait.
+const MAX_SHED_COUNT: usize = 1_024;
 
 const OVERLOAD_ERROR: SubmitError =
     SubmitError::Refused(RefusalReason::Request(RequestError::Overloaded));
@@ -57,16 +72,19 @@ pub struct ClientSession<D: Driver> {
     /// By `call_id`, which is the order of execution, apart from cancels that run ahead.
     requests: BTreeMap<u64, Box<PendingRequest<D::Caller>>>,
     last_call_id: u64,
-    /// When `requests` were last scanned for timeouts.
-    scanned_at: MonotonicTime,
+    /// The requests that each scan visits whatever their age: schedules, and those with an answer.
+    watched_call_ids: BTreeSet<u64>,
+    next_scan_at: MonotonicTime,
     sequencer: Sequencer,
     probes: ProbeSchedule,
     /// These requests follow their accounts' requests in `requests`.
     backlogs: Backlogs<D::Caller>,
     congestion: Congestion,
-    /// The total time without a usable link, up to `outage_seen_at`.
+    /// The later of the last answer to a request and the last time without a started request.
+    served_at: MonotonicTime,
+    /// The total time without a usable link or with stalled matchers, up to `outage_seen_at`.
     outage_duration: Duration,
-    /// The last check of the links, if none was usable.
+    /// The last check for such an outage, if it found one.
     outage_seen_at: Option<MonotonicTime>,
     log_times: LogTimeSamples,
     /// Whether a matcher has answered `SettlementBacklog` since the last ack of a request without a cancel.
@@ -93,11 +111,13 @@ impl<D: Driver> ClientSession<D> {
             next_intake_scan_at: now,
             requests: BTreeMap::new(),
             last_call_id: PROBE_CALL_ID,
-            scanned_at: now,
+            watched_call_ids: BTreeSet::new(),
+            next_scan_at: now,
             sequencer: Sequencer::default(),
             probes: ProbeSchedule::new(options.silence_timeout),
             backlogs,
             congestion: Congestion::new(link_count),
+            served_at: now,
             outage_duration: Duration::ZERO,
             outage_seen_at: None,
             log_times: LogTimeSamples::new(link_count),
@@ -139,6 +159,20 @@ impl<D: Driver> ClientSession<D> {
         }
     }
 
+    fn get_overtaking_rule(&self, now: MonotonicTime) -> OvertakingRule {
+        let oldest_started = self.requests.first_key_value().map(|(_, it)| &it.submission);
+        let is_delayed = |it: &Submission<_>| now - it.queued_at >= CONGESTION_DELAY;
+        let request_count =
+            self.requests.len() + self.backlogs.count_requests() + self.intake.len();
+        let is_congested = request_count >= MIN_CONGESTED_REQUEST_COUNT
+            && oldest_started.into_iter().chain(self.intake.front()).any(is_delayed);
+        OvertakingRule {
+            is_enabled: self.router.options.permits_cancel_overtaking,
+            is_congested,
+            now,
+        }
+    }
+
     /// Each request must have a valid number of actions. Nothing is sent before `start_submissions`.
     pub fn add_submissions(
         &mut self,
@@ -151,12 +185,12 @@ impl<D: Driver> ClientSession<D> {
     /// keep arriving faster, that overload refuses orders, as that of a backlog does.
     pub fn start_submissions(&mut self, clocks: Clocks) {
         let (now, max_burst) = (clocks.now, self.get_max_burst(clocks.now));
+        let rule = self.get_overtaking_rule(now);
         if self.intake.len() > STEP_CAPACITY && now >= self.next_intake_scan_at {
             self.next_intake_scan_at =
                 now + SCAN_INTERVAL_PER_QUEUED_REQUEST * self.intake.len() as u32;
-            let cancels =
-                extract_passing_cancels(&mut self.intake, |it| it, &self.router.options, now);
-            cancels.into_iter().for_each(|cancel| self.accept_submission(cancel, clocks));
+            let cancels = extract_passing_cancels(&mut self.intake, |it| it, rule);
+            cancels.into_iter().for_each(|cancel| self.accept_submission(cancel, clocks, rule));
         }
         for _ in 0..STEP_CAPACITY {
             let Some(submission) = self.intake.pop_front() else { break };
@@ -166,7 +200,7 @@ impl<D: Driver> ClientSession<D> {
             if self.intake_overload.should_refuse(request, queued_at, max_burst, now) {
                 self.router.driver.report_outcome(submission.caller, request, Err(OVERLOAD_ERROR));
             } else {
-                self.accept_submission(submission, clocks);
+                self.accept_submission(submission, clocks, rule);
             }
         }
         if self.intake.is_empty() {
@@ -174,35 +208,61 @@ impl<D: Driver> ClientSession<D> {
         }
     }
 
-    fn accept_submission(&mut self, submission: Submission<D::Caller>, clocks: Clocks) {
+    fn accept_submission(
+        &mut self,
+        submission: Submission<D::Caller>,
+        clocks: Clocks,
+        rule: OvertakingRule,
+    ) {
         self.has_relayed_requests |= submission.source_id.is_some();
         let mut pending = Box::new(PendingRequest::new(submission, clocks));
         pending.earlier_outage_duration = self.outage_duration;
         self.router.retain_route(&pending);
-        self.route_request(pending, clocks.now);
+        self.route_request(pending, rule);
     }
 
-    /// Sends a request that has had no attempt, or appends it to its link's backlog.
-    fn route_request(&mut self, mut pending: Box<PendingRequest<D::Caller>>, now: MonotonicTime) {
+    /// Sends a request that has had no attempt, appends it to its link's backlog, or refuses it.
+    fn route_request(&mut self, mut pending: Box<PendingRequest<D::Caller>>, rule: OvertakingRule) {
         let account = pending.get_account();
-        let overtaking = Overtaking::new(&pending.submission, &self.router.options, now);
+        let overtaking = rule.classify_submission(&pending.submission);
         if !self.backlogs.permits_overtaking(pending.get_request(), overtaking) {
             let index = (self.backlogs.find_link_index(account))
                 .or_else(|| self.router.select_link(account))
                 .unwrap_or(account.0 as usize % self.router.links.len());
             if self.backlogs.has_requests(index) || !self.may_start(index, &pending) {
+                let max_length =
+                    self.router.links[index].get_delay_window() / WINDOWS_PER_BACKLOG_DIVISOR;
+                if !pending.is_cancel_only()
+                    && self.backlogs.refuses_arrival(index, max_length, rule.now)
+                {
+                    return self.report_outcome(pending, Err(OVERLOAD_ERROR));
+                }
                 pending.wait_for_window();
                 return self.backlogs.push_request(index, pending);
             }
         }
-        self.start_request(pending, now);
+        self.start_request(pending, rule);
     }
 
     /// The requests of an unusable link start on another one, or wait for one as started requests.
     fn may_start(&self, link_index: usize, pending: &PendingRequest<D::Caller>) -> bool {
         let link = &self.router.links[link_index];
-        (!link.is_usable || link.has_capacity_for(&pending.submission.request))
-            && (pending.is_cancel_only() || !self.has_resend_backlog())
+        // A relay's users must not wait for each other, and the matcher's queue is fair to them.
+        let is_paced = pending.has_session() && pending.submission.source_id.is_none();
+        let has_capacity = link.has_capacity_for(&pending.submission.request)
+            && (!is_paced
+                || link.count_unanswered() < link.get_delay_window()
+                || pending.is_cancel_only());
+        let is_beyond_windows = || {
+            let usable_links = self.router.links.iter().filter(|link| link.is_usable);
+            self.requests.len()
+                >= usable_links.map(Link::get_delay_window).sum::<usize>() + link.get_delay_window()
+        };
+        match (pending.is_cancel_only(), link.is_usable) {
+            (true, is_usable) => !is_usable || has_capacity,
+            (false, true) => has_capacity && !self.has_resend_backlog(),
+            (false, false) => !((is_paced && is_beyond_windows()) || self.has_resend_backlog()),
+        }
     }
 
     fn has_resend_backlog(&self) -> bool {
@@ -213,7 +273,8 @@ impl<D: Driver> ClientSession<D> {
         excess_count >= usable_links.map(Link::count_unanswered).sum()
     }
 
-    fn start_request(&mut self, mut pending: Box<PendingRequest<D::Caller>>, now: MonotonicTime) {
+    fn start_request(&mut self, mut pending: Box<PendingRequest<D::Caller>>, rule: OvertakingRule) {
+        let now = rule.now;
         if self.held_origins.contains_origin(&pending, now) {
             return self.report_outcome(pending, Err(HELD_ORIGIN_ERROR));
         }
@@ -222,22 +283,35 @@ impl<D: Driver> ClientSession<D> {
         if self.has_settlement_backlog {
             pending.backlog_countdown = self.router.thresholds.rejection_count;
         }
-        let overtaking = Overtaking::new(&pending.submission, &self.router.options, now);
+        if self.requests.is_empty() {
+            self.served_at = now;
+        }
+        let overtaking = rule.classify_submission(&pending.submission);
+        pending.passes_own_orders = overtaking == Overtaking::Sessions;
         self.sequencer.add_request(self.last_call_id, &mut pending, overtaking);
         self.router.offer_request(&mut self.sequencer, self.last_call_id, &mut pending, now);
+        if pending.trigger_at.is_some() {
+            self.watched_call_ids.insert(self.last_call_id);
+        }
         self.requests.insert(self.last_call_id, pending);
     }
 
     /// Refuses the overdue orders, and starts the requests for which a window has capacity.
     fn drain_backlogs(&mut self, now: MonotonicTime) {
-        let max_burst = self.get_max_burst(now);
-        let is_outage = !self.router.has_usable_link();
+        let (max_burst, rule) = (self.get_max_burst(now), self.get_overtaking_rule(now));
+        let is_stalled = !self.requests.is_empty() && now - self.served_at >= STALL_TIMEOUT;
+        let is_outage = is_stalled || !self.router.has_usable_link();
         let seen_at = std::mem::replace(&mut self.outage_seen_at, is_outage.then_some(now));
         self.outage_duration += now - seen_at.unwrap_or(now);
         self.backlogs.set_outage(is_outage, now);
+        self.backlogs.sample_length(now);
         for index in 0..self.router.links.len() {
+            let mut shed_count = 0;
             loop {
-                if let Some(pending) = self.backlogs.pop_overdue(index, max_burst, now) {
+                if shed_count < MAX_SHED_COUNT
+                    && let Some(pending) = self.backlogs.pop_overdue(index, max_burst, now)
+                {
+                    shed_count += 1;
                     let error = pending.create_expiry_error();
                     self.report_outcome(pending, Err(error));
                 } else if self
@@ -246,7 +320,7 @@ impl<D: Driver> ClientSession<D> {
                     .is_some_and(|it| self.may_start(index, it))
                 {
                     let pending = self.backlogs.pop_oldest(index);
-                    self.start_request(pending, now);
+                    self.start_request(pending, rule);
                 } else {
                     break;
                 }
@@ -270,7 +344,8 @@ impl<D: Driver> ClientSession<D> {
         self.backlogs.set_link_count(self.router.links.len());
         unsent.iter().for_each(|pending| self.router.retain_route(pending));
         self.resend_requests(now);
-        unsent.into_iter().for_each(|pending| self.route_request(pending, now));
+        let rule = self.get_overtaking_rule(now);
+        unsent.into_iter().for_each(|pending| self.route_request(pending, rule));
     }
 
     pub fn handle_tick(&mut self, now: MonotonicTime) {
@@ -278,21 +353,19 @@ impl<D: Driver> ClientSession<D> {
         let oldest_wait = self.requests.values().next().map(|oldest| now - oldest.submitted_at);
         let oldest_wait = is_busy.then(|| oldest_wait.unwrap_or_default());
         self.router.poll_links(|link| self.probes.get_interval(link, oldest_wait), now);
-        let is_scan_due =
-            now >= self.scanned_at + SCAN_INTERVAL_PER_REQUEST * self.requests.len() as u32;
-        if is_scan_due {
-            self.apply_timeouts(now);
-        }
+        let scanned_call_ids = self.start_scan(now);
+        let has_moved_account = self.apply_timeouts(&scanned_call_ids, now);
         self.end_blocking_rejections(now);
         self.refuse_held_orders(now);
         self.end_cancelled_orders(now);
-        for cancel in self.backlogs.advance_cancels(&self.router.options, now) {
-            self.start_request(cancel, now);
+        let rule = self.get_overtaking_rule(now);
+        for cancel in self.backlogs.advance_cancels(rule) {
+            self.start_request(cancel, rule);
         }
         self.release_overdue_cancels(now);
-        match is_scan_due || self.router.links.iter().any(|link| link.has_new_failure) {
+        match has_moved_account || self.router.links.iter().any(|link| link.has_new_failure) {
             true => self.resend_requests(now),
-            false => self.resend_held_requests(now),
+            false => self.resend_selected_requests(scanned_call_ids, now),
         }
         self.drain_backlogs(now);
         if is_busy && !self.router.has_usable_link() {
@@ -300,11 +373,27 @@ impl<D: Driver> ClientSession<D> {
         }
     }
 
-    fn apply_timeouts(&mut self, now: MonotonicTime) {
-        self.scanned_at = now;
+    /// Returns, in ascending order, the requests that may have a timeout or a retry due. Under load, most
+    /// get their outcome before any scan has visited them.
+    fn start_scan(&mut self, now: MonotonicTime) -> Vec<u64> {
+        if now < self.next_scan_at {
+            return Vec::new();
+        }
+        let min_age = MIN_SCANNED_AGE.min(self.router.options.attempt_timeout);
+        let old_requests =
+            self.requests.iter().take_while(|(_, it)| now - it.started_at >= min_age);
+        let mut call_ids: Vec<_> = old_requests.map(|(call_id, _)| *call_id).collect();
+        call_ids.extend(self.watched_call_ids.range(call_ids.last().map_or(0, |last| last + 1)..));
+        self.next_scan_at = now + SCAN_INTERVAL_PER_REQUEST * call_ids.len() as u32;
+        call_ids
+    }
+
+    /// Returns whether an account has left its link.
+    fn apply_timeouts(&mut self, call_ids: &[u64], now: MonotonicTime) -> bool {
         let (mut expired_call_ids, mut slow_routes) = (Vec::new(), BTreeSet::new());
         let log_time = self.log_times.estimate_log_time(now);
-        for (call_id, pending) in &mut self.requests {
+        for call_id in call_ids {
+            let pending = self.requests.get_mut(call_id).expect("the request is pending");
             if let Some(log_time) = log_time {
                 pending.follow_log_time(log_time, now);
             }
@@ -319,7 +408,7 @@ impl<D: Driver> ClientSession<D> {
                 }
             }
         }
-        for (account, link_index) in slow_routes {
+        for &(account, link_index) in &slow_routes {
             self.router.leave_link(account, link_index);
             for call_id in self.sequencer.iter_earlier(account, u64::MAX) {
                 let pending = self.requests.get_mut(&call_id).expect("the request is pending");
@@ -329,6 +418,7 @@ impl<D: Driver> ClientSession<D> {
         for call_id in expired_call_ids {
             self.complete_request(call_id, Err(self.requests[&call_id].create_expiry_error()), now);
         }
+        !slow_routes.is_empty()
     }
 
     fn resend_requests(&mut self, now: MonotonicTime) {
@@ -345,18 +435,23 @@ impl<D: Driver> ClientSession<D> {
                 std::mem::take(&mut link.has_new_failure) && self.backlogs.has_requests(index);
         }
         if is_misrouted {
+            let rule = self.get_overtaking_rule(now);
             let unsent = self.backlogs.take_requests();
-            unsent.into_iter().for_each(|pending| self.route_request(pending, now));
+            unsent.into_iter().for_each(|pending| self.route_request(pending, rule));
         }
     }
 
-    /// While no link changes, a request that lacks its first attempt has its account on hold.
-    fn resend_held_requests(&mut self, now: MonotonicTime) {
+    /// Offers `call_ids` and the requests of the accounts on hold. While no link changes, those include
+    /// every request that lacks its first attempt.
+    fn resend_selected_requests(&mut self, mut call_ids: Vec<u64>, now: MonotonicTime) {
         self.end_held_origin_requests(now);
-        let call_ids = self.sequencer.list_held_call_ids();
-        self.start_resend(&call_ids);
+        let held_call_ids = self.sequencer.list_held_call_ids();
+        self.start_resend(&held_call_ids);
+        call_ids.extend(held_call_ids);
+        call_ids.sort();
+        call_ids.dedup();
         for call_id in call_ids {
-            let pending = self.requests.get_mut(&call_id).expect("the request is pending");
+            let Some(pending) = self.requests.get_mut(&call_id) else { continue };
             self.router.offer_request(&mut self.sequencer, call_id, pending, now);
         }
         self.sequencer.finish_resend();
@@ -372,6 +467,7 @@ impl<D: Driver> ClientSession<D> {
 
     fn complete_request(&mut self, call_id: u64, outcome: RequestOutcome, now: MonotonicTime) {
         let pending = self.requests.remove(&call_id).expect("the request is pending");
+        self.watched_call_ids.remove(&call_id);
         let has_failed = matches!(outcome, Err(SubmitError::Refused(_) | SubmitError::Rejected(_)));
         self.sequencer.remove_request(call_id, &pending, has_failed);
         if outcome == Err(SubmitError::Timeout) {

@@ -83,7 +83,8 @@ impl<D: Driver> ClientSession<D> {
         if !self.has_relayed_requests {
             return;
         }
-        let outage = self.outage_seen_at.map(|_| RefusalReason::NoMatcherAvailable);
+        let is_disconnected = self.outage_seen_at.is_some() && !self.router.has_usable_link();
+        let outage = is_disconnected.then_some(RefusalReason::NoMatcherAvailable);
         let mut remaining_sources = foldhash::HashSet::default();
         for call_id in self.sequencer.list_held_call_ids().into_iter().rev() {
             let pending = self.requests.get_mut(&call_id).expect("the request is pending");

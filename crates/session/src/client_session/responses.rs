@@ -51,6 +51,7 @@ fn may_cover_pending_order<Caller>(pending: &PendingRequest<Caller>, now: Monoto
         && pending.get_request().get_session().is_some_and(|header| header.floor < header.sequence)
         && (submission.source_id.is_some()
             || !pending.is_ahead()
+            || pending.passes_own_orders
             || is_overdue_session_request(submission, now))
 }
 
@@ -125,7 +126,11 @@ impl<D: Driver> ClientSession<D> {
             _ => {}
         }
         self.probes.record_latency(now - pending.submitted_at);
-        match self.classify_response(call_id, response, now) {
+        let answer = self.classify_response(call_id, response, now);
+        if !matches!(answer, Answer::LinkRefused(_)) {
+            self.served_at = now;
+        }
+        match answer {
             Answer::Result(result) => self.handle_result(index, call_id, result, now),
             Answer::PredecessorMissing => self.handle_missing_predecessor(call_id, now),
             Answer::RequestRefused(reason) => self.handle_refusal(index, call_id, reason, now),
@@ -137,6 +142,9 @@ impl<D: Driver> ClientSession<D> {
                 pending.record_refusal(reason);
                 self.router.suspend_link(index, now);
             }
+        }
+        if self.requests.contains_key(&call_id) {
+            self.watched_call_ids.insert(call_id);
         }
     }
 

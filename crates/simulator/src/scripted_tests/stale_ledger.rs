@@ -224,11 +224,11 @@ fn a_stale_ledger_after_slow_syncs_is_not_reported_as_a_full_queue() {
 }
 
 /// Clients resend such a burst after a stall. It exceeds each matcher's window.
-fn check_burst(sync_us: u64, burst_step: u32) {
+fn check_burst(slow_nodes: &[usize], sync_us: u64, burst_step: u32) {
     run_script(false, |simulation| {
         simulation.advance_time(2 * SECOND_US);
         for step in 0..burst_step + 10 {
-            simulation.delay_syncs(&FIRST_SET, simulation.get_now_us() + sync_us);
+            simulation.delay_syncs(slow_nodes, simulation.get_now_us() + sync_us);
             for index in (0..200).filter(|_| step == burst_step) {
                 let order = simulation.create_order(MarketId(0), Side::Buy, 1);
                 let actions = vec![Action::Place(order); 64];
@@ -249,14 +249,21 @@ fn check_burst(sync_us: u64, burst_step: u32) {
 #[test]
 fn a_burst_of_orders_is_not_refused_while_syncs_take_1_s() {
     for sync_us in [SECOND_US / 50, SECOND_US] {
-        check_burst(sync_us, 50);
+        check_burst(&FIRST_SET, sync_us, 50);
     }
 }
 
 #[test]
 fn a_burst_of_orders_is_not_refused_when_syncs_start_to_take_1_s() {
     for burst_step in [0, 1, 4, 10] {
-        check_burst(SECOND_US, burst_step);
+        check_burst(&FIRST_SET, SECOND_US, burst_step);
+    }
+}
+
+#[test]
+fn a_matcher_with_a_fast_disk_refuses_no_burst_when_the_others_become_slow() {
+    for burst_step in [0, 1, 4] {
+        check_burst(&FIRST_SET[2..], SECOND_US, burst_step);
     }
 }
 

@@ -200,8 +200,6 @@ impl Session {
                     is_first_vote_of_view,
                 });
                 context.outputs.push(crate::Output::SyncVoteLog);
-                let sync = (context.now, context.environment.appended_record_count);
-                context.environment.pending_vote_sync.get_or_insert(sync);
                 None
             }
             Output::VerifyCertificate { certificate, is_urgent } => {

@@ -2,14 +2,17 @@
 //!
 //! While the pipeline has room, a request enters at once, in constant time. Otherwise it waits in
 //! a fair queue. Accounts above their allowance share a small, paced window of their own, so they never
-//! fill the pipeline. A cancel that can remove an order passes the queue. Without a session, it never
-//! passes a request of its own flow that names the same order.
+//! fill the pipeline. Cancels pass the queue, in a window of their own that leaves the orders half of
+//! theirs. Without a session, a cancel never passes a request of its own flow that names the same order.
+//! See `journal/overload-control.md`.
 
 mod cancels;
 mod deferred;
 mod excess_pace;
 mod inspection;
 mod meter;
+#[cfg(test)]
+mod overload_tests;
 mod queue;
 mod recent_orders;
 #[cfg(test)]
@@ -38,7 +41,7 @@ use self::{
 use crate::Caller;
 
 /// Cancels of accounts within their allowance need no look at the book below this many windows.
-const CANCEL_WINDOW_COUNT: usize = 4;
+const CANCEL_WINDOW_COUNT: usize = 2;
 /// Even a cancel that can remove an order waits above this.
 const MAX_PIPELINE_WORK: usize = 32_768;
 /// The window of the accounts above their allowance.
@@ -51,10 +54,13 @@ const MAX_NORMAL_QUEUE_WORK: usize = 32_768;
 const MAX_EXCESS_QUEUE_WORK: usize = 16_384;
 /// Below the SDK's timeout, after which it would leave this matcher.
 const MAX_WAIT_US: u64 = 1_500 * MILLISECOND_US;
-/// A queue that has not drained for this long only adds latency, so it keeps `SUSTAINED_WAIT_US`.
+/// A queue that has not drained for this long only adds latency, so it keeps `SUSTAINED_WINDOW_COUNT`.
 const MAX_BURST_US: u64 = 2 * SECOND_US;
-const SUSTAINED_WAIT_US: u64 = 150 * MILLISECOND_US;
-/// A sustained overload ends once no request has expired for this long.
+/// More than the SDK keeps unanswered, so that it refuses the excess itself.
+const SUSTAINED_WINDOW_COUNT: usize = 4;
+/// Without a result for this long, the log is stalled and not overloaded. It is above a view timeout.
+const MIN_STALL_US: u64 = 350 * MILLISECOND_US;
+/// A sustained overload ends once no request has been refused for this long.
 const OVERLOAD_MEMORY_US: u64 = SECOND_US;
 pub(super) const EXPIRY_INTERVAL_US: u64 = 50 * MILLISECOND_US;
 /// The time in which the excess lane's queue usually drains.
@@ -70,7 +76,7 @@ enum Lane {
     Excess,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash, PartialOrd, Ord)]
 struct FlowKey {
     connection_id: u64,
     account: AccountId,
@@ -81,17 +87,25 @@ struct FlowKey {
 pub(super) struct PipelineWork {
     normal: usize,
     excess: usize,
+    /// The cancels that passed the queue, and the requests that they took along.
+    cancel: usize,
 }
 
 impl PipelineWork {
+    fn get_unpaced_work(self) -> usize {
+        self.normal + self.cancel
+    }
+
     pub fn add_work(&mut self, other: Self) {
         self.normal += other.normal;
         self.excess += other.excess;
+        self.cancel += other.cancel;
     }
 
     fn subtract_work(&mut self, other: Self) {
         self.normal -= other.normal;
         self.excess -= other.excess;
+        self.cancel -= other.cancel;
     }
 }
 
@@ -171,8 +185,12 @@ pub(super) struct Admission {
     window: Window,
     /// The work that is released and has no result.
     pipeline: PipelineWork,
-    /// Since when the normal lane has had a queue.
+    /// Since when the normal lane has had a queue, or the end of the last stall if that is later.
     backlogged_at: Option<MonotonicTime>,
+    /// The later of the last result and the last time with an empty pipeline.
+    progress_at: MonotonicTime,
+    /// The last time at which the log was seen stalled. Earlier waiting causes no refusal.
+    stalled_at: MonotonicTime,
     overloaded_until: MonotonicTime,
     excess_pace: ExcessPace,
     /// A leaky bucket of the log's unexecuted actions.
@@ -200,8 +218,9 @@ impl Admission {
 
     fn select_lane(&self, waiting: &WaitingRequest) -> Lane {
         let key = waiting.get_flow_key();
-        let work = self.queue.get_flow_work(key) + waiting.estimate_work();
-        self.meter.get_standing(key.account).select_lane(work)
+        let queued_work =
+            if waiting.is_unordered_cancel() { 0 } else { self.queue.get_flow_work(key) };
+        self.meter.get_standing(key.account).select_lane(queued_work + waiting.estimate_work())
     }
 
     /// A cancel's order may still be in the pipeline, or may have just filled.
@@ -230,7 +249,7 @@ impl Admission {
             self.answered.push((waiting.caller, Err(RequestError::Overloaded)));
         } else {
             let is_effective_cancel = waiting.signed.request.is_cancel_only()
-                && self.pipeline.normal < MAX_PIPELINE_WORK
+                && self.pipeline.get_unpaced_work() < MAX_PIPELINE_WORK
                 && self.claims.claim_priority(now, &mut waiting);
             self.schedule_request(now, waiting, is_effective_cancel);
         }
@@ -306,7 +325,7 @@ impl Admission {
         if let Some(last_sequence) = self.queue.find_last_predecessor(&cancel) {
             let is_refused = lane == Lane::Excess
                 || (self.is_overload_sustained(now)
-                    && self.pipeline.normal >= self.window.get_size() * 3 / 2);
+                    && self.pipeline.get_unpaced_work() >= self.window.get_size() * 3 / 2);
             let key = cancel.get_flow_key();
             while is_refused || self.has_cancel_capacity() {
                 if is_refused && self.queue.get_oldest(key).is_some_and(|it| it.has_unacked_attempt)
@@ -315,7 +334,7 @@ impl Admission {
                 }
                 match self.queue.pop_oldest(&self.meter, key, last_sequence) {
                     Some(waiting) if is_refused => self.refuse_queued(&waiting, lane),
-                    Some(waiting) => self.release_request(now, waiting, Lane::Normal),
+                    Some(waiting) => self.release_as_cancel(now, waiting),
                     None => break,
                 }
             }
@@ -323,21 +342,33 @@ impl Admission {
                 return self.queue_request(now, cancel);
             }
         }
-        self.release_request(now, cancel, Lane::Normal);
+        self.release_as_cancel(now, cancel);
     }
 
     fn queue_request(&mut self, now: MonotonicTime, waiting: WaitingRequest) {
         self.queue.push_request(&self.meter, waiting);
-        for (lane, max_work) in
-            [(Lane::Normal, MAX_NORMAL_QUEUE_WORK), (Lane::Excess, MAX_EXCESS_QUEUE_WORK)]
-        {
+        self.trim_queue(now);
+        self.release_queued(now);
+    }
+
+    /// Refuses the newest requests of the last flows, until each lane is within its limit.
+    fn trim_queue(&mut self, now: MonotonicTime) {
+        let is_sustained = self.is_overload_sustained(now);
+        let sustained_work = SUSTAINED_WINDOW_COUNT * self.window.get_size();
+        for (lane, burst_work, sustained_work) in [
+            (Lane::Normal, MAX_NORMAL_QUEUE_WORK, sustained_work),
+            (Lane::Excess, MAX_EXCESS_QUEUE_WORK, EXCESS_WINDOW_WORK),
+        ] {
+            let max_work = if is_sustained { sustained_work.min(burst_work) } else { burst_work };
             while self.queue.get_lane_work(lane) > max_work
                 && let Some(last) = self.queue.pop_last(&self.meter, lane)
             {
                 self.refuse_queued(&last, lane);
+                if is_sustained && lane == Lane::Normal {
+                    self.overloaded_until = now.add_us(OVERLOAD_MEMORY_US);
+                }
             }
         }
-        self.release_queued(now);
     }
 
     fn refuse_queued(&mut self, waiting: &WaitingRequest, lane: Lane) {
@@ -360,10 +391,13 @@ impl Admission {
     fn has_capacity(&self, now: MonotonicTime, lane: Lane) -> bool {
         let (pipeline, queued_work) = (self.pipeline, self.queue.get_lane_work(Lane::Normal));
         match lane {
-            Lane::Normal if self.is_overload_sustained(now) => {
-                pipeline.normal < self.window.get_size()
+            Lane::Normal => {
+                let window = match self.is_overload_sustained(now) {
+                    true => self.window.get_size(),
+                    false => self.window.get_burst_size(),
+                };
+                pipeline.normal + pipeline.cancel.min(window / 2) < window
             }
-            Lane::Normal => pipeline.normal < self.window.get_burst_size(),
             Lane::Excess => {
                 queued_work == 0
                     && pipeline.excess < EXCESS_WINDOW_WORK
@@ -373,19 +407,36 @@ impl Admission {
     }
 
     fn has_cancel_capacity(&self) -> bool {
-        let max_work = CANCEL_WINDOW_COUNT * self.window.get_size();
-        self.pipeline.normal < max_work.max(2 * self.window.get_burst_size()).min(MAX_PIPELINE_WORK)
+        self.pipeline.cancel < CANCEL_WINDOW_COUNT * self.window.get_burst_size()
+            && self.pipeline.get_unpaced_work() < MAX_PIPELINE_WORK
     }
 
     fn release_request(&mut self, now: MonotonicTime, waiting: WaitingRequest, lane: Lane) {
         let work = waiting.estimate_work();
         let pipeline_work = match lane {
-            Lane::Normal => PipelineWork { normal: work, excess: 0 },
-            Lane::Excess => PipelineWork { normal: 0, excess: work + SIGNATURE_WORK },
+            Lane::Normal => PipelineWork { normal: work, ..Default::default() },
+            Lane::Excess => PipelineWork { excess: work + SIGNATURE_WORK, ..Default::default() },
         };
         if lane == Lane::Excess {
             self.excess_pace.record_release(now, pipeline_work.excess);
             self.recent_orders.add_request(now, &waiting);
+        }
+        self.enter_pipeline(now, waiting, pipeline_work);
+    }
+
+    fn release_as_cancel(&mut self, now: MonotonicTime, waiting: WaitingRequest) {
+        let pipeline_work = PipelineWork { cancel: waiting.estimate_work(), ..Default::default() };
+        self.enter_pipeline(now, waiting, pipeline_work);
+    }
+
+    fn enter_pipeline(
+        &mut self,
+        now: MonotonicTime,
+        waiting: WaitingRequest,
+        pipeline_work: PipelineWork,
+    ) {
+        if self.pipeline.get_unpaced_work() + self.pipeline.excess == 0 {
+            self.progress_at = now;
         }
         self.pipeline.add_work(pipeline_work);
         self.released.push_back(WaitingRequest { released_at: now, pipeline_work, ..waiting });
@@ -418,22 +469,31 @@ impl Admission {
         [Lane::Normal, Lane::Excess].into_iter().any(|lane| self.queue.get_lane_work(lane) > 0)
     }
 
-    /// Refuses each flow whose oldest request has waited too long. Its later requests would
-    /// execute out of order.
+    /// Refuses each flow whose oldest request has waited too long for a running log. Its later
+    /// requests would execute out of order.
     pub fn expire_requests(&mut self, now: MonotonicTime) {
-        let is_sustained = self.is_overload_sustained(now);
-        let max_wait_us = if is_sustained { SUSTAINED_WAIT_US } else { MAX_WAIT_US };
-        for (key, lane, received_at) in self.queue.refresh_flows(&self.meter) {
-            while now.get_us_since(received_at) > max_wait_us
-                && let Some(waiting) = self.queue.pop_oldest(&self.meter, key, u64::MAX)
-            {
+        self.detect_stall(now);
+        self.queue.refresh_ranks(&self.meter);
+        let is_overdue =
+            |at: MonotonicTime| now.get_us_since(at.max(self.stalled_at)) > MAX_WAIT_US;
+        for (key, lane) in self.queue.list_overdue_flows(is_overdue) {
+            while let Some(waiting) = self.queue.pop_oldest(&self.meter, key, u64::MAX) {
                 self.refuse_queued(&waiting, lane);
-                if is_sustained && lane == Lane::Normal {
-                    self.overloaded_until = now.add_us(OVERLOAD_MEMORY_US);
-                }
             }
         }
+        self.trim_queue(now);
         self.release_queued(now);
+    }
+
+    /// A stall is no overload, whichever matcher's disk or link causes it. The log then has time to
+    /// execute more in each block, so the window grows before the first slow block has ended.
+    fn detect_stall(&mut self, now: MonotonicTime) {
+        let stall_us = now.get_us_since(self.progress_at);
+        if stall_us >= MIN_STALL_US && self.pipeline.get_unpaced_work() + self.pipeline.excess > 0 {
+            self.stalled_at = now;
+            self.backlogged_at = self.backlogged_at.map(|_| now);
+            self.window.record_stall(stall_us);
+        }
     }
 
     /// Follows the engine's ledger.
@@ -462,17 +522,15 @@ impl Admission {
         self.unexecuted_drained_at = drained_at.min(now.add_us(MAX_UNEXECUTED_BACKLOG_US));
     }
 
-    /// Adapts the window to a sync of the vote log that has been pending since `requested_at`.
-    pub fn record_pending_sync(&mut self, now: MonotonicTime, requested_at: MonotonicTime) {
-        if let Some(backlogged_at) = self.backlogged_at {
-            self.window.record_sync_stall(now, requested_at.max(backlogged_at));
-        }
-    }
-
     /// Adapts the window to a batch that executed `latency_us` after its release.
     pub fn record_batch(&mut self, now: MonotonicTime, latency_us: u64, work: PipelineWork) {
-        let is_overloaded = self.is_overload_sustained(now);
-        self.window.record_batch(now, latency_us, work.normal, self.pipeline.normal, is_overloaded);
+        self.progress_at = now;
+        self.window.record_batch(
+            now,
+            latency_us,
+            work.get_unpaced_work(),
+            self.pipeline.get_unpaced_work(),
+        );
     }
 
     /// Takes `work` out of the pipeline, and releases the queued requests that fit.

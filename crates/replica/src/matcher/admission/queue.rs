@@ -5,32 +5,38 @@
 //! flow is served, and the last is refused. A request that names an account falsely is on another
 //! connection, so it cannot lower the rank of the account's own flow.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque, hash_map::Entry};
 
 use bexley_types::{ClientOrderId, MonotonicTime, Request};
+use foldhash::HashMap;
 
 use super::{FlowKey, Lane, WaitingRequest, meter::UsageMeter};
 
 /// A lane, a level and an arrival sequence.
 type Rank = (Lane, u32, u64);
+/// Nearly all flows rank below this, by arrival alone.
+const SECOND_LEVEL: Rank = (Lane::Normal, 1, 0);
 
 #[derive(Default)]
 struct Flow {
     /// With their arrival sequences.
     requests: VecDeque<(u64, WaitingRequest)>,
     work: usize,
+    /// How many of `requests` have a session.
+    session_count: usize,
+    rank: Option<Rank>,
 }
 
 #[derive(Default)]
 pub(super) struct FairQueue {
-    /// No flow is empty.
-    flows: BTreeMap<FlowKey, (Rank, Flow)>,
+    /// No flow is empty. Iterate through `ranking`, whose order is deterministic.
+    flows: HashMap<FlowKey, Flow>,
     ranking: BTreeMap<Rank, FlowKey>,
-    /// The order that each action names, with its request's sequence.
+    /// The order that each action without a session names, with its request's sequence.
     named_orders: BTreeSet<(FlowKey, ClientOrderId, u64)>,
     next_sequence: u64,
-    normal_work: usize,
-    excess_work: usize,
+    /// By `Lane`.
+    lane_work: [usize; 2],
 }
 
 fn iter_order_ids(request: &Request) -> impl Iterator<Item = ClientOrderId> {
@@ -39,15 +45,15 @@ fn iter_order_ids(request: &Request) -> impl Iterator<Item = ClientOrderId> {
 
 impl FairQueue {
     pub fn get_lane_work(&self, lane: Lane) -> usize {
-        if lane == Lane::Normal { self.normal_work } else { self.excess_work }
+        self.lane_work[lane as usize]
     }
 
     pub fn get_flow_work(&self, key: FlowKey) -> usize {
-        self.flows.get(&key).map_or(0, |(_, flow)| flow.work)
+        self.flows.get(&key).map_or(0, |flow| flow.work)
     }
 
     pub fn get_oldest(&self, key: FlowKey) -> Option<&WaitingRequest> {
-        self.flows.get(&key)?.1.requests.front().map(|(_, waiting)| waiting)
+        self.flows.get(&key)?.requests.front().map(|(_, waiting)| waiting)
     }
 
     /// Applies `update` to a flow, and ranks it again.
@@ -57,33 +63,41 @@ impl FairQueue {
         key: FlowKey,
         update: impl FnOnce(&mut Flow) -> T,
     ) -> T {
-        let mut flow = self.flows.remove(&key).map_or_else(Flow::default, |(rank, flow)| {
-            self.ranking.remove(&rank);
-            *self.get_lane_work_mut(rank.0) -= flow.work;
-            flow
-        });
-        let output = update(&mut flow);
-        if let Some(&(sequence, _)) = flow.requests.front() {
+        let mut entry = match self.flows.entry(key) {
+            Entry::Occupied(entry) => entry,
+            Entry::Vacant(entry) => entry.insert_entry(Flow::default()),
+        };
+        let flow = entry.get_mut();
+        if let Some((lane, ..)) = flow.rank {
+            self.lane_work[lane as usize] -= flow.work;
+        }
+        let output = update(flow);
+        let rank = flow.requests.front().map(|&(sequence, _)| {
             let standing = meter.get_standing(key.account);
-            let rank =
-                (standing.select_lane(flow.work), standing.compute_level(flow.work), sequence);
-            *self.get_lane_work_mut(rank.0) += flow.work;
-            self.ranking.insert(rank, key);
-            self.flows.insert(key, (rank, flow));
+            (standing.select_lane(flow.work), standing.compute_level(flow.work), sequence)
+        });
+        if rank != flow.rank {
+            flow.rank.inspect(|old_rank| _ = self.ranking.remove(old_rank));
+            self.ranking.extend(rank.map(|rank| (rank, key)));
+            flow.rank = rank;
+        }
+        match rank {
+            Some((lane, ..)) => self.lane_work[lane as usize] += flow.work,
+            None => _ = entry.remove(),
         }
         output
-    }
-
-    fn get_lane_work_mut(&mut self, lane: Lane) -> &mut usize {
-        if lane == Lane::Normal { &mut self.normal_work } else { &mut self.excess_work }
     }
 
     pub fn push_request(&mut self, meter: &UsageMeter, waiting: WaitingRequest) {
         let (key, sequence) = (waiting.get_flow_key(), self.next_sequence);
         self.next_sequence += 1;
-        self.named_orders
-            .extend(iter_order_ids(&waiting.signed.request).map(|id| (key, id, sequence)));
+        let request = &waiting.signed.request;
+        let has_session = request.get_session().is_some();
+        if !has_session {
+            self.named_orders.extend(iter_order_ids(request).map(|id| (key, id, sequence)));
+        }
         self.update_flow(meter, key, |flow| {
+            flow.session_count += usize::from(has_session);
             flow.work += waiting.estimate_work();
             flow.requests.push_back((sequence, waiting));
         });
@@ -96,10 +110,15 @@ impl FairQueue {
         pop: impl FnOnce(&mut VecDeque<(u64, WaitingRequest)>) -> Option<(u64, WaitingRequest)>,
     ) -> Option<WaitingRequest> {
         let (sequence, waiting) = self.update_flow(meter, key, |flow| {
-            pop(&mut flow.requests).inspect(|(_, waiting)| flow.work -= waiting.estimate_work())
+            pop(&mut flow.requests).inspect(|(_, waiting)| {
+                flow.work -= waiting.estimate_work();
+                flow.session_count -= usize::from(waiting.signed.request.get_session().is_some());
+            })
         })?;
-        for id in iter_order_ids(&waiting.signed.request) {
-            self.named_orders.remove(&(key, id, sequence));
+        if waiting.signed.request.get_session().is_none() {
+            for id in iter_order_ids(&waiting.signed.request) {
+                self.named_orders.remove(&(key, id, sequence));
+            }
         }
         Some(waiting)
     }
@@ -138,8 +157,9 @@ impl FairQueue {
     /// Returns the sequence of the last request in its flow that `cancel` must not pass.
     pub fn find_last_predecessor(&self, cancel: &WaitingRequest) -> Option<u64> {
         let (key, request) = (cancel.get_flow_key(), &cancel.signed.request);
-        let (_, flow) = self.flows.get(&key).filter(|_| !cancel.is_unordered_cancel())?;
+        let flow = self.flows.get(&key).filter(|_| !cancel.is_unordered_cancel())?;
         if !cancel.predecessor_ids.is_empty()
+            || flow.session_count > 0
             || iter_order_ids(request).count() < cancel.count_actions()
         {
             return flow.requests.back().map(|(sequence, _)| *sequence);
@@ -149,21 +169,27 @@ impl FairQueue {
         iter_order_ids(request).filter_map(find_sequence).map(|(.., sequence)| *sequence).max()
     }
 
-    /// Ranks every flow again, because deficits drain. Returns each with its lane and oldest arrival.
-    pub fn refresh_flows(&mut self, meter: &UsageMeter) -> Vec<(FlowKey, Lane, MonotonicTime)> {
-        let has_stale_rank = |(key, ((lane, level, _), flow)): &(&FlowKey, &(Rank, Flow))| {
-            let standing = meter.get_standing(key.account);
-            (standing.select_lane(flow.work), standing.compute_level(flow.work)) != (*lane, *level)
-        };
-        let stale_keys: Vec<_> =
-            self.flows.iter().filter(has_stale_rank).map(|(key, _)| *key).collect();
-        stale_keys.into_iter().for_each(|key| self.update_flow(meter, key, |_| ()));
-        (self.flows.iter())
-            .map(|(key, (rank, flow))| (*key, rank.0, flow.requests[0].1.received_at))
+    /// Ranks the flows above the first level again, because deficits drain.
+    pub fn refresh_ranks(&mut self, meter: &UsageMeter) {
+        let keys: Vec<_> = self.ranking.range(SECOND_LEVEL..).map(|(_, key)| *key).collect();
+        keys.into_iter().for_each(|key| self.update_flow(meter, key, |_| ()));
+    }
+
+    /// Returns the flows whose oldest request's arrival `is_overdue`, with their lanes.
+    pub fn list_overdue_flows(
+        &self,
+        is_overdue: impl Fn(MonotonicTime) -> bool,
+    ) -> Vec<(FlowKey, Lane)> {
+        let is_overdue =
+            |(_, key): &(&Rank, &FlowKey)| is_overdue(self.flows[key].requests[0].1.received_at);
+        (self.ranking.range(..SECOND_LEVEL).take_while(is_overdue))
+            .chain(self.ranking.range(SECOND_LEVEL..).filter(is_overdue))
+            .map(|(rank, key)| (*key, rank.0))
             .collect()
     }
 
-    pub fn into_requests(self) -> impl Iterator<Item = WaitingRequest> {
-        self.flows.into_values().flat_map(|(_, flow)| flow.requests).map(|(_, waiting)| waiting)
+    pub fn into_requests(mut self) -> impl Iterator<Item = WaitingRequest> {
+        let flows = self.ranking.into_values().filter_map(move |key| self.flows.remove(&key));
+        flows.flat_map(|flow| flow.requests).map(|(_, waiting)| waiting)
     }
 }

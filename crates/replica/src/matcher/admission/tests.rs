@@ -113,7 +113,12 @@ impl TestMatcher {
     fn fill_pipeline(&mut self, action: Action, work: usize) -> PipelineWork {
         (0..work / 256).for_each(|_| _ = self.send_actions(MAKER, vec![action; 256]));
         assert_eq!(self.take_released_ids().len(), work / 256);
-        PipelineWork { normal: work, ..Default::default() }
+        self.admission.pipeline
+    }
+
+    fn fill_both_windows(&mut self) {
+        self.fill_pipeline(create_amend(0), MIN_BURST_WORK);
+        self.fill_pipeline(create_cancel(0), CANCEL_WINDOW_COUNT * MIN_BURST_WORK);
     }
 
     fn take_released_ids(&mut self) -> Vec<u64> {
@@ -263,7 +268,7 @@ fn an_account_without_allowance_can_only_cancel_resting_orders() {
 fn cancels_of_missing_orders_lose_their_priority_under_overload() {
     let mut matcher = TestMatcher::new();
     matcher.rest_orders(TRADER, 1);
-    matcher.fill_pipeline(create_cancel(0), 2 * MIN_BURST_WORK);
+    matcher.fill_both_windows();
     let [_missing, resting] =
         [7, 0].map(|id| matcher.send_actions(TRADER, vec![create_cancel(id)]));
     assert_eq!(matcher.take_released_ids(), [resting]);
@@ -281,15 +286,21 @@ fn a_cancel_takes_no_excess_orders_around_the_queue() {
 }
 
 #[test]
-fn a_stalled_pipeline_refuses_the_queue_before_the_clients_time_out() {
+fn a_stall_enlarges_the_window_and_does_not_count_toward_the_wait() {
     let mut matcher = TestMatcher::new();
     matcher.fill_pipeline(create_amend(0), MIN_BURST_WORK);
-    let id = matcher.send_actions(TRADER, vec![create_amend(0)]);
-    matcher.admission.expire_requests(START.add_us(MAX_WAIT_US));
+    (0..100).for_each(|_| _ = matcher.send_actions(MAKER, vec![create_amend(0); 256]));
+    for (stall_us, released_work) in [(300_000, 0), (400_000, 6_144), (3 * SECOND_US, 8_192)] {
+        matcher.admission.expire_requests(START.add_us(stall_us));
+        assert_eq!(256 * matcher.take_released_ids().len(), released_work, "{stall_us}");
+    }
     assert_eq!(matcher.take_refusals(), []);
-    matcher.admission.expire_requests(START.add_us(MAX_WAIT_US + 1));
-    assert_eq!(matcher.take_refusals(), [(id, RequestError::Overloaded)]);
-    assert!(!matcher.admission.has_queue());
+    for (wait_us, is_refused) in [(MAX_WAIT_US, false), (MAX_WAIT_US + 1, true)] {
+        let now = START.add_us(3 * SECOND_US + wait_us);
+        matcher.admission.record_batch(now, wait_us, PipelineWork::default());
+        matcher.admission.expire_requests(now);
+        assert_eq!(matcher.admission.has_queue(), !is_refused);
+    }
 }
 
 /// Keeps a pipeline overloaded whose latency is `round_trip_us` plus 50 µs for each action in it.
@@ -312,7 +323,7 @@ fn simulate_window(round_trip_us: u64) -> usize {
 #[test]
 fn the_window_covers_the_round_trip_and_a_bounded_queue() {
     let (near_count, distant_count) = (simulate_window(10_000), simulate_window(100_000));
-    assert!((MIN_WINDOW_WORK..1_200 + MIN_WINDOW_WORK).contains(&near_count), "{near_count}");
+    assert!((MIN_WINDOW_WORK..1_500 + MIN_WINDOW_WORK).contains(&near_count), "{near_count}");
     assert!((2_000..3_600 + MIN_WINDOW_WORK).contains(&distant_count), "{distant_count}");
 }
 
@@ -320,29 +331,17 @@ fn the_window_covers_the_round_trip_and_a_bounded_queue() {
 fn large_slow_blocks_shrink_the_window_and_do_not_become_the_base_latency() {
     let (mut window, mut now) = (Window::default(), START);
     // A calm batch, a stall, and then blocks that each take the whole window, at 20 µs for each action.
-    window.record_batch(now, 10_000, 1, 1, false);
+    window.record_batch(now, 10_000, 1, 1);
     now = now.add_us(SECOND_US);
-    window.record_batch(now, SECOND_US, 1, 1, false);
+    window.record_batch(now, SECOND_US, 1, 1);
     let mut work = 20_000;
     for _ in 0..5_000 {
         let latency_us = 10_000 + 20 * work as u64;
         now = now.add_us(latency_us);
-        window.record_batch(now, latency_us, work, work, true);
+        window.record_batch(now, latency_us, work, work);
         work = window.get_size();
     }
     assert!(work < 6_000, "{work}");
-}
-
-#[test]
-fn a_pending_sync_enlarges_the_burst_window_only_while_no_result_arrives() {
-    let (mut window, now) = (Window::default(), START.add_us(400_000));
-    window.record_sync_stall(now, START);
-    assert_eq!((window.get_burst_size(), window.get_size()), (4 * MIN_BURST_WORK, MIN_WINDOW_WORK));
-    window.record_batch(now, 10_000, 1, 1, false);
-    window.record_sync_stall(now.add_us(50_000), START);
-    assert_eq!(window.get_burst_size(), MIN_BURST_WORK);
-    window.record_sync_stall(now.add_us(60 * SECOND_US), START);
-    assert_eq!(window.get_burst_size(), MAX_PIPELINE_WORK / 2);
 }
 
 #[test]
@@ -363,16 +362,30 @@ fn a_latency_of_100_ms_does_not_limit_a_matcher_without_a_backlog() {
 }
 
 #[test]
-fn an_overload_stays_sustained_while_its_refusals_empty_the_queue() {
+fn a_sustained_overload_refuses_what_exceeds_a_short_queue_at_once() {
     let mut matcher = TestMatcher::new();
     matcher.fill_pipeline(create_amend(0), MIN_BURST_WORK);
-    for wait_us in [MAX_BURST_US, SUSTAINED_WAIT_US + 1, SUSTAINED_WAIT_US + 1] {
-        let id = matcher.send_actions(TRADER, vec![create_amend(0)]);
-        matcher.now = matcher.now.add_us(wait_us);
-        matcher.admission.expire_requests(matcher.now);
-        assert_eq!(matcher.take_refusals(), [(id, RequestError::Overloaded)]);
+    let queue_count = SUSTAINED_WINDOW_COUNT * MIN_WINDOW_WORK / 256;
+    for _ in 0..2 * queue_count {
+        matcher.send_actions(MAKER, vec![create_amend(0); 256]);
     }
-    assert!(!matcher.admission.is_overload_sustained(matcher.now.add_us(OVERLOAD_MEMORY_US)));
+    for (wait_us, refusal_count) in [(MAX_BURST_US - 1, 0), (1, queue_count + 2), (1, 1)] {
+        matcher.now = matcher.now.add_us(wait_us);
+        matcher.send_actions(MAKER, vec![create_amend(0); 256]);
+        assert_eq!(matcher.take_refusals().len(), refusal_count);
+    }
+    matcher.admission.take_requests().for_each(drop);
+    let is_sustained =
+        |wait_us| matcher.admission.is_overload_sustained(matcher.now.add_us(wait_us));
+    assert_eq!([OVERLOAD_MEMORY_US - 1, OVERLOAD_MEMORY_US].map(is_sustained), [true, false]);
+}
+
+#[test]
+fn cancels_leave_the_orders_half_of_their_window() {
+    let mut matcher = TestMatcher::new();
+    matcher.fill_pipeline(create_cancel(0), CANCEL_WINDOW_COUNT * MIN_BURST_WORK);
+    (0..8).for_each(|_| _ = matcher.send_actions(MAKER, vec![create_amend(0); 256]));
+    assert_eq!(256 * matcher.take_released_ids().len(), MIN_BURST_WORK / 2);
 }
 
 #[test]
@@ -386,6 +399,7 @@ fn a_cancel_that_removes_an_order_is_never_refused_for_the_allowance() {
         [0, 1].map(|id| matcher.send_actions(FLOODER, [id, 7, 8].map(create_cancel).to_vec()));
     assert_eq!(matcher.take_released_ids(), [first]);
     matcher.now = START.add_us(MAX_WAIT_US + 1);
+    matcher.admission.record_batch(matcher.now, MAX_WAIT_US, PipelineWork::default());
     matcher.admission.expire_requests(matcher.now);
     assert!(matcher.take_refusals().contains(&(second, RequestError::Overloaded)));
     let retry = matcher.send_actions(FLOODER, [1, 7, 8].map(create_cancel).to_vec());
@@ -424,7 +438,7 @@ fn a_changed_default_multiplier_clears_the_deficits_that_it_covers() {
 fn a_cancel_takes_priority_from_other_connections_only_once_its_signature_is_valid() {
     let mut matcher = TestMatcher::new();
     matcher.rest_orders(TRADER, 1);
-    matcher.fill_pipeline(create_cancel(0), 2 * MIN_BURST_WORK);
+    matcher.fill_both_windows();
     for (connection_id, is_valid, is_released) in
         [(1, false, true), (2, true, true), (3, true, false)]
     {

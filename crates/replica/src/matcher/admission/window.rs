@@ -1,20 +1,18 @@
 //! How much work this matcher may have in the order log's pipeline.
 //!
 //! Whatever is in the pipeline delays everything behind it, so under overload the window is what
-//! keeps the queueing delay near its target. See `journal/matcher-capacity.md`.
-
-use std::collections::VecDeque;
+//! keeps the queueing delay near its target. See `journal/overload-control.md`.
 
 use bexley_types::{MILLISECOND_US, MonotonicTime};
 
 /// Near capacity, blocks are large and take this much longer than small ones.
-const BUSY_DELAY_TARGET_US: u64 = 100 * MILLISECOND_US;
-/// In a sustained overload, orders are refused anyway, so throughput yields to the cancels' latency.
-const OVERLOAD_DELAY_TARGET_US: u64 = 25 * MILLISECOND_US;
+const DELAY_TARGET_US: u64 = 60 * MILLISECOND_US;
 /// Twelve such windows carry 60,000 actions/s at a latency 100 ms above the target.
 pub(super) const MIN_WINDOW_WORK: usize = 512;
-/// The least window for a burst, so that jitter holds no order. It executes in `BUSY_DELAY_TARGET_US`.
+/// The least window for a burst, so that jitter holds no order.
 pub(super) const MIN_BURST_WORK: usize = 2_048;
+/// A slow log executes `MIN_BURST_WORK` of every matcher in this time.
+const BURST_PERIOD_US: u64 = 100 * MILLISECOND_US;
 /// Half of the pipeline's limit, which leaves room for cancels.
 const MAX_BURST_WORK: usize = super::MAX_PIPELINE_WORK / 2;
 const LATENCY_PERIOD_US: u64 = 500 * MILLISECOND_US;
@@ -75,14 +73,11 @@ impl BaseLatency {
 #[derive(Default)]
 pub(super) struct Window {
     base_latency: BaseLatency,
-    /// The time and the work of each recent result, and their sum.
-    completions: VecDeque<(MonotonicTime, usize)>,
-    completed_work: usize,
     /// The throughput times the target latency. The window exceeds it by `MIN_WINDOW_WORK`, so it
     /// shrinks gradually as the latency passes the target.
     target_work: usize,
-    /// Since the last result, the longest time that a queue has waited during one sync of the vote log.
-    sync_stall_us: u64,
+    /// How long the log has been stalled since the last result.
+    stall_us: u64,
 }
 
 impl Window {
@@ -94,18 +89,14 @@ impl Window {
     /// before it. A log that is slow without load, as with slow syncs, has time to execute more of it
     /// per block, and a second block would come too late for the rest.
     pub fn get_burst_size(&self) -> usize {
-        let latency_us = self.base_latency.estimate_us.max(self.sync_stall_us);
-        let delay_count = (latency_us / BUSY_DELAY_TARGET_US).max(1);
+        let latency_us = self.base_latency.estimate_us.max(self.stall_us);
+        let delay_count = (latency_us / BURST_PERIOD_US).max(1);
         let burst_work = (MIN_BURST_WORK * delay_count as usize).min(MAX_BURST_WORK);
         self.get_size().max(burst_work)
     }
 
-    /// Records that a queue and a sync have both waited since `started_at`. Unlike a slow block, that
-    /// cannot come from other matchers' queues, so it counts before the base latency has risen.
-    pub fn record_sync_stall(&mut self, now: MonotonicTime, started_at: MonotonicTime) {
-        // Results during the sync show that the log does not wait for this disk.
-        let started_at = self.completions.back().map_or(started_at, |(at, _)| started_at.max(*at));
-        self.sync_stall_us = self.sync_stall_us.max(now.get_us_since(started_at));
+    pub fn record_stall(&mut self, stall_us: u64) {
+        self.stall_us = stall_us;
     }
 
     /// Adapts to a batch of `work` that executed `latency_us` after its release.
@@ -115,23 +106,16 @@ impl Window {
         latency_us: u64,
         work: usize,
         pipeline_work: usize,
-        is_overloaded: bool,
     ) {
         self.base_latency.record_sample(now, latency_us, self.get_size().min(pipeline_work));
-        self.sync_stall_us = 0;
+        self.stall_us = 0;
         let base_us = self.base_latency.estimate_us;
-        self.completions.push_back((now, work));
-        self.completed_work += work;
-        let delay_us = if is_overloaded { OVERLOAD_DELAY_TARGET_US } else { BUSY_DELAY_TARGET_US };
-        let target_us = base_us + delay_us.max(base_us / 2);
-        // A block's results arrive together. Over a fixed period, one large block would pass for a
-        // high throughput, and so cause the next. Below twice the target, that is left as slack.
-        let period_us = target_us.max(latency_us / 2);
-        while let Some((_, expired_work)) =
-            self.completions.pop_front_if(|(at, _)| now.get_us_since(*at) >= period_us)
-        {
-            self.completed_work -= expired_work;
-        }
-        self.target_work = (self.completed_work as u64 * target_us / period_us) as usize;
+        let target_us = base_us + DELAY_TARGET_US.max(base_us / 2);
+        // By Little's law, the throughput is `pipeline_work / latency_us`. A batch's weight is its part
+        // of the pipeline, so the mean spans one round trip however many results arrive together.
+        let (work, pipeline_work) = (work as u64, pipeline_work.max(work).max(1) as u64);
+        let sample_work = pipeline_work * target_us / latency_us.max(1);
+        let weighted_sum = self.target_work as u64 * (pipeline_work - work) + sample_work * work;
+        self.target_work = ((weighted_sum / pipeline_work) as usize).min(super::MAX_PIPELINE_WORK);
     }
 }

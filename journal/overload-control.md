@@ -1,0 +1,47 @@
+# Overload control from the SDK to the order log
+
+## Problem
+
+At twice the capacity, cancel ack p99 was 0.4 to 2.4 s, and goodput fell. A 4 s pause of two of four matchers refused 98,267 orders at a quarter of the capacity.
+A matcher with a fast disk among slow ones refused bursts. Cancels could keep a matcher's pipeline above the orders' window for good.
+
+One run of `fill-heavy` at 700,000/s, with 4 matchers on a shared machine, showed the order of events. The SDK's window was 12,288 requests for each link and client, so the overload
+first filled the matchers' queues. A refusal there makes the matcher refuse the account's later requests too, and the SDK resend them all. The busiest accounts were then always on hold, and the SDK
+visited their thousands of requests five times in each tick. It used 8 cores while no matcher thread was above 65%, and goodput fell to 64,000/s in one second. Cancels waited 250 ms and then for a scan of the backlog, which ran once in
+a second at that length.
+
+## The design
+
+The excess waits where a refusal is cheapest, and each later stage holds only what keeps it busy.
+
+| Stage | Holds | Rule |
+|---|---|---|
+| The SDK's backlog | A burst or a stall | Refuses once it has grown for 4 s of served time; then at arrival |
+| A link's unanswered requests | 120 ms of its acks, and 1,024 | `DelayWindow` |
+| A matcher's fair queue | The sum of its clients' windows | Refuses at arrival, above four windows in a sustained overload |
+| The log's pipeline | 60 ms above its latency without load | Cancels have two windows of their own, and leave the orders half of theirs |
+
+- **A stall is no overload.** Both sides stop their overload clocks after 350 ms without an answer, and the SDK also while its backlog shrinks. That replaced the matcher's rule about its own
+  disk's sync, and covers other matchers' disks and links too.
+- **A cancel does not wait for its order in a congested client.** The client is congested with 1,024 pending requests and one that is 30 ms old. A smaller client's cancel still names its order, which
+  the matcher takes past the queue, so both succeed.
+- **The delay window applies only to a session's own orders.** Without a session, a cancel cannot pass its order in the client, so the burst waits better in the matcher. A relay's users must not wait for each other.
+- **The SDK's scan skips requests that are younger than 500 ms**, unless they have had an answer or hold a schedule. An account's started requests are one list instead of entries in two B-trees.
+
+I could delete no ordering code. Predecessors, the second chain and the marker of an unacked attempt all serve requests without a session, which released clients and pre-signed REST requests still send.
+
+## The matcher's window
+
+The development machine's load made real runs useless for choosing constants: the same build carried 104,000 and 175,000/s in two runs. So `overload_tests.rs` runs the real `ClientSession` and `Admission` around a model
+of the log. A view takes 6 ms and half of its block's execution time, the capacity is 300,000/s, and every cancel removes nothing. Times are p99s of cancel acks in ms; each cell is one deterministic run.
+
+| Window, with a target of 50 ms | Overload, 4 matchers | 12 matchers | A burst of 450,000/s, 4 matchers | 12 matchers | A stall of 200 ms |
+|---|--:|--:|--:|--:|--:|
+| The work completed in the last period | 163 | 187 | 125 | 142 | 251 |
+| **A mean of the pipeline times target over latency** | 91 | 100 | 105 | 122 | 301 |
+
+The first row's overload was twice the capacity for 8 s, and the second's 1.5 times for 3 s; the pipeline is full in both. A block's results arrive together, so the old estimate jumped between 600 and 9,600 units
+from one sample to the next on real processes, and it left a factor of two as slack. The new one weighs each batch by its part of the pipeline. With 4 matchers it reached only 278,000/s, so the target is 60 ms.
+It recovers more slowly from a stall, because one slow sample lowers it.
+
+The separate target of 25 ms in a sustained overload is gone. It lowered the throughput, and so prolonged the overload.
