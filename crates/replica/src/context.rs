@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, net::IpAddr, sync::Arc};
 use bexley_crypto::{Committee, Ed25519Signer, SharedCrypto};
 use bexley_types::{
     ChainId, GenesisHeader, MonotonicTime, NodeKey, SECOND_US, Store, Tier, Timestamp,
-    client_protocol::Response, encode_value,
+    client_protocol::Response, encode_large_value, encode_value,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -325,7 +325,7 @@ impl<'a> Context<'a> {
 
     pub fn append_record(&mut self, record: &Record) {
         self.environment.appended_record_count += 1;
-        self.outputs.push(Output::AppendVoteRecord(encode_value(record)));
+        self.outputs.push(Output::AppendVoteRecord(encode_large_value(record)));
     }
 
     pub fn run_job<T: Into<Completion>>(

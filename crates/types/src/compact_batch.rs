@@ -6,6 +6,7 @@
 use std::{collections::BTreeMap, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use postcard::ser_flavors::Size;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -17,7 +18,7 @@ use crate::{
 /// A varint may be longer than its integer.
 const MAX_FIELD_BYTES: usize = 2 * MAX_REQUEST_BATCH_BYTES;
 
-#[derive(Default, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Default, BorshSerialize, BorshDeserialize)]
 struct CompactBatch {
     nonce: u128,
     keys: Vec<Ed25519PublicKey>,
@@ -30,13 +31,20 @@ struct CompactBatch {
 #[derive(Default)]
 struct SessionCodec {
     /// By key index, the `session_id` of the key's previous header.
-    previous_ids: BTreeMap<usize, u64>,
+    previous_ids: Vec<u64>,
 }
 
 impl SessionCodec {
+    fn get_previous_id(&mut self, key_index: usize) -> &mut u64 {
+        if self.previous_ids.len() <= key_index {
+            self.previous_ids.resize(key_index + 1, 0);
+        }
+        &mut self.previous_ids[key_index]
+    }
+
     fn encode_header(&mut self, key_index: usize, request: &Request) -> Option<SessionHeader> {
         let header = *request.get_session()?;
-        let previous_id = self.previous_ids.insert(key_index, header.session_id.0).unwrap_or(0);
+        let previous_id = std::mem::replace(self.get_previous_id(key_index), header.session_id.0);
         Some(SessionHeader {
             session_id: SessionId(header.session_id.0 ^ previous_id),
             sequence: request.expires_at.0.wrapping_sub(header.sequence),
@@ -47,7 +55,7 @@ impl SessionCodec {
 
     fn decode_header(&mut self, key_index: usize, request: &mut Request) {
         if let Some(Action::Session(header)) = request.actions.last_mut() {
-            let previous_id = self.previous_ids.entry(key_index).or_default();
+            let previous_id = self.get_previous_id(key_index);
             header.session_id.0 ^= *previous_id;
             *previous_id = header.session_id.0;
             header.sequence = request.expires_at.0.wrapping_sub(header.sequence);
@@ -67,6 +75,17 @@ struct RequestFields<A> {
     actions: A,
 }
 
+/// The prefix decides nearly every comparison, without a call to `memcmp`.
+fn create_sort_key(key: &Ed25519PublicKey) -> (u64, &Ed25519PublicKey) {
+    (u64::from_le_bytes(*key.0.first_chunk().expect("a key has 32 bytes")), key)
+}
+
+fn has_duplicate_key(keys: &[Ed25519PublicKey]) -> bool {
+    let mut sorted_keys: Vec<_> = keys.iter().map(create_sort_key).collect();
+    sorted_keys.sort_unstable();
+    sorted_keys.windows(2).any(|pair| pair[0] == pair[1])
+}
+
 impl RequestBatch {
     pub fn serialize_compactly(&self, writer: &mut impl io::Write) -> io::Result<()> {
         self.create_compact_form()?.serialize(writer)
@@ -77,10 +96,11 @@ impl RequestBatch {
         let (mut key_indexes, mut request_id, mut expires_at) = (BTreeMap::new(), 0, 0);
         let (mut sessions, mut actions) = (SessionCodec::default(), Vec::new());
         for SignedRequest { request, signature } in self.get_requests() {
-            let key_index = *key_indexes.entry(&request.public_key).or_insert_with(|| {
-                compact.keys.push(request.public_key);
-                compact.keys.len() - 1
-            });
+            let key_index =
+                *key_indexes.entry(create_sort_key(&request.public_key)).or_insert_with(|| {
+                    compact.keys.push(request.public_key);
+                    compact.keys.len() - 1
+                });
             actions.clear();
             actions.extend_from_slice(request.get_actions());
             actions.extend(sessions.encode_header(key_index, request).map(Action::Session));
@@ -110,7 +130,8 @@ impl RequestBatch {
         let mut decoder = postcard::Deserializer::from_bytes(fields);
         let (mut requests, mut request_id, mut expires_at) =
             (Vec::with_capacity(signatures.len()), 0_u64, 0_u64);
-        let mut sessions = SessionCodec::default();
+        let (mut sessions, mut used_key_count, mut canonical_bytes) =
+            (SessionCodec::default(), 0, 0);
         for &signature in signatures {
             let fields = RequestFields::<Vec<Action>>::deserialize(&mut decoder)
                 .map_err(io::Error::other)?;
@@ -120,6 +141,14 @@ impl RequestBatch {
                     fields.key_index
                 )));
             };
+            if fields.key_index > used_key_count {
+                return Err(io::Error::other(
+                    "the compact batch's keys are not in order of first use",
+                ));
+            }
+            used_key_count = used_key_count.max(fields.key_index + 1);
+            canonical_bytes += postcard::serialize_with_flavor(&fields, Size::default())
+                .map_err(io::Error::other)?;
             request_id = request_id.wrapping_add_signed(fields.request_id_difference);
             expires_at = expires_at.wrapping_add_signed(fields.expiry_difference);
             let mut request = Request {
@@ -136,11 +165,14 @@ impl RequestBatch {
         if !decoder.finalize().map_err(io::Error::other)?.is_empty() {
             return Err(io::Error::other("the compact batch has more fields than signatures"));
         }
-        let batch = Self::new(*nonce, requests);
-        check_batch_length(batch.count_bytes())?;
-        if batch.create_compact_form()? != compact {
+        if canonical_bytes != fields.len()
+            || used_key_count != keys.len()
+            || has_duplicate_key(keys)
+        {
             return Err(io::Error::other("the compact batch has a padded varint or a spare key"));
         }
+        let batch = Self::new(*nonce, requests);
+        check_batch_length(batch.count_bytes())?;
         Ok(batch)
     }
 }

@@ -27,6 +27,13 @@ pub fn encode_value<T: BorshSerialize + ?Sized>(value: &T) -> Vec<u8> {
     borsh::to_vec(value).expect("writing to a Vec cannot fail")
 }
 
+/// Like `encode_value`, but measures `value` first, so that its byte strings are copied only once.
+pub fn encode_large_value<T: BorshSerialize + ?Sized>(value: &T) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(borsh::object_length(value).unwrap_or_default());
+    value.serialize(&mut bytes).expect("writing to a Vec cannot fail");
+    bytes
+}
+
 /// Decodes all of `bytes`. Allocation is proportional to `bytes.len()`, which the caller bounds.
 pub fn decode_value<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, DecodeError> {
     borsh::from_slice(bytes).map_err(DecodeError::new::<T>)

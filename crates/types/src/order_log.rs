@@ -6,13 +6,13 @@ use std::{io, sync::Arc};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Digest, FinalizedBlock, HashDomain, Payload, SettlementBlock, SignedRequest, decode_value,
-    hash_bytes,
+    Digest, FinalizedBlock, HashDomain, Payload, RulesVersion, SettlementBlock, SignedRequest,
+    decode_value, hash_bytes,
 };
 
 pub const MAX_REQUEST_BATCH_BYTES: usize = 256 << 10;
-/// The encoded length of a request with one order, rounded up.
-const USUAL_REQUEST_BYTES: usize = 160;
+/// The encoded length of a request with one order and a session header, rounded up.
+const USUAL_REQUEST_BYTES: usize = 192;
 
 pub type OrderLogBlock = FinalizedBlock<LogPayload>;
 
@@ -64,11 +64,23 @@ struct RequestBatchParts {
     requests: Vec<SignedRequest>,
     /// `borsh((nonce, requests))`.
     encoded: Vec<u8>,
+    /// The next three are computed once, while the requests are in the processor's cache.
+    action_count: usize,
+    is_cancel_only: bool,
+    required_rules_version: RulesVersion,
 }
 
 impl RequestBatch {
     pub fn count_actions(&self) -> usize {
-        self.get_requests().iter().map(|signed| signed.request.get_actions().len()).sum()
+        self.0.action_count
+    }
+
+    pub fn is_cancel_only(&self) -> bool {
+        self.0.is_cancel_only
+    }
+
+    pub fn get_required_rules_version(&self) -> RulesVersion {
+        self.0.required_rules_version
     }
 
     /// `nonce` gives a batch of retries a digest of its own.
@@ -84,7 +96,16 @@ impl RequestBatch {
 
     fn from_parts(encoded: Vec<u8>, requests: Vec<SignedRequest>) -> Self {
         let digest = hash_bytes(HashDomain::RequestBatch, &encoded);
-        Self(Arc::new(RequestBatchParts { digest, requests, encoded }))
+        let iter_requests = || requests.iter().map(|signed| &signed.request);
+        let versions = iter_requests().map(|request| request.get_required_rules_version());
+        Self(Arc::new(RequestBatchParts {
+            action_count: iter_requests().map(|request| request.get_actions().len()).sum(),
+            is_cancel_only: iter_requests().all(|request| request.is_cancel_only()),
+            required_rules_version: versions.max().unwrap_or(RulesVersion::V1),
+            digest,
+            requests,
+            encoded,
+        }))
     }
 
     pub fn count_bytes(&self) -> usize {

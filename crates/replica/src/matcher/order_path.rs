@@ -114,7 +114,7 @@ impl Matcher {
         let order_log = &self.chains.order_log;
         let is_behind = order_log.count_missing_blocks() > MAX_CHECKING_LAG_BLOCK_COUNT;
         if !order_log.is_voting_paused() && (!is_behind || pool.is_check_urgent()) {
-            pool.start_checks(context);
+            pool.start_checks(context, leader == Some(context.environment.node_key));
         }
     }
 

@@ -3,9 +3,8 @@
 //! Its batches enter the log in order. Whatever admission refuses or reorders, a request that
 //! passes this check therefore executes after its predecessors. Forgetting only causes a retry.
 
-use std::collections::BTreeMap;
-
 use bexley_types::{AccountId, MonotonicTime, Request, RequestError, SECOND_US};
+use foldhash::HashMap;
 
 /// A request is remembered for at least this long, in which its client normally gets the result.
 const GENERATION_US: u64 = 2 * SECOND_US;
@@ -14,7 +13,7 @@ const GENERATION_US: u64 = 2 * SECOND_US;
 pub(super) struct BatchedRequests {
     /// By account and `request_id`; the current generation, and then the previous one. A value
     /// says whether later batches follow the request's.
-    generations: [BTreeMap<(AccountId, u64), bool>; 2],
+    generations: [HashMap<(AccountId, u64), bool>; 2],
     generation_ends_at: MonotonicTime,
 }
 
@@ -47,7 +46,10 @@ impl BatchedRequests {
 
     fn advance_generation(&mut self, now: MonotonicTime) {
         if now >= self.generation_ends_at {
-            self.generations[1] = std::mem::take(&mut self.generations[0]);
+            self.generations.swap(0, 1);
+            let capacity = 2 * self.generations[1].len();
+            self.generations[0].clear();
+            self.generations[0].shrink_to(capacity);
             self.generation_ends_at = now.add_us(GENERATION_US);
         }
     }

@@ -6,8 +6,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bexley_crypto::{CryptoProvider, Ed25519Check};
 use bexley_types::{
-    ChainId, Digest, MAX_ACTIONS_PER_REQUEST, MAX_REQUEST_LIFETIME_US, MonotonicTime, NodeKey,
-    RequestBatch, SignedRequest,
+    Action, ChainId, Digest, MAX_ACTIONS_PER_REQUEST, MAX_REQUEST_LIFETIME_US, MonotonicTime,
+    NodeKey, RequestBatch, SignedRequest,
 };
 
 use super::origin_shares::OriginShares;
@@ -25,6 +25,9 @@ const JOB_SIGNATURE_TARGET: usize = 1_792;
 /// A view's batches arrive together, and a proposal waits for them. Each further job needs a longer
 /// queue.
 const BASE_JOB_COUNT: usize = 4;
+/// A signature costs a third more in a group of 64, and twice as much in one of 16. So smaller groups
+/// wait for a running job, unless a vote or a proposal waits for them.
+const MIN_PARALLEL_SIGNATURE_COUNT: usize = 256;
 const QUEUED_SIGNATURES_PER_EXTRA_JOB: usize = 2_048;
 const MAX_JOB_COUNT: usize = 8;
 pub(super) const MAX_BATCH_ACTION_COUNT: usize = 8_192;
@@ -93,14 +96,15 @@ pub(super) fn find_invalid_signatures<'a>(
 
 /// Returns whether `batch` holds a request that does more than cancel.
 pub(super) fn has_orders(batch: &RequestBatch) -> bool {
-    batch.get_requests().iter().any(|signed| !signed.request.is_cancel_only())
+    !batch.is_cancel_only()
 }
 
 /// A decoded action can be 24 times as large as its encoding.
 fn count_decoded_bytes(batch: &RequestBatch) -> usize {
     let requests = batch.get_requests();
-    let action_bytes = requests.iter().map(|signed| size_of_val(&signed.request.actions[..]));
-    batch.count_bytes() + size_of_val(requests) + action_bytes.sum::<usize>()
+    // Each request may also have a session header.
+    let action_bytes = (batch.count_actions() + requests.len()) * size_of::<Action>();
+    batch.count_bytes() + size_of_val(requests) + action_bytes
 }
 
 impl RequestPool {
@@ -277,9 +281,14 @@ impl RequestPool {
     }
 
     /// Divides the queue among the free jobs. Groups grow by themselves when the jobs are slow.
-    pub fn start_checks(&mut self, context: &mut Context<'_>) {
-        while !self.check_queue.is_empty() && self.job_count < self.get_job_limit() {
-            let batches = self.take_queued_batches();
+    pub fn start_checks(&mut self, context: &mut Context<'_>, is_leader: bool) {
+        let min_count =
+            if is_leader || self.is_check_urgent { 0 } else { MIN_PARALLEL_SIGNATURE_COUNT };
+        while !self.check_queue.is_empty()
+            && self.job_count < self.get_job_limit()
+            && (self.job_count == 0 || self.queued_signature_count >= min_count)
+        {
+            let batches = self.take_queued_batches(min_count);
             self.job_count += 1;
             let (crypto, chain_id) =
                 (context.environment.crypto.clone(), context.environment.chain_id);
@@ -295,10 +304,10 @@ impl RequestPool {
         (BASE_JOB_COUNT + extra_count).min(MAX_JOB_COUNT)
     }
 
-    fn take_queued_batches(&mut self) -> Vec<RequestBatch> {
+    fn take_queued_batches(&mut self, min_count: usize) -> Vec<RequestBatch> {
         let (mut batches, mut signature_count) = (Vec::new(), 0);
         let even_count = self.queued_signature_count / (self.get_job_limit() - self.job_count);
-        while signature_count < even_count.clamp(1, JOB_SIGNATURE_TARGET)
+        while signature_count < even_count.clamp(min_count.max(1), JOB_SIGNATURE_TARGET)
             && let Some((_, digest)) = self.check_queue.pop_first()
         {
             let entry = self.entries.get_mut(&digest).expect("a queued batch has an entry");

@@ -111,6 +111,18 @@ fn refuses_a_key_that_no_request_uses() {
 }
 
 #[test]
+fn refuses_keys_that_repeat_or_are_out_of_order() {
+    for (keys, key_indexes, expected) in
+        [([1, 2], [0, 1], true), ([1, 1], [0, 1], false), ([1, 2], [1, 0], false)]
+    {
+        let keys = keys.map(|key: u8| [key; 32]).to_vec();
+        let fields = key_indexes.map(|index: u8| [index, 0, 0, 0, 0, 0]).concat();
+        let bytes = encode_value(&(0_u128, keys, vec![[0_u8; 64]; 2], fields));
+        assert_eq!(decode_batch(&bytes).is_ok(), expected, "{key_indexes:?}");
+    }
+}
+
+#[test]
 fn refuses_a_padded_varint() {
     for key_index in [&[0_u8][..], &[0x80, 0]] {
         let fields = [key_index, &[0; 5]].concat();

@@ -15,7 +15,7 @@ use std::{marker::PhantomData, ops::Range};
 
 use bexley_types::{
     BlockHeader, BlockHeight, FinalizedBlock, NodeKey, client_protocol::EpochStart, decode_value,
-    encode_value,
+    encode_large_value,
 };
 use rangemap::RangeSet;
 
@@ -122,7 +122,7 @@ impl<A: Application> History<A> {
             self.repairer.reset_backoff();
             return false;
         }
-        self.deferred.push_block(header.clone(), encode_value(finalized));
+        self.deferred.push_block(header.clone(), encode_large_value(finalized));
         match is_trusted {
             true => self.append_deferred_blocks(context),
             false => self.store_deferred_blocks(context, application),

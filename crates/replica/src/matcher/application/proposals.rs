@@ -63,9 +63,7 @@ impl OrderLogApplication {
     fn has_inactive_action(&self, batch: &RequestBatch) -> bool {
         // Released voters accept every action up to version 3, whichever rules are active.
         let max_version = self.get_view().rules_version.max(RulesVersion::V3);
-        max_version < RulesVersion::NEWEST
-            && (batch.get_requests().iter())
-                .any(|signed| signed.request.get_required_rules_version() > max_version)
+        batch.get_required_rules_version() > max_version
     }
 
     /// Returns whether the settlement block after `height` has been final for over `lag_factor` times
