@@ -86,7 +86,7 @@ pub fn replay_trace(
     let transfers = transfers
         .map(|load| runtime.spawn(load.send_transfers(start, settings, summary.duration_us)));
     let planner = RequestPlanner::open(trace, shard, settings.batch_window_us)?;
-    let chunks = sign_requests(planner, keys.clone(), settings, client)?;
+    let chunks = sign_requests(planner, keys.clone(), settings, client);
     let sender = Sender { run: &run, clients: &clients, keys: &keys };
     let recorder = Recorder::new(Measurements { settings, shard, ..Measurements::default() });
     let measurements = thread::scope(|scope| {

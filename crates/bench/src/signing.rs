@@ -22,8 +22,6 @@ const CHUNK_REQUEST_COUNT: usize = 256;
 const QUEUED_REQUEST_BYTES: u64 = 400;
 /// Signed requests take at most this part of the machine's memory.
 const MEMORY_DIVISOR: u64 = 8;
-/// Signing continues during a long run, on the processor time that the SDK's threads leave.
-const SIGNER_NICE_INCREMENT: i32 = 19;
 /// On a slow core.
 const SIGNING_COST_US: u64 = 30;
 
@@ -74,17 +72,12 @@ pub fn sign_requests(
     keys: Arc<AccountKeys>,
     settings: RunSettings,
     client: &Client,
-) -> Result<impl Iterator<Item = Result<SignedChunk>> + use<>> {
+) -> impl Iterator<Item = Result<SignedChunk>> + use<> {
     let book_generation = client.get_book_generation();
     let mut session =
         client.has_sessions().then(|| Session::new(client.get_session_id(), Delivery::Presigned));
     let (sender, chunks) =
         mpsc::sync_channel(get_max_queued_request_count() as usize / CHUNK_REQUEST_COUNT);
-    let signers = rayon::ThreadPoolBuilder::new()
-        .thread_name(|_| "signer".to_owned())
-        // On Linux, the nice value belongs to the calling thread.
-        .start_handler(|_| _ = rustix::process::nice(SIGNER_NICE_INCREMENT))
-        .build()?;
     thread::spawn(move || {
         // A random start keeps the IDs of different runs apart.
         let mut next_request_id = rand::random::<u64>() >> 1;
@@ -113,7 +106,7 @@ pub fn sign_requests(
             let requests =
                 requests.map(|list| list.into_iter().map(create_request).collect::<Vec<_>>());
             let ((chunk_sender, chunk), keys) = (mpsc::sync_channel(1), keys.clone());
-            signers.spawn_fifo(move || {
+            rayon::spawn_fifo(move || {
                 let sign = |(planned, request)| (planned, keys.sign_request(request));
                 chunk_sender.send(requests.map(|list| list.into_iter().map(sign).collect())).ok();
             });
@@ -122,5 +115,5 @@ pub fn sign_requests(
             }
         }
     });
-    Ok(chunks.into_iter().map(|chunk| chunk.recv().expect("each signing job sends its result")))
+    chunks.into_iter().map(|chunk| chunk.recv().expect("each signing job sends its result"))
 }

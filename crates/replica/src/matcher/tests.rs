@@ -142,7 +142,7 @@ fn an_invalid_batch_does_not_invalidate_the_others_of_its_job() {
         pool.add_batch(START, BYZANTINE, batch.clone(), None, CheckState::Queued);
     }
     pool.require_check(START, &valid);
-    pool.start_checks(&mut fixture.create_context());
+    pool.start_checks(&mut fixture.create_context(), true);
     assert_eq!(fixture.outputs.len(), 2);
     assert!(pool.has_unchecked_batch(START));
     for completion in fixture.run_jobs() {
