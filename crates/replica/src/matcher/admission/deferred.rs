@@ -12,11 +12,11 @@ use crate::round_robin::RoundRobinQueue;
 
 /// About 25 MiB with the copies to inspect. The node also limits the count of pending requests.
 const MAX_ACTION_COUNT: usize = 262_144;
-/// A task looks up this many orders, in about 0.2 ms.
+/// A task looks up this many orders, in 0.2 to 0.5 ms.
 const MAX_TASK_LOOKUP_COUNT: usize = 4_096;
 /// A turn takes one full request, or as many small ones.
 const LOOKUPS_PER_TURN: usize = 256;
-const LOOKUPS_PER_REQUEST: usize = 4;
+const LOOKUPS_PER_REQUEST: usize = 1;
 const LOOKUPS_PER_CANCEL_ALL: usize = 256;
 
 /// A request, with the ID of its inspection if it has asked for one.

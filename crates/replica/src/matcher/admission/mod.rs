@@ -15,6 +15,7 @@ mod meter;
 mod overload_tests;
 mod queue;
 mod recent_orders;
+mod replay_flood;
 #[cfg(test)]
 mod tests;
 mod window;
@@ -36,6 +37,7 @@ use self::{
     meter::UsageMeter,
     queue::FairQueue,
     recent_orders::RecentOrders,
+    replay_flood::ReplayFloodDetector,
     window::Window,
 };
 use crate::Caller;
@@ -65,9 +67,6 @@ const OVERLOAD_MEMORY_US: u64 = SECOND_US;
 pub(super) const EXPIRY_INTERVAL_US: u64 = 50 * MILLISECOND_US;
 /// The time in which the excess lane's queue usually drains.
 const EXCESS_RETRY_DELAY_US: u64 = SECOND_US;
-/// Above this rate of actions that reach the log and do not execute, requests are inspected.
-const UNEXECUTED_ACTIONS_PER_SECOND: u64 = 1_000;
-const MAX_UNEXECUTED_BACKLOG_US: u64 = 5 * SECOND_US;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Lane {
@@ -193,8 +192,7 @@ pub(super) struct Admission {
     stalled_at: MonotonicTime,
     overloaded_until: MonotonicTime,
     excess_pace: ExcessPace,
-    /// A leaky bucket of the log's unexecuted actions.
-    unexecuted_drained_at: MonotonicTime,
+    replay_flood: ReplayFloodDetector,
 }
 
 impl Admission {
@@ -206,14 +204,9 @@ impl Admission {
     /// removes, or to answer it as a retry, if it would be refused or retries flood the log.
     pub fn needs_inspection(&self, now: MonotonicTime, waiting: &WaitingRequest) -> bool {
         let request = &waiting.signed.request;
-        self.is_log_flooded(now)
+        self.replay_flood.is_flooded(now)
             || self.meter.get_standing(request.account).find_refusal_us().is_some()
             || (request.is_cancel_only() && !self.trusts_cancel(self.select_lane(waiting)))
-    }
-
-    /// Returns whether the log holds many requests that do not execute, and so cost no allowance.
-    fn is_log_flooded(&self, now: MonotonicTime) -> bool {
-        self.unexecuted_drained_at.get_us_since(now) > SECOND_US
     }
 
     fn select_lane(&self, waiting: &WaitingRequest) -> Lane {
@@ -245,7 +238,7 @@ impl Admission {
         let needs_record = waiting.has_unacked_attempt && inspection.is_refusal_recordable;
         if let Some(result) = inspection.verdict.clone().transpose().filter(|_| !needs_record) {
             self.answered.push((waiting.caller, result));
-        } else if inspection.may_expire && self.is_log_flooded(now) {
+        } else if inspection.may_expire && self.replay_flood.is_flooded(now) {
             self.answered.push((waiting.caller, Err(RequestError::Overloaded)));
         } else {
             let is_effective_cancel = waiting.signed.request.is_cancel_only()
@@ -516,10 +509,8 @@ impl Admission {
         if !is_own {
             self.excess_pace.record_foreign_work(now, excess_work);
         }
-        let cost_us =
-            usage.unexecuted_action_count as u64 * SECOND_US / UNEXECUTED_ACTIONS_PER_SECOND;
-        let drained_at = now.max(self.unexecuted_drained_at).add_us(cost_us);
-        self.unexecuted_drained_at = drained_at.min(now.add_us(MAX_UNEXECUTED_BACKLOG_US));
+        let unexecuted_count = usage.unexecuted_action_count as u64;
+        self.replay_flood.record_actions(now, usage.charges.len() as u64, unexecuted_count);
     }
 
     /// Adapts the window to a batch that executed `latency_us` after its release.
