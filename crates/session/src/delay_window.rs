@@ -9,6 +9,9 @@ use bexley_types::MonotonicTime;
 
 /// The window of an idle link, and what the window exceeds its product of rate and latency by.
 const MIN_REQUEST_COUNT: usize = 1_024;
+/// The same in an overload. The minimums of many clients would otherwise overflow the matcher's queue.
+const MIN_OVERLOADED_REQUEST_COUNT: usize = 128;
+const OVERLOAD_MEMORY: Duration = Duration::from_secs(3);
 /// Above the queueing delay of a busy order log, so that a matcher's own queue does not run empty.
 const DELAY_TARGET: Duration = Duration::from_millis(120);
 
@@ -18,11 +21,19 @@ pub struct DelayWindow {
     /// It decays over the target latency, so it tends to the rate of acks times that latency.
     ack_count: usize,
     decayed_at: MonotonicTime,
+    overloaded_until: MonotonicTime,
 }
 
 impl DelayWindow {
     pub fn get_size(&self) -> usize {
-        MIN_REQUEST_COUNT + self.ack_count
+        let is_overloaded = self.decayed_at < self.overloaded_until;
+        self.ack_count
+            + if is_overloaded { MIN_OVERLOADED_REQUEST_COUNT } else { MIN_REQUEST_COUNT }
+    }
+
+    /// The matcher or the link's backlog has refused an order.
+    pub fn record_overload(&mut self, now: MonotonicTime) {
+        self.overloaded_until = now + OVERLOAD_MEMORY;
     }
 
     pub fn record_ack(&mut self, latency: Duration) {

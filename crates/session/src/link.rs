@@ -53,7 +53,8 @@ pub struct Link {
     /// The window for orders, times `ACKS_PER_WINDOW_INCREMENT`.
     scaled_window: usize,
     window_doubles_at: MonotonicTime,
-    delay_window: DelayWindow,
+    /// Limits the unanswered requests for the first attempt of a session's own order.
+    pub delay_window: DelayWindow,
     /// Set by each suspension, until the session has moved the link's backlog.
     pub has_new_failure: bool,
     /// The later of the last frame and the first request since none was pending.
@@ -92,11 +93,6 @@ impl Link {
         self.used_window_count < self.scaled_window / ACKS_PER_WINDOW_INCREMENT
             || (self.used_window_count < CANCEL_WINDOW_REQUEST_COUNT
                 && signed.request.is_cancel_only())
-    }
-
-    /// Returns the limit on unanswered requests for the first attempt of a session's own order.
-    pub fn get_delay_window(&self) -> usize {
-        self.delay_window.get_size()
     }
 
     /// Returns whether the link may take other links' accounts.
@@ -145,6 +141,7 @@ impl Link {
 
     pub fn record_overload(&mut self, now: MonotonicTime) {
         self.window_doubles_at = now + OVERLOAD_GAP;
+        self.delay_window.record_overload(now);
         let window = self.unanswered_count.max(MIN_WINDOW_REQUEST_COUNT);
         self.scaled_window = self.scaled_window.min(window * ACKS_PER_WINDOW_INCREMENT);
     }

@@ -24,7 +24,7 @@ const COMMITTED_DIGEST_COUNT: usize = 16_384;
 const JOB_SIGNATURE_TARGET: usize = 1_792;
 /// A view's batches arrive together, and a proposal waits for them. Each further job needs a longer
 /// queue.
-const BASE_JOB_COUNT: usize = 4;
+const BASE_JOB_COUNT: usize = 6;
 /// A signature costs a third more in a group of 64, and twice as much in one of 16. So smaller groups
 /// wait for a running job, unless a vote or a proposal waits for them.
 const MIN_PARALLEL_SIGNATURE_COUNT: usize = 256;

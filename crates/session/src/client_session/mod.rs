@@ -231,10 +231,11 @@ impl<D: Driver> ClientSession<D> {
                 .unwrap_or(account.0 as usize % self.router.links.len());
             if self.backlogs.has_requests(index) || !self.may_start(index, &pending) {
                 let max_length =
-                    self.router.links[index].get_delay_window() / WINDOWS_PER_BACKLOG_DIVISOR;
+                    self.router.links[index].delay_window.get_size() / WINDOWS_PER_BACKLOG_DIVISOR;
                 if !pending.is_cancel_only()
                     && self.backlogs.refuses_arrival(index, max_length, rule.now)
                 {
+                    self.router.links[index].delay_window.record_overload(rule.now);
                     return self.report_outcome(pending, Err(OVERLOAD_ERROR));
                 }
                 pending.wait_for_window();
@@ -251,12 +252,13 @@ impl<D: Driver> ClientSession<D> {
         let is_paced = pending.has_session() && pending.submission.source_id.is_none();
         let has_capacity = link.has_capacity_for(&pending.submission.request)
             && (!is_paced
-                || link.count_unanswered() < link.get_delay_window()
+                || link.count_unanswered() < link.delay_window.get_size()
                 || pending.is_cancel_only());
         let is_beyond_windows = || {
             let usable_links = self.router.links.iter().filter(|link| link.is_usable);
             self.requests.len()
-                >= usable_links.map(Link::get_delay_window).sum::<usize>() + link.get_delay_window()
+                >= usable_links.map(|link| link.delay_window.get_size()).sum::<usize>()
+                    + link.delay_window.get_size()
         };
         match (pending.is_cancel_only(), link.is_usable) {
             (true, is_usable) => !is_usable || has_capacity,

@@ -50,6 +50,9 @@ impl<D: Driver> ClientSession<D> {
     /// Ends each rejected relayed request behind which another key and another source wait, since
     /// any key can name any account. `HeldOrigins` then keeps the order of its own key and source.
     pub(super) fn end_blocking_rejections(&mut self, now: MonotonicTime) {
+        if !self.has_relayed_requests {
+            return;
+        }
         let call_ids = self.sequencer.list_held_call_ids();
         let mut later_origins: BTreeMap<_, (BTreeSet<_>, BTreeSet<_>)> = (call_ids.iter())
             .map(|call_id| &self.requests[call_id])
