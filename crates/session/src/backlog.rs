@@ -24,10 +24,10 @@ pub const OVERLOAD_QUEUE_DELAY: Duration = Duration::from_millis(100);
 /// Refusals can empty a queue, so an overload ends only once none has been needed for this long.
 const OVERLOAD_MEMORY: Duration = Duration::from_secs(1);
 
-/// The queues' length is compared over this period. It spans several of the matchers' blocks.
-const TREND_PERIOD: Duration = Duration::from_millis(250);
+/// The queues' length is compared over this period. A shorter one would take jitter for a trend.
+const TREND_PERIOD: Duration = Duration::from_secs(1);
 /// The queues count as shrinking if they would be empty after this many periods.
-const MAX_DRAIN_PERIOD_COUNT: usize = 64;
+const MAX_DRAIN_PERIOD_COUNT: usize = 16;
 
 /// Tells a burst in one queue from a sustained overload.
 #[derive(Default)]
@@ -335,13 +335,14 @@ mod tests {
         let (mut backlogs, now) = (Backlogs::new(), MonotonicTime(0));
         backlogs.set_link_count(1);
         for (request_id, account) in (0..).zip([1, 2, 1, 2, 2]) {
-            let mut pending = create_order(now);
-            let request = &mut pending.submission.request.request;
+            let mut submission = create_order(now).submission;
+            let request = &mut submission.request.request;
             (request.account, request.request_id) = (AccountId(account), request_id);
             if request_id == 4 {
                 request.actions = vec![Action::CancelAll { market: None }];
             }
-            backlogs.push_request(0, pending);
+            let clocks = Clocks { now, wall_time: Timestamp(0), log_time: Timestamp(0) };
+            backlogs.push_request(0, Box::new(PendingRequest::new(submission, clocks)));
         }
         backlogs.advance_cancels(OvertakingRule { is_enabled: true, is_congested: false, now });
         let request_ids = [(); 5].map(|()| backlogs.pop_oldest(0).get_request().request_id);

@@ -3,7 +3,7 @@
 //! The model has no processor limit except that of execution, so it shows how the queues and windows
 //! interact. See `journal/overload-control.md`.
 
-use std::{collections::VecDeque, ops::Range, sync::Arc, time::Duration};
+use std::{collections::VecDeque, ops::Range, sync::Arc};
 
 use bexley_crypto::FakeCrypto;
 use bexley_ledger::fixtures::{TestConfig, TestGenesis};
@@ -216,7 +216,7 @@ impl Model {
                 now,
             );
             client.start_submissions(Clocks { now, wall_time, log_time: wall_time });
-            if Duration::from_micros(now.0).as_micros() % TICK_INTERVAL.as_micros() == 0 {
+            if now.0.is_multiple_of(TICK_INTERVAL.as_micros() as u64) {
                 client.handle_tick(now);
             }
         }

@@ -78,6 +78,8 @@ pub(super) struct Window {
     target_work: usize,
     /// How long the log has been stalled since the last result.
     stall_us: u64,
+    /// The pipeline's work at the last result.
+    last_pipeline_work: usize,
 }
 
 impl Window {
@@ -95,8 +97,11 @@ impl Window {
         self.get_size().max(burst_work)
     }
 
+    /// A large pipeline may itself cause the wait, which must then not make the next one larger.
     pub fn record_stall(&mut self, stall_us: u64) {
-        self.stall_us = stall_us;
+        if self.last_pipeline_work <= 2 * MIN_BURST_WORK {
+            self.stall_us = stall_us;
+        }
     }
 
     /// Adapts to a batch of `work` that executed `latency_us` after its release.
@@ -108,7 +113,7 @@ impl Window {
         pipeline_work: usize,
     ) {
         self.base_latency.record_sample(now, latency_us, self.get_size().min(pipeline_work));
-        self.stall_us = 0;
+        (self.stall_us, self.last_pipeline_work) = (0, pipeline_work);
         let base_us = self.base_latency.estimate_us;
         let target_us = base_us + DELAY_TARGET_US.max(base_us / 2);
         // By Little's law, the throughput is `pipeline_work / latency_us`. A batch's weight is its part
