@@ -10,6 +10,7 @@ mod collections;
 mod encoding;
 mod engine;
 mod feed_events;
+mod parallel;
 
 pub use engine::{
     AdmissionRule, EngineRestorer, LogBlockResult, MatchingEngine, PayloadResults, PayloadUsage,

@@ -132,6 +132,14 @@ impl AccountIndex {
         }
     }
 
+    /// Starts loading everything that the list's first order could write.
+    pub fn prefetch_list(&self, account: AccountId, market: MarketId) {
+        self.prefetch_summary(account);
+        self.spilled_heads.prefetch_bucket(self.spilled_heads.hash_key((account, market)));
+        self.market_words
+            .prefetch_bucket(self.market_words.hash_key((account, get_word_index(market))));
+    }
+
     #[inline(always)]
     pub fn prefetch_link(&self, slot: OrderSlot) {
         self.links.prefetch_element(slot);

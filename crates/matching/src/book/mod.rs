@@ -11,6 +11,7 @@ mod levels;
 mod matching;
 mod order;
 mod prefetch;
+mod restore;
 mod slots;
 mod undo;
 
@@ -18,7 +19,7 @@ use std::{collections::BTreeMap, ops::Range};
 
 use account_index::AccountIndex;
 use bexley_types::{
-    AccountId, ClientOrderId, MarketId, NewOrder, Side, Timestamp,
+    AccountId, ClientOrderId, MarketId, Side, Timestamp,
     client_protocol::{OrderStatus, PriceLevelView},
 };
 pub(crate) use deferred_cancels::StatusKey;
@@ -28,8 +29,7 @@ use levels::PriceLevels;
 pub(crate) use order::Placement;
 pub use order::{MatchPolicy, Order, Sweep};
 pub(crate) use prefetch::{BookPrefetcher, OrderUse};
-use slots::OrderSlots;
-pub(crate) use slots::{SlotCursor, SlotEntry};
+pub(crate) use slots::{OrderSlots, SlotCursor, SlotEntry};
 use undo::BookChange;
 
 use crate::{
@@ -205,11 +205,6 @@ impl OrderBooks {
         [Side::Buy, Side::Sell].into_iter().flat_map(move |side| self.iter_slots(market, side))
     }
 
-    /// Returns the resting order that an order with `terms` would match first.
-    pub(crate) fn find_maker_slot(&self, terms: &NewOrder) -> Option<OrderSlot> {
-        self.levels.find_maker_slot(terms)
-    }
-
     pub(crate) fn get_first_expiry(&self) -> Option<(Timestamp, OrderSlot)> {
         self.expiries.first_key_value().map(|((expires_at, _), slot)| (*expires_at, *slot))
     }
@@ -229,13 +224,6 @@ impl OrderBooks {
         let slot = self.slots.insert_order(order);
         self.prefetch_slot(self.slots.get_vacant_slot());
         self.undo_log.record_change(|| BookChange::Inserted { slot, is_new_slot });
-        self.index_order(slot, order)
-    }
-
-    /// `order` is in `slot`, and has a later priority than every indexed order. Returns its level's
-    /// total.
-    #[inline]
-    pub(crate) fn index_order(&mut self, slot: OrderSlot, order: &Order) -> u128 {
         self.index_keys(slot, order);
         self.accounts.insert_slot(slot, order.account, order.terms.market, NO_SLOT);
         self.levels.insert_slot(slot, order, None)

@@ -88,6 +88,10 @@ pub struct OrderSlots {
 }
 
 impl OrderSlots {
+    pub fn with_cursor(cursor: SlotCursor) -> Self {
+        Self { cursor, ..Self::default() }
+    }
+
     #[inline]
     pub fn get_order(&self, slot: OrderSlot) -> &Order {
         self.entries[slot as usize].get_order()
@@ -181,29 +185,31 @@ impl OrderSlots {
         self.entries.clone().into_elements()
     }
 
-    /// Appends the output of `capture_entries`. `list_restored_slots` follows the last.
+    /// Appends the output of `capture_entries`. `sort_restored_orders` follows the last.
     pub fn restore_entry(&mut self, entry: SlotEntry) {
         self.order_count += u64::from(matches!(entry, SlotEntry::Resting(_)));
         self.entries.push(entry);
     }
 
-    /// Returns the occupied slots by ascending priority, or `None` if they contradict `cursor`.
-    pub fn list_restored_slots(&self) -> Option<Vec<OrderSlot>> {
-        let mut vacant_slot = self.cursor.first_vacant_slot;
-        let mut keys = Vec::with_capacity(self.order_count as usize);
-        for slot in 0..OrderSlot::try_from(self.entries.len()).ok()? {
-            match &self.entries[slot as usize] {
-                SlotEntry::Resting(order) => keys.push((order.priority, slot)),
-                // One step per vacant slot ends the list only if it holds each of them once.
-                SlotEntry::Vacant { .. } => match self.entries.get(vacant_slot as usize)? {
-                    SlotEntry::Vacant { next_vacant_slot } => vacant_slot = *next_vacant_slot,
-                    SlotEntry::Resting(_) => return None,
-                },
-            }
-        }
-        keys.sort_unstable();
-        let priorities = keys.iter().map(|key| key.0).chain([self.cursor.next_priority, 1 << 63]);
-        (vacant_slot == NO_SLOT && priorities.is_sorted_by(|left, right| left < right))
-            .then(|| keys.iter().map(|key| key.1).collect())
+    /// Yields by ascending slot.
+    pub fn iter_orders(&self) -> impl Iterator<Item = (OrderSlot, &Order)> {
+        (0..self.entries.len()).filter_map(|index| match &self.entries[index] {
+            SlotEntry::Resting(order) => Some((index as OrderSlot, order)),
+            SlotEntry::Vacant { .. } => None,
+        })
+    }
+
+    /// Returns whether `cursor` lists each vacant slot once, and follows the distinct priorities.
+    pub(super) fn is_cursor_consistent(&self) -> bool {
+        let vacant_count = self.entries.len() as u64 - self.order_count;
+        let get_next_vacant = |slot: OrderSlot, _| match self.entries.get(slot as usize)? {
+            SlotEntry::Vacant { next_vacant_slot } => Some(*next_vacant_slot),
+            SlotEntry::Resting(_) => None,
+        };
+        let mut priorities = Vec::from_iter(self.iter_orders().map(|(_, order)| order.priority));
+        priorities.sort_unstable();
+        priorities.extend([self.cursor.next_priority, 1 << 63]);
+        (0..vacant_count).try_fold(self.cursor.first_vacant_slot, get_next_vacant) == Some(NO_SLOT)
+            && priorities.is_sorted_by(|left, right| left < right)
     }
 }

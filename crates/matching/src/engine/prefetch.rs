@@ -6,7 +6,7 @@
 
 use bexley_types::{AccountId, Action, NewOrder, Request, prefetch_address, prefetch_value};
 
-use super::{MatchingEngine, risk::funds::get_paid_asset};
+use super::MatchingEngine;
 use crate::book::{BookPrefetcher, MatchEvent, Order, OrderUse};
 
 /// A larger group's pages would no longer fit in the address translation cache.
@@ -94,7 +94,7 @@ impl MatchingEngine {
     fn prefetch_action(&self, books: &mut BookPrefetcher, account: AccountId, action: &Action) {
         match *action {
             Action::Place(ref terms) if self.risk.find_market(terms.market).is_ok() => {
-                self.prefetch_claim(account, terms);
+                self.risk.prefetch_claim(account, terms);
                 self.risk.ledger.prefetch_overlay_lock(account);
                 if self.books.add_new_order(books, account, terms) {
                     self.post_trade.closed_orders.prefetch_key((account, terms.client_order_id.0));
@@ -130,18 +130,11 @@ impl MatchingEngine {
     #[inline(always)]
     fn prefetch_order(&self, order: &Order, order_use: OrderUse) {
         if order_use != OrderUse::Fill {
-            self.prefetch_claim(order.account, &order.terms);
+            self.risk.prefetch_claim(order.account, &order.terms);
         }
         if !matches!(order_use, OrderUse::Amend { .. }) {
             let key = (order.account, order.terms.client_order_id.0);
             self.post_trade.closed_orders.prefetch_key(key);
         }
-    }
-
-    /// `terms` name a listed market.
-    #[inline(always)]
-    pub(super) fn prefetch_claim(&self, account: AccountId, terms: &NewOrder) {
-        let asset = get_paid_asset(self.risk.get_market(terms.market), terms.side);
-        self.risk.funds.prefetch_claim((account, asset));
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! The embedded ledger's chunks come first, and then the sections of `bexley_types::sections`.
 //! Indexes, reservations and expired records are not stored. To add state, add a `Section`, its row
-//! in `capture_sections`, and its arm in `restore_items`.
+//! in `capture_sections`, and its line in `restore::sections`.
 
 use std::io;
 
@@ -24,7 +24,7 @@ use crate::book::SlotCursor;
 
 pub const MAGIC: Magic = *b"engine/2";
 
-/// The discriminant is the tag. Sections are restored in this order.
+/// The discriminant is the tag.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshDeserialize)]
 #[borsh(use_discriminant = true)]
 pub enum Section {

@@ -11,7 +11,7 @@ use std::{
 
 use anyhow::Result;
 use bexley_crypto::FakeCrypto;
-use bexley_ledger::fixtures::{TestChain, TestConfig, TestGenesis};
+use bexley_ledger::fixtures::{TestChain, TestConfig, TestGenesis, order_log::create_request};
 use bexley_types::{client_protocol::BalanceView, *};
 use bexley_workload::trace::{TraceReader, TraceRow, compute_trace_funding};
 use rand::{RngCore, SeedableRng};
@@ -47,6 +47,13 @@ pub fn create_genesis(trace: &Path, account_count: u32, market_count: u16) -> Re
         builder.add_account(create_owner_key(account), config.lock_deadline, &balances);
     }
     Ok(TestGenesis::from_builder(crypto, config, builder))
+}
+
+pub fn create_cancel_all(account: AccountId, expires_at: Timestamp) -> SignedRequest {
+    let mut signed = create_request(account, 0, Action::CancelAll { market: None });
+    (signed.request.public_key, signed.request.expires_at) =
+        (create_owner_key(account), expires_at);
+    signed
 }
 
 /// One session for each account.

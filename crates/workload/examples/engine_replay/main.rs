@@ -47,6 +47,9 @@ struct Arguments {
     /// Also time the encoding and the restore of the last state.
     #[arg(long)]
     restore: bool,
+    /// Also time the reads and the `cancel_all` of accounts of several sizes.
+    #[arg(long)]
+    cancel_all: bool,
 }
 
 fn get_thread_time() -> Duration {
@@ -99,7 +102,8 @@ fn start_scan(engine: &MatchingEngine) -> SyncSender<()> {
 }
 
 fn main() -> Result<()> {
-    let Arguments { trace, accounts, markets, prefault_mib, restore } = Arguments::parse();
+    let Arguments { trace, accounts, markets, prefault_mib, restore, cancel_all } =
+        Arguments::parse();
     let mut genesis = inputs::create_genesis(&trace, accounts, markets)?;
     let ledger = genesis.create_ledger();
     genesis.chunks = Vec::new();
@@ -155,29 +159,63 @@ fn main() -> Result<()> {
     println!("digest of the results and batches: {digest}");
     drop((proposals, scan));
     if restore {
-        measure_restore(engine, &genesis)?;
+        engine = measure_restore(engine, &genesis)?;
+    }
+    if cancel_all {
+        measure_accounts(&mut engine, header, accounts);
     }
     Ok(())
 }
 
-fn measure_restore(engine: MatchingEngine, genesis: &TestGenesis) -> Result<()> {
+fn measure_restore(engine: MatchingEngine, genesis: &TestGenesis) -> Result<MatchingEngine> {
     let started_at = Instant::now();
     let chunks: Vec<_> = engine.capture_snapshot().collect();
     println!("encoded in {:.2?}", started_at.elapsed());
     drop(engine);
     // A sectioned chunk starts with a magic and a tag.
     let get_section = |chunk: &[u8]| chunk.strip_prefix(b"engine/2").map(|rest| rest[0]);
-    let mut restorer = EngineRestorer::new(genesis.header.clone(), genesis.crypto.clone());
-    let restore_started_at = Instant::now();
     for section in chunks.chunk_by(|left, right| get_section(left) == get_section(right)) {
-        let started_at = Instant::now();
-        section.iter().try_for_each(|chunk| restorer.add_chunk(chunk))?;
         let name = get_section(&section[0]).map_or("ledger".to_owned(), |tag| tag.to_string());
-        let megabytes = section.iter().map(Vec::len).sum::<usize>() / 1_000_000;
-        println!("section {name:>6}: {megabytes:>5} MB, added in {:.2?}", started_at.elapsed());
+        println!("section {name}: {} MB", section.iter().map(Vec::len).sum::<usize>() / 1_000_000);
     }
+    let mut restorer = EngineRestorer::new(genesis.header.clone(), genesis.crypto.clone());
+    let started_at = Instant::now();
+    chunks.iter().try_for_each(|chunk| restorer.add_chunk(chunk))?;
     let restored = restorer.finish()?;
-    println!("restored in {:.2?}", restore_started_at.elapsed());
+    println!("restored in {:.2?}", started_at.elapsed());
     ensure!(restored.capture_snapshot().eq(chunks), "the restored engine's chunks differ");
-    Ok(())
+    Ok(restored)
+}
+
+/// Times the reads and the `cancel_all` of the account with the most orders, and of one with few.
+fn measure_accounts(engine: &mut MatchingEngine, mut header: BlockHeader, account_count: u32) {
+    let count_orders = |engine: &MatchingEngine, account| {
+        engine.get_trading_account(account).map_or(0, |view| view.open_orders.len())
+    };
+    let counts = (0..account_count).map(AccountId).map(|id| (count_orders(engine, id), id));
+    let mut counts: Vec<_> = counts.filter(|(order_count, _)| *order_count > 0).collect();
+    counts.sort_unstable();
+    for limit in [1, 100, 10_000, usize::MAX] {
+        let end_index = counts.partition_point(|(order_count, _)| *order_count <= limit);
+        let Some(&(order_count, account)) = counts[..end_index].last() else { continue };
+        let started_at = get_thread_time();
+        count_orders(engine, account);
+        let read_time = get_thread_time() - started_at;
+        let request = inputs::create_cancel_all(account, header.timestamp);
+        let mut payloads = vec![LogPayload::Requests(RequestBatch::new(0, vec![request]))];
+        let mut block_times = Vec::new();
+        while block_times.is_empty() || engine.get_next_due_time() == Some(header.timestamp) {
+            header.height = header.height.next();
+            let (block, started_at) = (Block::new(header.clone(), Vec::new()), get_thread_time());
+            engine.execute_block_requests(&block, &std::mem::take(&mut payloads));
+            block_times.push(get_thread_time() - started_at);
+        }
+        println!(
+            "account with {order_count} orders: read {read_time:.1?}; cancel_all {:.1?}, and {:.1?} \
+             in {} later blocks",
+            block_times[0],
+            block_times[1..].iter().sum::<Duration>(),
+            block_times.len() - 1,
+        );
+    }
 }

@@ -9,7 +9,7 @@ mod scan_budget;
 
 use bexley_ledger::Ledger;
 use bexley_types::{
-    AccountId, BatchHeader, LedgerTime, Market, MarketId, Timestamp, prefetch_value,
+    AccountId, BatchHeader, LedgerTime, Market, MarketId, NewOrder, Timestamp, prefetch_value,
 };
 pub use checks::check_market_limits;
 use funds::{BalanceKey, Funds, compute_payment, get_paid_asset};
@@ -71,6 +71,13 @@ impl PreTradeRisk {
     #[inline(always)]
     pub fn prefetch_market(&self, market: MarketId) {
         prefetch_value(self.ledger.get_markets().as_ptr().wrapping_add(market.0.into()));
+    }
+
+    /// `terms` name a listed market.
+    #[inline(always)]
+    pub fn prefetch_claim(&self, account: AccountId, terms: &NewOrder) {
+        let asset = get_paid_asset(self.get_market(terms.market), terms.side);
+        self.funds.prefetch_claim((account, asset));
     }
 
     /// An account may trade only while a receipt's deadline is at most its `lock_deadline`.

@@ -126,6 +126,7 @@ impl MarkTable {
 
     /// Adds items of `capture_marks`.
     pub fn restore_marks(&mut self, restored: &[SessionMarks]) {
+        self.indexes.reserve(restored.len());
         for group in restored.chunks(64) {
             group.iter().for_each(|marks| self.prefetch_index(marks.key));
             for marks in group {
