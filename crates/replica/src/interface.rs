@@ -149,7 +149,8 @@ pub enum JobPriority {
     /// A matcher's execution of settlement blocks, for which its acks must not wait. One thread.
     Following,
     /// The settlement leader's execution, for which every validator waits, and a matcher's batch
-    /// certificates. One thread, which goes ahead of other execution and signature checks.
+    /// certificates and announced settlement blocks. One thread, which goes ahead of other execution
+    /// and signature checks.
     Leading,
     /// Signature checks that no vote waits for. They yield the CPU to those above.
     Deferred,

@@ -322,8 +322,12 @@ impl<A: Application> Synchronizer<A> {
         {
             return;
         }
+        // A matcher's requests queue at the critical priority. One check at a time passes them, so
+        // invalid announcements cannot hold up its batch certificates.
+        let is_first = A::TIER == Tier::Settlement && self.announcements_in_flight.is_empty();
+        let priority = if is_first { JobPriority::Leading } else { JobPriority::Critical };
         self.announcements_in_flight.push(block.clone());
-        context.run_job(JobPriority::Critical, move |_| {
+        context.run_job(priority, move |_| {
             let verified = verify_announcement(&committee, sender, announcement);
             ChainCompletion::<A>::BlocksVerified(Box::new(verified))
         });
