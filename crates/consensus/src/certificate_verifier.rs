@@ -1,5 +1,7 @@
 //! Verifies the certificates that peers send, in order of priority and within limits.
 
+use std::collections::BTreeMap;
+
 use bexley_types::{
     MemberIndex, MonotonicTime, QuorumSignature, Tier, View, Vote, VoteCertificate,
 };
@@ -28,6 +30,8 @@ struct DelegatedCheck {
     sender: MemberIndex,
     certificate: VoteCertificate,
     is_urgent: bool,
+    /// By sender: other roots' certificates of the same vote, which matter if this one is invalid.
+    alternatives: BTreeMap<MemberIndex, VoteCertificate>,
 }
 
 pub(crate) enum CertificateVerdict {
@@ -143,11 +147,12 @@ impl CertificateVerifier {
         is_valid: bool,
     ) -> Option<VoteCertificate> {
         let index = self.checks.iter().position(|check| check.certificate == certificate)?;
-        let DelegatedCheck { sender, is_urgent, .. } = self.checks.swap_remove(index);
+        let DelegatedCheck { sender, is_urgent, alternatives, .. } = self.checks.swap_remove(index);
         if let Some((sender, certificate)) = self.waiting.take_if(|_| !is_urgent) {
             self.queue.push(sender, certificate);
         }
         if !is_valid {
+            alternatives.into_iter().for_each(|(sender, other)| self.queue.push(sender, other));
             self.record_failure(context, sender);
         }
         is_valid.then_some(certificate)
@@ -172,11 +177,23 @@ impl CertificateVerifier {
         if self.checks.iter().any(|check| check.certificate == certificate) {
             return;
         }
+        if let Some(check) =
+            self.checks.iter_mut().find(|it| it.certificate.vote == certificate.vote)
+            && !shows_missing_vote(context, simplex, &certificate)
+        {
+            check.alternatives.insert(sender, certificate);
+            return;
+        }
         let view = certificate.vote.get_view();
         if self.has_check_capacity(is_urgent) {
             let request = Output::VerifyCertificate { certificate: certificate.clone(), is_urgent };
             context.outputs.push(request);
-            self.checks.push(DelegatedCheck { sender, certificate, is_urgent });
+            self.checks.push(DelegatedCheck {
+                sender,
+                certificate,
+                is_urgent,
+                alternatives: BTreeMap::new(),
+            });
         } else if self.waiting.as_ref().is_none_or(|(_, other)| other.vote.get_view() < view) {
             self.waiting = Some((sender, certificate));
         }

@@ -51,6 +51,8 @@ pub struct Cluster {
     pub build_delay_us: u64,
     /// Replaces the tier's default, for the nodes that start from now on.
     pub min_block_interval_us: Option<u64>,
+    /// The duration of a certificate check for which a vote waits.
+    pub urgent_check_us: u64,
     /// The duration of a certificate check that is not urgent.
     pub deferred_check_us: u64,
     /// No leader builds a block in a later view.
@@ -101,6 +103,7 @@ impl Cluster {
             reports_sync_early: false,
             build_delay_us: 200,
             min_block_interval_us: None,
+            urgent_check_us: 1_600,
             deferred_check_us: 1_600,
             last_proposal_view: View(u64::MAX),
             verification_delay_us: 100..101,

@@ -234,7 +234,7 @@ impl Cluster {
                 let is_valid = self.keys.committee.verify_vote_certificate(&certificate).is_ok();
                 self.schedule_input(
                     index,
-                    if is_urgent { 1_600 } else { self.deferred_check_us },
+                    if is_urgent { self.urgent_check_us } else { self.deferred_check_us },
                     Input::CertificateVerified { certificate, is_valid },
                 );
             }
