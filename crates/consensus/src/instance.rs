@@ -135,9 +135,10 @@ impl Consensus {
         self.simplex.get_timeouts().get_median_round_us()
     }
 
-    /// Returns whether this node finalizes `block` in the matchers' region, before a distant leader.
+    /// Returns whether this node finalizes `block` in the matchers' region, without its leader.
     pub fn is_root_near_matchers(&self, block: &BlockReference) -> bool {
-        self.context.topology.regions.is_near_matchers(self.context.get_own_index())
+        let region = self.context.topology.regions.get_region(self.context.get_own_index());
+        region == self.simplex.get_matcher_region()
             && self.router.is_regional_root(&self.context, block)
     }
 

@@ -147,6 +147,26 @@ fn leader_gets_a_withheld_finalization_from_the_members_that_it_asks() {
     assert_eq!(usize::from(header.proposer.0), leader, "only a later leader's block was committed");
 }
 
+/// The leader's row has no other relay, so the quorum needs Tokyo.
+#[test]
+fn block_in_flight_is_finalized_near_the_matchers_without_its_leader() {
+    let mut cluster = create_cluster(1);
+    let (leader, block_count) = (cluster.find_leader(), cluster.checker.blocks.len());
+    cluster.wait_until(|cluster| cluster.checker.blocks.len() > block_count);
+    let blocks = cluster.checker.blocks.values().map(|block| block.get_reference());
+    let block = blocks.max().unwrap();
+    cluster.wait_until(|it| {
+        it.now_us > it.checker.blocks[&block.digest].get_header().timestamp.0 + 5_000
+    });
+    cluster.set_paused(leader, true);
+    cluster.run_for_us(MAX_WITHOUT_FRANKFURT_MS * MILLISECOND_US);
+    let mut nodes = list_members(&cluster, "virginia").into_iter().map(|it| &cluster.nodes[it]);
+    assert!(nodes.any(|node| {
+        node.consensus.as_ref().unwrap().is_root_near_matchers(&block)
+            && node.disk.committed_height == block.height.0 as usize
+    }));
+}
+
 #[test]
 fn relay_that_keeps_sending_invalid_sums_causes_few_bisections() {
     let mut cluster = create_cluster(1);
@@ -167,7 +187,7 @@ fn relay_that_keeps_sending_invalid_sums_causes_few_bisections() {
     assert!(measure_max_latency_ms(&mut cluster, 10) < MAX_LEADER_PATH_MS);
     let block_count = (cluster.get_height() - height) as u64;
     let count_per_block = (cluster.keys.get_pairing_count() - pairing_count) / block_count;
-    // Four regional roots check the relay's sums of two votes. A bisection takes about 9 checks.
+    // Five regional roots check the relay's sums of two votes. A bisection takes about 9 checks.
     assert!(count_per_block < 200 + 4 * 2 * 3, "{count_per_block} pairings per block");
 }
 

@@ -1,9 +1,10 @@
 //! Forms each block's certificates in every region, so that no vote waits for the leader's.
 //!
-//! A proposal names its relays, and one of them in each other region as a *regional root*. A relay
+//! A proposal names its relays, and one of them in each region as a *regional root*. A relay
 //! sends its sums of both votes to the leader and to every regional root. A regional root forms the
 //! certificates, and sends them to the relays of its region. The leader's certificates still reach
-//! every relay, so a faulty regional root only delays its region. See `journal/regional-roots.md`.
+//! every relay, so a faulty regional root only delays its region, and the leader's own region
+//! finalizes the blocks in flight when the leader stalls. See `journal/regional-roots.md`.
 
 use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
 
@@ -21,11 +22,10 @@ impl RegionalRoutes {
     /// relays have persistent links.
     pub(super) fn new(context: &Context, relays: Vec<MemberIndex>) -> Self {
         let grid = &context.topology.grid;
-        let own_region = grid.get_row_region(grid.get_row_index(context.get_own_index()));
         let mut relays_by_region = BTreeMap::<_, Vec<_>>::new();
         for (row_index, relay) in relays.iter().enumerate() {
-            if let Some(region) =
-                grid.get_row_region(row_index).filter(|it| Some(*it) != own_region)
+            if let Some(region) = grid.get_row_region(row_index)
+                && *relay != context.get_own_index()
             {
                 relays_by_region.entry(region).or_default().push(*relay);
             }
@@ -152,7 +152,9 @@ impl RegionalViews {
         if previous.is_none() && view.routes.roots.contains(&own_index) {
             let get_region = |member| grid.get_row_region(grid.get_row_index(member));
             let mut relays = view.routes.relays.clone();
-            relays.retain(|relay| get_region(*relay) == get_region(own_index));
+            relays.retain(|relay| {
+                *relay != view.leader && get_region(*relay) == get_region(own_index)
+            });
             let content = Broadcast::Certificate(certificate.clone());
             context.send_broadcast(relays, Hop::ToRelay, content);
             let certificates = vec![certificate.clone()];
