@@ -4,13 +4,14 @@
 //! reconnecting does not evade the limit. The replica sees the router's own call IDs, because a
 //! client may repeat its own.
 
-use std::{collections::HashMap, sync::Arc};
+use std::sync::Arc;
 
 use bexley_replica::{Caller, Input};
 use bexley_types::{
     BlockHeight, RequestError,
     client_protocol::{CallError, Query, Response, has_unacked_attempt_marker},
 };
+use foldhash::HashMap;
 use parking_lot::Mutex;
 use tokio::{sync::oneshot, time::Instant};
 

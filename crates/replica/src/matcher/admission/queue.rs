@@ -2,7 +2,7 @@
 //!
 //! A flow is one account's requests on one connection, and keeps their order. Flows are ranked by
 //! lane, then by how far they are above their allowance, and then by their oldest request. The first
-//! flow is served, and the last is refused. A request that names an account falsely is on another
+//! flow is served, and the last is refused, or the longest if all are of one level. A request that names an account falsely is on another
 //! connection, so it cannot lower the rank of the account's own flow.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque, hash_map::Entry};
@@ -34,6 +34,8 @@ pub(super) struct FairQueue {
     ranking: BTreeMap<Rank, FlowKey>,
     /// The order that each action without a session names, with its request's sequence.
     named_orders: BTreeSet<(FlowKey, ClientOrderId, u64)>,
+    /// The longest flow, as of its last push or a longer flow's.
+    longest_key: Option<FlowKey>,
     next_sequence: u64,
     /// By `Lane`.
     lane_work: [usize; 2],
@@ -101,6 +103,9 @@ impl FairQueue {
             flow.work += waiting.estimate_work();
             flow.requests.push_back((sequence, waiting));
         });
+        if self.longest_key.is_none_or(|it| self.get_flow_work(it) < self.get_flow_work(key)) {
+            self.longest_key = Some(key);
+        }
     }
 
     fn remove_request(
@@ -149,8 +154,16 @@ impl FairQueue {
 
     /// Removes the newest request of the last flow in `lane`.
     pub fn pop_last(&mut self, meter: &UsageMeter, lane: Lane) -> Option<WaitingRequest> {
-        let (_, &key) =
+        let (&(_, level, _), &last_key) =
             self.ranking.range((lane, 0, 0)..=(lane, u32::MAX, u64::MAX)).next_back()?;
+        // The last flow of a level is the newest, so a maker would otherwise displace every newcomer.
+        let is_longer = |key: &FlowKey| {
+            self.flows.get(key).is_some_and(|flow| {
+                flow.rank.is_some_and(|rank| (rank.0, rank.1) == (lane, level))
+                    && flow.work > self.get_flow_work(last_key)
+            })
+        };
+        let key = self.longest_key.filter(is_longer).unwrap_or(last_key);
         self.remove_request(meter, key, VecDeque::pop_back)
     }
 

@@ -381,6 +381,19 @@ fn a_sustained_overload_refuses_what_exceeds_a_short_queue_at_once() {
 }
 
 #[test]
+fn a_maker_does_not_displace_other_accounts_from_a_short_queue() {
+    let mut matcher = TestMatcher::new();
+    matcher.fill_pipeline(create_amend(0), MIN_BURST_WORK);
+    let send_quotes =
+        |matcher: &mut TestMatcher| matcher.send_actions(MAKER, vec![create_amend(0); 256]);
+    (0..SUSTAINED_WINDOW_COUNT * MIN_WINDOW_WORK / 256).for_each(|_| _ = send_quotes(&mut matcher));
+    matcher.now = matcher.now.add_us(MAX_BURST_US);
+    let id = matcher.send_actions(TRADER, vec![create_amend(0)]);
+    let quote_id = send_quotes(&mut matcher);
+    assert!(matcher.take_refusals().iter().map(|(id, _)| *id).eq([id - 1, quote_id]));
+}
+
+#[test]
 fn cancels_leave_the_orders_half_of_their_window() {
     let mut matcher = TestMatcher::new();
     matcher.fill_pipeline(create_cancel(0), CANCEL_WINDOW_COUNT * MIN_BURST_WORK);
