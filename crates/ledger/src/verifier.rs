@@ -3,10 +3,7 @@
 //! Each result is cached under a digest of the exact bytes verified, so a forged copy
 //! can neither pass as a genuine one nor mark it as bad.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 use bexley_crypto::{Committee, Ed25519Check, SharedCrypto, verify_members};
 use bexley_types::{
@@ -14,18 +11,21 @@ use bexley_types::{
     Tier, Transaction, TransactionError, create_batch_message, create_owner_key_message,
     hash_value,
 };
+use foldhash::quality::RandomState;
+use hashbrown::HashSet;
 
 use crate::Ledger;
 
 const MAX_CACHED_COMMITTEES: usize = 8;
-/// At 100 batches or 2,000 transactions a second, an entry stays for 160 s or 8 s at least.
-const CACHE_GENERATION_LENGTH: usize = 16_384;
+/// It fills a table of 16,384 slots. At 100 batches or 5,000 transactions a second, an entry stays
+/// for 140 s or 2.8 s at least.
+const CACHE_GENERATION_LENGTH: usize = 14_336;
 
 /// Holds the newest `CACHE_GENERATION_LENGTH` digests, and at most twice as many.
 #[derive(Default)]
 struct DigestCache {
-    current: BTreeSet<Digest>,
-    previous: BTreeSet<Digest>,
+    current: HashSet<Digest, RandomState>,
+    previous: HashSet<Digest, RandomState>,
 }
 
 impl DigestCache {
@@ -35,7 +35,8 @@ impl DigestCache {
 
     fn insert(&mut self, digest: Digest) {
         if self.current.len() == CACHE_GENERATION_LENGTH {
-            self.previous = std::mem::take(&mut self.current);
+            std::mem::swap(&mut self.previous, &mut self.current);
+            self.current.clear();
         }
         self.current.insert(digest);
     }
@@ -98,6 +99,16 @@ impl SignatureVerifier {
     ) {
         let message = create_batch_message(&self.chain_id, set_digest, header_digest);
         self.certificates.insert(hash_certificate(&message, certificate));
+    }
+
+    /// Records that the transaction with `digest` has passed `append_signature_checks` elsewhere. It
+    /// has a sender, so it needs no other check.
+    pub fn record_verified_transaction(&mut self, digest: Digest) {
+        self.transactions.insert(digest);
+    }
+
+    pub fn has_verified_transaction(&self, digest: &Digest) -> bool {
+        self.transactions.contains(digest)
     }
 
     /// Returns whether a quorum of `set` signed `header_digest`.

@@ -7,7 +7,7 @@ use crate::{
     chain::{Application, ChainCompletion},
     matcher::{BatchesChecked, CertificateFormed, OrderLogApplication, RequestsChecked},
     settlement::{CertificateChecked, SettlementApplication, TrackerCompletion},
-    validator::SubmissionChecked,
+    validator::{SubmissionChecked, VerifiedTransactions},
 };
 
 pub(crate) enum Completion {
@@ -22,6 +22,7 @@ pub(crate) enum Completion {
 pub(crate) enum ValidatorCompletion {
     CertificateChecked(CertificateChecked),
     SubmissionChecked(SubmissionChecked),
+    TransactionsVerified(VerifiedTransactions),
     ScheduleVerified { governance_nonce: u64, is_valid: bool },
     KeysErased,
 }

@@ -44,7 +44,7 @@ impl Harness {
             should_forward: true,
         };
         let state = (&self.ledger, &mut self.chain.verifier);
-        self.pool.add_transaction(START.add_us(self.call_count), state, &submission)
+        self.pool.admit_transaction(START.add_us(self.call_count), state, &submission)
     }
 
     /// The block stays speculative in `ledger`.

@@ -16,7 +16,7 @@ use bexley_types::{
 
 use super::{
     stale_reports::StaleReportPolicy,
-    transaction_pool::{Responses, Submission, TransactionPool},
+    transaction_pool::{Admission, Responses, Submission, TransactionPool},
     unstored_checkpoints::UnstoredCheckpoints,
     waiting_transactions::{WaitingTransaction, WaitingTransactions},
 };
@@ -98,6 +98,8 @@ pub(crate) struct CheckedTransactions {
     pub refused: Vec<(Submission, Response)>,
     /// The submissions after an invalid signature, whose submitter may now be over its budget.
     pub unchecked: Vec<Submission>,
+    /// Those that lack only the check of their signatures, with their digests.
+    pub unverified: Vec<(Submission, Digest)>,
 }
 
 pub(crate) struct SettlementView {
@@ -165,25 +167,33 @@ impl LedgerMachine {
         LedgerOutcome::Preexecuted { is_kept: self.ledger.preexecute_batch(batch) }
     }
 
-    /// Adds `submissions` to the pool in order, up to the first with an invalid signature.
+    /// Adds `submissions` to the pool in order, up to the first with an invalid signature. The
+    /// transactions with `verified_digests` have a sender and valid signatures.
     pub fn add_transactions(
         &mut self,
         now: MonotonicTime,
         submissions: Vec<Submission>,
+        verified_digests: Vec<Digest>,
     ) -> LedgerOutcome {
-        let (mut refused, mut submissions) = (Vec::new(), submissions.into_iter());
+        verified_digests.into_iter().for_each(|it| self.verifier.record_verified_transaction(it));
+        let (mut checked, mut submissions) =
+            (CheckedTransactions::default(), submissions.into_iter());
         for submission in submissions.by_ref() {
             let state = (&self.ledger, &mut self.verifier);
-            if let Err(refusal) = self.transactions.add_transaction(now, state, &submission) {
-                let stops = is_invalid_signature(&refusal);
-                refused.push((submission, refusal));
-                if stops {
-                    break;
+            match self.transactions.add_transaction(now, state, &submission) {
+                Ok(Admission::Added) => {}
+                Ok(Admission::Unverified(digest)) => checked.unverified.push((submission, digest)),
+                Err(refusal) => {
+                    let stops = is_invalid_signature(&refusal);
+                    checked.refused.push((submission, refusal));
+                    if stops {
+                        break;
+                    }
                 }
             }
         }
-        let unchecked = submissions.collect();
-        LedgerOutcome::TransactionsChecked(CheckedTransactions { refused, unchecked })
+        checked.unchecked = submissions.collect();
+        LedgerOutcome::TransactionsChecked(checked)
     }
 
     /// Expires old transactions, and returns those for `leader`: all, or only the new ones.

@@ -4,14 +4,16 @@ use bexley_ledger::{
 };
 use bexley_types::{
     AccountId, AssetId, BatchHeader, Digest, Ed25519PublicKey, ErrorCode, GovernanceKeys,
-    GovernanceOperation, GovernanceProposal, LedgerTime, Market, OwnerCommand, OwnerOperation,
-    Payload, ReceiptBatch, RulesVersion, SECOND_US, Transaction, TransactionError,
+    GovernanceOperation, GovernanceProposal, LedgerTime, Market, MonotonicTime, OwnerCommand,
+    OwnerOperation, Payload, ReceiptBatch, RulesVersion, SECOND_US, Transaction, TransactionError,
     client_protocol::{CallError, Response},
 };
 
 use super::{
-    BatchSource, Submission, Submitter, batch_pool::BatchPool, preexecutor::Preexecutor,
-    transaction_pool::TransactionPool,
+    BatchSource, Submission, Submitter,
+    batch_pool::BatchPool,
+    preexecutor::Preexecutor,
+    transaction_pool::{Admission, TransactionPool},
 };
 use crate::{
     Caller,
@@ -25,6 +27,25 @@ const FIRST_VALIDATOR_BYTE: u8 = 16;
 fn create_submission(transaction: Transaction, caller: Option<Caller>) -> Submission {
     let submitter = Submitter::Client { connection_id: 0 };
     Submission { transaction, submitter, caller, should_forward: true }
+}
+
+impl TransactionPool {
+    /// Takes the three steps of a validator's admission.
+    pub(super) fn admit_transaction(
+        &mut self,
+        now: MonotonicTime,
+        (ledger, verifier): (&Ledger, &mut SignatureVerifier),
+        submission: &Submission,
+    ) -> Result<(), Response> {
+        if self.add_transaction(now, (ledger, verifier), submission)? != Admission::Added {
+            verifier.verify_transaction(ledger, &submission.transaction).unwrap();
+            assert_eq!(
+                self.add_transaction(now, (ledger, verifier), submission)?,
+                Admission::Added
+            );
+        }
+        Ok(())
+    }
 }
 
 struct Pools {
@@ -59,7 +80,7 @@ impl Pools {
         let (transaction, caller) =
             (self.sign_command(account, nonce), Caller { connection_id: 0, call_id: nonce });
         let state = (&self.ledger, &mut self.verifier);
-        self.transactions.add_transaction(
+        self.transactions.admit_transaction(
             START,
             state,
             &create_submission(transaction, Some(caller)),
@@ -297,7 +318,7 @@ fn checks_a_queued_proposal_again_after_its_predecessor() {
             create_submission(transaction, Some(Caller { connection_id: 0, call_id: nonce }));
         pools
             .transactions
-            .add_transaction(START, (&chain.ledger, &mut verifier), &submission)
+            .admit_transaction(START, (&chain.ledger, &mut verifier), &submission)
             .unwrap();
     }
     let selected = pools.transactions.select_transactions(&chain.ledger);
@@ -323,7 +344,11 @@ fn drops_the_proposals_of_replaced_governors() {
     let results = [stale, chain.genesis.sign_proposal(next)].map(|transaction| {
         let submission =
             create_submission(transaction, Some(Caller { connection_id: 0, call_id: 0 }));
-        pools.transactions.add_transaction(START, (&pools.ledger, &mut pools.verifier), &submission)
+        pools.transactions.admit_transaction(
+            START,
+            (&pools.ledger, &mut pools.verifier),
+            &submission,
+        )
     });
     let refusal =
         Response::Transaction { height: None, outcome: Err(TransactionError::Unauthorized) };
@@ -355,7 +380,7 @@ fn limits_the_size_and_the_number_of_transactions_with_one_nonce() {
         let command = OwnerCommand::new(AccountId(1), 0, operation);
         let transaction = pools.fixture.genesis.sign_command(command);
         let state = (&pools.ledger, &mut pools.verifier);
-        pools.transactions.add_transaction(START, state, &create_submission(transaction, None))
+        pools.transactions.admit_transaction(START, state, &create_submission(transaction, None))
     };
     assert!(matches!(add_withdrawal(129), Err(Response::Transaction { height: None, .. })));
     assert_eq!((1..128).take_while(|length| add_withdrawal(*length).is_ok()).count(), 4);
@@ -459,4 +484,23 @@ fn forgeries_from_many_sources_share_one_preexecution_budget() {
     pools.add_batch(1, &genuine, &genuine);
     pools.select_run();
     assert_eq!(select_batch(&pools, preexecutor, 0), Some(genuine));
+}
+
+#[test]
+fn a_transaction_enters_the_pool_only_after_its_signature_check_and_is_listed_as_new_once() {
+    let mut pools = Pools::new();
+    let submission = create_submission(pools.sign_command(1, 0), None);
+    let state = (&pools.ledger, &mut pools.verifier);
+    let expected = Admission::Unverified(submission.transaction.compute_digest());
+    assert_eq!(pools.transactions.add_transaction(START, state, &submission), Ok(expected));
+    assert!(pools.transactions.is_empty());
+    let commands = [(1, 0), (2, 0), (1, 1)];
+    commands
+        .into_iter()
+        .rev()
+        .for_each(|(account, nonce)| pools.add_command(account, nonce).unwrap());
+    let expected = commands.map(|(account, nonce)| pools.sign_command(account, nonce));
+    assert_eq!(pools.transactions.list_for_forwarding(false), expected);
+    assert_eq!(pools.transactions.list_for_forwarding(false), []);
+    assert_eq!(pools.transactions.list_for_forwarding(true), expected);
 }

@@ -11,7 +11,7 @@ use bexley_types::{
     Transaction, TransactionError,
 };
 
-const CLEANUP_INTERVAL_US: u64 = 10 * SECOND_US;
+const CLEANUP_INTERVAL_US: u64 = SECOND_US;
 
 #[derive(Default)]
 pub(super) struct TransactionMeter {

@@ -47,6 +47,13 @@ pub(crate) struct Submission {
     pub should_forward: bool,
 }
 
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Admission {
+    Added,
+    /// The transaction with this digest, which has a sender, lacks only the check of its signatures.
+    Unverified(Digest),
+}
+
 /// The counter that orders a transaction. Seals, reports and governance sort first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Counter {
@@ -133,7 +140,6 @@ struct Entry {
     added_at: MonotonicTime,
     /// Whether this node sends the entry on to each leader.
     should_forward: bool,
-    is_forwarded: bool,
     /// While the entry's check fails: the commits after which that is trusted.
     remaining_check_count: Option<usize>,
     /// The error for which no block can hold the transaction.
@@ -147,7 +153,8 @@ pub(crate) struct TransactionPool {
     unordered_counts: BTreeMap<Sender, u64>,
     total_bytes: usize,
     meter: TransactionMeter,
-    has_unforwarded_entry: bool,
+    /// The entries that `list_for_forwarding` has never returned. Some may have been removed.
+    unforwarded_keys: Vec<EntryKey>,
 }
 
 impl TransactionPool {
@@ -160,16 +167,16 @@ impl TransactionPool {
     }
 
     pub fn has_unforwarded_entry(&self) -> bool {
-        self.has_unforwarded_entry
+        !self.unforwarded_keys.is_empty()
     }
 
-    /// On success, `caller` gets its response when the transaction is resolved.
+    /// Once it is `Admission::Added`, `caller` gets its response when the transaction is resolved.
     pub fn add_transaction(
         &mut self,
         now: MonotonicTime,
         (ledger, verifier): (&Ledger, &mut SignatureVerifier),
         &Submission { ref transaction, caller, should_forward, .. }: &Submission,
-    ) -> Result<(), Response> {
+    ) -> Result<Admission, Response> {
         ledger.check_admission(transaction).map_err(refuse)?;
         let key = create_key(transaction);
         if let Some(entry) = self.entries.get_mut(&key) {
@@ -177,8 +184,10 @@ impl TransactionPool {
                 return Err(Response::Error(CallError::Overloaded));
             }
             entry.callers.extend(caller);
-            entry.should_forward |= should_forward;
-            return Ok(());
+            if should_forward && !std::mem::replace(&mut entry.should_forward, true) {
+                self.unforwarded_keys.push(key);
+            }
+            return Ok(Admission::Added);
         }
         let lead = check_sequence(ledger, transaction, key.1)?.map(|lead| match key.0 {
             Counter::Unordered(sender) => self.count_unordered(sender),
@@ -206,24 +215,27 @@ impl TransactionPool {
         {
             return Err(Response::Error(CallError::Overloaded));
         }
-        verifier.verify_transaction(ledger, transaction).map_err(refuse)?;
+        if transaction.get_signer().is_none() {
+            verifier.verify_transaction(ledger, transaction).map_err(refuse)?;
+        } else if !verifier.has_verified_transaction(&key.2) {
+            return Ok(Admission::Unverified(key.2));
+        }
         self.total_bytes += byte_count;
         if let Counter::Unordered(sender) = key.0 {
             *self.unordered_counts.entry(sender).or_default() += 1;
         }
-        self.has_unforwarded_entry |= should_forward;
+        self.unforwarded_keys.extend(should_forward.then_some(key));
         let entry = Entry {
             transaction: transaction.clone(),
             byte_count,
             callers: caller.into_iter().collect(),
             added_at: now,
             should_forward,
-            is_forwarded: false,
             remaining_check_count: None,
             invalidity: None,
         };
         self.entries.insert(key, entry);
-        Ok(())
+        Ok(Admission::Added)
     }
 
     /// Returns the deficit of the counter's account after `lead` more transactions.
@@ -381,16 +393,16 @@ impl TransactionPool {
     /// Returns the transactions for the leader: all, or only those that it never returned. A busy
     /// leader drops the last ones, so every counter's first goes before any counter's second.
     pub fn list_for_forwarding(&mut self, sends_all: bool) -> Vec<Transaction> {
-        self.has_unforwarded_entry = false;
-        let (mut listed, mut previous) = (Vec::new(), None);
-        for (&(counter, ..), entry) in self.entries.iter_mut().filter(|it| it.1.should_forward) {
-            let depth =
-                previous.filter(|(last, _)| *last == counter).map_or(0, |(_, depth)| depth + 1);
-            previous = Some((counter, depth));
-            if !std::mem::replace(&mut entry.is_forwarded, true) || sends_all {
-                listed.push((depth, &entry.transaction));
-            }
-        }
+        let mut keys = std::mem::take(&mut self.unforwarded_keys);
+        keys.sort_unstable();
+        let entries: Vec<_> = match sends_all {
+            true => self.entries.iter().filter(|(_, entry)| entry.should_forward).collect(),
+            false => keys.iter().filter_map(|key| self.entries.get_key_value(key)).collect(),
+        };
+        let counters = entries.chunk_by(|left, right| left.0.0 == right.0.0);
+        let mut listed: Vec<_> = counters
+            .flat_map(|it| it.iter().map(|(_, entry)| &entry.transaction).enumerate())
+            .collect();
         listed.sort_by_key(|(depth, _)| *depth);
         listed.into_iter().map(|(_, transaction)| transaction.clone()).collect()
     }

@@ -5,6 +5,7 @@ mod omission_reports;
 mod retired_keys;
 mod submission_queue;
 mod submissions;
+mod transaction_signatures;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,13 +15,15 @@ use bexley_types::{
     client_protocol::{CallError, NodeStatus, Query, Response},
 };
 
-pub(crate) use self::submissions::SubmissionChecked;
 use self::{
     membership::Membership,
     omission_reports::OmissionReporter,
     retired_keys::KeyEraser,
     submission_queue::SubmissionQueue,
     submissions::{INVALID_SUBMISSIONS_PER_SECOND, TOTAL_INVALID_SUBMISSIONS_PER_SECOND},
+};
+pub(crate) use self::{
+    submissions::SubmissionChecked, transaction_signatures::VerifiedTransactions,
 };
 use crate::{
     BatchDelivery, Caller, ChainMessage, ChainRecord, JobPriority, PeerMessage, Readiness,
@@ -61,6 +64,7 @@ pub(crate) struct Validator {
     submission_job_count: usize,
     unchecked_transactions: SubmissionQueue,
     is_checking_transactions: bool,
+    next_check_at: MonotonicTime,
     /// Until then, the node keeps no block for the order log's sake.
     low_disk_space_until: MonotonicTime,
 }
@@ -94,6 +98,7 @@ impl Validator {
             submission_job_count: 0,
             unchecked_transactions: SubmissionQueue::default(),
             is_checking_transactions: false,
+            next_check_at: MonotonicTime(0),
             low_disk_space_until: MonotonicTime(0),
         };
         validator.refresh_order_log_archives(context);
@@ -298,6 +303,9 @@ impl RoleLogic for Validator {
             }
             Completion::Validator(ValidatorCompletion::SubmissionChecked(checked)) => {
                 self.finish_submission(context, checked);
+            }
+            Completion::Validator(ValidatorCompletion::TransactionsVerified(verified)) => {
+                self.add_verified_transactions(context, verified);
             }
             Completion::Validator(ValidatorCompletion::ScheduleVerified {
                 governance_nonce,

@@ -25,6 +25,10 @@ impl SubmissionQueue {
         MAX_PEER_TRANSACTION_COUNT.saturating_sub(self.peer_transaction_count).div_ceil(4)
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.submissions.is_empty()
+    }
+
     pub fn push_back(&mut self, submission: Submission) {
         self.peer_transaction_count += usize::from(is_from_peer(&submission));
         self.submissions.push_back(get_source(&submission), submission);

@@ -3,11 +3,14 @@
 //! An invalid signature or certificate is charged to its submitter, which bounds the wasted CPU.
 
 use bexley_types::{
-    CertifiedBatch, Payload, Transaction,
+    CertifiedBatch, MILLISECOND_US, Payload, Transaction,
     client_protocol::{CallError, Response},
 };
 
-use super::Validator;
+use super::{
+    Validator,
+    transaction_signatures::{VerifiedTransactions, verify_transactions},
+};
 use crate::{
     BatchDelivery, Caller, JobPriority, PeerMessage,
     chain::Application,
@@ -21,8 +24,12 @@ pub(super) const INVALID_SUBMISSIONS_PER_SECOND: u64 = 4;
 /// For all clients together, because a client can open new connections.
 pub(super) const TOTAL_INVALID_SUBMISSIONS_PER_SECOND: u64 = 32;
 const MAX_SUBMISSION_JOB_COUNT: usize = 4;
-/// A block can wait for one group of checks, which takes about 2 ms.
-const MAX_TRANSACTIONS_PER_CHECK: usize = 32;
+/// A block can wait for the executor's checks of one group, which take up to about 2 ms.
+const MAX_TRANSACTIONS_PER_CHECK: usize = 1_024;
+/// The executor itself checks the signatures of a transaction without a sender.
+const SENDERLESS_TRANSACTION_WEIGHT: usize = 32;
+/// Lets a group form whose signatures are worth a batch. A transaction after a pause does not wait.
+const MIN_CHECK_INTERVAL_US: u64 = 4 * MILLISECOND_US;
 
 /// Checking a seal takes a pairing, and only matchers produce one.
 fn is_costly_for_client(submission: &Submission) -> bool {
@@ -92,18 +99,28 @@ impl Validator {
         context.send_response(caller, Response::BatchAccepted);
     }
 
-    /// Passes the oldest transactions to the executor. One group is there at a time, so each invalid
-    /// signature is charged before the next check.
+    /// Starts the checks of the oldest transactions: the executor checks them against the ledger and
+    /// the pool, a worker checks the signatures of those that pass, and the executor adds them. One
+    /// group is in progress at a time, so each invalid signature is charged before the next group.
     pub(super) fn start_transaction_checks(&mut self, context: &mut Context<'_>) {
-        let (mut group, now) = (Vec::new(), context.now);
-        while !self.is_checking_transactions
-            && group.len() < MAX_TRANSACTIONS_PER_CHECK
+        if self.is_checking_transactions
+            || self.unchecked_transactions.is_empty()
+            || !context.is_due(self.next_check_at)
+        {
+            return;
+        }
+        let (mut group, mut weight, now) = (Vec::new(), 0, context.now);
+        while weight < MAX_TRANSACTIONS_PER_CHECK
             && let Some(submission) = self.unchecked_transactions.pop_front()
         {
             if self.invalid_submissions.has_allowance(now, &submission.submitter)
                 && (!is_costly_for_client(&submission)
                     || self.total_invalid_submissions.has_allowance(now, &()))
             {
+                weight += submission
+                    .transaction
+                    .get_signer()
+                    .map_or(SENDERLESS_TRANSACTION_WEIGHT, |_| 1);
                 group.push(submission);
             } else if let Some(caller) = submission.caller {
                 context.send_response(caller, Response::Error(CallError::Overloaded));
@@ -111,17 +128,45 @@ impl Validator {
         }
         if !group.is_empty() {
             self.is_checking_transactions = true;
+            if weight < MAX_TRANSACTIONS_PER_CHECK {
+                self.next_check_at = now.add_us(MIN_CHECK_INTERVAL_US);
+            }
             let executor = self.ledger.get_executor();
-            executor.submit_task(context, move |machine| machine.add_transactions(now, group));
+            executor.submit_task(context, move |it| it.add_transactions(now, group, Vec::new()));
         }
     }
 
     pub(super) fn finish_transaction_checks(
         &mut self,
         context: &mut Context<'_>,
-        checked: CheckedTransactions,
+        mut checked: CheckedTransactions,
     ) {
-        self.is_checking_transactions = false;
+        let unverified = std::mem::take(&mut checked.unverified);
+        self.return_transactions(context, checked);
+        self.is_checking_transactions = !unverified.is_empty();
+        if self.is_checking_transactions {
+            let (crypto, chain_id) =
+                (context.environment.crypto.clone(), context.environment.chain_id);
+            context.run_job(JobPriority::Deferred, move |_| {
+                let verified = verify_transactions(&*crypto, &chain_id, unverified);
+                ValidatorCompletion::TransactionsVerified(verified)
+            });
+        }
+    }
+
+    pub(super) fn add_verified_transactions(
+        &mut self,
+        context: &mut Context<'_>,
+        VerifiedTransactions { valid, others }: VerifiedTransactions,
+    ) {
+        self.return_transactions(context, others);
+        let ((group, digests), now) = (valid.into_iter().unzip(), context.now);
+        let executor = self.ledger.get_executor();
+        executor.submit_task(context, move |it| it.add_transactions(now, group, digests));
+    }
+
+    /// Answers the refused transactions, and queues the unchecked ones again.
+    fn return_transactions(&mut self, context: &mut Context<'_>, checked: CheckedTransactions) {
         for (submission, refusal) in checked.refused {
             if is_invalid_signature(&refusal) {
                 let total_cost = is_costly_for_client(&submission).into();
