@@ -6,7 +6,7 @@
 use bexley_types::{Amount, AssetId, prefetch_address};
 use borsh::BorshSerialize;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize)]
 pub(crate) enum BalanceKind {
     Available,
     Locked,

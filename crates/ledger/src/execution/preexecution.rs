@@ -4,15 +4,18 @@
 //! A pre-executed batch changes balances in place, on top of the newest block. It has settled every
 //! receipt, has written to every account that it read, and has left the fee account's available
 //! amounts alone. It therefore commutes with a block's fee credit, and with any transaction on
-//! other accounts. A block first reverts the batches for which that is not enough, takes those
+//! other amounts that shortens none of its accounts' locks. No transaction refunds such an account,
+//! because `clock <= batch deadline <= lock deadline`.
+//!
+//! A block first reverts the batches for which that is not enough, takes those
 //! that it includes, and leaves the later ones to its child.
 
-use std::collections::BTreeSet;
-
 use bexley_types::{
-    AccountId, Digest, IssuerOperation, LedgerTime, MAX_BLOCK_BATCH_BYTES, OwnerOperation, Payload,
-    ReceiptBatch, Transaction,
+    AccountId, AssetId, Digest, IssuerOperation, LedgerTime, MAX_BLOCK_BATCH_BYTES, OwnerOperation,
+    Payload, ReceiptBatch, Transaction,
 };
+use foldhash::quality::RandomState;
+use hashbrown::HashSet;
 
 use super::{
     BlockInput,
@@ -21,6 +24,7 @@ use super::{
 use crate::{
     Ledger, ReplayPosition, ReplayRecord,
     account_store::Write,
+    amount_table::BalanceKind::{self, Available, Locked},
     asset_sums::AssetSums,
     ledger::Globals,
     write_set::{LogLength, WriteLog, WriteSet},
@@ -62,6 +66,25 @@ impl PreexecutedBatches {
     fn sum_log_lengths(&self, batch_count: usize) -> LogLength {
         (self.batches[..batch_count].iter())
             .fold(LogLength::default(), |sum, it| sum + it.log_length)
+    }
+}
+
+/// What a block's transactions may read or write, of the state on which a receipt depends.
+#[derive(Default)]
+struct Accesses {
+    amounts: HashSet<(AccountId, BalanceKind, AssetId), RandomState>,
+    /// Those with which any write conflicts, as when the lock deadline may become earlier.
+    accounts: HashSet<AccountId, RandomState>,
+}
+
+impl Accesses {
+    /// `writes` are a batch's.
+    fn conflicts_with(&self, writes: &[Write]) -> bool {
+        !(self.amounts.is_empty() && self.accounts.is_empty())
+            && writes.iter().any(|write| {
+                let &Write::Balance { kind, account, asset, .. } = write else { return true };
+                self.amounts.contains(&(account, kind, asset)) || self.accounts.contains(&account)
+            })
     }
 }
 
@@ -133,11 +156,9 @@ impl Ledger {
         if self.preexecuted.batches.is_empty() {
             return;
         }
-        let accounts = (self.collect_affected_accounts(input.transactions))
+        let accesses = (self.collect_accesses(input.transactions))
             .filter(|_| self.get_rules_version() == parent.extended.rules.version);
-        let Some(accounts) = accounts else { return self.truncate_preexecuted_batches(0) };
-        let is_affected =
-            |write: &Write| write.get_account().is_some_and(|id| accounts.contains(&id));
+        let Some(accesses) = accesses else { return self.truncate_preexecuted_batches(0) };
         let mut later_writes = self.preexecuted.get_undo_log();
         let valid_batches =
             self.preexecuted.batches.iter().enumerate().take_while(|(index, batch)| {
@@ -148,44 +169,50 @@ impl Ledger {
                     .get(*index)
                     .is_none_or(|included| included.get_digest() == batch.digest)
                     && self.globals.clock <= batch.deadline
-                    && (accounts.is_empty() || !writes.iter().any(is_affected))
+                    && !accesses.conflicts_with(writes)
             });
         self.truncate_preexecuted_batches(valid_batches.count());
     }
 
-    /// Returns the existing accounts whose balances or lock `transactions` may read or write, or
-    /// `None` if they may change anything else that a receipt depends on.
-    fn collect_affected_accounts(
-        &self,
-        transactions: &[Transaction],
-    ) -> Option<BTreeSet<AccountId>> {
-        let mut accounts = BTreeSet::new();
+    /// Returns `None` if `transactions` may change anything else that a receipt depends on.
+    fn collect_accesses(&self, transactions: &[Transaction]) -> Option<Accesses> {
+        let mut accesses = Accesses::default();
+        let Accesses { amounts, accounts } = &mut accesses;
         for transaction in transactions {
             if let Some((account, operation)) = transaction.get_owner_operation() {
-                accounts.insert(account);
-                accounts.extend(match *operation {
-                    OwnerOperation::Transfer { recipient, .. } => Some(recipient),
-                    OwnerOperation::Withdraw { .. }
-                    | OwnerOperation::WithdrawEncrypted { .. }
-                    | OwnerOperation::Lock { .. }
-                    | OwnerOperation::SetLockDeadline { .. }
-                    | OwnerOperation::AddTradingKey(_)
+                match *operation {
+                    OwnerOperation::Transfer { recipient, asset, .. } => {
+                        amounts.extend([account, recipient].map(|it| (it, Available, asset)));
+                    }
+                    OwnerOperation::Withdraw { asset, .. }
+                    | OwnerOperation::WithdrawEncrypted { asset, .. } => {
+                        amounts.insert((account, Available, asset));
+                    }
+                    OwnerOperation::Lock { asset, .. } => {
+                        amounts.extend([Available, Locked].map(|kind| (account, kind, asset)));
+                    }
+                    // A later deposit to the new key reaches this account in any asset.
+                    OwnerOperation::SetLockDeadline { .. } | OwnerOperation::SetOwnerKey { .. } => {
+                        accounts.insert(account);
+                    }
+                    OwnerOperation::AddTradingKey(_)
                     | OwnerOperation::RevokeTradingKey { .. }
-                    | OwnerOperation::SetOwnerKey { .. }
-                    | OwnerOperation::SetCancelAfterClosure { .. } => None,
-                });
+                    | OwnerOperation::SetCancelAfterClosure { .. } => {}
+                }
                 continue;
             }
-            accounts.extend(match transaction.get_issuer_operation()?.1 {
+            let (asset, operation, _) = transaction.get_issuer_operation()?;
+            let account = match operation {
                 IssuerOperation::Deposit { owner_key, .. } => {
                     self.accounts.find_account(&owner_key)
                 }
                 IssuerOperation::Refund { account, .. }
                 | IssuerOperation::DepositToAccount { account, .. } => Some(account),
                 IssuerOperation::MarkPaid { .. } | IssuerOperation::SetEncryptionKey { .. } => None,
-            });
+            };
+            amounts.extend(account.map(|account| (account, Available, asset)));
         }
-        Some(accounts)
+        Some(accesses)
     }
 
     /// Makes up to `max_batch_count` pre-executed batches part of the block that writes to `log`.

@@ -275,3 +275,44 @@ fn a_preexecuted_batch_still_needs_its_certificate() {
     assert!(matches!(result, Err(BlockError::InvalidCertificate { .. })), "{result:?}");
     assert!(encode_state(&chain.ledger) == before, "a refused block changed the state");
 }
+
+#[test]
+fn a_transaction_reverts_a_preexecuted_batch_only_if_they_share_an_amount() {
+    let (asset, amount, lock_deadline) = (QUOTE, Amount(1), LedgerTime(0));
+    for (operation, expected_count) in [
+        (OwnerOperation::Transfer { recipient: SELLER, asset, amount }, 1),
+        (create_withdrawal(asset, 1), 1),
+        (OwnerOperation::Lock { asset: AssetId(2), amount, lock_deadline }, 1),
+        (OwnerOperation::Lock { asset, amount, lock_deadline }, 0),
+        (OwnerOperation::SetLockDeadline { lock_deadline }, 0),
+    ] {
+        let mut chain = create_chain();
+        let batches = create_trade_batches(&mut chain, 1);
+        assert!(chain.ledger.preexecute_batch(&batches[0]));
+        assert_eq!(
+            chain.commit_transaction(chain.create_command(BUYER, operation.clone())).err(),
+            None
+        );
+        let batch_count = chain.ledger.get_preexecuted_position().next_batch_sequence;
+        assert_eq!(batch_count, expected_count, "{operation:?}");
+    }
+}
+
+#[test]
+fn a_deposit_to_an_owner_key_of_the_same_block_reverts_that_accounts_unlock() {
+    let (mut chain, new_account) = (create_chain(), AccountId(99));
+    let batch = chain.create_batch(&[create_unlock_receipt(0, BUYER, QUOTE, 1)]);
+    let mut ledger = chain.ledger.clone();
+    assert!(ledger.preexecute_batch(&batch));
+    let signer = chain.genesis.create_owner(new_account);
+    let message = bexley_types::create_owner_key_message(&chain.genesis.chain_id, BUYER, 0);
+    let (owner_key, signature) = (signer.get_public_key(), signer.sign_message(&message));
+    let transactions = [
+        chain.create_command(BUYER, OwnerOperation::SetOwnerKey { owner_key, signature }),
+        chain.create_deposit(new_account, QUOTE, Amount(5)),
+    ];
+    let block = chain.commit_block(1, &transactions, &[batch]).unwrap();
+    let deposited = bexley_types::TransactionEffect::Deposited { account: BUYER };
+    assert_eq!(block.block.get_transactions()[1].outcome, Ok(deposited));
+    ledger.apply_finalized_block(&block).unwrap();
+}
