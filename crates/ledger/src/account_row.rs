@@ -74,8 +74,9 @@ impl AccountRow {
     /// The keys of `entries` are distinct and of listed assets, and no amount is 0.
     #[inline]
     pub fn new(lock: LockStatus, next_nonce: u64, entries: &[AmountEntry]) -> Self {
+        let is_wide = entries.iter().any(|(_, amount)| *amount > MAX_NARROW_AMOUNT);
         if entries.len() <= INLINE_AMOUNT_COUNT
-            && entries.iter().all(|(_, amount)| *amount <= MAX_NARROW_AMOUNT)
+            && !is_wide
             && let Some(header) = pack_header(lock, next_nonce)
         {
             let create_word = |(key, amount): &AmountEntry| key.create_word(*amount);
@@ -84,10 +85,13 @@ impl AccountRow {
             words.sort_unstable();
             return Self::Inline { header, words };
         }
-        let mut counts = [0; 2];
-        entries.iter().for_each(|(key, _)| counts[key.get_kind() as usize] += 1);
+        let (mut counts, mut table) = ([0; 2], AmountTable::with_capacity(entries.len(), is_wide));
+        for &entry in entries {
+            counts[entry.0.get_kind() as usize] += 1;
+            table.insert_entry(entry);
+        }
         let LockStatus { deadline, generation } = lock;
-        Self::Spilled { deadline, generation, counts, next_nonce, table: AmountTable::new(entries) }
+        Self::Spilled { deadline, generation, counts, next_nonce, table }
     }
 
     #[inline(always)]
@@ -173,7 +177,11 @@ impl AccountRow {
         match self {
             Self::Inline { words, .. } => {
                 let position = find_word(words, key);
-                old_amount = position.map_or(Amount::ZERO, |index| split_word(words[index]).1);
+                old_amount = if let Ok(index) = position {
+                    split_word(words[index]).1
+                } else {
+                    Amount::ZERO
+                };
                 amount = update(old_amount)?;
                 match position {
                     Ok(index) if (1..=MAX_NARROW_AMOUNT.0).contains(&amount.0) => {
@@ -184,7 +192,8 @@ impl AccountRow {
             }
             Self::Spilled { table, .. } => {
                 let position = table.find_slot(key);
-                old_amount = position.map_or(Amount::ZERO, |slot| table.read_slot(slot).1);
+                old_amount =
+                    if let Ok(slot) = position { table.read_slot(slot).1 } else { Amount::ZERO };
                 amount = update(old_amount)?;
                 match position {
                     Ok(slot) if amount != Amount::ZERO && table.fits_amount(amount) => {
@@ -220,21 +229,16 @@ impl AccountRow {
                 table.clear_slot(slot);
                 counts[kind] -= 1;
             }
-            (Self::Spilled { table, counts, .. }, Err(slot), _)
-                if table.fits_count(count_all(counts) + 1) && table.fits_amount(amount) =>
-            {
-                table.write_slot(slot, (key, amount));
+            (Self::Spilled { table, counts, .. }, Err(_), _) if table.fits_amount(amount) => {
+                if !table.fits_count(count_all(counts) + 1) {
+                    *table = table.grow_to_count(count_all(counts) + 1);
+                }
+                table.insert_entry((key, amount));
                 counts[kind] += 1;
             }
             (row, ..) => {
-                let mut entries = Vec::with_capacity(2 * INLINE_AMOUNT_COUNT);
-                match row {
-                    Self::Inline { .. } => row.copy_entries(&mut entries),
-                    Self::Spilled { table, counts, .. } => {
-                        entries.reserve(count_all(counts) + 1);
-                        entries.extend(table.iter_entries());
-                    }
-                }
+                let mut entries = Vec::with_capacity(INLINE_AMOUNT_COUNT + 1);
+                row.copy_entries(&mut entries);
                 entries.retain(|entry| entry.0 != key);
                 entries.extend((amount != Amount::ZERO).then_some((key, amount)));
                 *row = Self::new(row.get_lock(), row.get_next_nonce(), &entries);

@@ -75,21 +75,32 @@ pub(crate) fn split_word(word: u64) -> AmountEntry {
 pub(crate) struct AmountTable(Box<[u64]>);
 
 impl AmountTable {
-    /// The keys of `entries` are distinct.
-    pub fn new(entries: &[AmountEntry]) -> Self {
-        let is_wide = entries.iter().any(|(_, amount)| *amount > MAX_NARROW_AMOUNT);
-        let slot_count = match entries.len() {
+    /// Returns an empty table for `entry_count` entries.
+    pub fn with_capacity(entry_count: usize, is_wide: bool) -> Self {
+        let slot_count = match entry_count {
             count @ ..=MAX_FULL_SLOT_COUNT => count.max(1),
             count => (count * 5).div_ceil(4),
         };
         let min_length = if is_wide { 2 * slot_count + 1 } else { slot_count };
         // An allocator has four size classes for each doubling, which also amortizes the growth.
         let length = min_length.next_multiple_of((min_length.next_power_of_two() / 8).max(2));
-        let mut table = Self(vec![EMPTY_WORD; length - usize::from(is_wide)].into());
-        for &entry in entries {
-            let slot = table.find_slot(entry.0).expect_err("the keys are distinct");
-            table.write_slot(slot, entry);
+        Self(vec![EMPTY_WORD; length - usize::from(is_wide)].into())
+    }
+
+    /// The table lacks the key, and has space for the entry.
+    #[inline(always)]
+    pub fn insert_entry(&mut self, entry: AmountEntry) {
+        let mut slot = entry.0.compute_home_slot(self.count_slots());
+        while !self.is_empty_slot(slot) {
+            slot = self.get_next_slot(slot);
         }
+        self.write_slot(slot, entry);
+    }
+
+    /// Returns a table with the same entries, and space for `entry_count`.
+    pub fn grow_to_count(&self, entry_count: usize) -> Self {
+        let mut table = Self::with_capacity(entry_count, self.get_shift() == 1);
+        self.iter_entries().for_each(|entry| table.insert_entry(entry));
         table
     }
 
@@ -105,6 +116,7 @@ impl AmountTable {
     }
 
     /// Returns whether the table suits `entry_count` entries.
+    #[inline]
     pub fn fits_count(&self, entry_count: usize) -> bool {
         let slot_count = self.count_slots();
         let is_full = entry_count > slot_count.min(MAX_FULL_SLOT_COUNT).max(slot_count * 4 / 5);
@@ -153,6 +165,7 @@ impl AmountTable {
         }
     }
 
+    #[inline(always)]
     fn is_empty_slot(&self, slot: usize) -> bool {
         self.0[slot << self.get_shift()] == EMPTY_WORD
     }
@@ -179,6 +192,7 @@ impl AmountTable {
     }
 
     /// In no particular order.
+    #[inline]
     pub fn iter_entries(&self) -> impl Iterator<Item = AmountEntry> {
         (0..self.count_slots())
             .filter(|slot| !self.is_empty_slot(*slot))

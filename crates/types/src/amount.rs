@@ -38,16 +38,19 @@ impl Amount {
     pub const ZERO: Self = Self(0);
 
     #[must_use]
+    #[inline]
     pub fn checked_add(self, addend: Self) -> Option<Self> {
         self.0.checked_add(addend.0).map(Self)
     }
 
     #[must_use]
+    #[inline]
     pub fn checked_sub(self, subtrahend: Self) -> Option<Self> {
         self.0.checked_sub(subtrahend.0).map(Self)
     }
 
     #[must_use]
+    #[inline]
     pub fn saturating_sub(self, subtrahend: Self) -> Self {
         Self(self.0.saturating_sub(subtrahend.0))
     }

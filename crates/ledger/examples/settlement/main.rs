@@ -6,7 +6,7 @@
 mod checkpoint;
 
 use std::{
-    fs,
+    fs, thread,
     time::{Duration, Instant},
 };
 
@@ -158,12 +158,19 @@ impl Workload {
         let elapsed = start.elapsed();
         assert_eq!(result.content.receipt_failures, []);
         // Only the last header and the length of the chain are needed, so the bodies are freed.
-        chain.batches.fill(batches[batches.len() - 1].clone());
+        let last_batch = chain.batches[chain.batches.len() - 1].clone();
+        chain.batches.fill(last_batch);
         elapsed.as_nanos() as f64 / result.fill_count as f64
     }
 
     fn report_apply_cost(&mut self, label: &str, block_count: usize) {
-        let mut costs_ns: Vec<_> = (0..block_count).map(|_| self.apply_block()).collect();
+        let blocks: Vec<_> = (0..block_count).map(|_| self.create_batches()).collect();
+        // A profiler can select this thread by its name.
+        let mut costs_ns: Vec<_> = thread::scope(|scope| {
+            let apply = || blocks.iter().map(|batches| self.apply_batches(batches)).collect();
+            let handle = thread::Builder::new().name("apply".into()).spawn_scoped(scope, apply);
+            handle.expect("a thread starts").join().expect("the blocks are valid")
+        });
         costs_ns.sort_by(f64::total_cmp);
         let (median, maximum) = (costs_ns[block_count / 2], costs_ns[block_count - 1]);
         println!("{label}: ns_per_fill p50={median:.0} max={maximum:.0} {}", format_memory());
