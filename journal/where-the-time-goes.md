@@ -90,3 +90,8 @@ distant: Singapore and Tokyo are 93% of it with rows alone. A validator's thread
 
 **Question for the cluster.** The model says that pipelining is CPU-bound on a quarter core, and may lose to near leaders alone. Which wins with 1,000 validators? And where does the time go in a `crash`, and while Frankfurt is
 cut off? On one machine with 25 validators, a crash shows no cost at all.
+
+## The matchers on their own machines
+
+**Question for the cluster.** One machine holds four matchers, so each origin sends three copies over loopback. What limits twelve matchers with 8 cores each, at 300,000 to 450,000 actions a second, when each origin sends eleven over a
+network? That takes 12 machines, one for four validators, and two for the load.
