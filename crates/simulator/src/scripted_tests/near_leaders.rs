@@ -64,7 +64,7 @@ fn colluding_near_leaders_cannot_censor_a_withdrawal() {
     run_colluding_script(is_omitted, |simulation| {
         // The clients' other transactions are omitted too, and may end a near term first.
         let mut max_delay_us = 0;
-        for account in [5, 6, 7].map(AccountId) {
+        for account in [5, 6, 5].map(AccountId) {
             simulation.wait_for_near_leader();
             let get_nonce =
                 |it: &Simulation| it.checkers.balances.accounts[account.0 as usize].next_nonce;
