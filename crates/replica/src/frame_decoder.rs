@@ -63,7 +63,7 @@ fn count_items(message: &PeerMessage) -> usize {
         }),
         PeerMessage::ReceiptBatch(delivery) => count_receipts(&delivery.certified.batch),
         PeerMessage::Transactions(transactions)
-        | PeerMessage::OverdueTransactions(transactions) => transactions.len(),
+        | PeerMessage::OverdueTransactions { transactions, .. } => transactions.len(),
         PeerMessage::Matcher(MatcherMessage::Requests { batch, .. }) => batch.count_actions(),
         PeerMessage::Handovers(handovers) => handovers.len(),
         PeerMessage::Addresses(records) => records.len(),

@@ -35,8 +35,12 @@ pub enum PeerMessage {
     Pong {
         nonce: u64,
     },
-    /// To a validator's row and column, in a wide-area committee: the leaders omit these.
-    OverdueTransactions(#[borsh(deserialize_with = "decode_short_list")] Vec<Transaction>),
+    /// Along the grid of a wide-area committee: the validator `origin` finds that the leaders omit these.
+    OverdueTransactions {
+        origin: NodeKey,
+        #[borsh(deserialize_with = "decode_short_list")]
+        transactions: Vec<Transaction>,
+    },
 }
 
 impl PeerMessage {

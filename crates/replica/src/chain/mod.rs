@@ -382,6 +382,17 @@ impl<A: Application> Chain<A> {
         self.voter.find_route_to_leader(context)
     }
 
+    /// Returns the leader if it is a neighbor, and otherwise a neighbor in its row.
+    pub fn find_neighbor_toward_leader(&self) -> Option<NodeKey> {
+        self.voter
+            .find_neighbor_toward(self.get_voting_committee()?.find_member(&self.get_leader()?)?)
+    }
+
+    /// Returns whether two members of this node's committee share a row or a column.
+    pub fn are_neighbors(&self, left: &NodeKey, right: &NodeKey) -> bool {
+        self.voter.are_neighbors(left, right)
+    }
+
     pub fn is_leader(&self) -> bool {
         self.voter.is_leader()
     }

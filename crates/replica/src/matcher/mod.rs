@@ -173,7 +173,8 @@ impl Matcher {
                     self.handle_order_log_events(context);
                 }
                 SettlementEvent::TransactionsChecked(_)
-                | SettlementEvent::TransactionsScanned(_) => {}
+                | SettlementEvent::OverdueTransactionsListed(_)
+                | SettlementEvent::ReportChecked(..) => {}
             }
         }
         self.chains.update_ledger_freshness(context);

@@ -9,12 +9,12 @@ use bexley_ledger::{BlockError, KeyDirectory, Ledger, LedgerRestorer, SignatureV
 use bexley_types::{
     ArchiveNode, Block, BlockHeader, BlockHeight, BookGeneration, Digest, Epoch, EpochStart,
     EpochStatus, GenesisHeader, MAX_BLOCK_BATCH_BYTES, MAX_TRANSACTIONS_PER_BLOCK, MatcherSet,
-    MonotonicTime, NodeKey, Payload, ReceiptBatch, ReceiptOutcome, SettlementBlock, Tier,
-    client_protocol::EpochView,
+    MonotonicTime, NodeKey, Payload, ReceiptBatch, ReceiptOutcome, SECOND_US, SettlementBlock,
+    Tier, Transaction, client_protocol::EpochView,
 };
 
 use super::{
-    ValidatorTracker,
+    ReportSource, ValidatorTracker,
     batch_pool::BatchPool,
     embedding_progress::EmbeddingProgress,
     epoch_end,
@@ -26,7 +26,6 @@ use super::{
     preexecutor::Preexecutor,
     stale_reports::StaleReportPolicy,
     unstored_checkpoints::UnstoredCheckpoints,
-    waiting_transactions::{MAX_OMISSION_US, WaitingTransaction},
 };
 use crate::{
     ChainMessage, ChainRecord, Event, JobPriority, Output, PeerMessage, Record, StartError,
@@ -43,7 +42,7 @@ use crate::{
 enum Execution {
     Idle,
     Running,
-    Finished { digest: Digest, result: Result<(), BlockError> },
+    Finished { digest: Digest, result: Result<Option<MonotonicTime>, BlockError> },
 }
 
 /// The last `LedgerCommand::Build`.
@@ -64,7 +63,8 @@ pub(crate) enum SettlementEvent {
     EpochsChanged,
     ArchivesChanged,
     TransactionsChecked(CheckedTransactions),
-    TransactionsScanned(Vec<WaitingTransaction>),
+    OverdueTransactionsListed(Vec<Transaction>),
+    ReportChecked(ReportSource, Vec<Transaction>),
 }
 
 pub(crate) struct SettlementApplication {
@@ -92,6 +92,10 @@ const MAX_EVENT_COUNT: usize = 1_024;
 /// With more final blocks in the executor, a proposal waits for them. It is then often final too,
 /// and is applied without a certificate check or a vote, so a node that is short of CPU catches up.
 const MAX_UNAPPLIED_BLOCK_COUNT: u64 = 1;
+
+/// How long a leader may omit a certified batch or a reported transaction. It is above the time from a
+/// relay to any leader and back, and far below the ledger lease.
+const MAX_OMISSION_US: u64 = SECOND_US;
 
 impl SettlementApplication {
     pub fn new(
@@ -339,9 +343,11 @@ impl SettlementApplication {
         &mut self,
         context: &mut Context<'_>,
         CompleteBlock { block, payloads }: &CompleteBlock<ReceiptBatch>,
+        oldest_report_at: Option<MonotonicTime>,
     ) -> Option<&'static str> {
         let (header, view) = (block.get_header(), self.executor.get_view());
         let is_near = find_retained_region(header).is_some();
+        // Blocks are verified one at a time, so only a conflicting final block moves the tip.
         if view.tip_digest != block.get_digest() || !(is_near || is_continued_term(header)) {
             return None;
         }
@@ -350,13 +356,13 @@ impl SettlementApplication {
         if is_near && context.wall_time.get_us_since(header.timestamp) > max_lag_us {
             return Some("a near leader's timestamp lags this node's clock");
         }
-        if view.has_omitted_transaction
+        let overdue_at = MonotonicTime(context.now.0.saturating_sub(MAX_OMISSION_US));
+        if oldest_report_at.is_some_and(|time| time < overdue_at)
             && (is_near || block.get_transactions().len() < MAX_TRANSACTIONS_PER_BLOCK / 2)
         {
             return Some("the leader omits an overdue transaction");
         }
         let batch_bytes: usize = payloads.iter().map(Payload::count_bytes).sum();
-        let overdue_at = MonotonicTime(context.now.0.saturating_sub(MAX_OMISSION_US));
         ((is_near || batch_bytes < MAX_BLOCK_BATCH_BYTES / 2)
             && self.batches.has_batch_older_than(
                 context,
@@ -455,8 +461,11 @@ impl Application for SettlementApplication {
             LedgerOutcome::TransactionsChecked(checked) => {
                 self.events.push_back(SettlementEvent::TransactionsChecked(checked));
             }
-            LedgerOutcome::TransactionsScanned(waiting) => {
-                self.events.push_back(SettlementEvent::TransactionsScanned(waiting));
+            LedgerOutcome::OverdueTransactionsListed(overdue) => {
+                self.events.push_back(SettlementEvent::OverdueTransactionsListed(overdue));
+            }
+            LedgerOutcome::ReportChecked(source, valid) => {
+                self.events.push_back(SettlementEvent::ReportChecked(source, valid));
             }
             LedgerOutcome::TransactionsForwarded { leader, transactions, expired } => {
                 context.send_responses(expired);
@@ -554,10 +563,11 @@ impl Application for SettlementApplication {
                     "readiness reports from before the restart end the epoch".into(),
                 );
             }
-            if let Err(error) = result {
-                return Verdict::Invalid(error.to_string());
-            }
-            if let Some(reason) = self.find_omission(context, proposal) {
+            let oldest_report_at = match result {
+                Ok(oldest_report_at) => *oldest_report_at,
+                Err(error) => return Verdict::Invalid(error.to_string()),
+            };
+            if let Some(reason) = self.find_omission(context, proposal, oldest_report_at) {
                 context.increment_counter("omitting_blocks_refused_total", 1);
                 return Verdict::Invalid(reason.into());
             }

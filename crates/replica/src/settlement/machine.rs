@@ -15,10 +15,11 @@ use bexley_types::{
 };
 
 use super::{
+    reported_transactions::{ReportSource, ReportedTransactions},
     stale_reports::StaleReportPolicy,
     transaction_pool::{Admission, Responses, Submission, TransactionPool},
     unstored_checkpoints::UnstoredCheckpoints,
-    waiting_transactions::{WaitingTransaction, WaitingTransactions},
+    waiting_transactions::WaitingTransactions,
 };
 use crate::{
     chain::{Branch, CommitSource, CompleteBlock, apply_checkpoint_suspension},
@@ -51,7 +52,8 @@ pub(crate) enum LedgerOutcome {
     /// `digest` is that of the block that was to be the newest.
     Executed {
         digest: Digest,
-        result: Result<(), BlockError>,
+        /// The time of the oldest report whose transaction that block leaves waiting.
+        result: Result<Option<MonotonicTime>, BlockError>,
     },
     Built {
         key: BuildKey,
@@ -67,7 +69,8 @@ pub(crate) enum LedgerOutcome {
         is_kept: bool,
     },
     TransactionsChecked(CheckedTransactions),
-    TransactionsScanned(Vec<WaitingTransaction>),
+    OverdueTransactionsListed(Vec<Transaction>),
+    ReportChecked(ReportSource, Vec<Transaction>),
     TransactionsForwarded {
         leader: Option<NodeKey>,
         transactions: Vec<Transaction>,
@@ -115,8 +118,6 @@ pub(crate) struct SettlementView {
     pub may_end_epoch: bool,
     pub has_transactions: bool,
     pub has_unforwarded_transaction: bool,
-    /// Whether `tip` leaves a transaction waiting for longer than a near leader may.
-    pub has_omitted_transaction: bool,
 }
 
 pub(crate) struct LedgerMachine {
@@ -124,6 +125,7 @@ pub(crate) struct LedgerMachine {
     verifier: SignatureVerifier,
     transactions: TransactionPool,
     waiting_transactions: WaitingTransactions,
+    reported_transactions: ReportedTransactions,
     finalized_block: Block,
     unstored_checkpoints: UnstoredCheckpoints,
     /// The ledger's speculative blocks, oldest first, with their fill counts.
@@ -148,6 +150,7 @@ impl LedgerMachine {
             verifier,
             transactions: TransactionPool::new(),
             waiting_transactions: WaitingTransactions::default(),
+            reported_transactions: ReportedTransactions::default(),
             finalized_block: Block::from_header(header),
             speculative: VecDeque::new(),
             unstored_checkpoints,
@@ -208,9 +211,23 @@ impl LedgerMachine {
         LedgerOutcome::TransactionsForwarded { leader, transactions, expired }
     }
 
-    pub fn scan_transactions(&mut self, now: MonotonicTime) -> LedgerOutcome {
-        let waiting = self.waiting_transactions.scan_pool(now, &self.transactions, &self.ledger);
-        LedgerOutcome::TransactionsScanned(waiting)
+    pub fn list_overdue_transactions(&mut self, now: MonotonicTime) -> LedgerOutcome {
+        self.reported_transactions.expire_entries(now);
+        let overdue = self.waiting_transactions.list_overdue(now, &self.transactions, &self.ledger);
+        LedgerOutcome::OverdueTransactionsListed(overdue)
+    }
+
+    pub fn add_report(
+        &mut self,
+        now: MonotonicTime,
+        source: ReportSource,
+        transactions: Vec<Transaction>,
+    ) -> LedgerOutcome {
+        let state = (&self.ledger, &mut self.verifier);
+        LedgerOutcome::ReportChecked(
+            source,
+            self.reported_transactions.insert_report(now, state, source, transactions),
+        )
     }
 
     fn describe_installation(&self) -> LedgerOutcome {
@@ -273,8 +290,13 @@ impl LedgerMachine {
         BuildInput { branch, mut header, handover, run, allows_empty }: BuildInput,
     ) -> Result<Option<CompleteBlock<ReceiptBatch>>, BlockError> {
         self.switch_to_branch(&branch.ancestors)?;
-        let mut transactions = handover
-            .map_or_else(|| self.transactions.select_transactions(&self.ledger), |it| vec![it]);
+        let mut transactions = handover.map_or_else(
+            || {
+                self.reported_transactions
+                    .prepend_to(&self.ledger, self.transactions.select_transactions(&self.ledger))
+            },
+            |it| vec![it],
+        );
         if transactions.is_empty() && run.is_none() && !allows_empty {
             return Ok(None);
         }
@@ -335,6 +357,7 @@ impl LedgerMachine {
             self.ledger.apply_finalized_block(finalized)?
         };
         self.finalized_block = block.clone();
+        self.reported_transactions.record_block(block, &self.ledger);
         self.unstored_checkpoints.record_block(block.get_header(), &self.ledger);
         let speculative_depth = (self.speculative.iter())
             .rposition(|(it, _)| !it.get_transactions().is_empty())
@@ -387,7 +410,9 @@ impl StateMachine for LedgerMachine {
             LedgerCommand::Execute(blocks) => {
                 let digest =
                     blocks.last().map_or(&self.finalized_block, |it| &it.block).get_digest();
-                LedgerOutcome::Executed { digest, result: self.switch_to_branch(&blocks) }
+                let result = (self.switch_to_branch(&blocks))
+                    .map(|()| self.reported_transactions.find_oldest_report(&self.ledger));
+                LedgerOutcome::Executed { digest, result }
             }
             LedgerCommand::Build(input) => {
                 let key = (input.header.view, input.header.parent_digest);
@@ -427,10 +452,9 @@ impl StateMachine for LedgerMachine {
             may_end_epoch: self
                 .get_report_round()
                 .is_none_or(|round| self.report_policy.may_vote_for_end(round)),
-            has_transactions: !self.transactions.is_empty(),
+            has_transactions: !self.transactions.is_empty()
+                || !self.reported_transactions.is_empty(),
             has_unforwarded_transaction: self.transactions.has_unforwarded_entry(),
-            has_omitted_transaction: (self.waiting_transactions)
-                .has_omitted_transaction(&self.transactions, &self.ledger),
         }
     }
 

@@ -11,6 +11,7 @@ mod keyed_tests;
 mod machine;
 mod preexecutor;
 mod queries;
+mod reported_transactions;
 mod stale_reports;
 #[cfg(test)]
 mod tests;
@@ -25,9 +26,9 @@ pub(crate) use batch_pool::{BatchSource, CertificateChecked};
 pub(crate) use batch_puller::BatchPuller;
 pub(crate) use machine::{BookStart, CheckedTransactions, is_invalid_signature};
 pub(crate) use queries::answer_ledger_query;
+pub(crate) use reported_transactions::{ReportSource, limit_report};
 pub(crate) use transaction_pool::{Submission, Submitter};
 pub(crate) use validators::{TrackerCompletion, ValidatorTracker};
-pub(crate) use waiting_transactions::{MAX_OVERDUE_TRANSACTION_COUNT, WaitingTransaction};
 
 use crate::{
     ChainRecord, StartError,

@@ -34,8 +34,9 @@ use crate::{
     context::Context,
     role::{RoleLogic, create_status},
     settlement::{
-        BatchPuller, BatchSource, SettlementApplication, SettlementChain, SettlementEvent,
-        Submission, Submitter, answer_ledger_query, create_settlement_chain, load_ledger,
+        BatchPuller, BatchSource, ReportSource, SettlementApplication, SettlementChain,
+        SettlementEvent, Submission, Submitter, answer_ledger_query, create_settlement_chain,
+        load_ledger,
     },
     vote_log_proof::LogProof,
 };
@@ -126,8 +127,11 @@ impl Validator {
                 SettlementEvent::TransactionsChecked(checked) => {
                     self.finish_transaction_checks(context, checked);
                 }
-                SettlementEvent::TransactionsScanned(waiting) => {
-                    self.omission_reporter.finish_scan(context, &self.chain, &waiting);
+                SettlementEvent::OverdueTransactionsListed(overdue) => {
+                    self.omission_reporter.finish_scan(context, &self.chain, overdue);
+                }
+                SettlementEvent::ReportChecked(source, valid) => {
+                    OmissionReporter::relay_report(context, &self.chain, source, valid);
                 }
                 SettlementEvent::BlockFinalized(_) | SettlementEvent::BooksStarted(_) => {}
             }
@@ -238,10 +242,6 @@ impl Validator {
 impl RoleLogic for Validator {
     fn handle_message(&mut self, context: &mut Context<'_>, sender: NodeKey, message: PeerMessage) {
         self.ledger.get_tracker_mut().handle_message(context, &mut self.chain, sender, &message);
-        let is_report = matches!(message, PeerMessage::OverdueTransactions(_));
-        if let PeerMessage::OverdueTransactions(transactions) = &message {
-            self.omission_reporter.handle_report(context, &self.chain, sender, transactions);
-        }
         match message {
             PeerMessage::Settlement(ChainMessage::CurrentView { epoch, nonce, view }) => {
                 let proof = &mut self.membership.vote_log_proof;
@@ -251,8 +251,12 @@ impl RoleLogic for Validator {
                 self.chain.handle_message(context, &self.ledger, sender, message)
             }
             PeerMessage::ReceiptBatch(delivery) => self.handle_delivery(context, sender, delivery),
+            PeerMessage::OverdueTransactions { origin, transactions } => {
+                let (state, source) =
+                    ((&self.chain, &self.ledger), ReportSource { sender, origin });
+                self.omission_reporter.handle_report(context, state, source, transactions);
+            }
             PeerMessage::Transactions(transactions)
-            | PeerMessage::OverdueTransactions(transactions)
                 if self.is_committee_member(&sender)
                     || self.is_own_report(&sender, &transactions) =>
             {
@@ -261,7 +265,7 @@ impl RoleLogic for Validator {
                     Submitter::Peer(sender),
                     self.matchers.contains(&sender)
                         || !self.is_committee_member(&sender)
-                        || (self.chain.is_distant(&sender) && !is_report),
+                        || self.chain.is_distant(&sender),
                 );
                 for transaction in transactions.into_iter().take(capacity) {
                     let submission =

@@ -2,11 +2,11 @@
 //! blocks.
 //!
 //! The validator that forwards an overdue transaction reports it to its row and column. Each member of
-//! the column relays it to its own row, once its pool has admitted it.
+//! the column checks it, and relays it to its own row.
 
-use std::collections::BTreeMap;
-
-use bexley_types::{Digest, MILLISECOND_US, MonotonicTime, NodeKey, SECOND_US, Transaction};
+use bexley_types::{
+    MAX_TRANSACTIONS_PER_BLOCK, MILLISECOND_US, MonotonicTime, NodeKey, SECOND_US, Transaction,
+};
 use rand::Rng;
 
 use crate::{
@@ -14,24 +14,23 @@ use crate::{
     budget::Budget,
     chain::Application,
     context::Context,
-    settlement::{
-        MAX_OVERDUE_TRANSACTION_COUNT, SettlementApplication, SettlementChain, WaitingTransaction,
-    },
+    settlement::{ReportSource, SettlementApplication, SettlementChain, limit_report},
 };
 
 const SCAN_INTERVAL_US: u64 = 125 * MILLISECOND_US;
 const REPORT_INTERVAL_US: u64 = SECOND_US / 2;
-/// A report may have avoided the leader. So in each scan, about this many validators send it the
-/// overdue transactions of others.
-const LEADER_INFORMANT_COUNT: f64 = 4.0;
+/// While blocks are full, every validator may have a backlog. It then reports one transaction this often.
+const BACKLOG_REPORT_INTERVAL_US: u64 = 4 * SECOND_US;
+/// Twice the rate of an origin's own reports, because it may also inform the leader of others'.
+const REPORTS_PER_SECOND: u64 = 2 * SECOND_US / REPORT_INTERVAL_US;
+/// A report may have avoided the leader. So about this many validators repeat it toward the leader.
+const LEADER_INFORMANT_COUNT: f64 = 16.0;
 
 pub(super) struct OmissionReporter {
     is_scanning: bool,
     next_scan_at: MonotonicTime,
     next_report_at: MonotonicTime,
-    /// The transactions to relay, and until when.
-    unrelayed: BTreeMap<Digest, MonotonicTime>,
-    relayed_reports: Budget<NodeKey>,
+    reports: Budget<ReportSource>,
 }
 
 impl OmissionReporter {
@@ -40,30 +39,49 @@ impl OmissionReporter {
             is_scanning: false,
             next_scan_at: MonotonicTime(0),
             next_report_at: MonotonicTime(0),
-            unrelayed: BTreeMap::new(),
-            relayed_reports: Budget::new(SECOND_US / REPORT_INTERVAL_US),
+            reports: Budget::new(REPORTS_PER_SECOND),
         }
     }
 
-    /// Notes the `transactions` of a report, for the row, if `sender` is in this node's column.
+    /// Passes a report that came along the grid to the executor, which checks it.
     pub fn handle_report(
         &mut self,
-        context: &Context<'_>,
-        chain: &SettlementChain,
-        sender: NodeKey,
-        transactions: &[Transaction],
+        context: &mut Context<'_>,
+        (chain, ledger): (&SettlementChain, &SettlementApplication),
+        source: ReportSource,
+        transactions: Vec<Transaction>,
     ) {
-        let [row, _] = chain.list_row_and_column();
-        if !row.contains(&sender)
-            && chain.get_sync_peers().contains(&sender)
-            && self.relayed_reports.has_allowance(context.now, &sender)
+        let ReportSource { sender, origin } = source;
+        if chain.is_wide_area()
+            && chain.are_neighbors(&context.environment.node_key, &sender)
+            && (origin == sender || chain.are_neighbors(&sender, &origin))
+            && self.reports.has_allowance(context.now, &source)
         {
-            self.relayed_reports.charge_sender(context.now, sender, 1);
-            self.unrelayed.retain(|_, expires_at| *expires_at > context.now);
-            let digests = transactions.iter().map(Transaction::compute_digest);
-            let expires_at = context.now.add_us(REPORT_INTERVAL_US);
-            let entries = digests.take(MAX_OVERDUE_TRANSACTION_COUNT).map(|it| (it, expires_at));
-            self.unrelayed.extend(entries);
+            self.reports.charge_sender(context.now, source, 1);
+            let (now, transactions) = (context.now, limit_report(transactions));
+            ledger
+                .get_executor()
+                .submit_task(context, move |it| it.add_report(now, source, transactions));
+        }
+    }
+
+    /// `transactions` are the valid ones of a report.
+    pub fn relay_report(
+        context: &mut Context<'_>,
+        chain: &SettlementChain,
+        ReportSource { sender, origin }: ReportSource,
+        transactions: Vec<Transaction>,
+    ) {
+        let Some(committee) = chain.get_voting_committee().filter(|_| !transactions.is_empty())
+        else {
+            return;
+        };
+        let ([row, _], own_key) = (chain.list_row_and_column(), context.environment.node_key);
+        let probability = (LEADER_INFORMANT_COUNT / committee.get_members().len() as f64).min(1.0);
+        if origin == sender && !row.contains(&sender) {
+            send_report(context, row, origin, transactions);
+        } else if !chain.is_leader() && context.environment.rng.random_bool(probability) {
+            send_report(context, chain.find_neighbor_toward_leader(), own_key, transactions);
         }
     }
 
@@ -74,7 +92,7 @@ impl OmissionReporter {
         {
             self.is_scanning = true;
             let now = context.now;
-            ledger.get_executor().submit_task(context, move |it| it.scan_transactions(now));
+            ledger.get_executor().submit_task(context, move |it| it.list_overdue_transactions(now));
         }
     }
 
@@ -82,33 +100,29 @@ impl OmissionReporter {
         &mut self,
         context: &mut Context<'_>,
         chain: &SettlementChain,
-        waiting: &[WaitingTransaction],
+        overdue: Vec<Transaction>,
     ) {
         self.is_scanning = false;
-        let Some(committee) = chain.get_voting_committee() else { return };
-        let relayed = waiting.iter().filter(|it| self.unrelayed.remove(&it.digest).is_some());
-        let relayed: Vec<_> = relayed.map(|it| it.transaction.clone()).collect();
-        let [own, others] = [true, false].map(|is_forwarded| {
-            let overdue =
-                waiting.iter().filter(|it| it.is_overdue && it.is_forwarded == is_forwarded);
-            Vec::from_iter(
-                overdue.take(MAX_OVERDUE_TRANSACTION_COUNT).map(|it| it.transaction.clone()),
-            )
-        });
-        if !relayed.is_empty() {
-            let [row, _] = chain.list_row_and_column();
-            context.send_message(row, &PeerMessage::Transactions(relayed));
+        let (mut overdue, mut interval_us) = (limit_report(overdue), REPORT_INTERVAL_US);
+        if overdue.is_empty() || context.now < self.next_report_at {
+            return;
         }
-        if !own.is_empty() && context.now >= self.next_report_at {
-            self.next_report_at = context.now.add_us(REPORT_INTERVAL_US);
-            context.increment_counter("overdue_transaction_reports_total", 1);
-            let neighbors = chain.list_row_and_column().concat();
-            context.send_message(neighbors, &PeerMessage::OverdueTransactions(own));
+        if chain.get_committed().get_transactions().len() == MAX_TRANSACTIONS_PER_BLOCK {
+            overdue.truncate(1);
+            interval_us = BACKLOG_REPORT_INTERVAL_US;
         }
-        let probability = LEADER_INFORMANT_COUNT / committee.get_members().len() as f64;
-        if !others.is_empty() && context.environment.rng.random_bool(probability.min(1.0)) {
-            let leader = chain.find_route_to_leader(context);
-            context.send_message(leader, &PeerMessage::Transactions(others));
-        }
+        self.next_report_at = context.now.add_us(interval_us);
+        context.increment_counter("overdue_transaction_reports_total", 1);
+        let own_key = context.environment.node_key;
+        send_report(context, chain.list_row_and_column().concat(), own_key, overdue);
     }
+}
+
+fn send_report(
+    context: &mut Context<'_>,
+    recipients: impl IntoIterator<Item = NodeKey>,
+    origin: NodeKey,
+    transactions: Vec<Transaction>,
+) {
+    context.send_message(recipients, &PeerMessage::OverdueTransactions { origin, transactions });
 }

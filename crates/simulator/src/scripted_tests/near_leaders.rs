@@ -1,11 +1,12 @@
-//! Every validator in the matchers' region omits something from its blocks. The full order must take over.
+//! Leaders from the matchers' region: their omissions, and changes of the regions.
 
 use std::collections::VecDeque;
 
+use bexley_consensus::find_lookahead;
 use bexley_replica::PeerMessage;
 use bexley_types::{
-    AccountId, Amount, AssetId, MILLISECOND_US, OwnerCommand, RulesVersion, SECOND_US, Tier,
-    client_protocol::Query,
+    AccountId, Amount, AssetId, GovernanceOperation, MILLISECOND_US, MemberRegion, OwnerCommand,
+    RulesVersion, SECOND_US, Tier, ValidatorChange, client_protocol::Query,
 };
 
 use super::{STEP_US, run_configured_script};
@@ -38,15 +39,32 @@ fn run_colluding_script(is_omitted: fn(&PeerMessage) -> bool, script: impl Fn(&m
 }
 
 impl Simulation {
+    /// Returns whether the last three final blocks are from `region`.
+    fn has_leader_in(&self, region: Region) -> bool {
+        let headers = self.checkers.chains.iter_headers(Tier::Settlement).rev().take(3);
+        let is_in_region = |proposer| {
+            let key = self.checkers.get_validators().get_node_key(proposer);
+            self.nodes[self.nodes_by_key[&key][0]].region == region
+        };
+        headers.filter(|header| header.height.0 > 0 && is_in_region(header.proposer)).count() == 3
+    }
+
     fn wait_for_near_leader(&mut self) {
-        self.wait_until(|it| {
-            let headers = it.checkers.chains.iter_headers(Tier::Settlement).rev().take(3);
-            let is_near = |proposer| {
-                let key = it.checkers.get_validators().get_node_key(proposer);
-                it.nodes[it.nodes_by_key[&key][0]].region == Region::default()
-            };
-            headers.filter(|header| header.height.0 > 0 && is_near(header.proposer)).count() == 3
-        });
+        self.wait_until(|it| it.has_leader_in(Region::default()));
+    }
+
+    /// Submits it to a distant validator, and waits until it is final.
+    fn measure_withdrawal_us(&mut self, account: AccountId) -> u64 {
+        let get_nonce =
+            |it: &Simulation| it.checkers.balances.accounts[account.0 as usize].next_nonce;
+        let (nonce, operation) =
+            (get_nonce(self), self.generate_withdrawal(AssetId(0), Amount(1_000)));
+        let transaction = self.genesis.sign_command(OwnerCommand::new(account, nonce, operation));
+        let distant = self.list_nodes(|node| node.region != Region::default());
+        self.send_query_to(distant[0], Query::SubmitTransaction(Box::new(transaction)));
+        let delay_us = self.measure_wait_us(|it| get_nonce(it) > nonce);
+        println!("the withdrawal is final after {delay_us} us");
+        delay_us
     }
 
     fn measure_wait_us(&mut self, condition: impl FnMut(&mut Self) -> bool) -> u64 {
@@ -59,23 +77,14 @@ impl Simulation {
 #[test]
 fn colluding_near_leaders_cannot_censor_a_withdrawal() {
     let is_omitted = |message: &PeerMessage| {
-        matches!(message, PeerMessage::Transactions(_) | PeerMessage::OverdueTransactions(_))
+        matches!(message, PeerMessage::Transactions(_) | PeerMessage::OverdueTransactions { .. })
     };
     run_colluding_script(is_omitted, |simulation| {
         // The clients' other transactions are omitted too, and may end a near term first.
         let mut max_delay_us = 0;
         for account in [5, 6, 5].map(AccountId) {
             simulation.wait_for_near_leader();
-            let get_nonce =
-                |it: &Simulation| it.checkers.balances.accounts[account.0 as usize].next_nonce;
-            let (nonce, operation) =
-                (get_nonce(simulation), simulation.generate_withdrawal(AssetId(0), Amount(1_000)));
-            let transaction =
-                simulation.genesis.sign_command(OwnerCommand::new(account, nonce, operation));
-            let distant = simulation.list_nodes(|node| node.region != Region::default());
-            simulation.send_query_to(distant[0], Query::SubmitTransaction(Box::new(transaction)));
-            let delay_us = simulation.measure_wait_us(|it| get_nonce(it) > nonce);
-            println!("the withdrawal is final after {delay_us} us");
+            let delay_us = simulation.measure_withdrawal_us(account);
             max_delay_us = max_delay_us.max(delay_us);
         }
         assert!(
@@ -107,5 +116,62 @@ fn colluding_near_leaders_let_no_fill_expire_and_no_lease_end() {
             (SECOND_US..MAX_DELAY_US).contains(&max_delay_us),
             "max_delay_us is {max_delay_us}"
         );
+    });
+}
+
+/// A flood above the capacity of the leaders' pools has this effect.
+#[test]
+fn near_leaders_that_drop_forwarded_transactions_propose_reported_ones_and_lose_no_view() {
+    let is_omitted = |message: &PeerMessage| matches!(message, PeerMessage::Transactions(_));
+    run_colluding_script(is_omitted, |simulation| {
+        let count_skipped =
+            |it: &Simulation| it.coverage.get_count("settlement_views_skipped_total");
+        simulation.advance_time(SECOND_US);
+        let skipped_count = count_skipped(simulation);
+        for account in [5, 6, 5].map(AccountId) {
+            assert!(simulation.measure_withdrawal_us(account) < 2 * SECOND_US);
+        }
+        simulation.advance_time(5 * SECOND_US);
+        assert_eq!(count_skipped(simulation), skipped_count);
+    });
+}
+
+#[test]
+fn leaders_follow_the_matchers_to_another_region() {
+    run_configured_script((VALIDATOR_COUNT as u64, 4), false, use_five_regions, |simulation| {
+        simulation.wait_for_near_leader();
+        let mut regions = simulation.scenario.validator_regions.iter().copied();
+        let region = regions.find(|region| *region != Region::default()).unwrap();
+        let members = simulation.add_matchers();
+        members.iter().for_each(|node| simulation.nodes[*node].region = region);
+        simulation.activate_members(&members);
+        assert!(simulation.measure_wait_us(|it| it.has_leader_in(region)) < 2 * SECOND_US);
+        for _ in 0..50 {
+            simulation.advance_time(STEP_US);
+            assert!(simulation.has_leader_in(region));
+        }
+    });
+}
+
+#[test]
+fn validators_start_and_stop_pipelining_with_an_epoch() {
+    run_configured_script((VALIDATOR_COUNT as u64, 4), false, use_five_regions, |simulation| {
+        simulation.wait_for_near_leader();
+        let members = simulation.list_active_validators();
+        let true_regions = simulation.list_declared_regions(&members);
+        let move_member =
+            |it: &MemberRegion| MemberRegion { region: Region::default().get_name(), ..*it };
+        let one_region = true_regions.iter().map(move_member).collect();
+        for (regions, lookahead) in [(one_region, 0), (true_regions, 4)] {
+            let epoch = simulation.checkers.get_validators().get_epoch().next();
+            let change = ValidatorChange { epoch, removed: Vec::new(), added: Vec::new() };
+            simulation.operator.validator_sets.push((epoch, members.clone()));
+            simulation.set_proposal(GovernanceOperation::for_validator_change(change, regions));
+            simulation.wait_until(Simulation::submit_proposal);
+            simulation.wait_until(|it| it.checkers.chains.get_tip(Tier::Settlement).epoch == epoch);
+            simulation.advance_time(3 * SECOND_US);
+            let tip = simulation.checkers.chains.get_tip(Tier::Settlement);
+            assert!(tip.view.0 > 3 && find_lookahead(tip) == lookahead, "{tip:?}");
+        }
     });
 }

@@ -139,6 +139,12 @@ impl<A: Application> Voter<A> {
         neighbor.or(Some(leader))
     }
 
+    pub fn are_neighbors(&self, left: &NodeKey, right: &NodeKey) -> bool {
+        let Some(Session { topology, committee, .. }) = &self.session else { return false };
+        let members = committee.find_member(left).zip(committee.find_member(right));
+        members.is_some_and(|(left, right)| topology.grid.list_neighbors(left).contains(&right))
+    }
+
     pub fn is_leader(&self) -> bool {
         self.session.as_ref().is_some_and(|it| it.consensus.get_leader() == it.member_index)
     }
