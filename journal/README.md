@@ -65,6 +65,9 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [regions](regions.md) | Regions on the ledger, rows for uneven shares, and false regions |
 | [wide-area-links](wide-area-links.md) | TCP over long links, stable batch relays, and lost packets |
 | [regional-roots](regional-roots.md) | Certificates that form in each region; relay delays, presence and faulty relays across regions |
+| [near-leaders](near-leaders.md) | Leaders from the matchers' region, and how voters end an omission |
+| [wide-area-failover](wide-area-failover.md) | What a failed leader costs across regions |
+| [pipelined-blocks](pipelined-blocks.md) | Votes ahead of the notarization, their model checks, and the leaderless alternative |
 | [where-the-time-goes](where-the-time-goes.md) | Each phase with 1,000 validators in five regions, against the limit |
 
 ## Changing a running network

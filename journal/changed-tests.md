@@ -104,3 +104,11 @@ with a log time past `expires_at`. No client can execute such a request, so the 
 ## The reproductions as system tests
 
 The 40 scripts of `tests/reproductions` became pytest functions on [one harness](system-test-harness.md). The old and the new ones fail in the same 10 cases on release 0.3.3. The change has not yet been checked independently.
+
+## Tests that counted rounds in blocks
+
+[Pipelining](pipelined-blocks.md) puts four blocks into a round. An independent model reviewed these changes.
+
+- The tests of regional roots now run with a block interval of 98 ms, and keep their limits. In the one with dead relays, the last 30 blocks now include a next leader with the same dead relays, so only the first leader's blocks have the lower limit.
+- The five-region failover test waits for 20 blocks instead of 5, because five are in flight when the leader stops.
+- The vote checkers of the harness and the simulator also count a finalize vote in a view that a nullify vote covers as a conflict.

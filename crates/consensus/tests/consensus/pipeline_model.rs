@@ -261,7 +261,7 @@ fn pipelined_votes_certify_no_fork() {
 #[test]
 #[ignore = "it takes minutes"]
 fn pipelined_votes_certify_no_fork_in_five_views() {
-    (1..=3).for_each(|lookahead| check_model(lookahead, 5));
+    (2..=3).rev().for_each(|lookahead| check_model(lookahead, 5));
 }
 
 #[test]

@@ -1,0 +1,58 @@
+# Leaders from the matchers' region
+
+## Problem
+
+With regional rows and [roots](regional-roots.md), a block from Virginia is final there after 149 ms of propagation, and one from Frankfurt after 188. A distant leader
+also receives each batch up to 107 ms late. Only 28% of the leaders were near the matchers. But the near members can all be Byzantine within the fault model, or share one outage.
+They must not be able to censor a withdrawal, let a fill expire or run out the 10 s ledger lease.
+
+## Choice
+
+Each block's `consensus_data` names the region of the next term. [The manual](../docs/consensus.md#near-leaders) has the rules.
+
+| Question | Choice | Rejected, by reasoning unless stated |
+|---|---|---|
+| Who says where the matchers are? | The proposer, from its ledger. Voters refuse a near block that names another region. | The epoch's topology cannot follow a failover: after the loss of a region, a validator change may never reach its threshold. |
+| When does the full order lead? | After two nullified views in a row | A term each minute lets a fill wait a minute. One every 3 s puts 8% of the fills into distant blocks, which then set the p99. |
+| How do voters cause that? | They refuse a block that omits something, as they refuse an invalid one. | A new complaint vote needs its own certificate and routing. |
+| What is evidence for a batch? | The voter has held it for 1 s. It checks the certificate only then. | The age of the oldest unsettled batch: a voter that lags, or any stall, would blame the leader. |
+| For a transaction? | A report through the grid, after 0.75 s | Sending every transaction to every validator costs 5 million signature checks a second at the target load. |
+| For what voters cannot see, such as a withheld checkpoint root? | A block of the full order after 128 near terms | |
+
+**Timestamps are content too.** Settlement accepts a timestamp that lags, because a term could advance the ledger clock by at most 32 steps. Leaders that keep the lead could hold
+the clock for an hour, and then advance it past any receipt's deadline within one omission. So a near block's timestamp may lag by 3 s at most. That also lets a near term last its 2 s at 40 blocks a second.
+
+## Gain
+
+Simulator, 100 validators in five regions, 4 matchers, seeds 0 to 2 with 30 s each, in ms. The second row includes the pacer's change: a wide-area leader never waits for its parent's finality.
+
+| | Certified to proposed, mean | Proposed to final | Final to a matcher | Order to final, p50 / p99 |
+|---|--:|--:|--:|--:|
+| Regional roots (`cbeb2334`) | BASEROW |
+| Near leaders (`c7acc0f8`, before its last rebase) | 51 | 160 | 2 | 232 / 283 |
+
+A change of term does not show: a block takes 160 ms at p50 and 161 at p99. The successor is in the same region, and receives each batch from its row's relay.
+
+## Colluding leaders
+
+In the simulator, all 7 near validators of 25 drop every batch, or every transaction. Eight seeds each, with pipelining:
+
+| Omitted | From submission or certification to finality |
+|---|---|
+| A withdrawal that is submitted in another region | 1.8 to 3.3 s, or under 0.6 s if the full order already leads |
+| Batches, for 30 s: the slowest of each run | 2.4 to 2.9 s. No order met an expired lease. |
+
+Before pipelining, one withdrawal in 11 took 4.1 s. When only a third of the voters refuse a block, the others wait for its votes, and a leader that repeats its proposal gets three timeouts.
+Colluders that include everything just in time can keep the latency near 1.2 s for ever. Six or more Byzantine validators can also hide enough reports from honest leaders to cost two views, and 10 s of the full order.
+
+The loss of the whole near region costs two views and 1.2 s in the consensus harness, once.
+
+## What went wrong first
+
+- **The fallback went to the next member of the full order,** which was in the lost or colluding region 28% of the time. Losing the region then cost up to five views and 3.6 s. It now skips that region.
+- **Wrong guess.** I blamed a 5.7 s withdrawal on a colluder's term in the full order, and extended the refusals to the later blocks of such terms. The figure did not move: the trace showed a split vote under the old timeouts.
+  The extension stays, because it shortens any omitting leader's term from 2 s to one block.
+- **New leaders named a lost region again.** A region without votes counts as distant, not as absent, until a root has received sums for 500 ms. That cost two views every 12 s. A near successor now needs a vote in the last 32 views.
+- **The first version refused a block for any transaction in a voter's pool.** A review showed that a client's flood above a block's capacity would then cost honest leaders their views.
+  Reports now have their own slots outside the pool, and a leader proposes them first.
+- **A distant validator dialed each new leader to forward a transaction.** From Singapore, that takes a quarter of a term. It now forwards through its column.

@@ -1,0 +1,83 @@
+# Several blocks in flight
+
+## Problem
+
+A proposal needed its parent's notarization, so across five regions the block interval was a round of 98 ms. A batch waited 51 ms for a proposal on average, and 99 at p99.
+Nothing else in the path was as far from its limit: the two vote rounds took 160 ms, of which 149 are propagation.
+
+## The rule
+
+A member may notarize up to `k` views above its current one, each time a child of the block that it notarized in the view before. Finalize votes and proofs do not change.
+
+**Safety.** A notarization has at least `n - 2f` honest signers. Each of them either held the parent's notarization, or voted for the parent. So the parent, and by induction each ancestor, has that many honest votes,
+which every quorum intersects. No other block is notarized in an ancestor's view, and that many honest members have verified and stored it. Simplex's proof needs no more.
+
+The difficulty is the votes for a failed leader's blocks. Those members cannot vote again in views `v + 1` to `v + k`.
+
+| Option | Outcome |
+|---|---|
+| Nullify each of those views | `k` more rounds, and a Byzantine leader could cost its next `k` successors their terms. |
+| A second notarize vote in a view whose parent was nullified | Two notarized blocks in one view. One can be finalized while the other is extended. |
+| Fixed groups of views, with one nullify vote for the rest of a group | The pipeline drains at each boundary, which sets the p99. With a group as long as a term, a restarted node waits for its end. |
+| **A nullify vote covers the next `k` views too** | One round. Chosen. |
+
+Its price: a member that nullifies a view which is then notarized casts no finalize vote for `k` more views. The recovery floor becomes `c + 2 + 2k`. And `k` is a safety constant for the epoch, so it follows from the
+epoch's regions, which the ledger fixes before its first block. The next leader is known from the parent's header, so it continues the pipeline without a pause.
+
+## Model checks
+
+Both models run the production `VotingRules`, with three honest members and one Byzantine member.
+
+| Model | `k` | Cases | States |
+|---|--:|---|--:|
+| No fork | 1; 2 | 4 views | 2,468,386; 22,098 |
+| No conflicting votes | 1 | A restart with an intact or empty disk; a rollback; an operator's restart | 152,386; 1,883,268; 209,494 |
+| | 1 | Two restarts of one member; one each of two members (ignored test) | 646,409; 20,681,351 |
+| | 2 | The first three cases (ignored test) | 1,121,243; 32,040,882; 1,579,126 |
+
+| Planted error | States until found |
+|---|--:|
+| A vote ahead takes any parent | 47 |
+| A member finalizes a covered view | 74 |
+| A nullification covers one view more than its votes | 627 |
+| The floor is one view lower | 75,496 |
+| An empty log is trusted; a vote leaves before its sync | 75; 94 |
+| Any higher notarize vote shows a gap, as without pipelining | 6,978 |
+| A restart does not wait for the survivors' nullify votes | 14,856 |
+| A recovering node answers as voting; a vote is logged without its certificate (ignored test) | 20,886,722; 27,442,272 |
+
+The production `k` of 4 is beyond both models. FIVEVIEWS
+My first versions did not finish in four minutes. Letting a member take any view as its current one, and dropping the states in which the selected block can no longer be finalized, fixed that.
+One of my planted errors was none: two honest finalize votes for a block that each has notarized imply that it can be notarized.
+
+## What else assumed one block at a time
+
+- A later vote discarded a logged vote whose block was still being verified. The finalize vote of an older view would now have discarded most of them.
+- The transaction pool trusted a failed check after 8 commits. With more speculative blocks, it would have refused a transaction that was about to be final.
+- A notarize vote or a proposal showed that its sender was in that view, and started a synchronization.
+
+## Gain
+
+Simulator, 100 validators in five regions, seeds 0 to 2 with 30 s each, in ms:
+
+| | Blocks/s | Certified to proposed: mean, p99 | Order to final, p50 / p99 |
+|---|--:|--:|--:|
+| Near leaders (`193d4f4f`) | 10.1 | 51, 99 | 232 / 283 |
+| Pipelined, 20 checks per interval (`cf2ad185`) | 25.1 | 22, 44 | 203 / 229 |
+SIMREP
+
+REALPIPE
+
+## The interval and the depth
+
+The [pacer](pacing.md) still sets the interval from the elapsed time of a certificate check, and the depth follows: a round divided by the interval. With eight validators on two cores, a check took 8 to 10 ms,
+because all eight run it at once, and the chain made 4 blocks a second at 20 checks per interval. A block costs each validator 6 to 8 ms of CPU there, on top of 0.8 core per machine, so 12 blocks a second
+fill three quarters of a machine and 20 saturate it. A wide-area chain therefore uses 10 checks.
+
+One site does not pipeline. Its round is CPU time, where [overlapping rounds was slower](latency-under-load.md), and with spare cores the round is shorter than the least interval.
+
+## The alternative: two leaderless vote rounds on each batch
+
+Not built. It has the same two rounds of propagation, and the same two signatures and two certificate checks for each decision, so it is paced by the same CPU time. It can save only the stage from a certified batch to its proposal, less
+its own wait for the next vote. A discrete-event model of 1,000 validators, written before this work, gave 230 / 259 ms for it with a whole core each, against 241 / 320 for pipelining. That p99 came from a pause at each change of leader, which
+the built design does not have. With a quarter core, that model gave it 321 / 603, against 346 / 531 for near leaders alone. So it would gain about 10 ms, for a new proof in every client, a new recovery rule, and a lock between batches and blocks.
