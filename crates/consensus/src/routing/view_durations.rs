@@ -38,14 +38,14 @@ impl ViewDurations {
         self.other_samples_us.push_back(duration_us);
     }
 
-    /// Returns whether this node's mean exceeds both the others' median and `min_duration_us`.
-    pub fn is_slow_leader(&self, min_duration_us: u64) -> bool {
+    /// Returns whether this node's mean exceeds both `min_duration_us` and `percent` of the others' median.
+    pub fn is_slow_leader(&self, min_duration_us: u64, percent: u64) -> bool {
         let own_count = self.own_samples_us.len();
         if own_count < MIN_OWN_SAMPLE_COUNT || self.other_samples_us.len() < SAMPLE_COUNT {
             return false;
         }
         let mean_us = self.own_samples_us.iter().sum::<u64>() / own_count as u64;
-        mean_us > min_duration_us.max(compute_median(&self.other_samples_us))
+        mean_us > min_duration_us.max(compute_median(&self.other_samples_us) * percent / 100)
     }
 
     /// Returns whether this node's median exceeds the others' by a quarter, which jitter does not.

@@ -396,9 +396,12 @@ impl Router for GridRouter {
 
     fn should_end_term(&self, context: &Context) -> bool {
         // A term's last block must mark a lost region's members. Below three quarters of the block
-        // interval, that interval sets most of the latency.
+        // interval, that interval sets most of the latency. Across regions, healthy leaders differ by little.
+        let percent = if context.topology.regions.is_wide_area() { 105 } else { 100 };
         context.peers.observes_all_regions()
-            && self.view_durations.is_slow_leader(context.config.min_block_interval_us * 3 / 4)
+            && self
+                .view_durations
+                .is_slow_leader(context.config.min_block_interval_us * 3 / 4, percent)
     }
 
     fn handle_view_entry(&mut self, context: &mut Context, simplex: &Simplex) {
