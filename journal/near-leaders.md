@@ -28,7 +28,7 @@ Simulator, 100 validators in five regions, 4 matchers, seeds 0 to 2 with 30 s ea
 
 | | Certified to proposed, mean | Proposed to final | Final to a matcher | Order to final, p50 / p99 |
 |---|--:|--:|--:|--:|
-| Regional roots (`cbeb2334`) | BASEROW |
+| Regional roots (`cbeb2334`) | 103 | 164 | 17 | 298 / 480 |
 | Near leaders (`c7acc0f8`, before its last rebase) | 51 | 160 | 2 | 232 / 283 |
 
 A change of term does not show: a block takes 160 ms at p50 and 161 at p99. The successor is in the same region, and receives each batch from its row's relay.
@@ -43,7 +43,8 @@ In the simulator, all 7 near validators of 25 drop every batch, or every transac
 | Batches, for 30 s: the slowest of each run | 2.4 to 2.9 s. No order met an expired lease. |
 
 Before pipelining, one withdrawal in 11 took 4.1 s. When only a third of the voters refuse a block, the others wait for its votes, and a leader that repeats its proposal gets three timeouts.
-Colluders that include everything just in time can keep the latency near 1.2 s for ever. Six or more Byzantine validators can also hide enough reports from honest leaders to cost two views, and 10 s of the full order.
+Colluders that include everything just in time can keep the latency near 1.2 s for ever. A Byzantine validator can also send a report to only a third of the voters. About five of those then repeat it toward the leader, and
+none does once in 200 reports, which costs two views and 10 s of the full order.
 
 The loss of the whole near region costs two views and 1.2 s in the consensus harness, once.
 
@@ -54,5 +55,5 @@ The loss of the whole near region costs two views and 1.2 s in the consensus har
   The extension stays, because it shortens any omitting leader's term from 2 s to one block.
 - **New leaders named a lost region again.** A region without votes counts as distant, not as absent, until a root has received sums for 500 ms. That cost two views every 12 s. A near successor now needs a vote in the last 32 views.
 - **The first version refused a block for any transaction in a voter's pool.** A review showed that a client's flood above a block's capacity would then cost honest leaders their views.
-  Reports now have their own slots outside the pool, and a leader proposes them first.
+  Reports now have their own slots outside the pool, and a leader proposes them first. A second review added a budget of signature checks for each neighbor, which can invent 60 origins.
 - **A distant validator dialed each new leader to forward a transaction.** From Singapore, that takes a quarter of a term. It now forwards through its column.

@@ -46,7 +46,7 @@ Both models run the production `VotingRules`, with three honest members and one 
 | A restart does not wait for the survivors' nullify votes | 14,856 |
 | A recovering node answers as voting; a vote is logged without its certificate (ignored test) | 20,886,722; 27,442,272 |
 
-The production `k` of 4 is beyond both models. FIVEVIEWS
+The production `k` of 4 is beyond both models.
 My first versions did not finish in four minutes. Letting a member take any view as its current one, and dropping the states in which the selected block can no longer be finalized, fixed that.
 One of my planted errors was none: two honest finalize votes for a block that each has notarized imply that it can be notarized.
 
@@ -64,9 +64,7 @@ Simulator, 100 validators in five regions, seeds 0 to 2 with 30 s each, in ms:
 |---|--:|--:|--:|
 | Near leaders (`193d4f4f`) | 10.1 | 51, 99 | 232 / 283 |
 | Pipelined, 20 checks per interval (`cf2ad185`) | 25.1 | 22, 44 | 203 / 229 |
-SIMREP
-
-REALPIPE
+| **Pipelined, 10 checks per interval** (`abe62925`) | 37.4 | 16, 30 | **196 / 215** |
 
 ## The interval and the depth
 

@@ -30,10 +30,6 @@ and a sixth of a timeout lost the second view. It is now at least `min_view_time
 Its nullify request got certificates instead of sums, so it took every relay for dead, dialed substitutes, and lost its own view. A second root in the leader's region would cost every relay a fifth more sums for each block.
 Instead, a node asks one neighbor in another region once a notarization is half a round late.
 
-## Real processes
-
-REALFAILOVER
-
 ## What stands in the way
 
 - A root asks for nullify votes only after its own timeout. Asking earlier would save one crossing, 46 ms.

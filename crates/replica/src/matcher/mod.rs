@@ -174,7 +174,7 @@ impl Matcher {
                 }
                 SettlementEvent::TransactionsChecked(_)
                 | SettlementEvent::OverdueTransactionsListed(_)
-                | SettlementEvent::ReportChecked(..) => {}
+                | SettlementEvent::ReportChecked(_) => {}
             }
         }
         self.chains.update_ledger_freshness(context);

@@ -14,7 +14,7 @@ use bexley_types::{
 };
 
 use super::{
-    ReportSource, ValidatorTracker,
+    CheckedReport, ValidatorTracker,
     batch_pool::BatchPool,
     embedding_progress::EmbeddingProgress,
     epoch_end,
@@ -42,7 +42,7 @@ use crate::{
 enum Execution {
     Idle,
     Running,
-    Finished { digest: Digest, result: Result<Option<MonotonicTime>, BlockError> },
+    Finished { digest: Digest, result: Result<bool, BlockError> },
 }
 
 /// The last `LedgerCommand::Build`.
@@ -64,7 +64,7 @@ pub(crate) enum SettlementEvent {
     ArchivesChanged,
     TransactionsChecked(CheckedTransactions),
     OverdueTransactionsListed(Vec<Transaction>),
-    ReportChecked(ReportSource, Vec<Transaction>),
+    ReportChecked(CheckedReport),
 }
 
 pub(crate) struct SettlementApplication {
@@ -343,7 +343,7 @@ impl SettlementApplication {
         &mut self,
         context: &mut Context<'_>,
         CompleteBlock { block, payloads }: &CompleteBlock<ReceiptBatch>,
-        oldest_report_at: Option<MonotonicTime>,
+        has_omitted_transaction: bool,
     ) -> Option<&'static str> {
         let (header, view) = (block.get_header(), self.executor.get_view());
         let is_near = find_retained_region(header).is_some();
@@ -356,8 +356,8 @@ impl SettlementApplication {
         if is_near && context.wall_time.get_us_since(header.timestamp) > max_lag_us {
             return Some("a near leader's timestamp lags this node's clock");
         }
-        let overdue_at = MonotonicTime(context.now.0.saturating_sub(MAX_OMISSION_US));
-        if oldest_report_at.is_some_and(|time| time < overdue_at)
+        let overdue_at = compute_overdue_time(context.now);
+        if has_omitted_transaction
             && (is_near || block.get_transactions().len() < MAX_TRANSACTIONS_PER_BLOCK / 2)
         {
             return Some("the leader omits an overdue transaction");
@@ -383,9 +383,16 @@ impl SettlementApplication {
         if !matches!(self.execution, Execution::Running) {
             self.execution = Execution::Running;
             let blocks = ancestors.iter().chain(proposal).cloned().collect();
-            self.executor.submit_commands(context, [Command::Run(LedgerCommand::Execute(blocks))]);
+            let command =
+                LedgerCommand::Execute { blocks, overdue_at: compute_overdue_time(context.now) };
+            self.executor.submit_commands(context, [Command::Run(command)]);
         }
     }
+}
+
+/// Returns the time before which a leader must have included what this node received.
+fn compute_overdue_time(now: MonotonicTime) -> MonotonicTime {
+    MonotonicTime(now.0.saturating_sub(MAX_OMISSION_US))
 }
 
 fn find_started_generation(epochs: &[EpochView]) -> BookGeneration {
@@ -464,8 +471,8 @@ impl Application for SettlementApplication {
             LedgerOutcome::OverdueTransactionsListed(overdue) => {
                 self.events.push_back(SettlementEvent::OverdueTransactionsListed(overdue));
             }
-            LedgerOutcome::ReportChecked(source, valid) => {
-                self.events.push_back(SettlementEvent::ReportChecked(source, valid));
+            LedgerOutcome::ReportChecked(report) => {
+                self.events.push_back(SettlementEvent::ReportChecked(report));
             }
             LedgerOutcome::TransactionsForwarded { leader, transactions, expired } => {
                 context.send_responses(expired);
@@ -563,11 +570,11 @@ impl Application for SettlementApplication {
                     "readiness reports from before the restart end the epoch".into(),
                 );
             }
-            let oldest_report_at = match result {
-                Ok(oldest_report_at) => *oldest_report_at,
+            let has_omitted_transaction = match result {
+                Ok(has_omitted_transaction) => *has_omitted_transaction,
                 Err(error) => return Verdict::Invalid(error.to_string()),
             };
-            if let Some(reason) = self.find_omission(context, proposal, oldest_report_at) {
+            if let Some(reason) = self.find_omission(context, proposal, has_omitted_transaction) {
                 context.increment_counter("omitting_blocks_refused_total", 1);
                 return Verdict::Invalid(reason.into());
             }

@@ -15,7 +15,7 @@ use bexley_types::{
 };
 
 use super::{
-    reported_transactions::{ReportSource, ReportedTransactions},
+    reported_transactions::{CheckedReport, ReportSource, ReportedTransactions},
     stale_reports::StaleReportPolicy,
     transaction_pool::{Admission, Responses, Submission, TransactionPool},
     unstored_checkpoints::UnstoredCheckpoints,
@@ -28,7 +28,11 @@ use crate::{
 
 pub(crate) enum LedgerCommand {
     /// Makes these descendants of the finalized block the speculative blocks. It reverts the others.
-    Execute(Vec<CompleteBlock<ReceiptBatch>>),
+    Execute {
+        blocks: Vec<CompleteBlock<ReceiptBatch>>,
+        /// A transaction that was reported before this time is overdue.
+        overdue_at: MonotonicTime,
+    },
     Build(Box<BuildInput>),
     /// Finalizes the first speculative block if it is this one, and otherwise reverts them all.
     Finalize(Arc<SettlementBlock>, CommitSource),
@@ -52,8 +56,8 @@ pub(crate) enum LedgerOutcome {
     /// `digest` is that of the block that was to be the newest.
     Executed {
         digest: Digest,
-        /// The time of the oldest report whose transaction that block leaves waiting.
-        result: Result<Option<MonotonicTime>, BlockError>,
+        /// Whether that block leaves an overdue transaction waiting.
+        result: Result<bool, BlockError>,
     },
     Built {
         key: BuildKey,
@@ -70,7 +74,7 @@ pub(crate) enum LedgerOutcome {
     },
     TransactionsChecked(CheckedTransactions),
     OverdueTransactionsListed(Vec<Transaction>),
-    ReportChecked(ReportSource, Vec<Transaction>),
+    ReportChecked(CheckedReport),
     TransactionsForwarded {
         leader: Option<NodeKey>,
         transactions: Vec<Transaction>,
@@ -224,10 +228,12 @@ impl LedgerMachine {
         transactions: Vec<Transaction>,
     ) -> LedgerOutcome {
         let state = (&self.ledger, &mut self.verifier);
-        LedgerOutcome::ReportChecked(
+        LedgerOutcome::ReportChecked(self.reported_transactions.insert_report(
+            now,
+            state,
             source,
-            self.reported_transactions.insert_report(now, state, source, transactions),
-        )
+            transactions,
+        ))
     }
 
     fn describe_installation(&self) -> LedgerOutcome {
@@ -253,6 +259,19 @@ impl LedgerMachine {
     fn get_report_round(&self) -> Option<u64> {
         let has_rounds = self.ledger.get_protocol_config().expires_readiness_reports;
         self.ledger.create_head().get_validators().get_report_nonce().filter(|_| has_rounds)
+    }
+
+    /// After a restart with survivors, honest leaders omit readiness reports too.
+    fn has_omitted_transaction(&self, overdue_at: MonotonicTime) -> bool {
+        let speculative = self.speculative.iter().map(|(block, _)| block);
+        let omitted =
+            self.reported_transactions.find_omitted(&self.ledger, speculative, overdue_at);
+        omitted.is_some_and(|transaction| {
+            !matches!(transaction, Transaction::Readiness { .. })
+                || self
+                    .get_report_round()
+                    .is_none_or(|round| self.report_policy.may_propose_end(round))
+        })
     }
 
     fn revert_to_depth(&mut self, depth: usize) {
@@ -292,8 +311,11 @@ impl LedgerMachine {
         self.switch_to_branch(&branch.ancestors)?;
         let mut transactions = handover.map_or_else(
             || {
-                self.reported_transactions
-                    .prepend_to(&self.ledger, self.transactions.select_transactions(&self.ledger))
+                self.reported_transactions.prepend_to(
+                    &self.ledger,
+                    self.speculative.iter().map(|(block, _)| block),
+                    self.transactions.select_transactions(&self.ledger),
+                )
             },
             |it| vec![it],
         );
@@ -357,7 +379,7 @@ impl LedgerMachine {
             self.ledger.apply_finalized_block(finalized)?
         };
         self.finalized_block = block.clone();
-        self.reported_transactions.record_block(block, &self.ledger);
+        self.reported_transactions.record_block(block);
         self.unstored_checkpoints.record_block(block.get_header(), &self.ledger);
         let speculative_depth = (self.speculative.iter())
             .rposition(|(it, _)| !it.get_transactions().is_empty())
@@ -407,11 +429,11 @@ impl StateMachine for LedgerMachine {
 
     fn run_command(&mut self, command: LedgerCommand) -> Result<LedgerOutcome, String> {
         Ok(match command {
-            LedgerCommand::Execute(blocks) => {
+            LedgerCommand::Execute { blocks, overdue_at } => {
                 let digest =
                     blocks.last().map_or(&self.finalized_block, |it| &it.block).get_digest();
                 let result = (self.switch_to_branch(&blocks))
-                    .map(|()| self.reported_transactions.find_oldest_report(&self.ledger));
+                    .map(|()| self.has_omitted_transaction(overdue_at));
                 LedgerOutcome::Executed { digest, result }
             }
             LedgerCommand::Build(input) => {

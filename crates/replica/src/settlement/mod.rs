@@ -26,7 +26,7 @@ pub(crate) use batch_pool::{BatchSource, CertificateChecked};
 pub(crate) use batch_puller::BatchPuller;
 pub(crate) use machine::{BookStart, CheckedTransactions, is_invalid_signature};
 pub(crate) use queries::answer_ledger_query;
-pub(crate) use reported_transactions::{ReportSource, limit_report};
+pub(crate) use reported_transactions::{CheckedReport, ReportSource, limit_report};
 pub(crate) use transaction_pool::{Submission, Submitter};
 pub(crate) use validators::{TrackerCompletion, ValidatorTracker};
 

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bexley_ledger::{Ledger, SignatureVerifier};
 use bexley_types::{
     Block, Digest, MAX_BLOCK_TRANSACTION_BYTES, MAX_TRANSACTIONS_PER_BLOCK, MonotonicTime, NodeKey,
-    SECOND_US, Transaction,
+    SECOND_US, Transaction, TransactionError,
 };
 
 const MAX_REPORTED_TRANSACTION_COUNT: usize = 8;
@@ -30,6 +30,13 @@ struct Entry {
     reported_at: MonotonicTime,
 }
 
+pub(crate) struct CheckedReport {
+    pub source: ReportSource,
+    /// The valid ones, up to the first with an invalid signature.
+    pub transactions: Vec<Transaction>,
+    pub has_invalid_signature: bool,
+}
+
 #[derive(Default)]
 pub(super) struct ReportedTransactions {
     slots: BTreeMap<ReportSource, Vec<Entry>>,
@@ -37,6 +44,18 @@ pub(super) struct ReportedTransactions {
 
 fn count_bytes(transaction: &Transaction) -> usize {
     borsh::object_length(transaction).expect("counting bytes cannot fail")
+}
+
+fn is_executable(ledger: &Ledger, transaction: &Transaction) -> bool {
+    ledger.check_transaction(transaction).is_ok() && ledger.check_admission(transaction).is_ok()
+}
+
+/// Yields the digests of the transactions that `block` has answered. A leader can include one too early.
+fn iter_answered(block: &Block) -> impl Iterator<Item = Digest> {
+    let transactions = block.get_transactions().iter();
+    let answered = transactions
+        .filter(|it| !matches!(it.outcome, Err(TransactionError::SequenceAhead { .. })));
+    answered.map(|it| it.transaction.compute_digest())
 }
 
 /// Returns the first `max_count` of `transactions`, as far as they fit in `max_bytes`.
@@ -64,52 +83,70 @@ impl ReportedTransactions {
         self.slots.is_empty()
     }
 
-    /// Replaces the last report of `source`. Returns the valid `transactions`, which are within the limits.
+    /// Replaces the last report of `source`. `transactions` are within the limits.
     pub fn insert_report(
         &mut self,
         now: MonotonicTime,
         (ledger, verifier): (&Ledger, &mut SignatureVerifier),
         source: ReportSource,
         transactions: Vec<Transaction>,
-    ) -> Vec<Transaction> {
+    ) -> CheckedReport {
         let previous = self.slots.remove(&source).unwrap_or_default();
-        let mut entries = Vec::new();
+        let (mut entries, mut has_invalid_signature) = (Vec::new(), false);
         for transaction in transactions {
             let digest = transaction.compute_digest();
             // A known one may be in a speculative block, which a leader can later have reverted.
             if let Some(known) = previous.iter().find(|entry| entry.digest == digest) {
                 entries.push(Entry { transaction, digest, reported_at: known.reported_at });
-            } else if ledger.check_admission(&transaction).is_ok()
-                && ledger.check_transaction(&transaction).is_ok()
-            {
-                if verifier.verify_transaction(ledger, &transaction).is_err() {
+            } else if is_executable(ledger, &transaction) {
+                has_invalid_signature = verifier.verify_transaction(ledger, &transaction).is_err();
+                if has_invalid_signature {
                     break;
                 }
                 entries.push(Entry { transaction, digest, reported_at: now });
             }
         }
-        let valid = entries.iter().map(|entry| entry.transaction.clone()).collect();
+        let transactions = entries.iter().map(|entry| entry.transaction.clone()).collect();
         self.slots.extend((!entries.is_empty()).then_some((source, entries)));
-        valid
+        CheckedReport { source, transactions, has_invalid_signature }
     }
 
-    /// Lists those that could execute next on `ledger`, oldest first.
-    fn list_executable(&self, ledger: &Ledger) -> Vec<&Entry> {
-        let entries = self.slots.values().flatten();
-        let mut entries: Vec<_> =
-            entries.filter(|entry| ledger.check_transaction(&entry.transaction).is_ok()).collect();
+    /// Lists those that could execute next on `ledger`, and are in none of its `speculative` blocks, oldest first.
+    fn list_waiting<'a>(
+        &self,
+        ledger: &Ledger,
+        speculative: impl Iterator<Item = &'a Block>,
+    ) -> Vec<&Entry> {
+        let mut entries: Vec<_> = self.slots.values().flatten().collect();
+        entries.retain(|entry| is_executable(ledger, &entry.transaction));
+        if !entries.is_empty() {
+            let answered: BTreeSet<_> = speculative.flat_map(iter_answered).collect();
+            entries.retain(|entry| !answered.contains(&entry.digest));
+        }
         entries.sort_by_key(|entry| entry.reported_at);
         entries
     }
 
-    /// Returns the time of the oldest report that the newest block of `ledger` leaves waiting.
-    pub fn find_oldest_report(&self, ledger: &Ledger) -> Option<MonotonicTime> {
-        self.list_executable(ledger).first().map(|entry| entry.reported_at)
+    /// Returns the oldest waiting transaction that was reported before `time`. A block can hold it: it names
+    /// its signer's key, so its signature stays valid, and `is_executable` covers the rest.
+    pub fn find_omitted<'a>(
+        &self,
+        ledger: &Ledger,
+        speculative: impl Iterator<Item = &'a Block>,
+        time: MonotonicTime,
+    ) -> Option<&Transaction> {
+        let oldest = self.list_waiting(ledger, speculative).into_iter().next()?;
+        (oldest.reported_at < time).then_some(&oldest.transaction)
     }
 
-    /// Returns the reported transactions and then the other `pooled` ones, within the limits of a block.
-    pub fn prepend_to(&self, ledger: &Ledger, pooled: Vec<Transaction>) -> Vec<Transaction> {
-        let (mut reported, mut digests) = (self.list_executable(ledger), BTreeSet::new());
+    /// Returns the waiting transactions and then the other `pooled` ones, within the limits of a block.
+    pub fn prepend_to<'a>(
+        &self,
+        ledger: &Ledger,
+        speculative: impl Iterator<Item = &'a Block>,
+        pooled: Vec<Transaction>,
+    ) -> Vec<Transaction> {
+        let (mut reported, mut digests) = (self.list_waiting(ledger, speculative), BTreeSet::new());
         if reported.is_empty() {
             return pooled;
         }
@@ -123,16 +160,11 @@ impl ReportedTransactions {
         )
     }
 
-    /// Drops those that the final `block` has executed. A leader can include one too early.
-    pub fn record_block(&mut self, block: &Block, ledger: &Ledger) {
+    /// Drops those that the final `block` has answered, even with a failure that leaves them executable.
+    pub fn record_block(&mut self, block: &Block) {
         if !self.is_empty() {
-            let transactions = block.get_transactions().iter();
-            let digests: BTreeSet<_> =
-                transactions.map(|it| it.transaction.compute_digest()).collect();
-            self.retain_entries(|entry| {
-                !digests.contains(&entry.digest)
-                    || ledger.check_transaction(&entry.transaction).is_ok()
-            });
+            let answered: BTreeSet<_> = iter_answered(block).collect();
+            self.retain_entries(|entry| !answered.contains(&entry.digest));
         }
     }
 
@@ -145,5 +177,75 @@ impl ReportedTransactions {
             entries.retain(&is_kept);
             !entries.is_empty()
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bexley_ledger::fixtures::TestChain;
+    use bexley_types::{
+        AccountId, Amount, AssetId, Deposit, ErrorCode, ExecutedTransaction, GovernanceOperation,
+    };
+
+    use super::*;
+    use crate::tests::Fixture;
+
+    const LATER: MonotonicTime = MonotonicTime(1);
+
+    /// Returns a chain, and its deposit with `deposit_sequence` 0 as the only reported transaction.
+    fn report_deposit() -> (TestChain, ReportedTransactions, Transaction) {
+        let chain = TestChain::from_genesis(Fixture::new().genesis);
+        let genesis = &chain.genesis;
+        let mut verifier = SignatureVerifier::new(genesis.crypto.clone(), genesis.chain_id);
+        let owner_key = genesis.create_owner(AccountId(1)).get_public_key();
+        let deposit = genesis.sign_deposit(Deposit {
+            asset: AssetId(0),
+            deposit_sequence: 0,
+            owner_key,
+            amount: Amount(1),
+        });
+        let (mut reported, sender) = (ReportedTransactions::default(), NodeKey::ZERO);
+        let (state, source) =
+            ((&chain.ledger, &mut verifier), ReportSource { sender, origin: sender });
+        reported.insert_report(MonotonicTime(0), state, source, vec![deposit.clone()]);
+        let omitted = reported.find_omitted(&chain.ledger, [].iter(), LATER);
+        assert_eq!(omitted, Some(&deposit));
+        (chain, reported, deposit)
+    }
+
+    #[test]
+    fn a_reported_transaction_displaces_the_last_of_a_full_block() {
+        let (chain, reported, deposit) = report_deposit();
+        let other = chain
+            .create_proposal(GovernanceOperation::SetAllowance { account: None, multiplier: 1 });
+        let selected =
+            reported.prepend_to(&chain.ledger, [].iter(), vec![other; MAX_TRANSACTIONS_PER_BLOCK]);
+        assert_eq!((selected.len(), &selected[0]), (MAX_TRANSACTIONS_PER_BLOCK, &deposit));
+    }
+
+    #[test]
+    fn a_transaction_of_a_replaced_key_is_neither_omitted_nor_proposed() {
+        let (mut chain, reported, _) = report_deposit();
+        let operation = GovernanceOperation::SetIssuer {
+            asset: AssetId(0),
+            issuer_key: Some(chain.genesis.create_owner(AccountId(2)).get_public_key()),
+        };
+        chain.commit_transaction(chain.create_proposal(operation)).unwrap();
+        assert_eq!(reported.find_omitted(&chain.ledger, [].iter(), LATER), None);
+        assert!(reported.prepend_to(&chain.ledger, [].iter(), Vec::new()).is_empty());
+    }
+
+    #[test]
+    fn a_failure_that_leaves_a_transaction_executable_answers_it_unless_it_was_early() {
+        let early = TransactionError::SequenceAhead { expected: 0 };
+        for (error, is_answered) in [(early, false), (ErrorCode::TransactionExpired.into(), true)] {
+            let (chain, mut reported, transaction) = report_deposit();
+            let executed = vec![ExecutedTransaction { transaction, outcome: Err(error) }];
+            let block = Block::new(chain.header.clone(), executed);
+            let omitted = reported.find_omitted(&chain.ledger, [&block].into_iter(), LATER);
+            assert_eq!(omitted.is_none(), is_answered);
+            reported.record_block(&block);
+            assert_eq!(reported.is_empty(), is_answered);
+        }
     }
 }

@@ -130,8 +130,8 @@ impl Validator {
                 SettlementEvent::OverdueTransactionsListed(overdue) => {
                     self.omission_reporter.finish_scan(context, &self.chain, overdue);
                 }
-                SettlementEvent::ReportChecked(source, valid) => {
-                    OmissionReporter::relay_report(context, &self.chain, source, valid);
+                SettlementEvent::ReportChecked(report) => {
+                    self.omission_reporter.relay_report(context, &self.chain, report);
                 }
                 SettlementEvent::BlockFinalized(_) | SettlementEvent::BooksStarted(_) => {}
             }

@@ -14,7 +14,9 @@ use crate::{
     budget::Budget,
     chain::Application,
     context::Context,
-    settlement::{ReportSource, SettlementApplication, SettlementChain, limit_report},
+    settlement::{
+        CheckedReport, ReportSource, SettlementApplication, SettlementChain, limit_report,
+    },
 };
 
 const SCAN_INTERVAL_US: u64 = 125 * MILLISECOND_US;
@@ -26,11 +28,61 @@ const REPORTS_PER_SECOND: u64 = 2 * SECOND_US / REPORT_INTERVAL_US;
 /// A report may have avoided the leader. So about this many validators repeat it toward the leader.
 const LEADER_INFORMANT_COUNT: f64 = 16.0;
 
+/// For each neighbor: 2.5% of a core, and the reports of 32 origins in a relay's column.
+const SIGNATURES_PER_SECOND: u64 = 512;
+/// A seal's check takes a pairing.
+const SIGNATURES_PER_SEAL: usize = 32;
+/// An honest neighbor relays no invalid signature, so one costs it two seconds of its budget.
+const SIGNATURES_PER_FAILURE: usize = 2 * SIGNATURES_PER_SECOND as usize;
+
+/// Limits the checks that reports cause. An origin cannot use up the budget of its honest relay.
+struct ReportBudgets {
+    reports: Budget<ReportSource>,
+    signatures: Budget<NodeKey>,
+}
+
+impl ReportBudgets {
+    fn new() -> Self {
+        Self {
+            reports: Budget::new(REPORTS_PER_SECOND),
+            signatures: Budget::new(SIGNATURES_PER_SECOND),
+        }
+    }
+
+    fn admit_report(
+        &mut self,
+        now: MonotonicTime,
+        source: ReportSource,
+        transactions: &[Transaction],
+    ) -> bool {
+        let is_admitted = self.signatures.has_allowance(now, &source.sender)
+            && self.reports.has_allowance(now, &source);
+        if is_admitted {
+            let count_signatures = |transaction: &Transaction| match transaction {
+                Transaction::Seal { .. } => SIGNATURES_PER_SEAL,
+                Transaction::Governance { approvals, .. } => approvals.len(),
+                _ => 1,
+            };
+            self.reports.charge_sender(now, source, 1);
+            self.signatures.charge_sender(
+                now,
+                source.sender,
+                transactions.iter().map(count_signatures).sum(),
+            );
+        }
+        is_admitted
+    }
+
+    fn record_failure(&mut self, now: MonotonicTime, sender: NodeKey) {
+        self.signatures.charge_sender(now, sender, SIGNATURES_PER_FAILURE);
+    }
+}
+
 pub(super) struct OmissionReporter {
     is_scanning: bool,
     next_scan_at: MonotonicTime,
     next_report_at: MonotonicTime,
-    reports: Budget<ReportSource>,
+    budgets: ReportBudgets,
 }
 
 impl OmissionReporter {
@@ -39,7 +91,7 @@ impl OmissionReporter {
             is_scanning: false,
             next_scan_at: MonotonicTime(0),
             next_report_at: MonotonicTime(0),
-            reports: Budget::new(REPORTS_PER_SECOND),
+            budgets: ReportBudgets::new(),
         }
     }
 
@@ -51,27 +103,30 @@ impl OmissionReporter {
         source: ReportSource,
         transactions: Vec<Transaction>,
     ) {
-        let ReportSource { sender, origin } = source;
+        let (ReportSource { sender, origin }, now) = (source, context.now);
+        let transactions = limit_report(transactions);
         if chain.is_wide_area()
             && chain.are_neighbors(&context.environment.node_key, &sender)
             && (origin == sender || chain.are_neighbors(&sender, &origin))
-            && self.reports.has_allowance(context.now, &source)
+            && !transactions.is_empty()
+            && self.budgets.admit_report(now, source, &transactions)
         {
-            self.reports.charge_sender(context.now, source, 1);
-            let (now, transactions) = (context.now, limit_report(transactions));
             ledger
                 .get_executor()
                 .submit_task(context, move |it| it.add_report(now, source, transactions));
         }
     }
 
-    /// `transactions` are the valid ones of a report.
     pub fn relay_report(
+        &mut self,
         context: &mut Context<'_>,
         chain: &SettlementChain,
-        ReportSource { sender, origin }: ReportSource,
-        transactions: Vec<Transaction>,
+        CheckedReport { source, transactions, has_invalid_signature }: CheckedReport,
     ) {
+        let ReportSource { sender, origin } = source;
+        if has_invalid_signature {
+            self.budgets.record_failure(context.now, sender);
+        }
         let Some(committee) = chain.get_voting_committee().filter(|_| !transactions.is_empty())
         else {
             return;
@@ -125,4 +180,37 @@ fn send_report(
     transactions: Vec<Transaction>,
 ) {
     context.send_message(recipients, &PeerMessage::OverdueTransactions { origin, transactions });
+}
+
+#[cfg(test)]
+mod tests {
+    use bexley_types::{AccountId, Ed25519PublicKey, LedgerTime, OwnerCommand, OwnerOperation};
+
+    use super::*;
+    use crate::tests::Fixture;
+
+    #[test]
+    fn neither_invented_origins_nor_one_origin_exceed_a_neighbors_budget() {
+        let operation = OwnerOperation::SetLockDeadline { lock_deadline: LedgerTime(0) };
+        let report =
+            vec![
+                Fixture::new().genesis.sign_command(OwnerCommand::new(AccountId(1), 0, operation));
+                8
+            ];
+        let (mut budgets, now) = (ReportBudgets::new(), MonotonicTime(0));
+        let count_admitted = |budgets: &mut ReportBudgets, sender, origins: std::ops::Range<u8>| {
+            let sender = Ed25519PublicKey([sender; 32]);
+            let origins = origins.cycle().take(1_000).map(|origin| Ed25519PublicKey([origin; 32]));
+            origins
+                .filter(|origin| {
+                    budgets.admit_report(now, ReportSource { sender, origin: *origin }, &report)
+                })
+                .count()
+        };
+        assert_eq!(count_admitted(&mut budgets, 1, 0..60), 65);
+        assert_eq!(count_admitted(&mut budgets, 2, 0..1), 5);
+        assert_eq!(count_admitted(&mut budgets, 2, 1..2), 5);
+        budgets.record_failure(now, Ed25519PublicKey([2; 32]));
+        assert_eq!(count_admitted(&mut budgets, 2, 2..3), 0);
+    }
 }
