@@ -88,11 +88,13 @@ fn each_region_finalizes_as_soon_as_the_votes_can_reach_it() {
 fn members_verify_each_certificate_once() {
     let mut cluster = create_cluster(1);
     // The leader's certificate then reaches a relay during its check of the regional root's.
-    cluster.urgent_check_us = 12 * MILLISECOND_US;
+    cluster.urgent_check_us = 40 * MILLISECOND_US;
     let (height, pairing_count) = (cluster.get_height(), cluster.keys.get_pairing_count());
     cluster.wait_for_blocks(40);
     let block_count = (cluster.get_height() - height) as u64;
-    assert!(cluster.keys.get_pairing_count() - pairing_count < 202 * block_count);
+    let count_per_block = (cluster.keys.get_pairing_count() - pairing_count) / block_count;
+    println!("{count_per_block} pairings per block");
+    assert!(count_per_block <= 200);
 }
 
 #[test]
