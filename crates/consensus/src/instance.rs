@@ -137,9 +137,7 @@ impl Consensus {
 
     /// Returns whether this node finalizes `block` in the matchers' region, without its leader.
     pub fn is_root_near_matchers(&self, block: &BlockReference) -> bool {
-        let region = self.context.topology.regions.get_region(self.context.get_own_index());
-        region == self.simplex.get_matcher_region()
-            && self.router.is_regional_root(&self.context, block)
+        self.router.is_finalizing_root(&self.context, block)
     }
 
     /// Returns whether recovery is complete.

@@ -47,8 +47,8 @@ message_types! {
             certificate: Option<VoteCertificate>,
         },
         RecoveryResponse(RecoveryResponse),
-        /// From the next leader to a relay outside its column, which opens its links to these likely
-        /// regional roots. Needs rules version 4.
+        /// From the next leader to a relay outside its column, which opens its links to the members
+        /// that will be regional roots. Needs rules version 4.
         PrepareRelay { roots: Vec<MemberIndex> },
     }
 
@@ -67,8 +67,10 @@ message_types! {
     pub struct RegionalRoutes {
         /// One for each row, in the order of the rows.
         pub relays: Vec<MemberIndex>,
-        /// At most one of `relays` for each region.
+        /// At most one of `relays` for each region. They form the notarization.
         pub roots: Vec<MemberIndex>,
+        /// The one of `roots` in the matchers' region, which also forms the finalization.
+        pub finalizing_root: Option<MemberIndex>,
     }
 
     pub enum Broadcast {

@@ -137,8 +137,8 @@ pub(crate) trait Router: Send {
     /// The link to `member` has closed.
     fn route_around(&mut self, _context: &mut Context, _member: MemberIndex) {}
 
-    /// Returns whether this node forms the certificates of `block` for its region.
-    fn is_regional_root(&self, _context: &Context, _block: &BlockReference) -> bool {
+    /// Returns whether this node forms the finalization of `block` for the matchers' region.
+    fn is_finalizing_root(&self, _context: &Context, _block: &BlockReference) -> bool {
         false
     }
 

@@ -3,7 +3,7 @@
 //! From a leader in Virginia, propagation alone takes 149 ms for both votes, 184 ms along the
 //! leader's path, and 221 ms without Frankfurt. Hops, syncs and pairings add about 20 ms.
 
-use std::sync::Arc;
+use std::{cell::RefCell, rc::Rc, sync::Arc};
 
 use bexley_consensus::{Broadcast, Hop, Message, RegionalRoutes, VoteSignature};
 use bexley_types::{MILLISECOND_US, MemberIndex, QuorumSignature, Tier, Vote};
@@ -73,15 +73,38 @@ fn measure_max_latency_ms(cluster: &mut Cluster, block_count: usize) -> u64 {
 }
 
 #[test]
-fn each_region_finalizes_as_soon_as_the_votes_can_reach_it() {
-    // The leader's finalization would reach Tokyo after 222 ms, and Singapore after 256.
-    for (name, propagation_ms) in [("virginia", 149), ("tokyo", 165), ("singapore", 199)] {
+fn matchers_region_finalizes_as_soon_as_the_votes_can_reach_it() {
+    // The other regions get the finalization from there.
+    for (name, propagation_ms) in [("virginia", 149), ("tokyo", 149 + 73), ("singapore", 149 + 107)]
+    {
         let mut cluster = create_cluster(0);
         let dial_count = cluster.dialed_links.len();
         let latencies_ms = measure_latencies_ms(&mut cluster, 12, name);
         assert!(*latencies_ms.last().unwrap() < propagation_ms + 26);
         assert_eq!(cluster.dialed_links.len(), dial_count);
     }
+}
+
+#[test]
+fn no_member_is_a_root_or_relays_for_its_own_blocks_throughout_a_term() {
+    let mut cluster = create_cluster(1);
+    let (leader, frame_counts) = (cluster.find_leader(), Rc::new(RefCell::new([0; 100])));
+    let shared_counts = frame_counts.clone();
+    cluster.filter = Box::new(move |sender, recipient, _| {
+        for member in [sender, recipient] {
+            shared_counts.borrow_mut()[usize::from(member.0)] += 1;
+        }
+        true
+    });
+    cluster.wait_for_blocks(12);
+    let mut frame_counts = frame_counts.borrow().map(|count| count / 12);
+    let leader_count = std::mem::take(&mut frame_counts[leader]);
+    // A region of one or two rows has few members to take turns.
+    let members =
+        [list_members(&cluster, "virginia"), list_members(&cluster, "frankfurt")].concat();
+    let max_count = members.into_iter().map(|member| frame_counts[member]).max().unwrap();
+    println!("frames per block: {leader_count} at the leader, at most {max_count} at a relay");
+    assert!(leader_count < 140 && max_count < 125);
 }
 
 #[test]
@@ -149,7 +172,6 @@ fn leader_gets_a_withheld_finalization_from_the_members_that_it_asks() {
     assert_eq!(usize::from(header.proposer.0), leader, "only a later leader's block was committed");
 }
 
-/// The leader's row has no other relay, so the quorum needs Tokyo.
 #[test]
 fn block_in_flight_is_finalized_near_the_matchers_without_its_leader() {
     let mut cluster = create_cluster(1);

@@ -14,6 +14,7 @@ use std::{
 use bexley_types::{BlockHeader, MILLISECOND_US, MemberIndex, MonotonicTime, View, Vote};
 
 use super::{
+    regional::list_root_candidates,
     relay_table::{MAX_ROUND_TRIP_US, RelayTable},
     sum_pools::SumPools,
 };
@@ -196,9 +197,13 @@ impl Collector {
             );
         }
         let relays = self.relay_table.select_relays(context, timeouts.get_widening_delay_us());
-        let is_regional =
-            matches!(content, Broadcast::Proposal(_)) && context.topology.regions.is_wide_area();
-        let routes = is_regional.then(|| Arc::new(RegionalRoutes::new(context, relays.clone())));
+        let routes = match &content {
+            Broadcast::Proposal(proposal) if context.topology.regions.is_wide_area() => {
+                let view = proposal.block.get_header().view;
+                Some(Arc::new(RegionalRoutes::new(context, simplex, view, relays.clone())))
+            }
+            _ => None,
+        };
         let (mut relays, mut members) = (BTreeSet::from_iter(relays), BTreeSet::new());
         for (member, hop) in extra_routes {
             if hop == Hop::ToRelay { &mut relays } else { &mut members }.insert(member);
@@ -233,13 +238,18 @@ impl Collector {
         routes
     }
 
+    /// Returns the relay to which this node last sent for its own row. It may be this node.
+    pub fn get_own_relay(&self, context: &Context) -> Option<MemberIndex> {
+        self.relay_table.get_relay(context.topology.grid.get_row_index(context.get_own_index()))
+    }
+
     /// This node may lead next. A dial across an ocean takes several rounds, so it opens the links of
-    /// the members that will replace absent or slow relays.
+    /// the members that will replace absent or slow relays, or relay for its own row.
     pub fn prepare_routes(&mut self, context: &mut Context) {
         let new_standbys = self.relay_table.select_standbys(context);
         if !new_standbys.is_empty() {
             let relays = self.relay_table.list_first_relays(context);
-            let roots = RegionalRoutes::new(context, relays).roots;
+            let roots = list_root_candidates(context, &relays).concat();
             context.send_message(new_standbys, Message::PrepareRelay { roots });
         }
     }

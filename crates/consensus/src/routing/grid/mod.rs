@@ -20,7 +20,7 @@ use bexley_types::{
 
 use self::{
     collector::{Collector, Route},
-    regional::{Forwarding, MAX_ROOT_COUNT, RegionalViews},
+    regional::{Forwarding, MAX_CANDIDATE_COUNT, RegionalViews},
     relay::Relay,
 };
 use super::{
@@ -80,8 +80,7 @@ impl GridRouter {
         self.send_content(context, simplex, content, routes);
     }
 
-    /// See `Collector::send_content`. Across regions, a root is the relay of its own row, whose other
-    /// members have no links to the regional roots.
+    /// See `Collector::send_content`. Across regions, a root may be the relay of its own row.
     fn send_content(
         &mut self,
         context: &mut Context,
@@ -90,13 +89,13 @@ impl GridRouter {
         extra_routes: Vec<Route>,
     ) -> Option<Arc<RegionalRoutes>> {
         let routes = self.collector.send_content(context, simplex, content.clone(), extra_routes);
-        if context.topology.regions.is_wide_area() {
+        if self.collector.get_own_relay(context) == Some(context.get_own_index()) {
             self.relay.forward_to_row(context, simplex, context.get_own_index(), content);
         }
         routes
     }
 
-    /// This node is one of the relays of `routes`.
+    /// This node is `leader` or one of the relays of `routes`.
     fn adopt_regional_routes(
         &mut self,
         context: &mut Context,
@@ -108,10 +107,16 @@ impl GridRouter {
             return;
         }
         let own_index = context.get_own_index();
-        let (pools, roots) = (&self.pools, &routes.roots);
-        self.relay.start_regional_tasks(context, simplex, pools, (block, leader), roots);
-        if leader == own_index || roots.contains(&own_index) {
-            for vote in [Vote::Notarize(block), Vote::Finalize(block)] {
+        let own_relay = routes.relays[context.topology.grid.get_row_index(own_index)];
+        // The row's finalize votes can precede the leader's notarization.
+        for vote in [Vote::Notarize(block), Vote::Finalize(block)] {
+            let roots = routes.list_roots(&vote);
+            if own_relay == own_index {
+                self.relay.start_task(context, simplex, &self.pools, leader, vote, roots);
+            } else {
+                self.relay.register_requester(context, simplex, &self.pools, own_relay, vote);
+            }
+            if leader == own_index || roots.contains(&own_index) {
                 self.collector.sums.add_relays(vote, routes.relays.iter().copied());
                 self.update_candidate(context, vote);
             }
@@ -226,7 +231,7 @@ impl Router for GridRouter {
             let content = Broadcast::Certificate(certificate.clone());
             self.relay.forward_to_row(context, simplex, leader, content);
         }
-        self.relay.flush_sums(context, &mut self.pools, &certificate.vote);
+        self.relay.finish_tasks(context, &mut self.pools, &certificate.vote);
     }
 
     fn prune_views(&mut self, simplex: &Simplex) {
@@ -368,7 +373,7 @@ impl Router for GridRouter {
         // The dial may have outlasted the previous term.
         let leaders = [Some(simplex.get_leader()), simplex.find_successor(1)];
         if leaders.contains(&Some(sender)) && context.peers.admit_request(sender, context.now) {
-            roots.truncate(MAX_ROOT_COUNT);
+            roots.truncate(MAX_CANDIDATE_COUNT);
             roots.retain(|root| context.is_peer(*root) && !context.is_neighbor(*root));
             let certificates = Vec::new();
             context.send_message(roots, Message::SyncResponse { certificates, header: None });
@@ -390,8 +395,8 @@ impl Router for GridRouter {
         self.collector.route_around(context, member);
     }
 
-    fn is_regional_root(&self, context: &Context, block: &BlockReference) -> bool {
-        self.regional_views.is_root(block, context.get_own_index())
+    fn is_finalizing_root(&self, context: &Context, block: &BlockReference) -> bool {
+        self.regional_views.is_finalizing_root(block, context.get_own_index())
     }
 
     fn should_end_term(&self, context: &Context) -> bool {

@@ -1,44 +1,77 @@
 //! Forms each block's certificates in every region, so that no vote waits for the leader's.
 //!
-//! A proposal names its relays, and one of them in each region as a *regional root*. A relay
-//! sends its sums of both votes to the leader and to every regional root. A regional root forms the
-//! certificates, and sends them to the relays of its region. The leader's certificates still reach
-//! every relay, so a faulty regional root only delays its region, and the leader's own region
-//! finalizes the blocks in flight when the leader stalls. See `journal/regional-roots.md`.
+//! A proposal names its relays, and one of them in each region as a *regional root*. A relay sends
+//! its notarize sums to the leader and to every regional root. A regional root forms the
+//! notarization, and sends it to the relays of its region. The one near the matchers also forms the
+//! finalization. The leader's certificates still reach every relay, so a faulty regional root only
+//! delays its region. See `journal/regional-roots.md`.
 
 use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
 
 use bexley_types::{BlockReference, MemberIndex, View, Vote, VoteCertificate};
 
-use crate::{Broadcast, Grid, Hop, Message, RegionalRoutes, VoteKind, context::Context};
+use crate::{
+    Broadcast, Grid, Hop, Message, RegionalRoutes, VoteKind, context::Context, simplex::Simplex,
+};
 
 /// Each regional root costs every relay one frame per sum. Smaller regions use the leader's path.
-pub(super) const MAX_ROOT_COUNT: usize = 8;
+const MAX_ROOT_COUNT: usize = 8;
+/// A root handles as many frames again as a relay. One that did so for a whole term saturated its
+/// machine. Each further candidate costs a relay outside the column a link.
+const MAX_CANDIDATES_PER_REGION: usize = 4;
+pub(super) const MAX_CANDIDATE_COUNT: usize = MAX_ROOT_COUNT * MAX_CANDIDATES_PER_REGION;
 /// The leader's certificate can trail a regional root's by many pipelined views.
 const MAX_VIEW_COUNT: usize = 64;
 
-impl RegionalRoutes {
-    /// `relays` has the relay of each row. Prefers a root in this node's column, to which the other
-    /// relays have persistent links.
-    pub(super) fn new(context: &Context, relays: Vec<MemberIndex>) -> Self {
-        let grid = &context.topology.grid;
-        let mut relays_by_region = BTreeMap::<_, Vec<_>>::new();
-        for (row_index, relay) in relays.iter().enumerate() {
-            if let Some(region) = grid.get_row_region(row_index)
-                && *relay != context.get_own_index()
-            {
-                relays_by_region.entry(region).or_default().push(*relay);
-            }
+/// Returns, for each of the largest regions, the `relays` that take turns as its root. They are in this
+/// node's column if possible, so that the other relays have persistent links to them.
+pub(super) fn list_root_candidates(
+    context: &Context,
+    relays: &[MemberIndex],
+) -> Vec<Vec<MemberIndex>> {
+    let (grid, own_index) = (&context.topology.grid, context.get_own_index());
+    let mut relays_by_region = BTreeMap::<_, Vec<_>>::new();
+    for (row_index, (relay, neighbor)) in relays.iter().zip(grid.list_column(own_index)).enumerate()
+    {
+        if let Some(region) = grid.get_row_region(row_index).filter(|_| *relay != own_index) {
+            let rank = (*relay != neighbor, context.peers.is_slow(*relay));
+            relays_by_region.entry(region).or_default().push((rank, *relay));
         }
-        let mut groups = Vec::from_iter(relays_by_region.into_values());
-        groups.sort_by_key(|group| Reverse(group.len()));
-        let select_root = |group: Vec<MemberIndex>| {
-            group
-                .into_iter()
-                .max_by_key(|it| (context.is_neighbor(*it), !context.peers.is_slow(*it)))
-        };
-        let roots = groups.into_iter().take(MAX_ROOT_COUNT).filter_map(select_root).collect();
-        Self { relays, roots }
+    }
+    let mut groups = Vec::from_iter(relays_by_region.into_values());
+    groups.sort_by_key(|group| Reverse(group.len()));
+    let select_candidates = |group: Vec<(_, MemberIndex)>| {
+        let best_rank = group.iter().map(|(rank, _)| *rank).min();
+        let best = group.into_iter().filter(|(rank, _)| Some(*rank) == best_rank);
+        best.map(|(_, relay)| relay).take(MAX_CANDIDATES_PER_REGION).collect()
+    };
+    groups.into_iter().take(MAX_ROOT_COUNT).map(select_candidates).collect()
+}
+
+impl RegionalRoutes {
+    /// `relays` has the relay of each row.
+    pub(super) fn new(
+        context: &Context,
+        simplex: &Simplex,
+        view: View,
+        relays: Vec<MemberIndex>,
+    ) -> Self {
+        let select_root =
+            |candidates: Vec<MemberIndex>| candidates[view.0 as usize % candidates.len()];
+        let roots: Vec<_> =
+            list_root_candidates(context, &relays).into_iter().map(select_root).collect();
+        let get_region = |root: &MemberIndex| context.topology.regions.get_region(*root);
+        let finalizing_root =
+            roots.iter().copied().find(|root| get_region(root) == simplex.get_matcher_region());
+        Self { relays, roots, finalizing_root }
+    }
+
+    /// Returns the regional roots that form the certificate of `vote`.
+    pub(super) fn list_roots(&self, vote: &Vote) -> &[MemberIndex] {
+        match vote {
+            Vote::Finalize(_) => self.finalizing_root.as_slice(),
+            _ => &self.roots,
+        }
     }
 
     /// Returns whether each row has one relay, `recipient` among them, and each root is a relay.
@@ -48,6 +81,7 @@ impl RegionalRoutes {
             && self.relays.contains(&recipient)
             && self.roots.len() <= MAX_ROOT_COUNT
             && self.roots.iter().all(|root| self.relays.contains(root))
+            && self.finalizing_root.is_none_or(|root| self.roots.contains(&root))
     }
 }
 
@@ -106,15 +140,16 @@ impl RegionalViews {
         self.find_view(vote).map(|view| view.leader)
     }
 
-    pub fn is_root(&self, block: &BlockReference, member: MemberIndex) -> bool {
+    pub fn is_finalizing_root(&self, block: &BlockReference, member: MemberIndex) -> bool {
         let view = self.views.get(&block.view);
-        view.is_some_and(|view| view.block == *block && view.routes.roots.contains(&member))
+        view.is_some_and(|view| view.block == *block && view.routes.finalizing_root == Some(member))
     }
 
     /// Returns whether the routes of the block of `vote` have `relay` send its sums to `root`.
     pub fn has_route(&mut self, vote: &Vote, relay: MemberIndex, root: MemberIndex) -> bool {
         self.find_view(vote).is_some_and(|RegionalView { leader, routes, .. }| {
-            routes.relays.contains(&relay) && (*leader == root || routes.roots.contains(&root))
+            routes.relays.contains(&relay)
+                && (*leader == root || routes.list_roots(vote).contains(&root))
         })
     }
 
@@ -129,7 +164,9 @@ impl RegionalViews {
         };
         if sender == view.leader && !view.leader_kinds.contains(&kind) {
             view.leader_kinds.push(kind);
-        } else if sender == view.leader || !view.routes.roots.contains(&sender) {
+        } else if sender == view.leader
+            || !view.routes.list_roots(&certificate.vote).contains(&sender)
+        {
             return Forwarding::ServeAsNewRequest;
         }
         if view.forwarded.contains_key(&kind) {
@@ -149,7 +186,7 @@ impl RegionalViews {
         let Some(view) = self.find_view(&certificate.vote) else { return false };
         let previous = view.forwarded.insert((&certificate.vote).into(), certificate.clone());
         let (grid, own_index) = (&context.topology.grid, context.get_own_index());
-        if previous.is_none() && view.routes.roots.contains(&own_index) {
+        if previous.is_none() && view.routes.list_roots(&certificate.vote).contains(&own_index) {
             let get_region = |member| grid.get_row_region(grid.get_row_index(member));
             let mut relays = view.routes.relays.clone();
             relays.retain(|relay| {

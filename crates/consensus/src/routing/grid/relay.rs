@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bexley_types::{Block, BlockReference, MILLISECOND_US, MemberIndex, MonotonicTime, Vote};
+use bexley_types::{Block, MILLISECOND_US, MemberIndex, MonotonicTime, Vote};
 
 use crate::{
     Broadcast, Hop, Message,
@@ -24,13 +24,17 @@ use crate::{
 const SUM_THRESHOLD_PERCENTS: [usize; 2] = [70, 85];
 /// Across regions, a share that follows a sum waits for the row's latency divided by this.
 const ROW_LATENCY_DIVISOR: u64 = 3;
+/// After this many sums, it waits for the whole of that latency, so that stragglers cost few frames.
+const MAX_PROMPT_SUM_COUNT: usize = 2;
 
 /// The state of this node's sum of its row's votes for one root.
 struct Task {
     vote: Vote,
     /// That root and its regional roots, until they have a certificate.
     recipients: BTreeSet<MemberIndex>,
+    /// The shares in the last sum.
     sent_count: usize,
+    sum_count: usize,
     send_at: MonotonicTime,
 }
 
@@ -122,23 +126,9 @@ impl Relay {
         context.send_broadcast(members, Hop::FromRelay, content);
     }
 
-    /// Sums both votes on `block` for `leader` and `regional_roots`. The row's finalize votes can
-    /// then precede the leader's notarization.
-    pub fn start_regional_tasks(
-        &mut self,
-        context: &Context,
-        simplex: &Simplex,
-        pools: &VotePools,
-        (block, leader): (BlockReference, MemberIndex),
-        regional_roots: &[MemberIndex],
-    ) {
-        for vote in [Vote::Notarize(block), Vote::Finalize(block)] {
-            self.start_task(context, simplex, pools, leader, vote, regional_roots);
-        }
-    }
-
-    /// A repeated request sends the sum again, and keeps the task's recipients.
-    fn start_task(
+    /// Sums the row's `vote` for `root` and `regional_roots`. A repeated request sends the sum again,
+    /// and keeps the task's recipients.
+    pub fn start_task(
         &mut self,
         context: &Context,
         simplex: &Simplex,
@@ -151,7 +141,8 @@ impl Relay {
         let previous = requests.tasks.remove(&root).filter(|task| task.vote == vote);
         let mut recipients = previous.map(|task| task.recipients).unwrap_or_default();
         recipients.extend(regional_roots.iter().chain([&root]));
-        let task = Task { vote, recipients, sent_count: 0, send_at: MonotonicTime::MAX };
+        let task =
+            Task { vote, recipients, sent_count: 0, sum_count: 0, send_at: MonotonicTime::MAX };
         requests.tasks.insert(root, task);
         self.schedule_sums(context, simplex, pools, vote);
     }
@@ -167,14 +158,17 @@ impl Relay {
         }
     }
 
-    /// Sends the shares of `vote` that await the relay delay. A regional root counts its own row's
-    /// shares at once, so the other roots may need them for their quorum.
-    pub fn flush_sums(&mut self, context: &mut Context, pools: &mut VotePools, vote: &Vote) {
+    /// This node holds a certificate of `vote`, so the sums that have left suffice for every root. A
+    /// regional root also counts its own row's unsent shares, so it sends those first.
+    pub fn finish_tasks(&mut self, context: &mut Context, pools: &mut VotePools, vote: &Vote) {
         let Some(requests) = self.requests.get_mut(&get_pool_key(vote)) else { return };
         for task in requests.tasks.values_mut().filter(|task| task.send_at < MonotonicTime::MAX) {
             task.send_at = context.now;
         }
         while self.send_due_sums(context, pools) {}
+        if let Some(requests) = self.requests.get_mut(&get_pool_key(vote)) {
+            requests.tasks.retain(|_, task| task.sent_count == 0);
+        }
     }
 
     /// A sum is due at once when it passes one of `SUM_THRESHOLD_PERCENTS`, and otherwise after the
@@ -209,7 +203,10 @@ impl Relay {
             let max_delay_us = simplex.get_timeouts().get_relay_delay_us();
             let delay_us = match row_latency_us.filter(|_| 2 * share_count >= expected_count) {
                 _ if is_due => 0,
-                Some(latency_us) if 2 * task.sent_count >= expected_count => {
+                Some(latency_us)
+                    if 2 * task.sent_count >= expected_count
+                        && task.sum_count < MAX_PROMPT_SUM_COUNT =>
+                {
                     (latency_us / ROW_LATENCY_DIVISOR).clamp(MILLISECOND_US, max_delay_us)
                 }
                 Some(latency_us) => latency_us.clamp(MILLISECOND_US, max_delay_us),
@@ -240,6 +237,7 @@ impl Relay {
                 let has_audited = audit_row_shares(context, pools, vote, last_audit);
                 let shares = list_row_shares(context, pools, vote);
                 (task.send_at, task.sent_count) = (MonotonicTime::MAX, shares.len());
+                task.sum_count += 1;
                 if let Some((signers, sum)) = sum_contributions(context.get_committee(), &shares) {
                     let recipients = task.recipients.iter().copied();
                     context.send_message(recipients, Message::VoteSum { vote, signers, sum });

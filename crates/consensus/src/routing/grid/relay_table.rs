@@ -13,6 +13,8 @@ const MAX_REJECTED_SUMS: u8 = 2;
 pub(super) const MAX_ROUND_TRIP_US: u64 = 400 * MILLISECOND_US;
 /// A dial and the first request.
 const ROUND_TRIPS_TO_FIRST_ANSWER: u64 = 4;
+/// For this node's dial of a standby, and then for its dials of the nearer regional roots.
+const STANDBY_DIAL_US: u64 = SECOND_US;
 /// Below the time after which an idle link closes.
 const STANDBY_LIFETIME_US: u64 = 20 * SECOND_US;
 
@@ -88,14 +90,13 @@ impl RelayTable {
         row[grid.get_column_index(self.own_index) % row.len()]
     }
 
-    /// Chooses a standby for each other row whose member in this node's column is absent or slow.
-    /// Returns those that are new.
+    /// Chooses a standby for this node's row, and for each row whose member in its column is absent or
+    /// slow. Returns those that are new.
     pub fn select_standbys(&mut self, context: &Context) -> Vec<MemberIndex> {
         let (grid, peers, mut new_standbys) = (&context.topology.grid, &context.peers, Vec::new());
         for row_index in 0..self.standbys.len() {
             let neighbor = self.get_neighbor(grid, row_index);
-            if neighbor != self.own_index
-                && !is_fast(peers, neighbor)
+            if (neighbor == self.own_index || !is_fast(peers, neighbor))
                 && self.find_standby(context, row_index).is_none()
                 && let Some(member) = (self.list_substitutes(grid, peers, row_index).into_iter())
                     .find(|member| is_fast(peers, *member))
@@ -128,16 +129,20 @@ impl RelayTable {
         let (current, neighbor) = (self.get_relay(row_index), self.get_neighbor(grid, row_index));
         let has_neighbor =
             current.is_none() && neighbor != self.own_index && peers.is_present(neighbor);
-        // A slow neighbor is faster than a link that is still opening.
+        // Any other member of this node's row lacks links to the regional roots.
+        let is_own_relay = neighbor == self.own_index && context.topology.regions.is_wide_area();
+        // A slow relay is faster than one whose links are still opening.
         let is_preferred = |standby: &Standby| {
-            let dial_us = ROUND_TRIPS_TO_FIRST_ANSWER * MAX_ROUND_TRIP_US;
-            let is_linked = context.now.get_us_since(standby.dialed_at) >= dial_us;
+            let is_linked = context.now.get_us_since(standby.dialed_at) >= STANDBY_DIAL_US;
             current != Some(standby.member)
-                && (!has_neighbor || is_linked && peers.is_slow(neighbor))
+                && match has_neighbor {
+                    true => is_linked && peers.is_slow(neighbor),
+                    false => is_linked || !is_own_relay,
+                }
         };
         let relay = match self.find_standby(context, row_index).filter(is_preferred) {
             Some(standby) => standby.member,
-            None if has_neighbor => neighbor,
+            None if has_neighbor || is_own_relay => neighbor,
             None => self.list_substitutes(grid, peers, row_index)[0],
         };
         if self.standbys[row_index].is_some_and(|standby| Some(standby.member) == current) {
@@ -148,8 +153,7 @@ impl RelayTable {
     }
 
     /// Returns the relay of each row. One that is silent for two widening delays is replaced, so
-    /// that its row receives broadcasts even if quorums form without that row. Across regions, the
-    /// root relays for its own row.
+    /// that its row receives broadcasts even if quorums form without that row.
     pub fn select_relays(&mut self, context: &Context, widening_delay_us: u64) -> Vec<MemberIndex> {
         let (grid, peers) = (&context.topology.grid, &context.peers);
         let is_usable = |route: &RowRoute| {
@@ -162,12 +166,9 @@ impl RelayTable {
                 && (route.unanswered_since)
                     .is_none_or(|time| context.now.get_us_since(time) <= max_silence_us)
         };
-        let is_wide_area = context.topology.regions.is_wide_area();
-        let own_row_index = is_wide_area.then(|| grid.get_row_index(self.own_index));
         let select_relay = |row_index: usize| match self.routes[row_index].filter(is_usable) {
-            _ if Some(row_index) == own_row_index => self.own_index,
-            Some(route) => route.relay,
-            None => self.replace_relay(context, row_index),
+            Some(route) if route.relay != context.get_own_index() => route.relay,
+            _ => self.replace_relay(context, row_index),
         };
         (0..grid.list_rows().len()).map(select_relay).collect()
     }
@@ -177,10 +178,12 @@ impl RelayTable {
     pub fn replace_silent_relays(&mut self, grid: &Grid, peers: &Peers, view: View) {
         let has_voted = |member: &MemberIndex| peers.get_voted_view(*member) >= view;
         for row_index in 0..self.routes.len() {
-            if self.routes[row_index]
-                .is_some_and(|route| route.unanswered_since.is_some() && !has_voted(&route.relay))
-                && let Some(relay) =
-                    self.list_substitutes(grid, peers, row_index).into_iter().find(has_voted)
+            if self.routes[row_index].is_some_and(|route| {
+                route.unanswered_since.is_some()
+                    && route.relay != self.own_index
+                    && !has_voted(&route.relay)
+            }) && let Some(relay) =
+                self.list_substitutes(grid, peers, row_index).into_iter().find(has_voted)
             {
                 self.set_relay(row_index, relay);
             }
