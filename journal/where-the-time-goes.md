@@ -91,6 +91,27 @@ distant: Singapore and Tokyo are 93% of it with rows alone. A validator's thread
 **Question for the cluster.** The model says that pipelining is CPU-bound on a quarter core, and may lose to near leaders alone. Which wins with 1,000 validators? And where does the time go in a `crash`, and while Frankfurt is
 cut off? On one machine with 25 validators, a crash shows no cost at all.
 
+One run each, on a third set of machines. These had AVX-512 IFMA, but their hosts took 7% to 9% of the validators' time and up to 17% of the matchers', so the figures do not compare with those above. **My schedule stopped the nodes before
+the audits of the pipelined run and of the cut-off run had finished**; the other two passed.
+
+| ms | Near leaders, `193d4f4f` | And pipelining, `9b374bb6` | The same, `crash` |
+|---|--:|--:|--:|
+| **Order to final, p50 / p99** | **457 / 897** | **590 / 1,028** | **1,081 / 1,770** |
+| Ack, p50 / p99 | 36 / 132 | 41 / 135 | 39 / 301 |
+| Means: wait for a proposal; proposal to final | 109; 289 | 58; 506 | 112; 427 |
+| Blocks a second | 5.3 | 11.2 | 13.4; 6.0 in the crash |
+| Block validated by 50%; 90%; the last | 64; 123; 286 | 68; 139; 369 | 127; 297; 597 |
+| Notarization received | 172; 197; 310 | 222; 265; 393 | 405; 471; 683 |
+| Block committed | 292; 325; 582 | 431; 533; 1,446 | 677; 806; 4,503 |
+| Validators' machines busy, with the stolen time | 61% | 71% | 78% |
+
+**Pipelining lost, as the model had warned.** It saved 51 ms of waiting and added 217 to each block. Two thirds of the validators have validated a block after 90 ms either way, so the loss is in the relays and roots: each handled 500 to 600 frames per
+block for a whole term, on a machine that it shares with seven others. The last machines were 98% to 100% busy, with up to 46% stolen. The pacer measured only certificate checks, and did not see that.
+
+**With Frankfurt cut off, finality stopped for the whole 19 s,** and 766,000 orders were refused. It had also stopped for 5 s before the fault. Both times, honest voters refused an honest near leader's block for omitting an overdue batch. They measured the batch's age
+when they verified the block, over a second after it was built, and a full block had no excuse, so each stall caused the next. About 290 refused and 404 accepted, so neither certificate formed until a timeout of 6.7 s. No simulation had shown it, and my review had
+asked about transactions only.
+
 ## The matchers on their own machines
 
 **Question for the cluster.** One machine holds four matchers, so each origin sends three copies over loopback. What limits twelve matchers with 8 cores each, at 300,000 to 450,000 actions a second, when each origin sends eleven over a
