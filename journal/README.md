@@ -175,6 +175,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [fuzzing](fuzzing.md) | Fuzz targets, and what they found |
 | [withdrawal-resolution](withdrawal-resolution.md) | Paying or refunding a withdrawal once, and statements |
 | [defaults-and-formats](defaults-and-formats.md) | Safe defaults, and fixtures of released formats |
+| [manual-by-reader](manual-by-reader.md) | Rewriting the manual, and why it is still long |
 | [examples-and-deployment](examples-and-deployment.md) | Running the documented commands in tests |
 | [cluster-tooling](cluster-tooling.md) | 1,000 node processes on one machine |
 
