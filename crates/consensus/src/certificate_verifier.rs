@@ -12,7 +12,7 @@ use crate::{Output, certificate_queue::CertificateQueue, context::Context, simpl
 const MAX_URGENT_CHECK_COUNT: usize = 2;
 const MAX_DEFERRED_CHECK_COUNT: usize = 1;
 /// A finalization further above the finalized view is urgent, so that a node that is short of CPU
-/// does not vote on new blocks ahead of applying final ones.
+/// does not vote on new blocks ahead of applying final ones. The lookahead adds to it.
 const MAX_DEFERRED_VIEW_COUNT: u64 = 2;
 
 /// The least view timeout, divided by this, bounds a postponement. It exceeds a finalize round.
@@ -20,6 +20,7 @@ const POSTPONEMENT_DIVISOR: u64 = 3;
 
 /// A notarization that arrived before this node had verified its block. A quorum is faster, so the
 /// finalization normally replaces it, and a node that is short of CPU saves a check and a vote.
+/// Across regions, the nearest quorum needs that vote.
 struct PostponedCheck {
     sender: MemberIndex,
     certificate: VoteCertificate,
@@ -81,6 +82,7 @@ impl CertificateVerifier {
         }
         let certificate = certificate.clone();
         if self.is_relaying
+            && !context.topology.regions.is_wide_area()
             && self.postponed.is_none()
             && simplex.is_verifying_block_of(&certificate.vote)
             && !shows_missing_vote(context, simplex, &certificate)
@@ -171,7 +173,8 @@ impl CertificateVerifier {
         certificate: VoteCertificate,
     ) {
         let chain = simplex.get_chain();
-        let last_deferred_view = View(chain.get_finalized_view().0 + MAX_DEFERRED_VIEW_COUNT);
+        let view_count = MAX_DEFERRED_VIEW_COUNT + context.topology.lookahead;
+        let last_deferred_view = View(chain.get_finalized_view().0 + view_count);
         let is_urgent = !matches!(certificate.vote, Vote::Finalize(_))
             || certificate.vote.get_view() > chain.get_tip_view().min(last_deferred_view);
         if self.checks.iter().any(|check| check.certificate == certificate) {

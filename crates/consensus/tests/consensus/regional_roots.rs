@@ -107,6 +107,27 @@ fn no_member_is_a_root_or_relays_for_its_own_blocks_throughout_a_term() {
     assert!(leader_count < 140 && max_count < 125);
 }
 
+/// In Oregon, a finalization follows its notarization too closely for a postponed check.
+#[test]
+fn member_that_is_still_verifying_a_block_votes_to_finalize_it_at_once() {
+    let mut cluster = create_cluster(1);
+    let member = list_members(&cluster, "oregon")
+        .into_iter()
+        .find(|it| !list_relays(&cluster).contains(&MemberIndex(*it as u16)));
+    cluster.stalled_verifiers = Vec::from_iter(member);
+    let vote_count = Rc::new(RefCell::new(0));
+    let shared_count = vote_count.clone();
+    cluster.filter = Box::new(move |sender, _, message| {
+        let is_finalize =
+            matches!(message, Message::Vote(it) if matches!(it.vote, Vote::Finalize(_)));
+        *shared_count.borrow_mut() += usize::from(is_finalize && Some(sender.0.into()) == member);
+        true
+    });
+    let height = cluster.get_height();
+    cluster.wait_until(|cluster| cluster.get_height() >= height + 12);
+    assert!(*vote_count.borrow() >= 11, "{vote_count:?} finalize votes");
+}
+
 #[test]
 fn members_verify_each_certificate_once() {
     let mut cluster = create_cluster(1);

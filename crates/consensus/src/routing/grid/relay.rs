@@ -22,10 +22,8 @@ use crate::{
 /// Of the row's present members. A root that receives more sums than these is slower, not faster
 /// (journal/latency-under-load.md).
 const SUM_THRESHOLD_PERCENTS: [usize; 2] = [70, 85];
-/// Across regions, a share that follows a sum waits for the row's latency divided by this.
-const ROW_LATENCY_DIVISOR: u64 = 3;
-/// After this many sums, it waits for the whole of that latency, so that stragglers cost few frames.
-const MAX_PROMPT_SUM_COUNT: usize = 2;
+/// Across regions, a quorum needs nearly all of the nearest rows (journal/regional-roots.md).
+const WIDE_AREA_THRESHOLD_PERCENTS: [usize; 3] = [75, 85, 92];
 
 /// The state of this node's sum of its row's votes for one root.
 struct Task {
@@ -34,7 +32,6 @@ struct Task {
     recipients: BTreeSet<MemberIndex>,
     /// The shares in the last sum.
     sent_count: usize,
-    sum_count: usize,
     send_at: MonotonicTime,
 }
 
@@ -141,8 +138,7 @@ impl Relay {
         let previous = requests.tasks.remove(&root).filter(|task| task.vote == vote);
         let mut recipients = previous.map(|task| task.recipients).unwrap_or_default();
         recipients.extend(regional_roots.iter().chain([&root]));
-        let task =
-            Task { vote, recipients, sent_count: 0, sum_count: 0, send_at: MonotonicTime::MAX };
+        let task = Task { vote, recipients, sent_count: 0, send_at: MonotonicTime::MAX };
         requests.tasks.insert(root, task);
         self.schedule_sums(context, simplex, pools, vote);
     }
@@ -171,9 +167,9 @@ impl Relay {
         }
     }
 
-    /// A sum is due at once when it passes one of `SUM_THRESHOLD_PERCENTS`, and otherwise after the
+    /// A sum is due at once when it passes a threshold, and otherwise after the
     /// relay delay. Across regions, a round is much longer than a row takes. So once half of the row
-    /// has voted, the delay follows the time since the request.
+    /// has voted, the delay is half of the time since the request.
     pub fn schedule_sums(
         &mut self,
         context: &Context,
@@ -186,8 +182,11 @@ impl Relay {
         let row = context.topology.grid.get_row(context.get_own_index());
         let share_count =
             pools.iter_voters(vote).filter(|(voter, _)| context.is_in_own_row(*voter)).count();
+        let is_wide_area = context.topology.regions.is_wide_area();
+        let threshold_percents: &[usize] =
+            if is_wide_area { &WIDE_AREA_THRESHOLD_PERCENTS } else { &SUM_THRESHOLD_PERCENTS };
         let row_latency_us = (requests.forwarded_at.map(|time| context.now.get_us_since(time)))
-            .filter(|_| context.topology.regions.is_wide_area());
+            .filter(|_| is_wide_area);
         let tasks = requests.tasks.iter_mut();
         for (root, task) in
             tasks.filter(|(_, task)| task.vote == vote && task.sent_count < share_count)
@@ -195,21 +194,14 @@ impl Relay {
             let is_expected =
                 |member: &&MemberIndex| *member != root && context.peers.is_present(**member);
             let expected_count = row.iter().filter(is_expected).count();
-            let mut thresholds = SUM_THRESHOLD_PERCENTS
-                .iter()
-                .map(|percent| (expected_count * percent).div_ceil(100));
+            let mut thresholds =
+                threshold_percents.iter().map(|percent| (expected_count * percent).div_ceil(100));
             let is_due = share_count >= expected_count
                 || thresholds.any(|count| (task.sent_count + 1..=share_count).contains(&count));
             let max_delay_us = simplex.get_timeouts().get_relay_delay_us();
             let delay_us = match row_latency_us.filter(|_| 2 * share_count >= expected_count) {
                 _ if is_due => 0,
-                Some(latency_us)
-                    if 2 * task.sent_count >= expected_count
-                        && task.sum_count < MAX_PROMPT_SUM_COUNT =>
-                {
-                    (latency_us / ROW_LATENCY_DIVISOR).clamp(MILLISECOND_US, max_delay_us)
-                }
-                Some(latency_us) => latency_us.clamp(MILLISECOND_US, max_delay_us),
+                Some(latency_us) => (latency_us / 2).clamp(MILLISECOND_US, max_delay_us),
                 None => max_delay_us,
             };
             task.send_at = task.send_at.min(context.now.add_us(delay_us));
@@ -237,7 +229,6 @@ impl Relay {
                 let has_audited = audit_row_shares(context, pools, vote, last_audit);
                 let shares = list_row_shares(context, pools, vote);
                 (task.send_at, task.sent_count) = (MonotonicTime::MAX, shares.len());
-                task.sum_count += 1;
                 if let Some((signers, sum)) = sum_contributions(context.get_committee(), &shares) {
                     let recipients = task.recipients.iter().copied();
                     context.send_message(recipients, Message::VoteSum { vote, signers, sum });
