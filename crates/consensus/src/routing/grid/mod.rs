@@ -225,9 +225,7 @@ impl Router for GridRouter {
             self.view_durations.record_duration(duration_us, is_own_block);
         }
         let Some(leader) = self.regional_views.find_leader(&certificate.vote) else { return };
-        // A later finalization implies this one.
-        if matches!(certificate.vote, Vote::Finalize(block) if !block.view.0.is_multiple_of(3)) {
-        } else if leader == context.get_own_index() {
+        if leader == context.get_own_index() {
             self.broadcast_certificate(context, simplex, certificate.clone());
         } else if self.regional_views.share_certificate(context, certificate) {
             let content = Broadcast::Certificate(certificate.clone());
