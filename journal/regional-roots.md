@@ -34,7 +34,27 @@ sum makes 34 nodes bisect instead of 5. Packets are what [the reference machines
 **Finalize sums straight to the matchers were not built.** The root in their region has the same sums one local hop earlier. Matchers would need the header, the bisection and a
 link to every relay, to save that hop and one check.
 
-The regional roots also form the finalization. From a leader in Virginia, Tokyo commits after 184 ms and Singapore after 216, where the leader's certificate cannot arrive before 222 and 256.
+At first, every regional root also formed the finalization. From a leader in Virginia, Tokyo then committed after 184 ms and Singapore after 216, where the leader's certificate cannot arrive before 222 and 256.
+No vote waits for that, so it was [given up for fewer frames](#the-roots-machines).
+
+With 1,000 validators on separate machines, this step took the time from a proposal to its finalization [from 294 to 241 ms](where-the-time-goes.md), with leaders in any region.
+
+## The roots' machines
+
+With pipelining, the first run on separate machines was slower than before. The relays' trace logs showed why. A root received about 290 sums per block, and the leader handled about 600 frames, 11 times a second for its whole
+term. Their logs had gaps of 30 to 90 ms, on machines that were 60% to 80% busy without that role. The harness had charged nothing for a frame.
+
+| `7986ed80` | Removes |
+|---|---|
+| Up to four relays take turns as a region's root, one view each. | Three quarters of a root's extra frames. A stalled root delays one view, which the next one replaces. |
+| Finalize sums go only to the leader and to the root near the matchers. | Half of the other roots' sums |
+| A relay stops summing once it holds the certificate. | The stragglers' sums |
+| The next leader prepares a relay for its own row, which dials the roots in advance. | A third of the leader's frames |
+
+In the harness with 1,000 members, a block's frames fell from 465 to 308 at the leader, and from 376 to 224 at the busiest relay, with the same 204 ms to the finalization. I did not measure the four singly.
+A root in the leader's own region (`fcc34066`) finalizes and announces the blocks in flight when the leader stalls.
+
+**Not built:** a regional root that sends one sum for its region. It would save the roots another third, but every vote of a region would wait for one busy machine twice.
 
 ## The relay's delay
 
@@ -44,15 +64,30 @@ short of 85% delayed it by that much. The delay now follows the time that the ro
 | Delay after the first sum (1,000 members, leader in Virginia, one seed) | Every vote arrives: median | 6% of the votes are lost: median, worst | Messages |
 |---|--:|--:|--:|
 | A third of the round | 214 | 234, 252 | 5.94 |
-| **A third of the row's time** | 214 | 202, 219 | 5.97 |
+| A third of the row's time | 214 | 202, 219 | 5.97 |
 | An eighth | 213 | 201, 215 | 6.12 |
 | A thirtieth | 213 | 200, 216 | 6.31 |
 
-The middle column has verifications of 3 to 10 ms. My first measurement was only the left one, and showed no gain: with evenly spread delays the thresholds suffice.
+The third column has verifications of 3 to 10 ms. My first measurement was only the second, and showed no gain: with evenly spread delays the thresholds suffice.
+
+The harness's delays are far more even than real ones. So I replayed the recorded vote times of three runs with 1,000 validators, about 30 to 115 blocks each, through random rows. A cell gives the mean
+ms by which the quorum reaches Virginia later than if each vote left at once, for notarize and finalize, and the sums per row and round.
+
+| Thresholds, %; delay | Calm hosts | Hosts that steal 9% | The same, pipelined | Sums |
+|---|---|---|---|--:|
+| 70, 85; a third | 2.9, 2.3 | 9.2, 6.7 | 21.3, 12.2 | 3.6 to 4.3 |
+| The same, but the whole time after two sums (`7986ed80`) | 3.1, 2.9 | 13.7, 11.7 | 25.7, 14.5 | 3.2 to 3.7 |
+| 70, 85; an eighth | 1.8, 1.5 | 5.7, 4.0 | 17.6, 9.6 | 4.8 to 5.7 |
+| **75, 85, 92; a half, also before the first sum** (`e8ceab83`) | 2.3, 1.5 | 7.7, 5.3 | 17.3, 9.5 | 4.1 to 4.6 |
+
+The second row was a wrong guess: the stragglers whose sums I had delayed are the votes that complete the quorum.
+
+The pipelined run also showed that 7.7% of the near validators were still verifying a block when its notarization arrived. They [postponed its check](slow-validators.md), and over half of them
+never voted to finalize. The three nearest regions can spare 8.6%, so nobody postpones across regions now. That change's own gain is not measured.
 
 ## Faults
 
-100 members with hops of 1 ms and dials of 300 ms; the leader is in Virginia, and a block normally takes 168 ms.
+Before pipelining, with 100 members, hops of 1 ms and dials of 300 ms; the leader is in Virginia, and a block normally takes 168 ms.
 
 | Fault | Cost |
 |---|---|
@@ -73,7 +108,7 @@ certificates. The longest gaps, of 1.1 to 8.8 s, include their own terms.
 ## What went wrong first
 
 - **The leader's own row had a relay outside the column,** as it does in one site. That relay had no link to the regional roots. With 100 members, its row was missing from
-  Frankfurt's quorum, and blocks took 201 ms instead of 168, with 104 dials in 150 blocks. The leader now relays for its row.
+  Frankfurt's quorum, and blocks took 201 ms instead of 168, with 104 dials in 150 blocks. The leader then relayed for its row, and still does if it has had no time to prepare a relay.
 - **Certificates without Tokyo and Singapore looked like a barely sufficient quorum.** Every member that missed two views was then taken for dead, and new leaders dialed
   substitutes for live relays. Presence is now judged by region.
 - **A slow leader ended its term before it knew of a lost region.** With Frankfurt cut off, every leader is slower than the recent median. One handed over after four blocks, with no marks,
