@@ -5,7 +5,8 @@
 //! does not matter.
 
 use bexley_types::{
-    BlockHeader, BlockReference, FinalityProof, MemberIndex, MonotonicTime, View, VoteCertificate,
+    BlockHeader, BlockReference, Digest, FinalityProof, MemberIndex, MonotonicTime, View,
+    VoteCertificate,
 };
 
 use crate::{
@@ -124,6 +125,11 @@ impl Consensus {
 
     pub fn get_leader(&self) -> MemberIndex {
         self.simplex.get_leader()
+    }
+
+    /// Returns when the proposal `digest` arrived, while it is stored.
+    pub fn find_arrival_time(&self, digest: &Digest) -> Option<MonotonicTime> {
+        self.simplex.get_proposals().find_proposal(digest).map(|stored| stored.received_at)
     }
 
     pub fn get_matcher_region(&self) -> Option<RegionIndex> {

@@ -108,6 +108,14 @@ pub fn find_retained_region(header: &BlockHeader) -> Option<RegionIndex> {
     near.region.and(near.next_region)
 }
 
+/// Makes the proposal of `header` name no region, so that the full order leads next.
+pub fn release_region(header: &mut BlockHeader) {
+    if let Some(mut term) = find_wide_area_term(header) {
+        term.near.next_region = None;
+        header.consensus_data = term.encode(true);
+    }
+}
+
 /// Returns whether `header` is of a wide-area committee, and not the first block of its term. A voter
 /// refuses such a block if it omits something although it has room.
 pub fn is_continued_term(header: &BlockHeader) -> bool {

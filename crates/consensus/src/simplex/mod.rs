@@ -32,7 +32,8 @@ use self::{
 };
 pub use self::{
     leaders::{
-        LeaderSchedule, count_failed_views, find_lookahead, find_retained_region, is_continued_term,
+        LeaderSchedule, count_failed_views, find_lookahead, find_retained_region,
+        is_continued_term, release_region,
     },
     rules::{MemberState, VoteKind, VotingRules, compute_proposal_limit},
 };

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use bexley_crypto::{Committee, SharedCrypto};
 use bexley_types::{
-    Block, BlockHeader, BookGeneration, Digest, Epoch, FinalizedBlock, GenesisHeader, NodeKey,
-    Payload, Tier,
+    Block, BlockHeader, BookGeneration, Digest, Epoch, FinalizedBlock, GenesisHeader,
+    MonotonicTime, NodeKey, Payload, Tier,
 };
 
 use super::ChainCompletion;
@@ -168,6 +168,16 @@ pub(crate) trait Application: Sized + 'static {
         branch: &Branch<Self::Payload>,
         proposal: &CompleteBlock<Self::Payload>,
     ) -> Verdict;
+
+    /// Returns why this node refuses `_proposal`, which `verify_block` has just found valid.
+    fn find_omission(
+        &mut self,
+        _context: &mut Context<'_>,
+        _proposal: &CompleteBlock<Self::Payload>,
+        _arrived_at: MonotonicTime,
+    ) -> Option<&'static str> {
+        None
+    }
 
     /// Returns the commands that apply the next finalized block.
     fn commit_block(

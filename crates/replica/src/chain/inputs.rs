@@ -259,9 +259,13 @@ impl<A: Application> Chain<A> {
                 VoterEvent::BlockReceived(block) => {
                     self.backlog.add_block(&self.state, application, block);
                 }
-                VoterEvent::VerificationRequested(block) => {
+                VoterEvent::VerificationRequested { block, arrived_at } => {
                     let received_at = context.wall_time;
-                    self.proposer.request_verification(VerificationRequest { block, received_at });
+                    self.proposer.request_verification(VerificationRequest {
+                        block,
+                        received_at,
+                        arrived_at,
+                    });
                 }
                 VoterEvent::Finalized(certificate) => {
                     self.backlog.record_finalization(&self.state, certificate);

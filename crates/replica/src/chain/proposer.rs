@@ -29,6 +29,8 @@ pub(super) struct BuildRequest {
 pub(super) struct VerificationRequest {
     pub block: Block,
     pub received_at: Timestamp,
+    /// Of the proposal. With pipelining, the request can follow much later.
+    pub arrived_at: MonotonicTime,
 }
 
 /// A step in the verification of a proposal.
@@ -253,7 +255,18 @@ impl<A: Application> ProposalInputs<'_, A> {
             return verdict;
         }
         let Some(complete) = complete else { return Verdict::Pending };
-        self.application.verify_block(context, &branch, &complete)
+        match self.application.verify_block(context, &branch, &complete) {
+            Verdict::Valid => {
+                (self.application.find_omission(context, &complete, request.arrived_at)).map_or(
+                    Verdict::Valid,
+                    |reason| {
+                        context.increment_counter("omitting_blocks_refused_total", 1);
+                        Verdict::Invalid(reason.into())
+                    },
+                )
+            }
+            verdict => verdict,
+        }
     }
 
     fn verify_header(

@@ -1,7 +1,7 @@
 use bexley_ledger::fixtures::TestChain;
 use bexley_types::{
     BatchRun, Block, BlockContent, BlockHeader, BlockHeight, Checkpoint, Digest, MemberIndex,
-    ReceiptBatch, SECOND_US, SettlementContent, Timestamp, View,
+    MonotonicTime, ReceiptBatch, SECOND_US, SettlementContent, Timestamp, View,
     client_protocol::{CallError, Response},
 };
 
@@ -234,7 +234,8 @@ fn verify_at_genesis(pooled: &[Block], proposal: Block) -> Verdict {
     pooled
         .iter()
         .for_each(|block| chain.backlog.add_block(&chain.state, application, block.clone()));
-    let request = VerificationRequest { block: proposal, received_at };
+    let request =
+        VerificationRequest { block: proposal, received_at, arrived_at: MonotonicTime(0) };
     loop {
         let Chain { state, checkpoints, backlog, .. } = &mut chain;
         let verdict = ProposalInputs { state, checkpoints, backlog, application }

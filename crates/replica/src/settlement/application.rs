@@ -3,14 +3,15 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use bexley_consensus::{Topology, find_retained_region, is_continued_term};
+use bexley_consensus::{
+    Topology, find_lookahead, find_retained_region, is_continued_term, release_region,
+};
 use bexley_crypto::{Committee, SharedCrypto, ValidatorHistory};
 use bexley_ledger::{BlockError, KeyDirectory, Ledger, LedgerRestorer, SignatureVerifier};
 use bexley_types::{
     ArchiveNode, Block, BlockHeader, BlockHeight, BookGeneration, Digest, Epoch, EpochStart,
-    EpochStatus, GenesisHeader, MAX_BLOCK_BATCH_BYTES, MAX_TRANSACTIONS_PER_BLOCK, MatcherSet,
-    MonotonicTime, NodeKey, Payload, ReceiptBatch, ReceiptOutcome, SECOND_US, SettlementBlock,
-    Tier, Transaction, client_protocol::EpochView,
+    EpochStatus, GenesisHeader, MAX_BLOCK_BATCH_BYTES, MatcherSet, MonotonicTime, NodeKey, Payload,
+    ReceiptBatch, ReceiptOutcome, SettlementBlock, Tier, Transaction, client_protocol::EpochView,
 };
 
 use super::{
@@ -23,6 +24,7 @@ use super::{
         BookStart, BuildInput, BuildKey, CheckedTransactions, FinalizedEffects, LedgerCommand,
         LedgerMachine, LedgerOutcome, SettlementView,
     },
+    omissions::{MAX_OMISSION_US, MAX_RETAINED_BACKLOG_US, ReviewedBlock},
     preexecutor::Preexecutor,
     stale_reports::StaleReportPolicy,
     unstored_checkpoints::UnstoredCheckpoints,
@@ -42,7 +44,7 @@ use crate::{
 enum Execution {
     Idle,
     Running,
-    Finished { digest: Digest, result: Result<bool, BlockError> },
+    Finished { digest: Digest, result: Result<Option<MonotonicTime>, BlockError> },
 }
 
 /// The last `LedgerCommand::Build`.
@@ -92,10 +94,6 @@ const MAX_EVENT_COUNT: usize = 1_024;
 /// With more final blocks in the executor, a proposal waits for them. It is then often final too,
 /// and is applied without a certificate check or a vote, so a node that is short of CPU catches up.
 const MAX_UNAPPLIED_BLOCK_COUNT: u64 = 1;
-
-/// How long a leader may omit a certified batch or a reported transaction. It is above the time from a
-/// relay to any leader and back, and far below the ledger lease.
-const MAX_OMISSION_US: u64 = SECOND_US;
 
 impl SettlementApplication {
     pub fn new(
@@ -337,42 +335,6 @@ impl SettlementApplication {
         context.record_duration("apply_lag_seconds", lag_us);
     }
 
-    /// Returns why this node refuses `proposal`, which it has just executed. Outside a near term, a block
-    /// that is half full may omit anything, so that an overloaded chain loses no view.
-    fn find_omission(
-        &mut self,
-        context: &mut Context<'_>,
-        CompleteBlock { block, payloads }: &CompleteBlock<ReceiptBatch>,
-        has_omitted_transaction: bool,
-    ) -> Option<&'static str> {
-        let (header, view) = (block.get_header(), self.executor.get_view());
-        let is_near = find_retained_region(header).is_some();
-        // Blocks are verified one at a time, so only a conflicting final block moves the tip.
-        if view.tip_digest != block.get_digest() || !(is_near || is_continued_term(header)) {
-            return None;
-        }
-        // A leader that holds the timestamps back can later advance the ledger clock at any rate.
-        let max_lag_us = context.environment.config.clock_tolerance_us + MAX_OMISSION_US;
-        if is_near && context.wall_time.get_us_since(header.timestamp) > max_lag_us {
-            return Some("a near leader's timestamp lags this node's clock");
-        }
-        let overdue_at = compute_overdue_time(context.now);
-        if has_omitted_transaction
-            && (is_near || block.get_transactions().len() < MAX_TRANSACTIONS_PER_BLOCK / 2)
-        {
-            return Some("the leader omits an overdue transaction");
-        }
-        let batch_bytes: usize = payloads.iter().map(Payload::count_bytes).sum();
-        ((is_near || batch_bytes < MAX_BLOCK_BATCH_BYTES / 2)
-            && self.batches.has_batch_older_than(
-                context,
-                &view.tip,
-                &mut self.verifier,
-                overdue_at,
-            ))
-        .then_some("the leader omits an overdue batch")
-    }
-
     /// Does nothing while an earlier execution runs.
     fn start_execution(
         &mut self,
@@ -383,16 +345,10 @@ impl SettlementApplication {
         if !matches!(self.execution, Execution::Running) {
             self.execution = Execution::Running;
             let blocks = ancestors.iter().chain(proposal).cloned().collect();
-            let command =
-                LedgerCommand::Execute { blocks, overdue_at: compute_overdue_time(context.now) };
+            let command = LedgerCommand::Execute(blocks);
             self.executor.submit_commands(context, [Command::Run(command)]);
         }
     }
-}
-
-/// Returns the time before which a leader must have included what this node received.
-fn compute_overdue_time(now: MonotonicTime) -> MonotonicTime {
-    MonotonicTime(now.0.saturating_sub(MAX_OMISSION_US))
 }
 
 fn find_started_generation(epochs: &[EpochView]) -> BookGeneration {
@@ -513,7 +469,7 @@ impl Application for SettlementApplication {
         &mut self,
         context: &mut Context<'_>,
         branch: &Branch<ReceiptBatch>,
-        header: BlockHeader,
+        mut header: BlockHeader,
         allows_empty: bool,
     ) -> Build<ReceiptBatch> {
         let parent = branch.parent.get_header();
@@ -541,6 +497,16 @@ impl Application for SettlementApplication {
             return Build::Waiting;
         }
         self.batches.check_newest_certificate(context, &view.tip, &mut self.verifier);
+        // Voters refuse a block that has room for an old batch, so no such batch waits for a job.
+        let mut has_backlog = |age_us| {
+            self.batches.has_batch_older_than(context, &view.tip, &mut self.verifier, age_us)
+        };
+        if find_lookahead(&header) > 0
+            && has_backlog(MAX_OMISSION_US / 2)
+            && has_backlog(MAX_RETAINED_BACKLOG_US)
+        {
+            release_region(&mut header);
+        }
         let run = self.batches.select_run(context, &view.tip, &mut self.verifier);
         if !may_hold_transactions && run.is_none() && !allows_empty {
             return Build::Waiting;
@@ -570,15 +536,10 @@ impl Application for SettlementApplication {
                     "readiness reports from before the restart end the epoch".into(),
                 );
             }
-            let has_omitted_transaction = match result {
-                Ok(has_omitted_transaction) => *has_omitted_transaction,
-                Err(error) => return Verdict::Invalid(error.to_string()),
-            };
-            if let Some(reason) = self.find_omission(context, proposal, has_omitted_transaction) {
-                context.increment_counter("omitting_blocks_refused_total", 1);
-                return Verdict::Invalid(reason.into());
-            }
-            return epoch_end::verify_handover(self.tracker.get_history(), &proposal.block);
+            return (result.as_ref()).map_or_else(
+                |error| Verdict::Invalid(error.to_string()),
+                |_| epoch_end::verify_handover(self.tracker.get_history(), &proposal.block),
+            );
         }
         let committed_height = parent.height.0 - branch.ancestors.len() as u64;
         if committed_height > self.executor.get_finalized_height().0 + MAX_UNAPPLIED_BLOCK_COUNT {
@@ -587,6 +548,46 @@ impl Application for SettlementApplication {
         self.start_execution(context, &branch.ancestors, Some(proposal));
         let batch_bytes: usize = proposal.payloads.iter().map(Payload::count_bytes).sum();
         if batch_bytes <= MAX_BLOCK_BATCH_BYTES { Verdict::Executing } else { Verdict::Pending }
+    }
+
+    fn find_omission(
+        &mut self,
+        context: &mut Context<'_>,
+        CompleteBlock { block, payloads }: &CompleteBlock<ReceiptBatch>,
+        arrived_at: MonotonicTime,
+    ) -> Option<&'static str> {
+        let (header, view, now) = (block.get_header(), self.executor.get_view(), context.now);
+        let is_near = find_retained_region(header).is_some();
+        // Blocks are verified one at a time, so only a conflicting final block moves the tip.
+        if view.tip_digest != block.get_digest() || !(is_near || is_continued_term(header)) {
+            return None;
+        }
+        let Execution::Finished { result: Ok(reported_at), .. } = self.execution else {
+            return None;
+        };
+        let reviewed = ReviewedBlock {
+            is_near,
+            batch_bytes: payloads.iter().map(Payload::count_bytes).sum(),
+            transaction_count: block.get_transactions().len(),
+            queued_us: now.get_us_since(arrived_at),
+            age_us: context.wall_time.get_us_since(header.timestamp),
+        };
+        // A leader that holds the timestamps back can later advance the ledger clock at any rate.
+        if is_near
+            && reviewed.get_lag_us()
+                > context.environment.config.clock_tolerance_us + MAX_OMISSION_US
+        {
+            return Some("a near leader's timestamp lags this node's clock");
+        }
+        if reported_at
+            .zip(reviewed.find_max_report_age_us())
+            .is_some_and(|(time, max_us)| now.get_us_since(time) > max_us)
+        {
+            return Some("the leader omits an overdue transaction");
+        }
+        let max_age_us = reviewed.find_max_batch_age_us()?;
+        (self.batches.has_batch_older_than(context, &view.tip, &mut self.verifier, max_age_us))
+            .then_some("the leader omits an overdue batch")
     }
 
     fn commit_block(

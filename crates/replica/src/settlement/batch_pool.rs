@@ -301,25 +301,29 @@ impl BatchPool {
         Some((run, batches))
     }
 
-    /// Returns whether a certified batch that could start the next run arrived before `time`. It checks
-    /// a certificate only if some candidate is that old.
+    /// Returns whether a certified batch that could start the next run has waited for over `age_us`. If some
+    /// candidate is that old, it first checks up to two certificates, from any source.
     pub fn has_batch_older_than(
         &mut self,
         context: &mut Context<'_>,
         ledger: &LedgerHead,
         verifier: &mut SignatureVerifier,
-        time: MonotonicTime,
+        age_us: u64,
     ) -> bool {
         let sequence = ledger.get_replay_position().next_batch_sequence;
         let candidates =
             self.candidates.range((sequence, FIRST_SOURCE)..(sequence + 1, FIRST_SOURCE));
-        let old = candidates.filter(|(_, candidate)| candidate.received_at < time);
+        let old = candidates
+            .filter(|(_, candidate)| context.now.get_us_since(candidate.received_at) > age_us);
         let old_digests: Vec<_> = old.map(|(_, candidate)| candidate.batch.get_digest()).collect();
         if old_digests.is_empty() {
             return false;
         }
-        self.check_newest_certificate(context, ledger, verifier);
-        self.start_certificate_check(context, ledger, verifier);
+        for _ in 0..2 {
+            if let Some((_, check_certificate)) = self.prepare_check(context, ledger, verifier) {
+                self.record_check(context, check_certificate());
+            }
+        }
         let (ends, reachable) = self.find_reachable(ledger);
         let last = ends.iter().rfind(|(_, candidate)| candidate.is_verified);
         iter_ancestors(&reachable, last.map(|(_, candidate)| &candidate.batch))

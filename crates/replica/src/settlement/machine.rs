@@ -28,11 +28,7 @@ use crate::{
 
 pub(crate) enum LedgerCommand {
     /// Makes these descendants of the finalized block the speculative blocks. It reverts the others.
-    Execute {
-        blocks: Vec<CompleteBlock<ReceiptBatch>>,
-        /// A transaction that was reported before this time is overdue.
-        overdue_at: MonotonicTime,
-    },
+    Execute(Vec<CompleteBlock<ReceiptBatch>>),
     Build(Box<BuildInput>),
     /// Finalizes the first speculative block if it is this one, and otherwise reverts them all.
     Finalize(Arc<SettlementBlock>, CommitSource),
@@ -56,8 +52,8 @@ pub(crate) enum LedgerOutcome {
     /// `digest` is that of the block that was to be the newest.
     Executed {
         digest: Digest,
-        /// Whether that block leaves an overdue transaction waiting.
-        result: Result<bool, BlockError>,
+        /// The time of the oldest report whose transaction that block leaves waiting.
+        result: Result<Option<MonotonicTime>, BlockError>,
     },
     Built {
         key: BuildKey,
@@ -262,16 +258,15 @@ impl LedgerMachine {
     }
 
     /// After a restart with survivors, honest leaders omit readiness reports too.
-    fn has_omitted_transaction(&self, overdue_at: MonotonicTime) -> bool {
+    fn find_oldest_report(&self) -> Option<MonotonicTime> {
         let speculative = self.speculative.iter().map(|(block, _)| block);
-        let omitted =
-            self.reported_transactions.find_omitted(&self.ledger, speculative, overdue_at);
-        omitted.is_some_and(|transaction| {
-            !matches!(transaction, Transaction::Readiness { .. })
-                || self
-                    .get_report_round()
-                    .is_none_or(|round| self.report_policy.may_propose_end(round))
-        })
+        let (transaction, reported_at) =
+            self.reported_transactions.find_oldest(&self.ledger, speculative)?;
+        let is_excused = matches!(transaction, Transaction::Readiness { .. })
+            && self
+                .get_report_round()
+                .is_some_and(|round| !self.report_policy.may_propose_end(round));
+        (!is_excused).then_some(reported_at)
     }
 
     fn revert_to_depth(&mut self, depth: usize) {
@@ -429,11 +424,10 @@ impl StateMachine for LedgerMachine {
 
     fn run_command(&mut self, command: LedgerCommand) -> Result<LedgerOutcome, String> {
         Ok(match command {
-            LedgerCommand::Execute { blocks, overdue_at } => {
+            LedgerCommand::Execute(blocks) => {
                 let digest =
                     blocks.last().map_or(&self.finalized_block, |it| &it.block).get_digest();
-                let result = (self.switch_to_branch(&blocks))
-                    .map(|()| self.has_omitted_transaction(overdue_at));
+                let result = (self.switch_to_branch(&blocks)).map(|()| self.find_oldest_report());
                 LedgerOutcome::Executed { digest, result }
             }
             LedgerCommand::Build(input) => {

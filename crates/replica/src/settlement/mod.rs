@@ -9,6 +9,7 @@ mod forwarder;
 #[cfg(test)]
 mod keyed_tests;
 mod machine;
+mod omissions;
 mod preexecutor;
 mod queries;
 mod reported_transactions;

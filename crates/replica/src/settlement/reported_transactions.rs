@@ -127,16 +127,15 @@ impl ReportedTransactions {
         entries
     }
 
-    /// Returns the oldest waiting transaction that was reported before `time`. A block can hold it: it names
+    /// Returns the oldest waiting transaction and the time of its report. A block can hold it: it names
     /// its signer's key, so its signature stays valid, and `is_executable` covers the rest.
-    pub fn find_omitted<'a>(
+    pub fn find_oldest<'a>(
         &self,
         ledger: &Ledger,
         speculative: impl Iterator<Item = &'a Block>,
-        time: MonotonicTime,
-    ) -> Option<&Transaction> {
+    ) -> Option<(&Transaction, MonotonicTime)> {
         let oldest = self.list_waiting(ledger, speculative).into_iter().next()?;
-        (oldest.reported_at < time).then_some(&oldest.transaction)
+        Some((&oldest.transaction, oldest.reported_at))
     }
 
     /// Returns the waiting transactions and then the other `pooled` ones, within the limits of a block.
@@ -190,8 +189,6 @@ mod tests {
     use super::*;
     use crate::tests::Fixture;
 
-    const LATER: MonotonicTime = MonotonicTime(1);
-
     /// Returns a chain, and its deposit with `deposit_sequence` 0 as the only reported transaction.
     fn report_deposit() -> (TestChain, ReportedTransactions, Transaction) {
         let chain = TestChain::from_genesis(Fixture::new().genesis);
@@ -208,8 +205,8 @@ mod tests {
         let (state, source) =
             ((&chain.ledger, &mut verifier), ReportSource { sender, origin: sender });
         reported.insert_report(MonotonicTime(0), state, source, vec![deposit.clone()]);
-        let omitted = reported.find_omitted(&chain.ledger, [].iter(), LATER);
-        assert_eq!(omitted, Some(&deposit));
+        let omitted = reported.find_oldest(&chain.ledger, [].iter());
+        assert_eq!(omitted, Some((&deposit, MonotonicTime(0))));
         (chain, reported, deposit)
     }
 
@@ -231,7 +228,7 @@ mod tests {
             issuer_key: Some(chain.genesis.create_owner(AccountId(2)).get_public_key()),
         };
         chain.commit_transaction(chain.create_proposal(operation)).unwrap();
-        assert_eq!(reported.find_omitted(&chain.ledger, [].iter(), LATER), None);
+        assert_eq!(reported.find_oldest(&chain.ledger, [].iter()), None);
         assert!(reported.prepend_to(&chain.ledger, [].iter(), Vec::new()).is_empty());
     }
 
@@ -242,7 +239,7 @@ mod tests {
             let (chain, mut reported, transaction) = report_deposit();
             let executed = vec![ExecutedTransaction { transaction, outcome: Err(error) }];
             let block = Block::new(chain.header.clone(), executed);
-            let omitted = reported.find_omitted(&chain.ledger, [&block].into_iter(), LATER);
+            let omitted = reported.find_oldest(&chain.ledger, [&block].into_iter());
             assert_eq!(omitted.is_none(), is_answered);
             reported.record_block(&block);
             assert_eq!(reported.is_empty(), is_answered);

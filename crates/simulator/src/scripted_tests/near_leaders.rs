@@ -11,6 +11,7 @@ use bexley_types::{
 
 use super::{STEP_US, run_configured_script};
 use crate::{
+    faults::Condition,
     regions::{Region, assign_regions},
     scenario::Scenario,
     simulation::Simulation,
@@ -173,5 +174,24 @@ fn validators_start_and_stop_pipelining_with_an_epoch() {
             let tip = simulation.checkers.chains.get_tip(Tier::Settlement);
             assert!(tip.view.0 > 3 && find_lookahead(tip) == lookahead, "{tip:?}");
         }
+    });
+}
+
+/// Blocks wait seconds for their verification, a region is cut off, and then no side has a quorum.
+#[test]
+fn no_block_of_an_honest_leader_is_refused_for_slow_voters_or_a_stall() {
+    run_configured_script((VALIDATOR_COUNT as u64, 4), false, use_five_regions, |simulation| {
+        simulation.wait_for_near_leader();
+        let until_us = simulation.get_now_us() + 15 * SECOND_US;
+        simulation.conditions.job_delay_us = Condition { severity: 400 * MILLISECOND_US, until_us };
+        for names in [&[][..], &["frankfurt"], &["frankfurt", "tokyo"], &[]] {
+            for node in &mut simulation.nodes {
+                node.partition_side = names.contains(&&*node.region.get_name().to_string()).into();
+            }
+            simulation.conditions.partition_until_us = simulation.get_now_us() + 5 * SECOND_US;
+            simulation.send_requotes(5 * SECOND_US);
+            (0..simulation.nodes.len()).for_each(|node| simulation.refresh_links(node));
+        }
+        assert_eq!(simulation.coverage.get_count("omitting_blocks_refused_total"), 0);
     });
 }

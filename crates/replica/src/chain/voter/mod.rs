@@ -11,8 +11,8 @@ use std::{collections::VecDeque, marker::PhantomData, sync::Arc};
 use bexley_consensus::{ConsensusConfig, Input, Message, Topology, VoteRecord};
 use bexley_crypto::Committee;
 use bexley_types::{
-    Block, BlockReference, Epoch, FinalizedBlock, MemberIndex, NodeKey, RegionName, View,
-    VoteCertificate,
+    Block, BlockReference, Epoch, FinalizedBlock, MemberIndex, MonotonicTime, NodeKey, RegionName,
+    View, VoteCertificate,
 };
 use rand::Rng;
 
@@ -33,7 +33,10 @@ pub(super) enum VoterEvent {
         max_wait_us: u64,
     },
     BlockReceived(Block),
-    VerificationRequested(Block),
+    VerificationRequested {
+        block: Block,
+        arrived_at: MonotonicTime,
+    },
     Finalized(VoteCertificate),
 }
 

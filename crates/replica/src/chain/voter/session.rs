@@ -222,7 +222,11 @@ impl Session {
                 Some(VoterEvent::BuildRequested { view, parent, consensus_data, max_wait_us })
             }
             Output::BlockReceived(block) => Some(VoterEvent::BlockReceived(block)),
-            Output::VerifyBlock(block) => Some(VoterEvent::VerificationRequested(block)),
+            Output::VerifyBlock(block) => {
+                let arrived_at =
+                    self.consensus.find_arrival_time(&block.get_digest()).unwrap_or(context.now);
+                Some(VoterEvent::VerificationRequested { block, arrived_at })
+            }
             Output::Finalized(certificate) => Some(VoterEvent::Finalized(certificate)),
         }
     }
