@@ -43,13 +43,17 @@ In the simulator, all 7 near validators of 25 drop every batch, or every transac
 | Batches, for 30 s: the slowest of each run | 2.4 to 2.9 s. No order met an expired lease. |
 
 Before pipelining, one withdrawal in 11 took 4.1 s. When only a third of the voters refuse a block, the others wait for its votes, and a leader that repeats its proposal gets three timeouts.
-Colluders that include everything just in time can keep the latency near 1.2 s for ever. A Byzantine validator can also send a report to only a third of the voters. About five of those then repeat it toward the leader, and
+Colluders that include everything just in time can keep the latency near 2 s for ever, or near 5 s with half-full blocks. A Byzantine validator can also send a report to only a third of the voters. About five of those then repeat it toward the leader, and
 none does once in 200 reports, which costs two views and 10 s of the full order.
 
 The loss of the whole near region costs two views and 1.2 s in the consensus harness, once.
 
 ## What went wrong first
 
+- **Honest voters refused honest blocks, and 1,000 validators stalled for 5 s without a fault, and for 19 s with Frankfurt cut off.** I measured a batch's age at the block's verification, which on a quarter core can be a second
+  after it was built. I also let no backlog excuse a near block, expecting that to cost two views. But a third of the voters refused and the others accepted, so the view lasted until a timeout of 6.7 s, and the backlog grew.
+  The simulator had shown none of this, because its batches are tiny and its jobs fast. Ages now count up to the block's timestamp, and a half-full block may omit batches for 4 s. Without that limit, slow full blocks could run
+  out the lease. An honest leader never meets it, because it names no region once its backlog is 2 s old.
 - **The fallback went to the next member of the full order,** which was in the lost or colluding region 28% of the time. Losing the region then cost up to five views and 3.6 s. It now skips that region.
 - **Wrong guess.** I blamed a 5.7 s withdrawal on a colluder's term in the full order, and extended the refusals to the later blocks of such terms. The figure did not move: the trace showed a split vote under the old timeouts.
   The extension stays, because it shortens any omitting leader's term from 2 s to one block.

@@ -70,7 +70,19 @@ Simulator, 100 validators in five regions, seeds 0 to 2 with 30 s each, in ms:
 
 The [pacer](pacing.md) still sets the interval from the elapsed time of a certificate check, and the depth follows: a round divided by the interval. With eight validators on two cores, a check took 8 to 10 ms,
 because all eight run it at once, and the chain made 4 blocks a second at 20 checks per interval. A block costs each validator 6 to 8 ms of CPU there, on top of 0.8 core per machine, so 12 blocks a second
-fill three quarters of a machine and 20 saturate it. A wide-area chain therefore uses 10 checks.
+fill three quarters of a machine and 20 saturate it. So I chose 10 checks.
+
+**That was wrong.** With 1,000 validators at 60,000 fills/s, one run each on the same machines, which lost 7% to steal:
+
+| | Blocks/s | Notarization; finalization received, ms | Order to final, p50 / p99 |
+|---|--:|--:|--:|
+| Near leaders without pipelining | 5.3 | 172; 284 | 457 / 897 |
+| Pipelined, 10 checks (`9b374bb6`) | 11.2 | 222; 386 | 590 / 1,028 |
+
+The machines were 71% busy on average, but a quarter were above 80%, and a quorum needs 86% of the nearest three regions. Halving the interval saved about 50 ms of waiting, and cost 100 in the rounds.
+The interval is now the square of a check's time over 0.2 ms, between 10 checks and one round. A core with time to spare then has four blocks in flight, and a quarter core has one.
+
+A feedback on the round's excess over its propagation time was not built. It needs the least round ever seen: one false sample after a pause would spoil that for good, and a floor that expires creeps up under lasting load.
 
 One site does not pipeline. Its round is CPU time, where [overlapping rounds was slower](latency-under-load.md), and with spare cores the round is shorter than the least interval.
 

@@ -17,9 +17,11 @@ const BLOCK_SAMPLE_COUNT: usize = 64;
 const NOTARIZATION_COUNT: usize = 4;
 /// Consensus then takes about a third of each core.
 const CHECKS_PER_INTERVAL: u64 = 20;
-/// Across regions, the members' work for a block overlaps the propagation of others, and a leader does not
-/// wait for it. See `journal/pipelined-blocks.md`.
+/// Across regions, the members' work for a block overlaps the propagation of others.
 const WIDE_AREA_CHECKS_PER_INTERVAL: u64 = 10;
+/// Pipelining gains only while the cores have time to spare, so up to one round, the interval is the square
+/// of a check's time over this: 20 ms at 2 ms, and 320 at 8. See `journal/pipelined-blocks.md`.
+const CONTENTION_UNIT_US: u64 = 200;
 /// A leader on a slow machine exceeds the chain's recent intervals by at most this fraction.
 const MAX_EXCESS_DIVISOR: u64 = 10;
 
@@ -83,12 +85,17 @@ impl Pacer {
         self.intervals.record_sample(interval_us);
     }
 
-    /// A mesh has no samples, so it keeps the values of `config`.
-    pub fn compute_pace(&self, config: &ChainConfig, is_wide_area: bool) -> Pace {
-        let recent_us = self.intervals.median_us;
-        let check_count =
-            if is_wide_area { WIDE_AREA_CHECKS_PER_INTERVAL } else { CHECKS_PER_INTERVAL };
-        let own_us = (check_count * self.checks.median_us).max(config.min_block_interval_us);
+    /// A mesh has no samples, so it keeps the values of `config`. `wide_area_round_us` is `None` in one site.
+    pub fn compute_pace(&self, config: &ChainConfig, wide_area_round_us: Option<u64>) -> Pace {
+        let (recent_us, check_us) = (self.intervals.median_us, self.checks.median_us);
+        let is_wide_area = wide_area_round_us.is_some();
+        let own_us = match wide_area_round_us {
+            Some(round_us) => (check_us.saturating_mul(check_us) / CONTENTION_UNIT_US)
+                .min(round_us)
+                .max(WIDE_AREA_CHECKS_PER_INTERVAL * check_us),
+            None => CHECKS_PER_INTERVAL * check_us,
+        };
+        let own_us = own_us.max(config.min_block_interval_us);
         let limit_us = recent_us.saturating_add(recent_us / MAX_EXCESS_DIVISOR);
         // Nothing else paces the first pipelined blocks.
         let limit_us = if is_wide_area && recent_us == 0 { own_us } else { limit_us };
@@ -124,16 +131,20 @@ mod tests {
                 pacer.record_check(check_us);
                 pacer.record_block(chain_interval_us);
             }
-            let Pace { block_interval_us, finality_wait_us } = pacer.compute_pace(&config, false);
+            let Pace { block_interval_us, finality_wait_us } = pacer.compute_pace(&config, None);
             assert_eq!([block_interval_us, finality_wait_us], expected_us, "{name}");
         }
     }
 
     #[test]
-    fn a_wide_area_leader_is_paced_from_its_first_block_and_never_waits_for_finality() {
-        let mut pacer = Pacer::default();
-        pacer.record_check(8_000);
-        let pace = pacer.compute_pace(&ChainConfig::for_settlement(), true);
-        assert_eq!([pace.block_interval_us, pace.finality_wait_us], [80_000, 0]);
+    fn a_wide_area_leader_pipelines_only_while_checks_are_fast() {
+        for (check_us, expected_us) in
+            [(1_500, 25_000), (4_000, 80_000), (8_000, 170_000), (30_000, 300_000)]
+        {
+            let mut pacer = Pacer::default();
+            pacer.record_check(check_us);
+            let pace = pacer.compute_pace(&ChainConfig::for_settlement(), Some(170_000));
+            assert_eq!([pace.block_interval_us, pace.finality_wait_us], [expected_us, 0]);
+        }
     }
 }
