@@ -116,3 +116,7 @@ asked about transactions only.
 
 **Question for the cluster.** One machine holds four matchers, so each origin sends three copies over loopback. What limits twelve matchers with 8 cores each, at 300,000 to 450,000 actions a second, when each origin sends eleven over a
 network? That takes 12 machines, one for four validators, and two for the load.
+
+## With a pacer that backs off, and fewer frames at the roots
+
+**Question for the cluster.** Do the fixes for the last runs hold with 1,000 validators: no loss from pipelining, no stall while Frankfurt is cut off, and what is the figure without trace logging?
