@@ -112,3 +112,8 @@ The 40 scripts of `tests/reproductions` became pytest functions on [one harness]
 - The tests of regional roots now run with a block interval of 98 ms, and keep their limits. In the one with dead relays, the last 30 blocks now include a next leader with the same dead relays, so only the first leader's blocks have the lower limit.
 - The five-region failover test waits for 20 blocks instead of 5, because five are in flight when the leader stops.
 - The vote checkers of the harness and the simulator also count a finalize vote in a view that a nullify vote covers as a conflict.
+
+## Paged reads of the ledger
+
+The SDK now confirms the ledger with `GetLedgerPage`, whose answers no existing forgery would have changed. So the mock cluster and the forging proxy of the command line's tests
+turn that query into `GetLedger`, as for a node of wire version 2. Every forgery then still reaches every confirmed read. No assertion changed.

@@ -24,7 +24,8 @@ fn create_seeds() -> Vec<Vec<u8>> {
         Query::GetStoredHeights { tier: bexley_types::Tier::OrderLog },
         Query::GetLastLedger,
         Query::GetRegions { min_height: height },
-        Query::GetLedgerSettings { min_height: height },
+        Query::GetLedgerSettings { assets: IdRange::ALL, min_height: height },
+        Query::GetLedgerPage { assets: IdRange::ALL, markets: IdRange::NONE, min_height: height },
         Query::GetAccountSettings { account, min_height: height },
         Query::GetNextReceiptSequence { market: bexley_types::MarketId(0), min_height: height },
         Query::GetIdempotencyRecord {

@@ -4,12 +4,15 @@ use std::time::Duration;
 
 use bexley_types::{
     Amount, BlockHeight, Digest, FillId, LedgerTime, MarketId, Side, Tier, Timestamp,
-    client_protocol::{LedgerView, OrderBookView, PriceLevelView, Query, Response},
+    client_protocol::{
+        IdRange, LedgerPage, LedgerView, OrderBookView, PriceLevelView, Query, Response,
+    },
 };
 use tokio::time::sleep;
 
 use crate::{
-    Client, ClientError, error::match_response, evidence::check_min_height, queries::LogRead,
+    Client, ClientError, error::match_response, evidence::check_min_height, ledger_pages::PageRead,
+    queries::LogRead,
 };
 
 /// Clears the fields that can change in each block, on which nodes at different heights disagree.
@@ -91,48 +94,76 @@ impl Client {
     /// Like [`Self::get_ledger`], but f + 1 validators agree on every field that governance, a
     /// rotation or an upgrade sets. Supplies, counters and `state_digest` remain one node's claim.
     pub async fn get_governance_ledger(&self) -> Result<LedgerView, ClientError> {
-        self.get_ledger().await?;
+        let claimed = self.get_ledger().await?;
         let min_height = self.directory.settlement_height.get();
-        self.read_agreed_ledger(Tier::Settlement, min_height).await
+        self.read_agreed_ledger(&claimed, Tier::Settlement, min_height).await
     }
 
     /// Like [`Self::get_governance_ledger`], but takes the view of f + 1 matchers if the validators
     /// take over `silence_timeout`.
     pub async fn get_agreed_ledger(&self) -> Result<LedgerView, ClientError> {
-        self.get_ledger().await?;
+        let claimed = &self.get_ledger().await?;
         let (options, min_height) =
             (&self.directory.options, self.directory.settlement_height.get());
         let read_from_matchers = |delay: Duration, min_height| async move {
             sleep(delay).await;
-            self.read_agreed_ledger(Tier::OrderLog, min_height).await
+            self.read_agreed_ledger(claimed, Tier::OrderLog, min_height).await
         };
         tokio::select! {
-            result = self.read_agreed_ledger(Tier::Settlement, min_height) => result,
+            result = self.read_agreed_ledger(claimed, Tier::Settlement, min_height) => result,
             Ok(view) = read_from_matchers(options.silence_timeout, min_height) => Ok(view),
             // The last block before an outage of the validators may have reached only one node.
             Ok(view) = read_from_matchers(options.attempt_timeout, BlockHeight(0)) => Ok(view),
         }
     }
 
-    /// Also adopts the view's committees, and replaces its times by those of a verified header.
+    /// Like [`Self::get_governance_ledger`], with only a part of the assets and of the markets.
+    pub async fn get_ledger_page(
+        &self,
+        assets: IdRange,
+        markets: IdRange,
+    ) -> Result<LedgerPage, ClientError> {
+        let min_height = self.directory.settlement_height.get();
+        self.read_agreed_page(Tier::Settlement, min_height, PageRead { assets, markets }).await
+    }
+
+    /// Takes the lists from `claimed` if f + 1 members confirm their digest. That omits supplies and
+    /// deposit sequences, so `claimed` must have been read during the current call.
     pub(crate) async fn read_agreed_ledger(
         &self,
+        claimed: &LedgerView,
         tier: Tier,
         min_height: BlockHeight,
     ) -> Result<LedgerView, ClientError> {
+        let page = self.read_agreed_page(tier, min_height, PageRead::SUMMARY).await?;
+        if claimed.compute_listings_digest() != page.listings_digest {
+            let read = PageRead { assets: IdRange::ALL, markets: IdRange::ALL };
+            return Ok(self.read_agreed_page(tier, min_height, read).await?.view);
+        }
+        let LedgerView { assets, markets, market_limits, delisted_markets, .. } = claimed.clone();
+        Ok(LedgerView { assets, markets, market_limits, delisted_markets, ..page.view })
+    }
+
+    /// Also adopts the view's committees, and replaces its times by those of a verified header.
+    async fn read_agreed_page(
+        &self,
+        tier: Tier,
+        min_height: BlockHeight,
+        read: PageRead,
+    ) -> Result<LedgerPage, ClientError> {
         let parse = |response| {
-            let view = match_response!(response, Response::Ledger(view) => *view)?;
-            check_min_height(view.height, min_height)?;
-            Ok((clear_volatile_fields(view.clone()), view))
+            let page = read.parse_page(response)?;
+            check_min_height(page.view.height, min_height)?;
+            Ok((LedgerPage { view: clear_volatile_fields(page.view.clone()), ..page }, page.view))
         };
-        let query = Query::GetLedger { min_height };
+        let query = read.create_query(min_height);
         let answers = self.directory.read_confirmed(tier, query, parse, |a, b| a.0 == b.0).await?;
-        let views = answers.into_iter().map(|(_, view)| view);
-        let view = views.min_by_key(|view| view.height).expect("f + 1 is at least 1");
+        let lowest = answers.into_iter().min_by_key(|(_, view)| view.height);
+        let (page, view) = lowest.expect("f + 1 is at least 1");
         self.directory.settlement_height.raise_to(view.height);
         self.directory.follow_epochs(&view).await?;
         let LedgerView { timestamp, ledger_clock, .. } = *self.directory.get_cached_ledger();
-        Ok(LedgerView { timestamp, ledger_clock, ..view })
+        Ok(LedgerPage { view: LedgerView { timestamp, ledger_clock, ..view }, ..page })
     }
 
     /// Like [`Self::get_order_book`], but f + 1 matchers agree on the book. They rarely do if it

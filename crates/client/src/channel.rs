@@ -8,7 +8,7 @@ use std::convert::Infallible;
 use bexley_network::{FrameReader, FrameWriter, connect_to_node};
 use bexley_types::{
     ArchiveNode, ChainId, Member, NodeKey,
-    client_protocol::{ClientFrame, ServerFrame},
+    client_protocol::{Call, ClientFrame, ServerFrame},
     decode_value,
 };
 use borsh::BorshSerialize;
@@ -87,9 +87,10 @@ async fn run_channel<Tag: Copy>(
     let dials = (announced.chain([&endpoint.address]))
         .map(|address| Box::pin(connect_to_node(address, &endpoint.node_key, chain_id)));
     let (reader, writer) = select_ok(dials.collect::<Vec<_>>()).await?.0;
+    let wire_version = reader.get_wire_version();
     tokio::select! {
         result = read_frames(reader, tag, incoming) => result,
-        result = write_frames(writer, frames) => result,
+        result = write_frames(writer, frames, wire_version) => result,
     }
 }
 
@@ -107,10 +108,16 @@ async fn read_frames<Tag: Copy>(
 async fn write_frames(
     mut writer: FrameWriter,
     mut frames: mpsc::Receiver<ClientFrame>,
+    wire_version: u16,
 ) -> Result<Infallible, ChannelError> {
     let (mut queued_frames, mut encoded) = (Vec::new(), Vec::new());
     while frames.recv_many(&mut queued_frames, MAX_FRAMES_PER_FLUSH).await > 0 {
-        for frame in queued_frames.drain(..) {
+        for mut frame in queued_frames.drain(..) {
+            if let (Call::Query(query), 2) = (&frame.call, wire_version)
+                && let Some(substitute) = query.to_wire_version_2()
+            {
+                frame.call = Call::Query(substitute);
+            }
             encoded.clear();
             frame.serialize(&mut encoded)?;
             writer.queue_frame(&encoded);

@@ -6,7 +6,9 @@ use std::{pin::pin, time::Duration};
 use bexley_types::{
     AccountId, AssetId, BlockHeight, Ed25519PublicKey, LedgerTime, MAX_MATCHER_COUNT, Member,
     ProtocolConfig, RequestError, SignedRequest, Tier,
-    client_protocol::{AccountSelector, AccountView, CallError, LedgerView, Query, Response},
+    client_protocol::{
+        AccountSelector, AccountView, CallError, IdRange, LedgerView, Query, Response,
+    },
     compute_fault_limit,
 };
 use futures_util::{StreamExt, stream};
@@ -17,6 +19,7 @@ use crate::{
     Client, ClientError, NodeEndpoint,
     directory::{Directory, compute_retry_delay},
     error::match_response,
+    ledger_pages::PageRead,
     options::compute_failover_delay,
 };
 
@@ -51,7 +54,7 @@ impl Client {
         selector: AccountSelector,
     ) -> Result<Option<AccountCredentials>, ClientError> {
         let min_height = self.directory.settlement_height.get();
-        self.read_from_validators(Query::GetAccount { selector, min_height }, parse_credentials)
+        self.read_from_validators(create_credentials_query(selector, min_height), parse_credentials)
             .await
     }
 
@@ -62,7 +65,7 @@ impl Client {
         min_deadline: LedgerTime,
     ) -> Result<bool, ClientError> {
         let min_height = self.directory.settlement_height.get();
-        let query = Query::GetAccount { selector: AccountSelector::Id(account), min_height };
+        let query = create_credentials_query(AccountSelector::Id(account), min_height);
         self.read_from_validators(query, |response| {
             let (height, view) =
                 match_response!(response, Response::Account { height, account } => (height, account))?;
@@ -80,7 +83,7 @@ impl Client {
         let selector = AccountSelector::OwnerKey(owner_key);
         let read_from_matchers = async {
             sleep(self.directory.options.silence_timeout).await;
-            let query = Query::GetAccount { selector, min_height: BlockHeight(0) };
+            let query = create_credentials_query(selector, BlockHeight(0));
             let parse = |response| Ok(parse_credentials(response)?.1.map(|it| it.account));
             let answers =
                 self.directory.read_confirmed(Tier::OrderLog, query, parse, |a, b| a == b);
@@ -98,13 +101,13 @@ impl Client {
         asset: AssetId,
     ) -> Result<Option<IssuerCredentials>, ClientError> {
         let min_height = self.directory.settlement_height.get();
-        self.read_from_validators(Query::GetLedger { min_height }, |response| {
-            let ledger = match_response!(response, Response::Ledger(ledger) => ledger)?;
-            let credentials =
-                ledger.assets.get(usize::from(asset.0)).map(|view| IssuerCredentials {
-                    issuer_key: view.asset.issuer_key,
-                    next_deposit_sequence: view.next_deposit_sequence,
-                });
+        let read = PageRead::for_asset(asset);
+        self.read_from_validators(read.create_query(min_height), |response| {
+            let ledger = read.parse_view(response)?;
+            let credentials = ledger.assets.first().map(|view| IssuerCredentials {
+                issuer_key: view.asset.issuer_key,
+                next_deposit_sequence: view.next_deposit_sequence,
+            });
             Ok((ledger.height, credentials))
         })
         .await
@@ -137,17 +140,21 @@ impl Client {
         if is_set(self.directory.get_cached_ledger().rules_version.get_config()) {
             return Ok(true);
         }
-        self.check_ledger_condition(|ledger| is_set(ledger.rules_version.get_config())).await
+        self.check_ledger_condition(PageRead::SUMMARY, |ledger| {
+            is_set(ledger.rules_version.get_config())
+        })
+        .await
     }
 
     /// Returns the value that `condition` has on the ledgers of f + 1 validators.
     pub(crate) async fn check_ledger_condition(
         &self,
+        read: PageRead,
         condition: impl Fn(&LedgerView) -> bool,
     ) -> Result<bool, ClientError> {
         let min_height = self.directory.settlement_height.get();
-        self.read_from_validators(Query::GetLedger { min_height }, |response| {
-            match_response!(response, Response::Ledger(ledger) => (ledger.height, condition(&ledger)))
+        self.read_from_validators(read.create_query(min_height), |response| {
+            read.parse_view(response).map(|ledger| (ledger.height, condition(&ledger)))
         })
         .await
     }
@@ -165,6 +172,11 @@ impl Client {
         self.directory.settlement_height.raise_to(height);
         Ok(value)
     }
+}
+
+/// Reads an account without its balances.
+fn create_credentials_query(selector: AccountSelector, min_height: BlockHeight) -> Query {
+    Query::GetAccountPage { selector, assets: IdRange::NONE, min_height }
 }
 
 fn parse_credentials(

@@ -17,6 +17,7 @@ mod directory;
 mod error;
 mod evidence;
 mod heights;
+mod ledger_pages;
 mod log_clock;
 mod log_time;
 mod options;

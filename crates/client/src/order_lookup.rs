@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep};
 use crate::{
     Client, ClientError,
     error::match_response,
+    ledger_pages::PageRead,
     order_records::{EarlierOrder, RequestValidity, has_effect},
     queries::LogRead,
 };
@@ -339,12 +340,12 @@ impl Client {
         let description = format!("the first block of book_generation {generation}");
         // No header covers this height. A lookup must work without validators, so it asks the matchers.
         let parse = |response| {
-            let ledger = match_response!(response, Response::Ledger(ledger) => ledger)?;
+            let ledger = PageRead::SUMMARY.parse_view(response)?;
             ledger
                 .find_generation_start(generation)
                 .ok_or_else(|| ClientError::NotFound(description.clone()))
         };
-        let query = Query::GetLedger { min_height: BlockHeight(0) };
+        let query = PageRead::SUMMARY.create_query(BlockHeight(0));
         let heights = self.directory.read_confirmed(Tier::OrderLog, query, parse, |a, b| a == b);
         let mut blocks = self.stream_blocks(heights.await?[0]);
         let block = self.run_with_timeout(description, blocks.recv()).await?;

@@ -8,13 +8,10 @@ use std::{
     time::Duration,
 };
 
-use bexley_types::{
-    BlockHeight, Tier,
-    client_protocol::{Query, Response},
-};
+use bexley_types::{BlockHeight, Tier};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::{directory::Directory, error::match_response};
+use crate::{directory::Directory, ledger_pages::PageRead};
 
 /// The longest delay of `Client::connect` while the matchers are down.
 const READ_TIMEOUT: Duration = Duration::from_secs(1);
@@ -32,8 +29,10 @@ fn is_claimed(directory: &Directory) -> bool {
 }
 
 async fn ask_matchers(directory: &Directory) -> Option<bool> {
-    let parse = |response| match_response!(response, Response::Ledger(ledger) => ledger.rules_version.get_config().has_sessions);
-    let query = Query::GetLedger { min_height: BlockHeight(0) };
+    let parse = |response| {
+        Ok(PageRead::SUMMARY.parse_view(response)?.rules_version.get_config().has_sessions)
+    };
+    let query = PageRead::SUMMARY.create_query(BlockHeight(0));
     let answers = directory.read_confirmed(Tier::OrderLog, query, parse, |a, b| a == b).await;
     // Most clients never query the other matchers again.
     directory.release_connections(&directory.get_matcher_set().members);

@@ -4,14 +4,22 @@ use std::time::Duration;
 
 use bexley_types::{
     AccountId, AssetId, Ed25519PublicKey, ProtocolConfig, RulesVersion,
-    client_protocol::{LedgerSettingsView, Query, RegionsView, Response},
+    client_protocol::{IdRange, LedgerSettingsView, Query, RegionsView, Response},
 };
 
-use crate::{Client, ClientError, error::match_response};
+use crate::{Client, ClientError, error::match_response, ledger_pages::PageRead};
 
 impl Client {
     /// Returns what f + 1 validators report, or `None` before rules version 4.
     pub async fn get_ledger_settings(&self) -> Result<Option<LedgerSettingsView>, ClientError> {
+        self.get_ledger_settings_page(IdRange::ALL).await
+    }
+
+    /// Like [`Self::get_ledger_settings`], with only the encryption keys of `assets`.
+    pub async fn get_ledger_settings_page(
+        &self,
+        assets: IdRange,
+    ) -> Result<Option<LedgerSettingsView>, ClientError> {
         if !self.read_protocol_config(true).await?.has_encryption_keys {
             return Ok(None);
         }
@@ -20,7 +28,9 @@ impl Client {
             let view = match_response!(response, Response::LedgerSettings(view) => *view)?;
             Ok((view.height, LedgerSettingsView { height: min_height, ..view }))
         };
-        self.read_from_validators(Query::GetLedgerSettings { min_height }, parse).await.map(Some)
+        self.read_from_validators(Query::GetLedgerSettings { assets, min_height }, parse)
+            .await
+            .map(Some)
     }
 
     /// Returns what f + 1 validators report. No member has a region before rules version 4.
@@ -60,8 +70,8 @@ impl Client {
         &self,
         asset: AssetId,
     ) -> Result<Option<Ed25519PublicKey>, ClientError> {
-        let settings = self.get_ledger_settings().await?;
-        Ok(settings.and_then(|settings| *settings.encryption_keys.get(usize::from(asset.0))?))
+        let settings = self.get_ledger_settings_page(IdRange::from_id(asset.0)).await?;
+        Ok(settings.and_then(|settings| *settings.encryption_keys.first()?))
     }
 
     /// Returns rules that f + 1 validators have reported. Without `is_current`, they may be older
@@ -79,8 +89,11 @@ impl Client {
             return Ok(known.get_config());
         }
         let min_height = self.directory.settlement_height.get();
-        let parse = |response| match_response!(response, Response::Ledger(it) => (it.height, it.rules_version));
-        let version = self.read_from_validators(Query::GetLedger { min_height }, parse).await?;
+        let parse = |response| {
+            PageRead::SUMMARY.parse_view(response).map(|it| (it.height, it.rules_version))
+        };
+        let version =
+            self.read_from_validators(PageRead::SUMMARY.create_query(min_height), parse).await?;
         let mut known = cache.lock();
         *known = known.max(Some(version));
         Ok(version.get_config())

@@ -23,8 +23,11 @@ pub struct TradingPermissions {
 impl Client {
     /// Like [`Self::get_agreed_ledger`], but asks the validators only if the matchers are silent or behind.
     pub async fn get_trading_ledger(&self) -> Result<LedgerView, ClientError> {
-        self.get_ledger().await?;
-        self.read_matchers_first(|tier, min_height| self.read_agreed_ledger(tier, min_height)).await
+        let claimed = self.get_ledger().await?;
+        self.read_matchers_first(|tier, min_height| {
+            self.read_agreed_ledger(&claimed, tier, min_height)
+        })
+        .await
     }
 
     /// Returns what f + 1 matchers or f + 1 validators report, or `None` for an unknown `account`.

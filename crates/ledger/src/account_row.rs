@@ -5,7 +5,7 @@
 
 use std::num::NonZeroU64;
 
-use bexley_types::{Amount, AssetId, LedgerTime};
+use bexley_types::{Amount, AssetId, LedgerTime, MAX_ASSET_COUNT, client_protocol::IdRange};
 
 use crate::{
     LockStatus,
@@ -147,6 +147,26 @@ impl AccountRow {
                 entries.sort_unstable_by_key(|(key, _)| *key);
             }
         }
+    }
+
+    /// Returns a copy with only the amounts of `assets`. It visits those or the row's, whichever are fewer.
+    pub fn select_assets(&self, assets: IdRange) -> Self {
+        let entries: Vec<_> = match self {
+            Self::Spilled { counts, .. } if assets.count < counts[0].max(counts[1]) => {
+                let ids = assets.clamp_to_length(MAX_ASSET_COUNT).map(|it| AssetId(it as u16));
+                ids.flat_map(|id| {
+                    [BalanceKind::Available, BalanceKind::Locked].map(|it| AmountKey::new(it, id))
+                })
+                .map(|key| (key, self.get_amount(key)))
+                .filter(|(_, amount)| *amount != Amount::ZERO)
+                .collect()
+            }
+            _ if assets == IdRange::ALL => return self.clone(),
+            _ => (self.list_entries().into_iter())
+                .filter(|(key, _)| assets.contains_id(key.get_asset().0))
+                .collect(),
+        };
+        Self::new(self.get_lock(), self.get_next_nonce(), &entries)
     }
 
     /// By ascending key.

@@ -4,7 +4,9 @@
 //! `asset_totals` follows every amount that is stored, whatever the rule that stored it, which makes
 //! it an independent check of each asset's supply.
 
-use bexley_types::{AccountId, Amount, AssetId, Ed25519PublicKey, OverlayVector};
+use bexley_types::{
+    AccountId, Amount, AssetId, Ed25519PublicKey, OverlayVector, client_protocol::IdRange,
+};
 use borsh::BorshSerialize;
 
 use crate::{
@@ -142,24 +144,27 @@ impl AccountStore {
         row.copy_entries(&mut record.entries);
     }
 
-    /// Returns the record that `account` would have after those of `writes` that name it.
+    /// Returns the record that `account` would have after those of `writes` that name it, with
+    /// only the amounts of `assets`.
     pub fn compute_record<'a>(
         &self,
         account: AccountId,
+        assets: IdRange,
         writes: impl Iterator<Item = &'a Write>,
     ) -> Option<AccountRecord> {
         let mut credentials = self.get_credentials(account)?;
-        let (mut row, mut lock) = (self.get_row(account)?.clone(), self.get_lock(account)?);
+        let (mut row, mut lock) =
+            (self.get_row(account)?.select_assets(assets), self.get_lock(account)?);
         for write in writes.filter(|write| write.get_account() == Some(account)) {
             match write {
-                &Write::Balance { kind, asset, amount, .. } => {
+                &Write::Balance { kind, asset, amount, .. } if assets.contains_id(asset.0) => {
                     row.update_amount(AmountKey::new(kind, asset), |_| Some(amount));
                 }
                 Write::Lock { status, .. } => lock = **status,
                 Write::Credentials { credentials: written, .. } => {
                     credentials = (**written).clone()
                 }
-                Write::OpenAccount { .. } | Write::RemoveLastAccount => {}
+                Write::Balance { .. } | Write::OpenAccount { .. } | Write::RemoveLastAccount => {}
             }
         }
         Some(AccountRecord { credentials, lock, entries: row.list_entries() })

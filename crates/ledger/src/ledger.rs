@@ -12,7 +12,7 @@ use bexley_types::{
     IdempotencyKey, IdempotencyRecord, LedgerTime, Market, MarketId, MarketLimits, MatcherSet,
     ProtocolConfig, RulesVersion, Sender, Tier, Timestamp, TradingKey,
     client_protocol::{
-        AccountSelector, AccountSettingsView, AccountView, AssetView, EpochView,
+        AccountSelector, AccountSettingsView, AccountView, AssetView, EpochView, IdRange,
         LedgerSettingsView, LedgerView,
     },
     encode_value,
@@ -80,15 +80,25 @@ pub(crate) struct Globals {
 }
 
 impl Globals {
-    pub fn create_view(&self, genesis: &GenesisHeader) -> LedgerView {
+    /// Its lists have only `assets` and `markets`.
+    pub fn create_view(
+        &self,
+        genesis: &GenesisHeader,
+        assets: IdRange,
+        markets: IdRange,
+    ) -> LedgerView {
         let (registry, settings) = (&self.epoch_registry, &self.extended.settings);
-        let assets = (self.listings.assets.iter().zip(0..)).map(|(record, index)| AssetView {
-            asset: Asset::clone(&record.asset),
-            supply: record.supply,
-            next_deposit_sequence: record.next_deposit_sequence,
-            terms: self.extended.asset_terms.get(&AssetId(index)).copied(),
-            is_frozen: settings.frozen_assets.contains(&AssetId(index)),
+        let assets = assets.clamp_to_length(self.listings.assets.len()).map(|index| {
+            let (record, id) = (&self.listings.assets[index], AssetId(index as u16));
+            AssetView {
+                asset: Asset::clone(&record.asset),
+                supply: record.supply,
+                next_deposit_sequence: record.next_deposit_sequence,
+                terms: self.extended.asset_terms.get(&id).copied(),
+                is_frozen: settings.frozen_assets.contains(&id),
+            }
         });
+        let market_indexes = markets.clamp_to_length(self.listings.markets.len());
         LedgerView {
             height: self.height,
             timestamp: self.timestamp,
@@ -96,7 +106,7 @@ impl Globals {
             state_digest: self.state_digest,
             account_count: self.account_count,
             assets: assets.collect(),
-            markets: self.listings.markets.to_vec(),
+            markets: self.listings.markets[market_indexes.clone()].to_vec(),
             epochs: registry.epochs.clone(),
             scheduled_set: registry.scheduled_set.clone(),
             next_epoch: registry.get_next_epoch(),
@@ -109,11 +119,15 @@ impl Globals {
             scheduled_validators: self.extended.validators.create_schedule_view(),
             governance: settings.get_governance(genesis).clone(),
             parameters: *settings.get_parameters(genesis),
-            delisted_markets: settings.delisted_markets.iter().copied().collect(),
+            delisted_markets: (settings.delisted_markets.range(MarketId(markets.first)..).copied())
+                .take_while(|market| markets.contains_id(market.0))
+                .collect(),
             settlement_archives: settings.archives[Tier::Settlement as usize].clone(),
             order_log_archives: settings.archives[Tier::OrderLog as usize].clone(),
-            market_limits: (0..self.listings.markets.len() as u16)
-                .filter_map(|market| self.extended.get_market_limits(MarketId(market)).copied())
+            market_limits: market_indexes
+                .filter_map(|index| {
+                    self.extended.get_market_limits(MarketId(index as u16)).copied()
+                })
                 .collect(),
             fee_tiers: self.extended.fee_tiers.list_tiers(),
         }
@@ -281,13 +295,18 @@ impl Ledger {
     }
 
     pub fn get_view(&self) -> LedgerView {
-        self.get_finalized_globals().create_view(&self.chain.genesis)
+        self.get_finalized_globals().create_view(&self.chain.genesis, IdRange::ALL, IdRange::ALL)
     }
 
     pub fn get_settings_view(&self) -> LedgerSettingsView {
+        self.get_settings_page(IdRange::ALL)
+    }
+
+    pub fn get_settings_page(&self, assets: IdRange) -> LedgerSettingsView {
         let globals = self.get_finalized_globals();
         let lease_us = globals.ledger_lease_us.unwrap_or(DEFAULT_LEDGER_LEASE_US);
-        let assets = (0..globals.listings.assets.len() as u16).map(AssetId);
+        let assets =
+            assets.clamp_to_length(globals.listings.assets.len()).map(|it| AssetId(it as u16));
         LedgerSettingsView {
             height: globals.height,
             ledger_lease_us: globals.get_protocol_config().has_ledger_lease.then_some(lease_us),
@@ -326,8 +345,17 @@ impl Ledger {
 
     /// Takes time linear in the writes of the speculative blocks.
     pub fn get_account_view(&self, selector: AccountSelector) -> Option<AccountView> {
+        self.get_account_page(selector, IdRange::ALL)
+    }
+
+    /// Like `get_account_view`, with only the balances of `assets`.
+    pub fn get_account_page(
+        &self,
+        selector: AccountSelector,
+        assets: IdRange,
+    ) -> Option<AccountView> {
         let owner_key = match selector {
-            AccountSelector::Id(account) => return self.create_account_view(account),
+            AccountSelector::Id(account) => return self.create_account_view(account, assets),
             AccountSelector::OwnerKey(owner_key) => owner_key,
         };
         // A speculative block may have moved the key.
@@ -339,18 +367,22 @@ impl Ledger {
             _ => None,
         });
         (self.accounts.find_account(&owner_key).into_iter().chain(earlier_accounts))
-            .filter_map(|account| self.create_account_view(account))
+            .filter_map(|account| self.create_account_view(account, assets))
             .find(|view| view.owner_key == owner_key)
     }
 
-    fn create_account_view(&self, account: AccountId) -> Option<AccountView> {
+    fn create_account_view(&self, account: AccountId, assets: IdRange) -> Option<AccountView> {
         let globals = self.get_finalized_globals();
         if account.0 >= globals.account_count {
             return None;
         }
         let undo_writes = self.undo_frames.iter().flat_map(|frame| &frame.undo_log);
         let undo_writes = undo_writes.chain(self.preexecuted.get_undo_log()).rev();
-        Some(self.accounts.compute_record(account, undo_writes)?.into_view(account, globals.clock))
+        Some(
+            self.accounts
+                .compute_record(account, assets, undo_writes)?
+                .into_view(account, globals.clock),
+        )
     }
 
     /// Indexed by epoch.

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use bexley_types::{
     AccountId, ArchiveNode, BatchHeader, Block, BlockHeight, Digest, Ed25519PublicKey, Epoch,
     EpochRegions, LedgerTime, MatcherSet, MemberRegions, RegionName, RulesVersion, Timestamp,
-    client_protocol::{EpochView, LedgerView, RegionsView},
+    client_protocol::{EpochView, IdRange, LedgerView, RegionsView},
 };
 
 use crate::{
@@ -27,7 +27,18 @@ pub struct LedgerHead {
 
 impl LedgerHead {
     pub fn get_view(&self) -> LedgerView {
-        self.globals.create_view(&self.chain.genesis)
+        self.get_page_view(IdRange::ALL, IdRange::ALL)
+    }
+
+    /// Returns the `view` of a `LedgerPage`.
+    pub fn get_page_view(&self, assets: IdRange, markets: IdRange) -> LedgerView {
+        self.globals.create_view(&self.chain.genesis, assets, markets)
+    }
+
+    /// Returns the numbers of assets and of markets.
+    pub fn count_listings(&self) -> (u16, u16) {
+        let listings = &self.globals.listings;
+        (listings.assets.len() as u16, listings.markets.len() as u16)
     }
 
     /// Indexed by epoch.

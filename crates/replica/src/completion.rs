@@ -15,6 +15,7 @@ pub(crate) enum Completion {
     OrderLog(ChainCompletion<OrderLogApplication>),
     Tracker(TrackerCompletion),
     BalanceProofRead(Caller, Response),
+    LedgerViewCreated(Caller, Response),
     Validator(ValidatorCompletion),
     Matcher(MatcherCompletion),
 }

@@ -232,6 +232,9 @@ impl Replica for RoleReplica {
             }
             Input::DiskSpaceLow => self.role.handle_low_disk_space(context),
             Input::JobCompleted(result) => match *result.0 {
+                Completion::LedgerViewCreated(caller, response) => {
+                    context.send_response(caller, response)
+                }
                 Completion::BalanceProofRead(caller, response) => {
                     self.query_job_count -= 1;
                     context.send_response(caller, response);

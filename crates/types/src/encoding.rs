@@ -57,6 +57,7 @@ pub enum HashDomain {
     MerkleRoot = 11,
     MatcherSetList = 12,
     Intent = 20,
+    Listings = 21,
 }
 
 pub fn hash_bytes(domain: HashDomain, bytes: &[u8]) -> Digest {

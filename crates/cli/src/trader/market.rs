@@ -5,7 +5,10 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use bexley_client::{Client, FillCursor, FillStatus};
 use bexley_terminal::output::Output;
-use bexley_types::{BookGeneration, FillId, MarketId, client_protocol::OrderBookView};
+use bexley_types::{
+    BookGeneration, FillId, MarketId,
+    client_protocol::{IdRange, LedgerPage, OrderBookView},
+};
 use clap::{Args, Subcommand, value_parser};
 use serde_json::json;
 use tokio::time::timeout;
@@ -28,6 +31,12 @@ const HINT_LEDGER_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Args)]
 pub struct LedgerCommand {
+    /// The lowest ID of the assets and markets to show
+    #[arg(long, default_value_t = 0)]
+    from_id: u16,
+    /// The most assets, and the most markets, to show
+    #[arg(long, default_value_t = 4_096)]
+    limit: u16,
     #[command(flatten)]
     chain: ChainOptions,
 }
@@ -35,12 +44,14 @@ pub struct LedgerCommand {
 impl LedgerCommand {
     pub async fn run_command(self, output: Output) -> Result<()> {
         let client = self.chain.connect_client().await?;
+        let ids = IdRange { first: self.from_id, count: self.limit };
         let (ledger, settings, regions) = tokio::join!(
             client.get_ledger(),
-            timeout(SETTING_READ_TIMEOUT, client.get_ledger_settings()),
+            timeout(SETTING_READ_TIMEOUT, client.get_ledger_settings_page(ids)),
             timeout(SETTING_READ_TIMEOUT, client.get_regions())
         );
-        let ledger = ledger?;
+        let LedgerPage { view: ledger, asset_count, market_count, .. } =
+            (*ledger?).clone().into_page(ids, ids);
         let settings = settings.ok().and_then(Result::ok).map(|view| match view {
             Some(view) => LedgerSettings {
                 ledger_lease_us: view.ledger_lease_us,
@@ -53,11 +64,18 @@ impl LedgerCommand {
         });
         let (staleness, mut report) = (describe_staleness(&ledger), json!(ledger));
         report["is_stale"] = staleness.is_some().into();
+        (report["asset_count"], report["market_count"]) = (asset_count.into(), market_count.into());
         report["settings"] = json!(settings);
         let regions = regions.ok().and_then(Result::ok);
         report["regions"] = json!(regions);
+        let next_id =
+            ids.first.checked_add(ids.count).filter(|id| *id < asset_count.max(market_count));
+        let next_page = next_id.map(|id| {
+            format!("\n\nThe ledger has {asset_count} assets and {market_count} markets; continue with --from-id {id}")
+        });
         let text = staleness.unwrap_or_default()
-            + &format_ledger(&ledger, settings.as_ref())
+            + &format_ledger(&ledger, ids.first, settings.as_ref())
+            + &next_page.unwrap_or_default()
             + &regions.as_ref().map(format_regions).unwrap_or_default();
         output.print_result(&report, text)
     }

@@ -142,7 +142,12 @@ pub fn format_regions(RegionsView { validators, matchers, .. }: &RegionsView) ->
     format!("\n\n{}", format_table(["REGION", "VALIDATORS", "MATCHERS"], rows))
 }
 
-pub fn format_ledger(ledger: &LedgerView, settings: Option<&LedgerSettings>) -> String {
+/// The lists of `ledger` and of `settings` start at `first_id`.
+pub fn format_ledger(
+    ledger: &LedgerView,
+    first_id: u16,
+    settings: Option<&LedgerSettings>,
+) -> String {
     let LedgerView {
         height,
         account_count,
@@ -168,20 +173,28 @@ pub fn format_ledger(ledger: &LedgerView, settings: Option<&LedgerSettings>) -> 
         let (symbol, deposits) =
             (view.asset.symbol.escape_default(), if view.is_frozen { "frozen" } else { "open" });
         let key = format_setting(settings.and_then(|it| it.encryption_keys.get(index).copied()));
-        list_cells![index, symbol, view.asset.decimals, view.supply, deposits, key]
+        list_cells![
+            usize::from(first_id) + index,
+            symbol,
+            view.asset.decimals,
+            view.supply,
+            deposits,
+            key
+        ]
     });
     let lease_us = format_setting(settings.map(|it| it.ledger_lease_us));
     let markets = ledger.markets.iter().enumerate().map(|(index, market)| {
         let units = format!("{}/{}", market.base_atoms_per_lot, market.quote_atoms_per_tick_lot);
         let fees = format!("{}/{}", market.fee_rates.maker_ppm, market.fee_rates.taker_ppm);
-        let is_delisted = ledger.delisted_markets.iter().any(|id| usize::from(id.0) == index);
+        let id = usize::from(first_id) + index;
+        let is_delisted = ledger.delisted_markets.iter().any(|it| usize::from(it.0) == id);
         let status = if is_delisted { "delisted".into() } else { format_name(&market.status) };
         let limits = ledger.market_limits.get(index);
         let min_notional = limits.map_or(0, |limits| limits.min_notional.0);
         let bands = limits.map_or([None; 2], |it| [it.trading_key_band_ppm, it.owner_key_band_ppm]);
         let bands = bands.map(|ppm| ppm.map_or("none".into(), |ppm| ppm.to_string())).join("/");
         list_cells![
-            index,
+            id,
             market.base_asset,
             market.quote_asset,
             units,

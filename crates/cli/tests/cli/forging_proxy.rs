@@ -10,7 +10,7 @@ use bexley_cluster::{PortReservation, operator::NodeKeys, reserve_ports};
 use bexley_network::{ClientAcceptor, FrameReader, FrameWriter, connect_to_node};
 use bexley_types::{
     NodeKey,
-    client_protocol::{Response, ServerFrame},
+    client_protocol::{Call, ClientFrame, Response, ServerFrame},
     decode_value, encode_value,
 };
 use tokio::{net::TcpListener, runtime::Runtime};
@@ -59,7 +59,7 @@ impl ProxiedCluster {
                         let outer = acceptor.accept(stream).await?;
                         let forge = |frame: &_| fault.lock().unwrap().forge_frame(node_key, frame);
                         tokio::select! {
-                            result = forward_frames(outer.0, inner.1, <[u8]>::to_vec) => result,
+                            result = forward_frames(outer.0, inner.1, request_whole_lists) => result,
                             result = forward_frames(inner.0, outer.1, forge) => result,
                         }
                     });
@@ -90,6 +90,17 @@ impl Fault {
         let is_faulty = forged != bytes && *self.node_key.get_or_insert(node_key) == node_key;
         if is_faulty { forged } else { bytes.to_vec() }
     }
+}
+
+/// Makes each node answer like one of wire version 2, so that a forgery of `Ledger` also reaches a page's read.
+fn request_whole_lists(bytes: &[u8]) -> Vec<u8> {
+    let mut frame: ClientFrame = decode_value(bytes).unwrap();
+    if let Call::Query(query) = &mut frame.call
+        && let Some(substitute) = query.to_wire_version_2()
+    {
+        *query = substitute;
+    }
+    encode_value(&frame)
 }
 
 async fn forward_frames(

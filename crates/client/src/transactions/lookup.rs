@@ -11,7 +11,7 @@ use futures_util::StreamExt;
 use tokio::time::timeout;
 
 use super::outcome::{Decision, TransactionRecord, find_decision, find_record, has_same_sequence};
-use crate::{Client, ClientError, FinalTransaction, get_wall_time};
+use crate::{Client, ClientError, FinalTransaction, get_wall_time, ledger_pages::PageRead};
 
 /// The backward search doubles its window from this many blocks.
 const FIRST_WINDOW_LENGTH: u64 = 64;
@@ -187,7 +187,9 @@ impl Client {
     ) -> Result<bool, ClientError> {
         if let Transaction::Governance { proposal, .. } = transaction {
             return self
-                .check_ledger_condition(|it| it.next_governance_nonce > proposal.nonce)
+                .check_ledger_condition(PageRead::SUMMARY, |it| {
+                    it.next_governance_nonce > proposal.nonce
+                })
                 .await;
         }
         let Some(((sender, _), sequence)) =
@@ -201,9 +203,11 @@ impl Client {
                 Ok(account.is_some_and(|account| account.next_nonce > sequence))
             }
             Sender::Issuer(asset) => {
-                self.check_ledger_condition(|ledger| {
-                    let asset = ledger.assets.get(usize::from(asset.0));
-                    asset.is_some_and(|asset| asset.next_deposit_sequence > sequence)
+                self.check_ledger_condition(PageRead::for_asset(asset), |ledger| {
+                    ledger
+                        .assets
+                        .first()
+                        .is_some_and(|asset| asset.next_deposit_sequence > sequence)
                 })
                 .await
             }

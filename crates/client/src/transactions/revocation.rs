@@ -6,7 +6,7 @@ use bexley_crypto::Ed25519Signer;
 use bexley_types::{
     Action, ActionEffect, BlockHeight, Digest, Ed25519PublicKey, ErrorCode, OwnerOperation,
     Transaction, TransactionError,
-    client_protocol::{AccountSelector, Query, Response},
+    client_protocol::{AccountSelector, IdRange, Query, Response},
     create_owner_key_message,
 };
 use futures_util::{StreamExt, future::join_all};
@@ -53,10 +53,12 @@ impl Client {
     /// A matcher that lacks recent blocks may have an earlier lease, or none.
     async fn read_longest_lease(&self) -> Option<Duration> {
         self.read_protocol_config(true).await.ok()?.has_ledger_lease.then_some(())?;
-        let mut lease_us = self.get_ledger_settings().await.ok()??.ledger_lease_us?;
+        let mut lease_us =
+            self.get_ledger_settings_page(IdRange::NONE).await.ok()??.ledger_lease_us?;
         let (directory, matchers) = (&self.directory, self.get_matcher_set());
         let reads = matchers.members.iter().map(|member| async move {
-            let query = Query::GetLedgerSettings { min_height: BlockHeight(0) };
+            let query =
+                Query::GetLedgerSettings { assets: IdRange::NONE, min_height: BlockHeight(0) };
             directory.query_node(&directory.get_connection(member.into()), query).await
         });
         for response in join_all(reads).await {

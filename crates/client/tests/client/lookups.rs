@@ -592,3 +592,22 @@ async fn takes_no_request_status_from_one_matcher() {
     let status = client.get_request_status(signed.request.get_identity()).await;
     assert_eq!(status, Ok(RequestStatus::NeverExecuted));
 }
+
+#[tokio::test]
+async fn a_confirmed_ledger_has_the_supply_of_a_deposit_that_its_client_has_not_seen() {
+    let cluster = MockCluster::start().await;
+    let client = cluster.connect().await;
+    for read_index in 0..3 {
+        cluster.update(|state| {
+            let (asset, amount) = (bexley_types::AssetId(0), bexley_types::Amount(1));
+            let deposit = state.chain.create_deposit(AccountId(0), asset, amount);
+            state.blocks.push(state.chain.commit_block(1, &[deposit], &[]).unwrap().into());
+        });
+        let ledger = match read_index {
+            0 => client.get_governance_ledger().await,
+            1 => client.get_agreed_ledger().await,
+            _ => client.get_trading_ledger().await,
+        };
+        assert_eq!(ledger.unwrap().assets, cluster.read(|it| it.chain.ledger.get_view().assets));
+    }
+}

@@ -8,7 +8,10 @@ use bexley_api::{
     ApiResult, Asset, BookSnapshot, Candle, Market, OrderUnits, PriceBands, Ticker, Uint64,
     UnitSize,
 };
-use bexley_types::{BlockHeight, MarketId, SECOND_US, client_protocol::MAX_BOOK_LEVEL_COUNT};
+use bexley_types::{
+    BlockHeight, MarketId, SECOND_US, client_protocol::IdRange,
+    client_protocol::MAX_BOOK_LEVEL_COUNT,
+};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -33,7 +36,7 @@ pub async fn list_assets(
     state.check_ledger_current()?;
     let ledger = state.get_ledger().await?;
     let assets = list.select_page((0..).zip(&ledger.assets))?;
-    let keys = read_ledger_settings(&state, ledger.height).await?.encryption_keys;
+    let keys = read_ledger_settings(&state, IdRange::ALL, ledger.height).await?.encryption_keys;
     Ok(Json(
         assets.map(|(asset, view)| Asset::new(asset, view, keys[usize::from(asset)])).collect(),
     ))

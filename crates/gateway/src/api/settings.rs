@@ -7,7 +7,7 @@ use axum::{
 use bexley_api::{AccountSettings, ApiResult, Rules, Uint64};
 use bexley_types::{
     AccountId, BlockHeight,
-    client_protocol::{LedgerSettingsView, Query, Response},
+    client_protocol::{IdRange, LedgerSettingsView, Query, Response},
 };
 
 use super::JsonResult;
@@ -15,9 +15,10 @@ use crate::state::{SharedState, query_follower};
 
 pub(super) async fn read_ledger_settings(
     state: &SharedState,
+    assets: IdRange,
     min_height: BlockHeight,
 ) -> ApiResult<Box<LedgerSettingsView>> {
-    let query = Query::GetLedgerSettings { min_height };
+    let query = Query::GetLedgerSettings { assets, min_height };
     Ok(query_follower!(state, query, Response::LedgerSettings(settings) => settings))
 }
 
@@ -26,7 +27,8 @@ pub(super) async fn read_ledger_settings(
 pub async fn get_rules(State(state): State<SharedState>) -> JsonResult<Rules> {
     state.check_ledger_current()?;
     let ledger = state.get_ledger().await?;
-    let lease_us = read_ledger_settings(&state, ledger.height).await?.ledger_lease_us;
+    let lease_us =
+        read_ledger_settings(&state, IdRange::NONE, ledger.height).await?.ledger_lease_us;
     Ok(Json(Rules { rules_version: ledger.rules_version.0, ledger_lease_us: lease_us.map(Uint64) }))
 }
 

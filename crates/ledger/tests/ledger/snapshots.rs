@@ -1,16 +1,16 @@
 //! Chunks, restoration and balance proofs.
 
 use bexley_ledger::{
-    GenesisLedgerBuilder, LedgerRestorer, SnapshotError, decode_account_from_chunk,
+    BlockInput, GenesisLedgerBuilder, LedgerRestorer, SnapshotError, decode_account_from_chunk,
     find_account_chunk,
     fixtures::{TestChain, TestConfig, TestGenesis},
     get_account_chunk_index, is_sectioned_snapshot,
 };
 use bexley_types::{
     AccountId, Amount, Asset, AssetId, BlockHeight, Digest, Ed25519PublicKey, Epoch,
-    GovernanceOperation, LedgerTime, MAX_SNAPSHOT_CHUNK_BYTES, Market, RulesActivation,
+    GovernanceOperation, LedgerTime, MAX_SNAPSHOT_CHUNK_BYTES, Market, MarketId, RulesActivation,
     RulesVersion,
-    client_protocol::{AccountSelector, BalanceView},
+    client_protocol::{AccountSelector, BalanceView, IdRange},
     encode_value,
 };
 
@@ -281,4 +281,36 @@ fn splits_the_groups_of_large_accounts_and_finds_each_account() {
     }
     assert_eq!(Vec::from_iter(indexes), Vec::from_iter(1..=7));
     assert!(encode_state(&genesis.restore_ledger(&chunks).unwrap()) == chunks);
+}
+
+#[test]
+fn a_page_of_the_ledger_or_of_an_account_equals_that_part_of_the_whole_finalized_view() {
+    let mut chain =
+        TestChain::new(create_crypto(), TestConfig { market_count: 70, ..create_config() });
+    for market in [3, 64].map(MarketId) {
+        chain
+            .commit_transaction(chain.create_proposal(GovernanceOperation::DelistMarket { market }))
+            .unwrap();
+    }
+    let (selector, head) = (AccountSelector::Id(BUYER), chain.ledger.create_head());
+    let whole_account = chain.get_account(BUYER);
+    let transactions = &[chain.create_command(BUYER, create_withdrawal(AssetId(3), 1))];
+    let input = BlockInput {
+        timestamp: chain.header.timestamp,
+        transactions,
+        batch_runs: &[],
+        batches: &[],
+    };
+    assert!(chain.ledger.execute_block(input, &mut chain.verifier).unwrap().outcomes[0].is_ok());
+    for (first, count) in [(0, 0), (3, 1), (4, 60), (60, 100), (1, u16::MAX), (u16::MAX, 2)] {
+        let ids = IdRange { first, count };
+        assert_eq!(head.get_page_view(ids, ids), head.get_view().into_page(ids, ids).view);
+        let mut expected = whole_account.clone();
+        expected.balances.retain(|balance| ids.contains_id(balance.asset.0));
+        assert_eq!(chain.ledger.get_account_page(selector, ids), Some(expected));
+    }
+    assert_eq!(
+        head.get_page_view(IdRange::NONE, IdRange::from_id(3)).delisted_markets,
+        [MarketId(3)]
+    );
 }

@@ -263,7 +263,9 @@ fn estimate_cost(query: &Query) -> usize {
         Query::SubmitBatch(batch) => 16 + count_kibibytes(batch),
         // A validator scans the writes of its speculative blocks for `GetAccount`.
         Query::GetAccount { .. }
+        | Query::GetAccountPage { .. }
         | Query::GetLedger { .. }
+        | Query::GetLedgerPage { .. }
         | Query::GetLedgerSettings { .. }
         | Query::GetRegions { .. }
         | Query::GetHandovers { .. }

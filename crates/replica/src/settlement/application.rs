@@ -26,6 +26,7 @@ use super::{
     },
     omissions::{MAX_OMISSION_US, MAX_RETAINED_BACKLOG_US, ReviewedBlock},
     preexecutor::Preexecutor,
+    queries::ListingsDigestCache,
     stale_reports::StaleReportPolicy,
     unstored_checkpoints::UnstoredCheckpoints,
 };
@@ -87,6 +88,7 @@ pub(crate) struct SettlementApplication {
     forwarder: Forwarder,
     preexecutor: Preexecutor,
     embedding: EmbeddingProgress,
+    listings_digests: ListingsDigestCache,
 }
 
 /// A replay can commit more blocks than this; the matcher fetches the dropped ones if it needs them.
@@ -135,6 +137,7 @@ impl SettlementApplication {
             forwarder: Forwarder::default(),
             preexecutor: Preexecutor::new(),
             embedding: EmbeddingProgress::default(),
+            listings_digests: ListingsDigestCache::default(),
         };
         application.apply_outcome(context, installed);
         Ok(application)
@@ -184,6 +187,10 @@ impl SettlementApplication {
 
     pub fn get_view(&self) -> &SettlementView {
         self.executor.get_view()
+    }
+
+    pub(super) fn get_listings_digests(&self) -> &ListingsDigestCache {
+        &self.listings_digests
     }
 
     /// Returns the finalized keys. Only a matcher has them.

@@ -1,10 +1,12 @@
 //! Answers clients' questions about the finalized ledger.
 
-use bexley_ledger::find_account_chunk;
+use std::sync::{Arc, Mutex};
+
+use bexley_ledger::{LedgerHead, find_account_chunk};
 use bexley_types::{
-    AccountId, BalanceProof, BlockHeight, CheckpointHeader, PROOF_FORMAT_VERSION, SnapshotId,
-    Store, Tier,
-    client_protocol::{CallError, Query, Response},
+    AccountId, BalanceProof, BlockHeight, CheckpointHeader, Digest, PROOF_FORMAT_VERSION,
+    RulesVersion, SnapshotId, Store, Tier,
+    client_protocol::{CallError, IdRange, LedgerPage, Query, Response},
     decode_value,
     merkle::{MerkleTree, hash_leaf},
 };
@@ -13,6 +15,44 @@ use super::{SettlementApplication, SettlementChain, unstored_checkpoints::Unstor
 use crate::{
     Caller, JobPriority, ProvenBlock, chain::Application, completion::Completion, context::Context,
 };
+
+/// The replica's thread copies up to this many assets and markets for a query, in about 0.1 ms.
+const MAX_INLINE_COUNT: u16 = 1_024;
+
+/// The last `listings_digest`, with the `next_governance_nonce` and the rules version that determine it.
+#[derive(Clone, Default)]
+pub(super) struct ListingsDigestCache(Arc<Mutex<Option<(u64, RulesVersion, Digest)>>>);
+
+impl ListingsDigestCache {
+    /// `head` is finalized.
+    fn create_page(&self, head: &LedgerHead, assets: IdRange, markets: IdRange) -> LedgerPage {
+        let (view, (asset_count, market_count)) =
+            (head.get_page_view(assets, markets), head.count_listings());
+        let key = (view.next_governance_nonce, view.rules_version);
+        let mut cached = self.0.lock().expect("a panic stops the node");
+        cached.take_if(|(nonce, version, _)| (*nonce, *version) != key);
+        let &mut (.., listings_digest) =
+            cached.get_or_insert_with(|| (key.0, key.1, head.get_view().compute_listings_digest()));
+        LedgerPage { view, asset_count, market_count, listings_digest }
+    }
+}
+
+/// Returns `None` if the response follows later.
+fn answer_whole_ledger(
+    context: &mut Context<'_>,
+    head: &LedgerHead,
+    caller: Caller,
+) -> Option<Response> {
+    let (asset_count, market_count) = head.count_listings();
+    if asset_count.max(market_count) <= MAX_INLINE_COUNT {
+        return Some(Response::Ledger(Box::new(head.get_view())));
+    }
+    let head = head.clone();
+    context.run_job(JobPriority::Read, move |_| {
+        Completion::LedgerViewCreated(caller, Response::Ledger(Box::new(head.get_view())))
+    });
+    None
+}
 
 /// Returns `None` if the response follows later.
 pub(crate) fn answer_ledger_query(
@@ -27,23 +67,42 @@ pub(crate) fn answer_ledger_query(
         Query::GetLedger { min_height } => {
             chain.check_readable(ledger, min_height)?;
             if executor.get_finalized_height() >= min_height {
-                let view = executor.get_view().finalized.get_view();
-                return Ok(Some(Response::Ledger(Box::new(view))));
+                return Ok(answer_whole_ledger(context, &executor.get_view().finalized, caller));
             }
             executor.submit_read(context, caller, |machine| {
                 Response::Ledger(Box::new(machine.get_ledger().get_view()))
             });
             Ok(None)
         }
+        Query::GetLedgerPage { assets, markets, min_height } => {
+            chain.check_readable(ledger, min_height)?;
+            let digests = ledger.get_listings_digests().clone();
+            let create_response = move |head: &LedgerHead| {
+                Response::LedgerPage(Box::new(digests.create_page(head, assets, markets)))
+            };
+            if executor.get_finalized_height() >= min_height
+                && assets.count.max(markets.count) <= MAX_INLINE_COUNT
+            {
+                return Ok(Some(create_response(&executor.get_view().finalized)));
+            }
+            executor.submit_read(context, caller, move |machine| {
+                create_response(&machine.get_ledger().create_finalized_head())
+            });
+            Ok(None)
+        }
         Query::GetLastLedger => match chain.is_intact() {
-            true => Ok(Some(Response::Ledger(Box::new(executor.get_view().finalized.get_view())))),
+            true => Ok(answer_whole_ledger(context, &executor.get_view().finalized, caller)),
             false => Err(CallError::Syncing),
         },
         Query::GetAccount { selector, min_height } => {
+            let query = Query::GetAccountPage { selector, assets: IdRange::ALL, min_height };
+            answer_ledger_query(context, chain, ledger, caller, query)
+        }
+        Query::GetAccountPage { selector, assets, min_height } => {
             chain.check_readable(ledger, min_height)?;
             executor.submit_read(context, caller, move |machine| {
                 let ledger = machine.get_ledger();
-                let account = ledger.get_account_view(selector).map(Box::new);
+                let account = ledger.get_account_page(selector, assets).map(Box::new);
                 Response::Account { height: ledger.get_height(), account }
             });
             Ok(None)
@@ -60,10 +119,10 @@ pub(crate) fn answer_ledger_query(
             });
             Ok(None)
         }
-        Query::GetLedgerSettings { min_height } => {
+        Query::GetLedgerSettings { assets, min_height } => {
             chain.check_readable(ledger, min_height)?;
-            executor.submit_read(context, caller, |machine| {
-                Response::LedgerSettings(Box::new(machine.get_ledger().get_settings_view()))
+            executor.submit_read(context, caller, move |machine| {
+                Response::LedgerSettings(Box::new(machine.get_ledger().get_settings_page(assets)))
             });
             Ok(None)
         }

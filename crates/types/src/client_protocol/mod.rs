@@ -1,10 +1,12 @@
 //! The messages between the SDK and a node. Each frame holds one Borsh value.
 
+mod pages;
 mod views;
 
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+pub use pages::*;
 pub use views::*;
 
 use crate::{
@@ -119,6 +121,7 @@ pub enum Query {
         min_height: BlockHeight,
     },
     GetLedgerSettings {
+        assets: IdRange,
         min_height: BlockHeight,
     },
     GetAccountSettings {
@@ -138,6 +141,18 @@ pub enum Query {
     GetRegions {
         min_height: BlockHeight,
     },
+    /// Answered with `LedgerPage`. See `to_wire_version_2` for older nodes.
+    GetLedgerPage {
+        assets: IdRange,
+        markets: IdRange,
+        min_height: BlockHeight,
+    },
+    /// Like `GetAccount`, but the view has only the balances of `assets`.
+    GetAccountPage {
+        selector: AccountSelector,
+        assets: IdRange,
+        min_height: BlockHeight,
+    },
 }
 
 /// As the last of a request's `predecessor_ids`, this says that an earlier attempt has no answer and
@@ -155,6 +170,17 @@ pub fn has_unacked_attempt_marker(request: &Request, predecessor_ids: &[u64]) ->
 pub const UNACKED_ATTEMPT_ACTIONS_PER_SECOND: u64 = 64;
 
 impl Query {
+    /// Returns the read of the whole lists that a node of wire version 2 gets instead of a page's.
+    pub fn to_wire_version_2(&self) -> Option<Self> {
+        match *self {
+            Self::GetLedgerPage { min_height, .. } => Some(Self::GetLedger { min_height }),
+            Self::GetAccountPage { selector, min_height, .. } => {
+                Some(Self::GetAccount { selector, min_height })
+            }
+            _ => None,
+        }
+    }
+
     /// Returns the request that the query submits, if any.
     pub fn get_request(&self) -> Option<&SignedRequest> {
         match self {
@@ -255,6 +281,7 @@ pub enum Response {
         durable_end: BlockHeight,
     },
     Regions(Box<RegionsView>),
+    LedgerPage(Box<LedgerPage>),
 }
 
 impl Response {

@@ -103,7 +103,7 @@ wire_types! {
         pub height: BlockHeight,
         /// `None` under older rules.
         pub ledger_lease_us: Option<u64>,
-        /// Indexed by `AssetId`. Without one, a withdrawal's destination is public.
+        /// Those of the requested assets, from the first. Without one, a withdrawal's destination is public.
         pub encryption_keys: Vec<Option<Ed25519PublicKey>>,
     }
 

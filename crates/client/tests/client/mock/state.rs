@@ -269,6 +269,8 @@ impl ClusterState {
 
     pub fn answer_query(&mut self, node: usize, query: Query) -> Option<Response> {
         self.book_read_count += usize::from(matches!(query, Query::GetOrderBook { .. }));
+        // Like a node of wire version 2, it answers a page with the whole lists, which the faults forge.
+        let query = query.to_wire_version_2().unwrap_or(query);
         self.account_read_count += usize::from(matches!(query, Query::GetAccount { .. }));
         self.transaction_attempt_count += usize::from(matches!(query, Query::SubmitTransaction(_)));
         self.status_read_count += usize::from(matches!(query, Query::GetStatus));
@@ -384,8 +386,8 @@ impl ClusterState {
                     record: ledger.get_idempotency_record(sender, idempotency_key),
                 }
             }
-            Query::GetLedgerSettings { .. } => {
-                Response::LedgerSettings(ledger.get_settings_view().into())
+            Query::GetLedgerSettings { assets, .. } => {
+                Response::LedgerSettings(ledger.get_settings_page(assets).into())
             }
             Query::GetAccountSettings { account, .. } => Response::AccountSettings {
                 height: ledger.get_height(),
