@@ -168,15 +168,17 @@ impl Bookkeeper {
             return self.apply_issuer_operation(asset, operation, effect);
         }
         if let Transaction::Governance { proposal, .. } = &executed.transaction {
-            match proposal.operation {
-                GovernanceOperation::ListMarket(market)
-                | GovernanceOperation::ListMarketWithPrice { market, .. } => {
-                    self.markets.push(market)
+            for step in proposal.operation.list_steps() {
+                match step {
+                    GovernanceOperation::ListMarket(market)
+                    | GovernanceOperation::ListMarketWithPrice { market, .. } => {
+                        self.markets.push(market)
+                    }
+                    GovernanceOperation::SetFeeAccount { account } => {
+                        self.parameters.fee_account = account
+                    }
+                    _ => {}
                 }
-                GovernanceOperation::SetFeeAccount { account } => {
-                    self.parameters.fee_account = account
-                }
-                _ => {}
             }
         }
         Ok(())

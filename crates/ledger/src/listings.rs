@@ -3,10 +3,12 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use bexley_types::{
-    Amount, Asset, AssetId, ErrorCode, FeeRates, MAX_SYMBOL_BYTES, Market, MarketId, RulesVersion,
-    TransactionError,
+    Amount, Asset, AssetId, ErrorCode, FeeRates, MAX_SYMBOL_BYTES, Market, MarketId, MarketStatus,
+    RulesVersion, TransactionError,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::quality::RandomState;
+use hashbrown::{HashMap, HashSet};
 
 use crate::{
     error::{Failure, require_argument},
@@ -45,9 +47,18 @@ impl Listings {
             .ok_or(TransactionError::UnknownMarket { market })
     }
 
-    pub fn add_asset(&mut self, asset: Asset, version: RulesVersion) -> Result<AssetId, Failure> {
+    pub fn has_symbol(&self, symbol: &str) -> bool {
+        self.assets.iter().any(|listed| listed.asset.symbol == symbol)
+    }
+
+    /// `is_unique` tells whether no listed asset has the symbol.
+    pub fn add_asset(
+        &mut self,
+        asset: Asset,
+        is_unique: bool,
+        version: RulesVersion,
+    ) -> Result<AssetId, Failure> {
         let asset_count = self.assets.len();
-        let is_unique = self.assets.iter().all(|listed| listed.asset.symbol != asset.symbol);
         check_asset(&asset, asset_count, is_unique, version)?;
         let listed =
             AssetRecord { asset: Arc::new(asset), supply: Amount::ZERO, next_deposit_sequence: 0 };
@@ -83,6 +94,25 @@ impl Listings {
         check_fee_rates(market.fee_rates, max_fee_rate_ppm, version)?;
         Arc::make_mut(&mut self.markets).push(market);
         Ok(MarketId(market_count as u16))
+    }
+
+    /// Fails if an asset or a market that `earlier` lacks, or has as halted, duplicates another.
+    pub fn check_duplicates(&self, earlier: &Self) -> Result<(), ErrorCode> {
+        let mut symbols = HashSet::with_hasher(RandomState::default());
+        if !self.assets.iter().all(|listed| symbols.insert(&listed.asset.symbol)) {
+            return Err(ErrorCode::DuplicateSymbol);
+        }
+        // Under rules version 1, two markets could have the same assets. They may stay.
+        let is_active = |market: &Market| market.status != MarketStatus::Halted;
+        let mut has_new_market = HashMap::with_hasher(RandomState::default());
+        for (index, market) in self.markets.iter().enumerate().filter(|it| is_active(it.1)) {
+            let is_new = !earlier.markets.get(index).is_some_and(is_active);
+            let previous = has_new_market.insert((market.base_asset, market.quote_asset), is_new);
+            if previous.is_some_and(|was_new| was_new || is_new) {
+                return Err(ErrorCode::DuplicateMarket);
+            }
+        }
+        Ok(())
     }
 
     /// Applies the listing rules to decoded listings.

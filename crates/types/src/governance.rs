@@ -8,9 +8,9 @@ use serde::{Deserialize, Serialize};
 use crate::{
     AccountId, ArchiveNode, Asset, AssetId, AssetTerms, ChainId, Ed25519PublicKey,
     Ed25519Signature, Epoch, EpochStatus, ErrorCode, FeeRates, FeeTier, GovernanceKeys,
-    MAX_DECIMALS_WITHOUT_TERMS, Market, MarketId, MarketLimits, MarketStatus, MatcherSet,
-    MemberRegion, RulesActivation, RulesVersion, SECOND_US, SigningDomain, SigningMessage, Tier,
-    Timestamp, ValidatorChange,
+    ListingChange, MAX_DECIMALS_WITHOUT_TERMS, MAX_LISTING_CHANGE_COUNT, Market, MarketId,
+    MarketLimits, MarketStatus, MatcherSet, MemberRegion, RulesActivation, RulesVersion, SECOND_US,
+    SigningDomain, SigningMessage, Tier, Timestamp, ValidatorChange,
     archives::check_archives,
     expiry::{deserialize_expiring, serialize_expiring},
     framing::framed_enum,
@@ -97,6 +97,9 @@ framed_enum! {
         /// Like `ScheduleValidators`, but with any `regions` an empty change starts an epoch too.
         /// They may also name matchers.
         ScheduleValidatorsWithRegions { change: ValidatorChange, regions: Vec<MemberRegion> },
+        /// Applies `changes` in order, or none if one fails. Only in the final state must no market
+        /// that it lists or resumes duplicate another.
+        ChangeListings { changes: Vec<ListingChange> },
     }
 }
 
@@ -115,6 +118,7 @@ impl GovernanceProposal {
         match self.operation {
             ActivateRules(_) => RulesVersion::V1,
             SetLedgerLease { .. }
+            | ChangeListings { .. }
             | ScheduleMatchersWithRegions { .. }
             | ScheduleValidatorsWithRegions { .. } => RulesVersion::V4,
             ListAsset(_)
@@ -146,6 +150,23 @@ impl GovernanceOperation {
         match regions.is_empty() {
             true => Self::ScheduleValidators(change),
             false => Self::ScheduleValidatorsWithRegions { change, regions },
+        }
+    }
+
+    /// Returns the operations of a `ChangeListings`, and any other operation by itself.
+    pub fn list_steps(&self) -> Vec<Self> {
+        match self {
+            Self::ChangeListings { changes } => {
+                changes.iter().map(ListingChange::to_operation).collect()
+            }
+            _ => vec![self.clone()],
+        }
+    }
+
+    pub fn get_listed_asset(&self) -> Option<&Asset> {
+        match self {
+            Self::ListAsset(asset) | Self::ListAssetWithTerms { asset, .. } => Some(asset),
+            _ => None,
         }
     }
 
@@ -217,6 +238,12 @@ impl GovernanceOperation {
                     .is_some_and(|market| !(1..=market.max_price_ticks).contains(price_ticks)) =>
             {
                 Err(ErrorCode::InvalidReferencePrice)
+            }
+            Self::ChangeListings { changes } => {
+                if !(1..=MAX_LISTING_CHANGE_COUNT).contains(&changes.len()) {
+                    return Err(ErrorCode::InvalidListingChangeCount);
+                }
+                changes.iter().try_for_each(|change| change.to_operation().check_arguments(&[]))
             }
             Self::SetLedgerLease { lease_us } => check_ledger_lease(*lease_us),
             Self::SetArchives { archives, .. } => check_archives(archives),

@@ -47,7 +47,7 @@ _ERROR_CODE_NAMES = """
     UnknownFeeTier TieredAccountLimitReached InvalidReference UnknownWithdrawal WithdrawalResolved
     ResolvedRunLimitReached SequenceRequired InvalidRetention IdempotencyKeyLimitReached
     RefundMismatch OpenWithdrawalLimitReached EncryptionKeyMismatch InvalidCiphertext InvalidLease
-    ZeroTimeout ClosureCancelLimitReached InvalidRegions
+    ZeroTimeout ClosureCancelLimitReached InvalidRegions InvalidListingChangeCount
 """
 _ERROR_CODES = _define_variants(52, **{name: [] for name in _ERROR_CODE_NAMES.split()})
 # These errors and codes consume no sequence and no idempotency key.

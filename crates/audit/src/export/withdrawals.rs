@@ -5,8 +5,8 @@ use std::{collections::HashMap, path::Path, sync::Arc};
 use anyhow::{Result, ensure};
 use bexley_cluster::Cluster;
 use bexley_types::{
-    AssetId, Block, BlockHeight, Epoch, ExecutedTransaction, Resolution, TransactionEffect,
-    ValidatorHandover, Withdrawal, WithdrawalProof,
+    AssetId, Block, BlockHeight, Epoch, ExecutedTransaction, GovernanceOperation, Resolution,
+    Transaction, TransactionEffect, ValidatorHandover, Withdrawal, WithdrawalProof,
 };
 
 use super::table::{TableWriter, escape_formula, format_time};
@@ -49,13 +49,12 @@ pub fn export_withdrawals(
     let mut table = TableWriter::create(path, HEADER)?;
     let mut chain = VerifiedChain::open(cluster, "Exporting withdrawals")?;
     let (mut rows, mut resolutions, mut withdrawal_sequence) = (Vec::new(), Resolutions::new(), 0);
-    let (mut proofs, mut last_listed_asset, mut max_withdrawn_asset) = (Vec::new(), None, None);
+    let (mut proofs, mut listed_assets, mut max_withdrawn_asset) =
+        (Vec::new(), ListedAssets::default(), None);
     while let Some(finalized) = chain.read_block()? {
         let block = &finalized.block;
         for (executed, index) in block.get_transactions().iter().zip(0..) {
-            if let Ok(TransactionEffect::AssetListed { asset }) = executed.outcome {
-                last_listed_asset = Some(asset);
-            }
+            listed_assets.record_transaction(executed);
             let Some(withdrawal) = executed.to_withdrawal() else { continue };
             withdrawal_sequence += 1;
             let Withdrawal { asset, payout_sequence, .. } = withdrawal;
@@ -82,7 +81,7 @@ pub fn export_withdrawals(
     }
     chain.verify_finality()?;
     if let Some(asset) = filter.asset.filter(|asset| Some(*asset) > max_withdrawn_asset) {
-        check_listing(cluster, asset, last_listed_asset)?;
+        check_listing(cluster, asset, listed_assets)?;
     }
     if let Some(handle_proof) = handle_proof {
         let handovers = chain.get_validators().get_handovers(Epoch(0));
@@ -95,15 +94,43 @@ pub fn export_withdrawals(
     table.finish()
 }
 
+/// What the blocks show of the number of assets.
+#[derive(Clone, Copy, Default)]
+struct ListedAssets {
+    /// The last ID that an outcome states.
+    last_id: Option<AssetId>,
+    /// Those that a `ChangeListings` has listed since.
+    later_count: usize,
+}
+
+impl ListedAssets {
+    fn record_transaction(&mut self, executed: &ExecutedTransaction) {
+        match (&executed.transaction, &executed.outcome) {
+            (_, Ok(TransactionEffect::AssetListed { asset })) => {
+                *self = Self { last_id: Some(*asset), later_count: 0 }
+            }
+            (Transaction::Governance { proposal, .. }, Ok(_)) => {
+                let steps = proposal.operation.list_steps();
+                self.later_count +=
+                    steps.iter().filter_map(GovernanceOperation::get_listed_asset).count();
+            }
+            _ => {}
+        }
+    }
+}
+
 /// Assets are numbered in the order of their listing. Only the genesis snapshot has the first ones,
 /// and this export does not require it.
-fn check_listing(cluster: &Cluster, asset: AssetId, last_listed: Option<AssetId>) -> Result<()> {
-    let is_listed = match last_listed {
-        Some(last_listed) => asset <= last_listed,
+fn check_listing(cluster: &Cluster, asset: AssetId, listed: ListedAssets) -> Result<()> {
+    let earlier_count = match listed.last_id {
+        Some(last_id) => usize::from(last_id.0) + 1,
         None if !cluster.get_genesis_snapshot_path().exists() => return Ok(()),
-        None => usize::from(asset.0) < load_genesis_ledger(cluster)?.get_view().assets.len(),
+        None => load_genesis_ledger(cluster)?.get_view().assets.len(),
     };
-    ensure!(is_listed, "asset {asset} is not listed");
+    ensure!(
+        usize::from(asset.0) < earlier_count + listed.later_count,
+        "asset {asset} is not listed"
+    );
     Ok(())
 }
 

@@ -1,6 +1,9 @@
 //! The command-line form of each `GovernanceOperation`.
 
-use std::path::PathBuf;
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, Result, ensure};
 use bexley_cluster::{
@@ -9,12 +12,12 @@ use bexley_cluster::{
 };
 use bexley_types::{
     AccountId, Amount, Asset, AssetId, AssetTerms, BlockHeight, Ed25519PublicKey, Epoch,
-    EpochStatus, FeeRates, FeeTier, GovernanceKeys, GovernanceOperation, MAX_ALLOWANCE_MULTIPLIER,
-    MAX_DECIMALS_WITHOUT_TERMS, MILLISECOND_US, Market, MarketId, MarketLimits, MarketStatus,
-    MatcherSet, MemberRegion, RulesActivation, RulesVersion, Tier, ValidatorChange,
-    client_protocol::LedgerView,
+    EpochStatus, FeeRates, FeeTier, GovernanceKeys, GovernanceOperation, ListingChange,
+    MAX_ALLOWANCE_MULTIPLIER, MAX_DECIMALS_WITHOUT_TERMS, MILLISECOND_US, Market, MarketId,
+    MarketLimits, MarketStatus, MatcherSet, MemberRegion, RulesActivation, RulesVersion, Tier,
+    ValidatorChange, client_protocol::LedgerView,
 };
-use clap::{Args, Subcommand, ValueEnum, value_parser};
+use clap::{Args, CommandFactory, FromArgMatches, Parser, Subcommand, ValueEnum, value_parser};
 
 #[derive(Subcommand)]
 pub enum OperationOptions {
@@ -184,6 +187,13 @@ pub enum OperationOptions {
         /// The records from `admin create-member`, including those of the archives that stay
         #[arg(long, value_name = "FILE", num_args = 1..)]
         members: Vec<PathBuf>,
+    },
+    /// List, change or retire up to 2048 assets and markets: all of them, or none
+    ChangeListings {
+        /// Each line has the arguments of one `list-asset`, `list-market`, `set-fee-rates`,
+        /// `set-market-limits` with all four values, `set-market-status` or `delist-market`
+        #[arg(long, value_name = "FILE")]
+        file: PathBuf,
     },
     /// Halt a market permanently
     DelistMarket {
@@ -424,6 +434,9 @@ impl OperationOptions {
                 },
                 archives: read_members(&members)?.into_iter().map(Into::into).collect(),
             },
+            Self::ChangeListings { file } => {
+                GovernanceOperation::ChangeListings { changes: read_listing_changes(&file)? }
+            }
             Self::DelistMarket { market } => GovernanceOperation::DelistMarket { market },
             Self::ScheduleValidators { epoch, add, remove, mut regions } => {
                 let change = ValidatorChange { epoch, removed: remove, added: read_members(&add)? };
@@ -439,6 +452,35 @@ impl OperationOptions {
             }
         })
     }
+}
+
+/// One line of the file of `change-listings`.
+#[derive(Parser)]
+#[command(no_binary_name = true)]
+struct ListingLine {
+    #[command(subcommand)]
+    operation: OperationOptions,
+}
+
+fn read_listing_changes(path: &Path) -> Result<Vec<ListingChange>> {
+    const OTHER_OPERATION: &str = "this operation needs a proposal of its own";
+    let text =
+        fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let mut parser = ListingLine::command();
+    let mut parse_line = |line: &str| {
+        let matches = parser.try_get_matches_from_mut(line.split_whitespace())?;
+        let operation = ListingLine::from_arg_matches(&matches)?.operation;
+        ensure!(!matches!(operation, OperationOptions::ChangeListings { .. }), OTHER_OPERATION);
+        let operation = operation.into_operation(None)?;
+        operation.check_arguments(&[])?;
+        ListingChange::from_operation(operation).context(OTHER_OPERATION)
+    };
+    (text.lines().zip(1..).filter(|(line, _)| !line.trim().is_empty()))
+        .map(|(line, number)| {
+            parse_line(line)
+                .with_context(|| format!("line {number} of {} is invalid", path.display()))
+        })
+        .collect()
 }
 
 fn parse_member_region(text: &str) -> Result<MemberRegion> {

@@ -2,8 +2,8 @@
 
 use bexley_api::UnitSize;
 use bexley_types::{
-    AssetId, FeeRates, GovernanceOperation, GovernanceProposal, Market, MarketLimits, SECOND_US,
-    Tier, Timestamp,
+    Amount, AssetId, FeeRates, GovernanceOperation, GovernanceProposal, Market, MarketLimits,
+    SECOND_US, Tier, Timestamp,
     client_protocol::{AssetView, LedgerView},
 };
 
@@ -13,8 +13,38 @@ pub fn summarize_proposal(
     ledger: Option<&LedgerView>,
     now: Timestamp,
 ) -> Vec<String> {
-    let assets = ledger.map_or(&[][..], |ledger| &ledger.assets);
-    let mut lines = match &proposal.operation {
+    let mut assets = ledger.map_or(Vec::new(), |ledger| ledger.assets.clone());
+    let (steps, mut lines) = (proposal.operation.list_steps(), Vec::new());
+    // The IDs of a queued proposal's assets are not known yet.
+    let knows_ids = ledger.is_some_and(|ledger| ledger.next_governance_nonce == proposal.nonce);
+    for (step, number) in steps.iter().zip(1..) {
+        let prefix = if steps.len() > 1 { format!("Change {number}: ") } else { String::new() };
+        let step_lines = summarize_operation(step, &assets, ledger);
+        lines.extend(step_lines.into_iter().map(|line| format!("{prefix}{line}")));
+        assets.extend(step.get_listed_asset().filter(|_| knows_ids).map(|asset| AssetView {
+            asset: asset.clone(),
+            supply: Amount::ZERO,
+            next_deposit_sequence: 0,
+            terms: None,
+            is_frozen: false,
+        }));
+    }
+    lines.push(match proposal.expires_at {
+        None => "Expires: never".into(),
+        Some(time) if time < now => "Expires: already".into(),
+        Some(time) => {
+            format!("Expires: in {} h", time.get_us_since(now).div_ceil(3_600 * SECOND_US))
+        }
+    });
+    lines
+}
+
+fn summarize_operation(
+    operation: &GovernanceOperation,
+    assets: &[AssetView],
+    ledger: Option<&LedgerView>,
+) -> Vec<String> {
+    let mut lines = match operation {
         GovernanceOperation::ListAsset(asset) => {
             vec![format!("Maximum supply: {} units", format_decimal(u64::MAX, asset.decimals))]
         }
@@ -44,14 +74,7 @@ pub fn summarize_proposal(
         }
         _ => Vec::new(),
     };
-    lines.extend(ledger.and_then(|ledger| describe_replaced_state(&proposal.operation, ledger)));
-    lines.push(match proposal.expires_at {
-        None => "Expires: never".into(),
-        Some(time) if time < now => "Expires: already".into(),
-        Some(time) => {
-            format!("Expires: in {} h", time.get_us_since(now).div_ceil(3_600 * SECOND_US))
-        }
-    });
+    lines.extend(ledger.and_then(|ledger| describe_replaced_state(operation, ledger)));
     lines
 }
 

@@ -17,6 +17,7 @@ mod generation;
 mod history;
 mod history_support;
 mod hosts;
+mod listings;
 mod operators;
 mod payments;
 mod processes;

@@ -93,7 +93,7 @@ impl TestCluster {
         let gateway_option = if options.contains("--gateways") { "" } else { "--gateways 0" };
         let account_option = if options.contains("--accounts") { "" } else { "--accounts 4" };
         workspace.run_json(&format!(
-            "cluster init --directory net --matchers 4 --validators 4 {account_option} --markets 2 \
+            "cluster init --directory net --matchers 4 --validators 4 {account_option} \
              --base-port {} {gateway_option} {options}",
             ports.base_port
         ));

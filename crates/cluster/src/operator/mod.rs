@@ -3,6 +3,7 @@
 
 mod disk_check;
 mod genesis;
+mod listing_changes;
 mod member_record;
 mod node_keys;
 mod parameters;

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, path::Path};
 
+use super::listing_changes::check_listing_changes;
 use anyhow::{Context, Result, ensure};
 use bexley_client::sign_approval;
 use bexley_crypto::{
@@ -44,9 +45,8 @@ impl ProposalFile {
             "the proposal is for chain {actual}, but genesis is {expected}"
         );
         self.proposal.operation.check_arguments(&[])?;
-        if let GovernanceOperation::ListAsset(asset)
-        | GovernanceOperation::ListAssetWithTerms { asset, .. } = &self.proposal.operation
-        {
+        let steps = self.proposal.operation.list_steps();
+        for asset in steps.iter().filter_map(GovernanceOperation::get_listed_asset) {
             ensure!(asset.has_valid_symbol(), "{}: {:?}", ErrorCode::InvalidSymbol, asset.symbol);
         }
         if let Some(change) = self.proposal.operation.get_validator_change() {
@@ -80,6 +80,12 @@ impl ProposalFile {
                 "the proposal expired {} s ago; propose and sign it again",
                 ledger.timestamp.get_us_since(expires_at) / SECOND_US
             );
+        }
+        // A queued proposal may name what an earlier one lists.
+        if let GovernanceOperation::ChangeListings { changes } = &proposal.operation
+            && proposal.nonce == ledger.next_governance_nonce
+        {
+            check_listing_changes(changes, ledger)?;
         }
         Ok(proposal.operation.check_arguments(&ledger.markets)?)
     }

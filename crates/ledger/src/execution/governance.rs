@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use bexley_types::{
-    Asset, AssetId, ChainParameters, ErrorCode, GovernanceOperation, GovernanceProposal, Market,
-    MarketId, MarketLimits, MarketStatus, MatcherSet, MemberRegion, RulesActivation,
-    TransactionEffect, ValidatorChange,
+    Asset, AssetId, AssetTerms, ChainParameters, ErrorCode, GovernanceOperation,
+    GovernanceProposal, ListingChange, Market, MarketId, MarketLimits, MarketStatus, MatcherSet,
+    MemberRegion, RulesActivation, TransactionEffect, ValidatorChange,
 };
 
 use super::transactions::Executor;
@@ -23,13 +23,9 @@ impl Executor<'_> {
         let parameters = &self.chain.genesis.parameters;
         let version = self.globals.extended.rules.version;
         match proposal.operation {
-            GovernanceOperation::ListAsset(ref asset) => {
-                return Ok(TransactionEffect::AssetListed { asset: self.list_asset(asset)? });
-            }
+            GovernanceOperation::ListAsset(ref asset) => return self.list_asset(asset, None),
             GovernanceOperation::ListAssetWithTerms { ref asset, terms } => {
-                let asset = self.list_asset(asset)?;
-                Arc::make_mut(&mut self.globals.extended.asset_terms).insert(asset, terms);
-                return Ok(TransactionEffect::AssetListed { asset });
+                return self.list_asset(asset, Some(terms));
             }
             GovernanceOperation::ListMarket(market) => {
                 return Ok(TransactionEffect::MarketListed { market: self.list_market(market)? });
@@ -136,6 +132,14 @@ impl Executor<'_> {
                 accounts.iter().try_for_each(|account| self.get_lock(*account).map(drop))?;
                 Arc::make_mut(&mut self.globals.extended.fee_tiers).assign_tier(tier, accounts)?;
             }
+            GovernanceOperation::ChangeListings { ref changes } => {
+                let earlier = self.globals.clone();
+                let result = (changes
+                    .iter()
+                    .try_for_each(|it| self.apply_listing_change(it, proposal.nonce)))
+                .and_then(|()| Ok(self.globals.listings.check_duplicates(&earlier.listings)?));
+                result.inspect_err(|_| *self.globals = earlier)?;
+            }
             GovernanceOperation::SetLedgerLease { lease_us } => {
                 self.globals.ledger_lease_us = Some(lease_us);
             }
@@ -175,6 +179,19 @@ impl Executor<'_> {
         Ok(())
     }
 
+    /// It writes only to the globals. The caller checks for duplicates, because a search for each
+    /// change would take quadratic time.
+    fn apply_listing_change(&mut self, change: &ListingChange, nonce: u64) -> Result<(), Failure> {
+        match change {
+            ListingChange::ListAsset { asset, terms } => {
+                self.add_asset(asset, *terms, true).map(drop)
+            }
+            _ => self
+                .run_governance_operation(&GovernanceProposal::new(nonce, change.to_operation()))
+                .map(drop),
+        }
+    }
+
     fn get_settings_mut(&mut self) -> &mut Settings {
         Arc::make_mut(&mut self.globals.extended.settings)
     }
@@ -192,10 +209,27 @@ impl Executor<'_> {
         Ok(market)
     }
 
-    fn list_asset(&mut self, asset: &Asset) -> Result<AssetId, Failure> {
+    fn list_asset(
+        &mut self,
+        asset: &Asset,
+        terms: Option<AssetTerms>,
+    ) -> Result<TransactionEffect, Failure> {
+        let is_unique = !self.globals.listings.has_symbol(&asset.symbol);
+        Ok(TransactionEffect::AssetListed { asset: self.add_asset(asset, terms, is_unique)? })
+    }
+
+    fn add_asset(
+        &mut self,
+        asset: &Asset,
+        terms: Option<AssetTerms>,
+        is_unique: bool,
+    ) -> Result<AssetId, Failure> {
         self.check_public_key("issuer_key", &asset.issuer_key)?;
         let version = self.globals.extended.rules.version;
-        let id = self.globals.listings.add_asset(asset.clone(), version)?;
+        let id = self.globals.listings.add_asset(asset.clone(), is_unique, version)?;
+        if let Some(terms) = terms {
+            Arc::make_mut(&mut self.globals.extended.asset_terms).insert(id, terms);
+        }
         if self.globals.get_protocol_config().has_encryption_keys {
             self.globals.encryption_keys.set(id, Some(asset.issuer_key));
         }

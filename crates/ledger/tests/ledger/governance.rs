@@ -184,3 +184,41 @@ fn rules_version_1_has_no_allowances() {
     assert!(chain.commit_block(0, &[proposal], &[]).is_err());
     assert_eq!(chain.ledger.get_allowances(), None);
 }
+
+#[test]
+fn listing_changes_equal_their_single_proposals_or_change_nothing() {
+    use bexley_types::ListingChange as Change;
+    let (mut chain, mut expected) = (create_chain(), create_chain());
+    let market = Market { base_asset: AssetId(3), ..chain.genesis.config.market };
+    let list_market = |market| Change::ListMarket { market, reference_price_ticks: Some(5) };
+    let list_asset = |symbol| Change::ListAsset { asset: create_asset(symbol), terms: None };
+    let set_status = |market, status| Change::SetMarketStatus { market: MarketId(market), status };
+    let changes = vec![
+        list_asset("NEW"),
+        list_market(market),
+        set_status(0, MarketStatus::Halted),
+        list_market(chain.ledger.get_markets()[0]),
+        Change::DelistMarket { market: MarketId(1) },
+    ];
+    let read_listings = |chain: &TestChain| {
+        let (ledger, keys) = (&chain.ledger, chain.ledger.get_settings_view().encryption_keys);
+        let restored = chain.genesis.restore_ledger(encode_state(ledger)).unwrap();
+        (restored.get_view().compute_listings_digest(), keys, ledger.get_stated_price(MarketId(2)))
+    };
+    for (last_changes, code) in [
+        (vec![list_asset("NEW")], ErrorCode::DuplicateSymbol),
+        (vec![list_asset("A1")], ErrorCode::DuplicateSymbol),
+        (vec![list_market(market)], ErrorCode::DuplicateMarket),
+        (vec![set_status(0, MarketStatus::Open)], ErrorCode::DuplicateMarket),
+        (vec![set_status(1, MarketStatus::Open)], ErrorCode::MarketDelisted),
+        (vec![set_status(0, MarketStatus::Halted); 2_044], ErrorCode::InvalidListingChangeCount),
+    ] {
+        let changes = [changes.clone(), last_changes].concat();
+        let outcome = run_proposal(&mut chain, ChangeListings { changes });
+        assert_eq!(outcome, Err(code.into()));
+        assert_eq!(read_listings(&chain), read_listings(&expected), "{code:?}");
+    }
+    changes.iter().for_each(|it| assert!(run_proposal(&mut expected, it.to_operation()).is_ok()));
+    assert_eq!(run_proposal(&mut chain, ChangeListings { changes }), APPLIED);
+    assert_eq!(read_listings(&chain), read_listings(&expected));
+}

@@ -55,11 +55,17 @@ impl MatchingEngine {
     fn record_halt(&mut self, executed: &ExecutedTransaction) {
         if let (Transaction::Governance { proposal, .. }, Ok(_)) =
             (&executed.transaction, &executed.outcome)
-            && let GovernanceOperation::SetMarketStatus { market, status: MarketStatus::Halted } =
-                proposal.operation
             && self.risk.ledger.get_protocol_config().closes_orders_on_every_halt
         {
-            self.halted_markets.push(market);
+            for step in proposal.operation.list_steps() {
+                if let GovernanceOperation::SetMarketStatus {
+                    market,
+                    status: MarketStatus::Halted,
+                } = step
+                {
+                    self.halted_markets.push(market);
+                }
+            }
         }
     }
 
