@@ -236,22 +236,19 @@ impl AccountStore {
         }
     }
 
-    /// Appends a well-formed account without indexing it; `build_owner_index` follows the last.
+    /// Appends a well-formed account without its keys; `install_keys` follows the last.
     #[inline]
-    pub fn push_record(&mut self, AccountRecord { credentials, lock, entries }: &AccountRecord) {
+    pub fn push_row(&mut self, AccountRecord { credentials, lock, entries }: &AccountRecord) {
         for (key, amount) in entries {
             *self.asset_totals.get_sum_mut(key.get_asset()) += u128::from(amount.0);
         }
         self.amount_count += entries.len() as u64;
-        let account = AccountId(self.get_count());
-        self.keys.set_keys(account, &credentials.owner_key, &credentials.trading_keys);
         self.rows.push(AccountRow::new(*lock, credentials.next_nonce, entries));
     }
 
-    /// Fails with the lowest account that has the owner key of an earlier one.
-    pub fn build_owner_index(&mut self) -> Result<(), AccountId> {
-        self.owner_index = OwnerIndex::build(&self.keys)?;
-        Ok(())
+    pub fn install_keys(&mut self, keys: KeyTable, owner_index: OwnerIndex) {
+        assert_eq!(keys.get_count(), self.get_count(), "the keys and the rows differ in number");
+        (self.keys, self.owner_index) = (keys, owner_index);
     }
 
     /// For a snapshot that has encoded every account below `account`, and calls this per chunk.

@@ -35,10 +35,6 @@ impl KeyTable {
         self.trading_keys.get(account.0 as usize).unwrap_or(&NONE)
     }
 
-    pub fn iter_owner_keys(&self) -> impl Iterator<Item = &Ed25519PublicKey> {
-        self.owner_keys.iter().map(|key| &key.0)
-    }
-
     #[inline]
     pub fn authorize_key(
         &self,

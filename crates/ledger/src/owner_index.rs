@@ -39,16 +39,30 @@ fn get_tag(hash: u32) -> u8 {
     hash.to_be_bytes()[0]
 }
 
-impl OwnerIndex {
+/// Indexes the accounts of a snapshot. It keeps 44 bits of each hash, to find duplicates.
+pub(crate) struct OwnerIndexBuilder {
+    index: OwnerIndex,
+    /// Each word has 32 bits of the hash above the account.
+    shards: Vec<Vec<u64>>,
+}
+
+impl OwnerIndexBuilder {
+    /// `account_count` only sizes the first allocations.
+    pub fn new(account_count: u32) -> Self {
+        let capacity = account_count.min(1 << 24) as usize / SHARD_COUNT * 9 / 8;
+        let shards = (0..SHARD_COUNT).map(|_| Vec::with_capacity(capacity)).collect();
+        Self { index: OwnerIndex::default(), shards }
+    }
+
+    #[inline]
+    pub fn add_account(&mut self, account: AccountId, owner_key: &Ed25519PublicKey) {
+        let (shard_index, hash) = self.index.hash_key(owner_key);
+        self.shards[shard_index].push(u64::from(hash) << u32::BITS | u64::from(account.0));
+    }
+
     /// Fails with the lowest account that has the owner key of an earlier one.
-    pub fn build(keys: &KeyTable) -> Result<Self, AccountId> {
-        let mut index = Self::default();
-        let capacity = keys.get_count() as usize / SHARD_COUNT * 9 / 8;
-        let mut shards: Vec<_> = (0..SHARD_COUNT).map(|_| Vec::with_capacity(capacity)).collect();
-        for (owner_key, account) in keys.iter_owner_keys().zip(0_u32..) {
-            let (shard_index, hash) = index.hash_key(owner_key);
-            shards[shard_index].push(u64::from(hash) << u32::BITS | u64::from(account));
-        }
+    pub fn build(self, keys: &KeyTable) -> Result<OwnerIndex, AccountId> {
+        let Self { mut index, shards } = self;
         let split = |word: &u64| ((word >> u32::BITS) as u32, AccountId(*word as u32));
         let mut duplicates = Vec::new();
         for (shard, mut words) in index.shards.iter_mut().zip(shards).filter(|it| !it.1.is_empty())
@@ -68,7 +82,9 @@ impl OwnerIndex {
         }
         duplicates.into_iter().min().map_or(Ok(index), Err)
     }
+}
 
+impl OwnerIndex {
     /// Ends the sharing of every shard. The index must not be accessed again.
     pub fn release_shards(&mut self) {
         self.shards.clear();

@@ -7,6 +7,7 @@
 //! The encoding is canonical: it depends on the state, not on the layout in memory. Each chunk
 //! opens with a magic. A block header opens with an epoch, which never reaches a magic's value.
 
+mod account_loader;
 mod accounts;
 pub(crate) mod legacy;
 mod restore;

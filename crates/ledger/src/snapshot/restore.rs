@@ -9,12 +9,11 @@ use bexley_types::{
 };
 
 use super::{
-    ACCOUNTS_PER_CHUNK, AccountChunk, is_sectioned_snapshot, legacy::LegacyDecoder,
-    sections::SectionDecoder,
+    ACCOUNTS_PER_CHUNK, AccountChunk, account_loader::AccountLoader, is_sectioned_snapshot,
+    legacy::LegacyDecoder, sections::SectionDecoder,
 };
 use crate::{
     Ledger, ReplayRecord, SnapshotError, UnsupportedRules,
-    account_store::AccountStore,
     epochs::EpochRegistry,
     idempotency::IdempotencyKeys,
     ledger::{ChainContext, Globals},
@@ -48,17 +47,21 @@ impl Decoder {
 pub struct LedgerRestorer {
     chain: Arc<ChainContext>,
     /// `None` before the first chunk.
-    state: Option<(Decoder, Opening)>,
-    accounts: AccountStore,
+    state: Option<(Decoder, Opening, AccountLoader)>,
+    /// Those of the chunks so far.
+    account_count: u32,
     idempotency_keys: IdempotencyKeys,
     chunk_count: u32,
 }
 
-fn create_error(reason: String) -> SnapshotError {
+pub(super) fn create_error(reason: String) -> SnapshotError {
     SnapshotError::InvalidState { reason }
 }
 
-fn require_state(is_valid: bool, reason: impl FnOnce() -> String) -> Result<(), SnapshotError> {
+pub(super) fn require_state(
+    is_valid: bool,
+    reason: impl FnOnce() -> String,
+) -> Result<(), SnapshotError> {
     if is_valid { Ok(()) } else { Err(create_error(reason())) }
 }
 
@@ -76,7 +79,7 @@ impl LedgerRestorer {
         Self {
             chain,
             state: None,
-            accounts: AccountStore::default(),
+            account_count: 0,
             idempotency_keys: Default::default(),
             chunk_count: 0,
         }
@@ -84,22 +87,27 @@ impl LedgerRestorer {
 
     /// Returns whether every chunk of the ledger has been added.
     pub fn is_complete(&self) -> bool {
-        self.state.as_ref().is_some_and(|(decoder, opening)| {
+        self.state.as_ref().is_some_and(|(decoder, opening, _)| {
             let has_globals = match decoder {
                 Decoder::Sections(decoder) => decoder.is_complete(),
                 Decoder::Legacy(decoder) => decoder.is_complete(),
             };
-            has_globals && opening.globals.account_count == self.accounts.get_count()
+            has_globals && opening.globals.account_count == self.account_count
         })
     }
 
+    /// Only `finish` reports a malformed record of an account.
     pub fn add_chunk(&mut self, chunk: &[u8]) -> Result<(), SnapshotError> {
-        let (index, first_account) = (self.chunk_count, AccountId(self.accounts.get_count()));
+        let (index, first_account) = (self.chunk_count, AccountId(self.account_count));
         let missing_count =
             self.state.as_ref().map_or(0, |it| it.1.globals.account_count - first_account.0);
         match (AccountChunk::open(chunk)?, &mut self.state) {
-            (None, None) => self.state = Some(self.open_snapshot(chunk)?),
-            (Some(records), Some((decoder, opening)))
+            (None, None) => {
+                let (decoder, opening) = self.open_snapshot(chunk)?;
+                let loader = AccountLoader::new(opening.globals.account_count, opening.asset_count);
+                self.state = Some((decoder, opening, loader));
+            }
+            (Some(records), Some((decoder, _, loader)))
                 if records.first_account == first_account
                     && decoder.allows_record_count(
                         records.record_count,
@@ -107,17 +115,19 @@ impl LedgerRestorer {
                         missing_count,
                     ) =>
             {
-                add_accounts(&mut self.accounts, records, opening.asset_count)?;
+                loader.add_chunk(chunk);
+                self.account_count += records.record_count;
             }
-            (None, Some((decoder, Opening { globals, .. }))) if missing_count == 0 => match decoder
-            {
-                Decoder::Sections(decoder) => {
-                    decoder
-                        .add_chunk(chunk, globals, &mut self.idempotency_keys)
-                        .map_err(DecodeError::new::<Globals>)?;
+            (None, Some((decoder, Opening { globals, .. }, _))) if missing_count == 0 => {
+                match decoder {
+                    Decoder::Sections(decoder) => {
+                        decoder
+                            .add_chunk(chunk, globals, &mut self.idempotency_keys)
+                            .map_err(DecodeError::new::<Globals>)?;
+                    }
+                    Decoder::Legacy(decoder) => decoder.add_chunk((index, chunk), globals)?,
                 }
-                Decoder::Legacy(decoder) => decoder.add_chunk((index, chunk), globals)?,
-            },
+            }
             _ => return Err(SnapshotError::UnexpectedChunk { index }),
         }
         self.chunk_count += 1;
@@ -139,11 +149,12 @@ impl LedgerRestorer {
         Ok((decoder, opening))
     }
 
-    pub fn finish(mut self) -> Result<Ledger, SnapshotError> {
+    pub fn finish(self) -> Result<Ledger, SnapshotError> {
         let is_complete = self.is_complete();
-        let (decoder, Opening { chain_id, mut globals, asset_count }) =
+        let (decoder, Opening { chain_id, mut globals, asset_count }, loader) =
             (self.state.filter(|_| is_complete))
                 .ok_or(SnapshotError::Incomplete { chunk_count: self.chunk_count })?;
+        let accounts = loader.finish_accounts()?;
         let has_sections = matches!(decoder, Decoder::Sections(_));
         require_state(has_sections == globals.get_protocol_config().has_snapshot_sections, || {
             format!("the format is not that of rules version {}", globals.extended.rules.version)
@@ -159,42 +170,21 @@ impl LedgerRestorer {
         }
         check_globals(&globals, &self.chain.genesis)?;
         let assets = (0..asset_count as u16).map(AssetId);
-        let get_total = |asset| self.accounts.get_asset_total(asset);
+        let get_total = |asset| accounts.get_asset_total(asset);
         if let Some(asset) = globals.listings.find_supply_mismatch(assets, get_total) {
             let reason = format!("the balances of asset {asset} do not sum to its supply, a u64");
             return Err(create_error(reason));
         }
-        self.accounts.build_owner_index().map_err(|account| {
-            create_error(format!("account {account} has the owner_key of an earlier account"))
-        })?;
         Ok(Ledger {
             chain: self.chain,
             globals,
-            accounts: self.accounts,
+            accounts,
             idempotency_keys: self.idempotency_keys,
             undo_frames: VecDeque::new(),
             preexecuted: Default::default(),
             spare_buffers: Default::default(),
         })
     }
-}
-
-fn add_accounts(
-    accounts: &mut AccountStore,
-    records: AccountChunk<'_>,
-    asset_count: usize,
-) -> Result<(), SnapshotError> {
-    records.visit_records(|record| {
-        let account = accounts.get_count();
-        require_state(record.is_well_formed(asset_count), || {
-            format!("account {account} has an unlisted or repeated asset, or too many keys")
-        })?;
-        require_state(!has_small_order(&record.credentials.owner_key), || {
-            format!("the owner_key of account {account} has small order")
-        })?;
-        accounts.push_record(record);
-        Ok(())
-    })
 }
 
 /// Adds what the genesis header, which hashes the chunks, determines.

@@ -314,3 +314,38 @@ fn a_page_of_the_ledger_or_of_an_account_equals_that_part_of_the_whole_finalized
         [MarketId(3)]
     );
 }
+
+#[test]
+fn a_ledger_that_is_restored_on_threads_has_every_account_and_reports_each_error() {
+    let genesis = TestGenesis::new(create_crypto(), create_config());
+    let create_key = |id: u32| {
+        Ed25519PublicKey(bexley_ledger::fixtures::derive_fixture_seed("owner", id.into()).0)
+    };
+    let create_balance = |asset, id: u32| BalanceView {
+        asset: AssetId(asset),
+        available: Amount(id.into()),
+        locked: Amount(1),
+    };
+    let restore = |last_key, last_asset| {
+        let mut builder = genesis.config.create_builder(&genesis.crypto);
+        for id in 0..70_000 {
+            let (key, asset) =
+                if id == 69_999 { (last_key, last_asset) } else { (create_key(id), 0) };
+            builder.add_account(key, LedgerTime::MAX, &[create_balance(asset, id)]);
+        }
+        genesis.restore_ledger(builder.build())
+    };
+    let ledger = restore(create_key(69_999), 0).unwrap();
+    for id in 0..70_000 {
+        let view = ledger.get_account_view(AccountSelector::OwnerKey(create_key(id))).unwrap();
+        assert_eq!((view.account, view.balances), (AccountId(id), vec![create_balance(0, id)]));
+    }
+    for (key, asset, expected_text) in [
+        (create_key(69_999), 3, "account 69999 has an unlisted"),
+        (Ed25519PublicKey::ZERO, 0, "account 69999 has small order"),
+        (create_key(7), 0, "account 69999 has the owner_key"),
+    ] {
+        let message = restore(key, asset).err().unwrap().to_string();
+        assert!(message.contains(expected_text), "{message:?} lacks {expected_text:?}");
+    }
+}
