@@ -113,6 +113,8 @@ certificates. The longest gaps, of 1.1 to 8.8 s, include their own terms.
   substitutes for live relays. Presence is now judged by region.
 - **A slow leader ended its term before it knew of a lost region.** With Frankfurt cut off, every leader is slower than the recent median. One handed over after four blocks, with no marks,
   and two dead leaders followed. A leader now ends its term early only after 500 ms of sums.
+- **The next leader prepared its standby too early.** A standby in its own row could still be in the previous view, and ignored the request. Its row then missed the first blocks of the term, which took
+  450 ms with Frankfurt cut off. My first guess, a slow relay replaced in a region of one row, was wrong. The request now leaves one view later.
 - **A regional root counts its own row's shares before it has sent their sum.** It could finalize, drop the task, and leave the other roots just short of a quorum. I found
   that by reading, and it now sends the pending sum first. For the same reason, a member answers a request for a vote that it no longer needs with its certificates.
 - **Two rejected sums got a relay replaced.** Across an ocean, one invalid share spoils several sums before the relay hears of it, and the substitute knows nothing of that member.

@@ -268,6 +268,14 @@ fn lost_region_costs_only_the_distance_to_the_others() {
     }
 }
 
+/// The quorum then needs nearly all of Singapore, which has one row.
+#[test]
+fn changes_of_leader_cost_nothing_while_a_region_is_lost() {
+    let mut cluster = create_cluster(0);
+    list_members(&cluster, "frankfurt").into_iter().for_each(|it| cluster.cut_power(it));
+    assert!(measure_max_latency_ms(&mut cluster, 300) < MAX_WITHOUT_FRANKFURT_MS);
+}
+
 #[test]
 fn dead_relays_of_a_needed_region_are_replaced_without_a_stall() {
     let mut cluster = create_cluster(1);

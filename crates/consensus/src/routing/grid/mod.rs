@@ -48,6 +48,7 @@ pub(super) struct GridRouter {
     relay: Relay,
     regional_views: RegionalViews,
     view_durations: ViewDurations,
+    is_next_leader: bool,
     /// When this node next asks for the current view's nullify votes as a root.
     nullify_request_at: MonotonicTime,
     /// A finalization that this node publishes. It leaves in the next poll, so that the caller first
@@ -63,6 +64,7 @@ impl GridRouter {
             relay: Relay::default(),
             regional_views: RegionalViews::default(),
             view_durations: ViewDurations::default(),
+            is_next_leader: false,
             nullify_request_at: MonotonicTime::MAX,
             unsent_finalization: None,
         }
@@ -411,9 +413,10 @@ impl Router for GridRouter {
 
     fn handle_view_entry(&mut self, context: &mut Context, simplex: &Simplex) {
         self.nullify_request_at = MonotonicTime::MAX;
-        if context.topology.regions.is_wide_area()
-            && simplex.find_successor(1) == Some(context.get_own_index())
-        {
+        let is_next_leader = context.topology.regions.is_wide_area()
+            && simplex.find_successor(1) == Some(context.get_own_index());
+        // One view later, a standby agrees that this node leads next.
+        if std::mem::replace(&mut self.is_next_leader, is_next_leader) && is_next_leader {
             self.collector.prepare_routes(context);
         }
     }

@@ -189,8 +189,13 @@ impl RegionalViews {
         if previous.is_none() && view.routes.list_roots(&certificate.vote).contains(&own_index) {
             let get_region = |member| grid.get_row_region(grid.get_row_index(member));
             let mut relays = view.routes.relays.clone();
+            // A leader in this region sends its finalization as soon, and no vote waits for it.
+            let is_redundant = matches!(certificate.vote, Vote::Finalize(_))
+                && get_region(view.leader) == get_region(own_index);
             relays.retain(|relay| {
-                *relay != view.leader && get_region(*relay) == get_region(own_index)
+                !is_redundant
+                    && *relay != view.leader
+                    && get_region(*relay) == get_region(own_index)
             });
             let content = Broadcast::Certificate(certificate.clone());
             context.send_broadcast(relays, Hop::ToRelay, content);
