@@ -28,6 +28,13 @@ fn create_peer_socket(address: SocketAddr) -> io::Result<Socket> {
     Ok(socket)
 }
 
+/// Reno cannot fill a long link that loses packets, and the system's default may. The change is final,
+/// because the kernel keeps pacing a socket that has once used BBR.
+pub(crate) fn select_bulk_congestion_control(stream: &impl AsFd) -> io::Result<()> {
+    let default = Socket::new(Domain::IPV4, Type::STREAM, None)?.tcp_congestion()?;
+    SockRef::from(stream).set_tcp_congestion(&default)
+}
+
 /// Starts the connection, which completes in the background.
 pub(crate) fn connect_stream(address: SocketAddr) -> io::Result<mio::net::TcpStream> {
     let socket = create_peer_socket(address)?;
@@ -51,7 +58,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn both_ends_of_a_peer_link_use_reno() {
+    fn both_ends_of_a_peer_link_use_reno_until_a_bulk_transfer() {
         let listener =
             std::net::TcpListener::from(bind_listener(([127, 0, 0, 1], 0).into()).unwrap());
         listener.set_nonblocking(false).unwrap();
@@ -60,5 +67,8 @@ mod tests {
         for socket in [SockRef::from(&dialed), SockRef::from(&accepted)] {
             assert!(socket.tcp_congestion().unwrap().starts_with(b"reno\0"));
         }
+        select_bulk_congestion_control(&dialed).unwrap();
+        let default = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap().tcp_congestion();
+        assert_eq!(SockRef::from(&dialed).tcp_congestion().unwrap(), default.unwrap());
     }
 }

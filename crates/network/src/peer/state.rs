@@ -69,6 +69,8 @@ pub(super) struct Link {
     pub partial_frame_bytes: usize,
     pub is_read_queued: bool,
     pub is_write_blocked: bool,
+    /// Whether a backlog has made it leave Reno.
+    pub is_bulk: bool,
     /// Epoll has reported a hangup or an error, so a short read is not the last one.
     pub has_hangup: bool,
 }
@@ -96,6 +98,7 @@ impl Link {
             partial_frame_bytes: 0,
             is_read_queued: false,
             is_write_blocked: false,
+            is_bulk: false,
             has_hangup: false,
         }
     }

@@ -15,13 +15,15 @@ use super::{
     poller::LISTENER_TOKEN,
     state::{Link, LinkId, LinkPhase},
 };
-use crate::{NetworkError, frame::PREFIX_BYTES};
+use crate::{NetworkError, frame::PREFIX_BYTES, socket::select_bulk_congestion_control};
 
 pub(super) const READ_BUFFER_BYTES: usize = 128 << 10;
 /// The plaintext per system call, which also bounds the ciphertext that a blocked link holds.
 const WRITE_CHUNK_BYTES: usize = 128 << 10;
 /// A read's fixed cost, as the number of bytes that take as long to decrypt and copy.
 const READ_OVERHEAD_BYTES: usize = 4 << 10;
+/// A backlog behind a full socket that no burst of receipt batches reaches.
+const MIN_BULK_BACKLOG_BYTES: usize = 256 << 10;
 /// See `PeerLimits::frame_timeout`.
 const FRAME_RENEWAL_BYTES: usize = 128 << 10;
 
@@ -196,6 +198,11 @@ impl PeerTransport {
             link.last_frame_time = Instant::now();
             link.session.encrypt_bytes(&self.write_buffer)?;
             link.write_ciphertext()?;
+        }
+        if peer.send_queue.get_buffered_bytes() >= MIN_BULK_BACKLOG_BYTES
+            && !std::mem::replace(&mut link.is_bulk, true)
+        {
+            select_bulk_congestion_control(&link.stream)?;
         }
         Ok(())
     }
