@@ -93,6 +93,13 @@ impl LatencyRecorder {
         Self { report, measured_us: WARM_UP_US..end_us, observer, ..Self::default() }
     }
 
+    /// Discards the samples so far.
+    #[cfg(test)]
+    pub fn restart_measurement(&mut self, measured_us: Range<u64>, observer: NodeId) {
+        (self.report, self.measured_us, self.observer) =
+            (Default::default(), measured_us, observer);
+    }
+
     pub fn record_message(&mut self, now_us: u64, message: &PeerMessage) {
         let PeerMessage::Settlement(ChainMessage::Consensus { message, .. }) = message else {
             return;

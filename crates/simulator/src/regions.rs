@@ -20,6 +20,10 @@ const VALIDATOR_PERCENTS: [usize; 5] = [28, 30, 15, 17, 10];
 pub struct Region(usize);
 
 impl Region {
+    #[cfg(test)]
+    #[allow(dead_code, reason = "the consensus harness names no region")]
+    pub const FRANKFURT: Self = Self(1);
+
     pub fn get_name(self) -> RegionName {
         NAMES[self.0].parse().expect("NAMES are valid")
     }

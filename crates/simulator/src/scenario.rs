@@ -100,6 +100,8 @@ pub(crate) struct Scenario {
     /// By key index, and repeated for later validators. The delay between two regions adds to
     /// `latency_us`. Each matcher is in the default region.
     pub validator_regions: Vec<Region>,
+    /// False regions that the genesis validators declare instead, unless it is empty.
+    pub declared_regions: Vec<Region>,
     /// Each genesis account's available amount of each asset, and its locked amount.
     pub genesis_amount: Amount,
     /// Faults are injected until this time.
@@ -135,6 +137,7 @@ impl Scenario {
             replica: generate_replica_config(random),
             latency_us: random.choose_item(&[300, 2_000, 2_000, 10_000, 25_000]),
             validator_regions: vec![Region::default()],
+            declared_regions: Vec::new(),
             // An order takes up to 1% of this, so that some exceed the spendable funds.
             genesis_amount: Amount(1_000_000),
             healing_at_us: random.draw_duration(6_000..16_000),
@@ -181,6 +184,10 @@ impl Scenario {
             scenario.latency_us = SITE_LATENCY_US;
             scenario.validator_regions =
                 assign_regions(scenario.validator_count as usize, options.seed);
+            if options.seed % 4 == 3 && !options.no_faults {
+                scenario.declared_regions =
+                    assign_regions(scenario.validator_count as usize, !options.seed);
+            }
         }
         if let Some(seconds) = options.measure_latency {
             scenario.parameters = ChainParameters::default();
@@ -228,7 +235,9 @@ impl Scenario {
             return Default::default();
         }
         let matchers = vec![Region::default().get_name(); self.matcher_count as usize];
-        [self.validator_regions.iter().map(|region| region.get_name()).collect(), matchers]
+        let is_truthful = self.declared_regions.is_empty();
+        let validators = if is_truthful { &self.validator_regions } else { &self.declared_regions };
+        [validators.iter().map(|region| region.get_name()).collect(), matchers]
     }
 
     pub fn create_genesis_config(&self) -> TestConfig {

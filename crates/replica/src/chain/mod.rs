@@ -322,6 +322,11 @@ impl<A: Application> Chain<A> {
         self.proposer.cancel_requests();
     }
 
+    /// `certificate` is verified, and comes from outside consensus.
+    pub fn record_finalization(&mut self, certificate: bexley_types::VoteCertificate) {
+        self.backlog.record_finalization(&self.state, certificate);
+    }
+
     pub fn get_voting_committee(&self) -> Option<&Arc<Committee>> {
         self.voter.get_committee()
     }

@@ -23,6 +23,8 @@ const REQUESTS_PER_PAGE: usize = 8;
 const ANNOUNCEMENT_INTERVAL_US: u64 = 2 * SECOND_US;
 /// The joining validators that get each announcement. A leader may have to dial each.
 const JOINER_FANOUT: usize = 16;
+/// A node that is more blocks behind the end of its epoch catches up with histories.
+const MAX_EPOCH_END_DISTANCE: u64 = 16;
 const USELESS_PAGES_PER_SECOND: u64 = 2;
 
 pub(crate) enum TrackerCompletion {
@@ -150,9 +152,22 @@ impl ValidatorTracker {
         let has_change = std::mem::take(&mut self.has_change);
         if has_change {
             self.register_peers(context, chain);
+            self.finalize_epoch_end(context, chain);
         }
         self.update_fallback_peers(context, chain);
         has_change
+    }
+
+    /// A peer's handover can arrive before consensus has reported the finalization in it. The node then
+    /// leaves that consensus, and would miss the start of the next epoch until its commits count as stalled.
+    fn finalize_epoch_end(&self, context: &mut Context<'_>, chain: &mut SettlementChain) {
+        let committed = chain.get_committed().get_header();
+        if let [handover] = self.history.get_handovers(committed.epoch)
+            && handover.proof.header.height.0 <= committed.height.0 + MAX_EPOCH_END_DISTANCE
+        {
+            chain.record_finalization(handover.proof.certificate.clone());
+            context.schedule_poll(context.now);
+        }
     }
 
     /// A validator that has learned of the newest set ahead of its own chain also asks the previous

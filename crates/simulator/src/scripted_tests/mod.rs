@@ -6,6 +6,7 @@ mod history;
 mod lease;
 mod near_leaders;
 mod outages;
+mod regions;
 mod rotation;
 mod stale_ledger;
 mod timing;

@@ -28,7 +28,7 @@ impl Simulation {
     }
 
     /// Replaces `nodes` by as many new validators.
-    fn replace_members(&mut self, nodes: &[NodeId]) {
+    pub(super) fn replace_members(&mut self, nodes: &[NodeId]) {
         let validators = self.checkers.get_validators();
         let keys = validators.iter_node_keys();
         let removed = keys.filter(|key| nodes.contains(&self.nodes_by_key[key][0])).collect();
@@ -49,7 +49,8 @@ impl Simulation {
         let added = members.iter().map(|node| self.create_record(*node, epoch)).collect();
         self.operator.validator_sets.push((epoch, members.clone()));
         let change = ValidatorChange { epoch, removed, added };
-        self.set_proposal(GovernanceOperation::ScheduleValidators(change));
+        let regions = self.list_declared_regions(&members);
+        self.set_proposal(GovernanceOperation::for_validator_change(change, regions));
         self.wait_until(Self::submit_proposal);
         members
     }

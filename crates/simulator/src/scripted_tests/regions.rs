@@ -1,0 +1,207 @@
+//! Validators in five regions, with the default settings and a fill every 10 ms.
+
+use std::ops::Range;
+
+use bexley_consensus::Topology;
+use bexley_replica::Role;
+use bexley_types::{
+    Epoch, GovernanceOperation, MILLISECOND_US, MemberIndex, RulesVersion, SECOND_US, Tier,
+    ValidatorChange,
+};
+
+use crate::{
+    Options,
+    cluster::NodeId,
+    faults::Condition,
+    latency::Stage,
+    regions::{Region, assign_regions},
+    scenario::Scenario,
+    simulation::{Event, Simulation},
+};
+
+/// Virginia and Frankfurt have two rows each.
+const VALIDATOR_COUNT: usize = 36;
+const MATCHERS: Range<NodeId> = VALIDATOR_COUNT..VALIDATOR_COUNT + 4;
+/// Without a fault, the median is about 197 ms.
+const MAX_CALM_MEDIAN_MS: u64 = 210;
+
+fn run_regional_script(
+    configure: impl FnOnce(&mut Scenario),
+    script: impl FnOnce(&mut Simulation),
+) {
+    let options = Options {
+        validators: Some(VALIDATOR_COUNT as u64),
+        matchers: Some(MATCHERS.len() as u64),
+        five_regions: true,
+        no_faults: true,
+        verbose: super::read_variable("BEXLEY_SCRIPT_VERBOSITY").unwrap_or(0),
+        measure_latency: Some(3_600),
+        ..Options::default()
+    };
+    let mut simulation = Simulation::with_scenario(&options, configure);
+    tracing::subscriber::with_default(simulation.logs.clone(), || {
+        simulation.start_cluster();
+        simulation.advance_time(3 * SECOND_US);
+        script(&mut simulation);
+        simulation.scenario.healing_at_us = simulation.get_now_us();
+        simulation.run_until_converged().unwrap();
+    });
+}
+
+impl Simulation {
+    /// Returns the median and the longest time from order to final, for the orders during `script`.
+    fn measure_script_latency_ms(&mut self, script: impl FnOnce(&mut Self)) -> [u64; 2] {
+        let (start_us, observer) = (self.get_now_us(), self.list_active_members()[0]);
+        self.latency.as_mut().unwrap().restart_measurement(start_us..u64::MAX, observer);
+        script(self);
+        // One order in two fills, and a fill that is never final must not go unnoticed.
+        let fill_count = ((self.get_now_us() - start_us) / (10 * MILLISECOND_US)) as usize;
+        let list_samples_us = |it: &Self| {
+            let report = &it.latency.as_ref().unwrap().report;
+            report.samples_us.get(&Stage::FillSentToDelivered).cloned().unwrap_or_default()
+        };
+        self.wait_until(|it| list_samples_us(it).len() >= fill_count);
+        let mut samples_us = list_samples_us(self);
+        samples_us.sort_unstable();
+        let latency_ms = [samples_us.len() / 2, samples_us.len() - 1]
+            .map(|index| samples_us[index] / MILLISECOND_US);
+        println!("from {start_us} us: median and longest latency {latency_ms:?} ms");
+        latency_ms
+    }
+
+    fn measure_latency_ms(&mut self, duration_us: u64) -> [u64; 2] {
+        self.measure_script_latency_ms(|it| it.advance_time(duration_us))
+    }
+
+    fn list_region(&self, region: Region) -> Vec<NodeId> {
+        self.list_nodes(|node| node.region == region)
+    }
+
+    fn cut_off_nodes(&mut self, nodes: &[NodeId], duration_us: u64) {
+        nodes.iter().for_each(|node| self.nodes[*node].partition_side = 1);
+        self.conditions.partition_until_us = self.get_now_us() + duration_us;
+        for delay_us in [duration_us / 2, duration_us] {
+            self.events.schedule_after(delay_us, Event::RefreshLinks(None));
+        }
+    }
+
+    /// The validators keep their keys.
+    fn declare_true_regions(&mut self) {
+        let validators = self.list_active_validators();
+        let epoch = self.checkers.get_validators().get_epoch().next();
+        let regions =
+            self.list_declared_regions(&[validators.clone(), self.list_active_members()].concat());
+        self.operator.validator_sets.push((epoch, validators));
+        let change = ValidatorChange { epoch, removed: Vec::new(), added: Vec::new() };
+        self.set_proposal(GovernanceOperation::for_validator_change(change, regions));
+        self.wait_until(Self::submit_proposal);
+        self.wait_until(|it| it.checkers.get_validators().get_epoch() == epoch);
+        self.advance_time(SECOND_US);
+    }
+
+    fn add_matchers_in(&mut self, region: Region) -> Vec<NodeId> {
+        let matchers = self.add_matchers();
+        matchers.iter().for_each(|node| self.nodes[*node].region = region);
+        matchers
+    }
+}
+
+/// A lost packet stalls a link for a round trip or two.
+#[test]
+fn a_row_pulls_a_delayed_batch_from_its_own_region() {
+    run_regional_script(
+        |_| {},
+        |simulation| {
+            let head = simulation.checkers.ledger.create_head();
+            let regions = head.get_epoch_regions(Epoch(0)).unwrap();
+            let topology = Topology::with_regions(simulation.checkers.get_validators(), regions);
+            let member = MemberIndex(simulation.list_region(Region::FRANKFURT)[0] as u16);
+            let (row, until_us) =
+                (topology.grid.get_row(member), simulation.get_now_us() + 2 * SECOND_US);
+            for (relay, matcher) in row.iter().flat_map(|relay| MATCHERS.map(|it| (relay.0, it))) {
+                simulation.get_link_queue(relay.into(), matcher).temporary_limit =
+                    Condition { severity: 1, until_us };
+            }
+            assert!(simulation.measure_latency_ms(SECOND_US)[0] < MAX_CALM_MEDIAN_MS);
+            assert!(simulation.coverage.get_count("payload_pulls_total") > 100);
+        },
+    );
+}
+
+#[test]
+fn a_region_that_returns_receives_batches_again() {
+    run_regional_script(
+        |_| {},
+        |simulation| {
+            simulation.cut_off_nodes(&simulation.list_region(Region::FRANKFURT), 3 * SECOND_US);
+            assert!(simulation.measure_latency_ms(4 * SECOND_US)[1] < 900);
+            simulation.wait_until(|it| {
+                let pull_count = it.coverage.get_count("payload_pulls_total");
+                it.measure_latency_ms(SECOND_US)[0] < MAX_CALM_MEDIAN_MS
+                    && it.coverage.get_count("payload_pulls_total") == pull_count
+            });
+        },
+    );
+}
+
+#[test]
+fn an_upgraded_network_declares_regions_without_new_keys() {
+    run_regional_script(
+        |it| it.first_rules_version = RulesVersion::V3,
+        |simulation| {
+            assert!(simulation.measure_latency_ms(SECOND_US)[0] > 2 * MAX_CALM_MEDIAN_MS);
+            simulation.activate_newest_rules();
+            simulation.declare_true_regions();
+            assert!(simulation.measure_latency_ms(SECOND_US)[0] < MAX_CALM_MEDIAN_MS);
+        },
+    );
+}
+
+#[test]
+fn false_regions_are_reported_and_cost_only_time() {
+    let configure = |it: &mut Scenario| it.declared_regions = assign_regions(VALIDATOR_COUNT, 1);
+    run_regional_script(configure, |simulation| {
+        assert!(simulation.measure_latency_ms(2 * SECOND_US)[1] < 1_400);
+        simulation.wait_until(|it| it.coverage.get_count("region_contradictions_total") > 0);
+        simulation.declare_true_regions();
+        assert!(simulation.measure_latency_ms(SECOND_US)[0] < MAX_CALM_MEDIAN_MS);
+    });
+}
+
+#[test]
+fn a_matcher_rotation_and_a_validator_change_keep_the_latency() {
+    run_regional_script(
+        |_| {},
+        |simulation| {
+            let matchers = simulation.add_matchers_in(Region::default());
+            simulation.activate_members(&matchers);
+            simulation.advance_time(SECOND_US);
+            let [median_ms, longest_ms] = simulation
+                .measure_script_latency_ms(|it| it.replace_members(&Vec::from_iter(10..20)));
+            assert!(median_ms < MAX_CALM_MEDIAN_MS && longest_ms < 900);
+        },
+    );
+}
+
+/// The order log's archive survives.
+#[test]
+fn standby_matchers_in_frankfurt_take_over_after_virginia_is_lost() {
+    run_regional_script(
+        |_| {},
+        |simulation| {
+            let lost = simulation.list_nodes(|node| {
+                node.region == Region::default() && node.role == Role::Validator
+            });
+            lost.iter().for_each(|node| simulation.retire_node(*node));
+            simulation.destroy_nodes(&Vec::from_iter(MATCHERS));
+            simulation.close_active_epoch();
+            let matchers = simulation.add_matchers_in(Region::FRANKFURT);
+            simulation.activate_members(&matchers);
+            simulation.advance_time(3 * SECOND_US);
+            assert!(simulation.measure_latency_ms(SECOND_US)[0] < 400);
+            let proposer = simulation.checkers.chains.get_tip(Tier::Settlement).proposer;
+            assert_eq!(simulation.nodes[usize::from(proposer.0)].region, Region::FRANKFURT);
+            lost.iter().for_each(|node| simulation.deploy_node(*node));
+        },
+    );
+}
