@@ -32,10 +32,17 @@ the formula gives exactly the old grid, which a rolling upgrade needs. I expecte
 | Simulator, 100 validators, seed 0: order to final (`5a2ed934`, 20 s against 60) | 820 / 1,229 | 437 / 607 |
 | [1,000 validators on 132 machines](where-the-time-goes.md), one run each | 954 / 1,401 | 506 / 844 |
 
+## A validator change with the delays on
+
+In the simulator with 36 validators, replacing ten paused finality for 3.6 s, and distant leaders then led for 10 s. A validator that leaves an epoch announces the next one, and its neighbors fetched
+that handover while they were still checking the same certificate. They left the old consensus without its last block, and asked for it only after their commits had stalled for 0.85 s. The first leaders
+then lacked a quorum. A node now commits that block from the handover's certificate: the slowest order across the change takes 502 ms, against 4,520 with this, the regional pulls and the redial switched off.
+
 ## False regions
 
 A false region changes routes only. In the simulator with 36 validators and shuffled declarations, the median was 705 ms, against about 890 with no regions and 290 to 520 with true ones, depending on the leaders.
 A quarter of the `--five-regions` seeds with faults declare shuffled regions.
 
-Each member pings one of eight validators of its declared region every second, and reports one whose last four round trips all exceed 30 ms. The kernel's estimate (`TCP_INFO`) would cost no
+Each member pings one of eight validators of its declared region every second, and reports one after 40 round trips in a row over 30 ms, which it then requests four times a second.
+**My first rule, four in a row, gave false warnings** with 1,000 validators on saturated machines, where the fastest of four took up to 74 ms. The new one has not run on them. The kernel's estimate (`TCP_INFO`) would cost no
 message, but needs `unsafe`, shows only the nearest proxy, and the simulator could not test it. Two names for one site are not detected; they cost a few messages.

@@ -40,7 +40,9 @@ A relay is replaced once its link is down, or it is missing from four finality c
 
 The two later builds were made before a rebase, so they lack the regional roots that those commits' parents have.
 
-**Costs.** With 1,000 validators, 12 of a row's 30 members relay everything: the busiest uploaded 2.8 MB/s, at an unchanged mean of 0.93. A bulk transfer over a long, lossy link is slower than with BBR, though not than with CUBIC's usual default.
+**Costs.** With 1,000 validators, 12 of a row's 30 members relay everything: the busiest uploaded 2.8 MB/s, at an unchanged mean of 0.93. I suspected that this saturated some machines. It did not: with eight validators each, those with one relay used 64% of their cores, and those with six 66%.
+A stable relay on a saturated machine does delay its whole row, until it drops out of the certificates or the row pulls.
+With batches every 25 ms, as that cluster has, a link idles for 300 ms, which is about the limit. Its MTU of 60,000 hides any restart, so that case is not measured.
 
 | Not built | Why |
 |---|---|
@@ -49,10 +51,19 @@ The two later builds were made before a rebase, so they lack the regional roots 
 | One copy for each region, and a third hop to its rows | It would cut the bytes between regions from 25 to 4 MB/s at 1,000 validators, but adds a hop on busy cores, and loses the redundancy below. |
 | Acknowledgements from relays | Certificates already show the live members of every row that a quorum needs. |
 
+## Bulk transfers
+
+**Reno alone was a mistake for catch-up.** With 0.1% loss and Frankfurt cut off for 20 s, 8 of its 18 validators were still syncing 25 s after their return. A link with 256 KiB queued behind a full socket now returns to the system's
+default algorithm, and all 18 had then caught up. That is one run each on a loaded machine, the second with pipelined blocks, so their latencies do not compare. On a host whose default is CUBIC, I expect little gain.
+
+The change is final for the connection. A socket that went from BBR back to Reno stayed paced, and added 11 ms to a 10 KB message instead of 0. That is also why Reno is selected before the connection opens.
+Every validator of a returning region still fetches its own copy across the ocean; sharing one is the next step.
+
 ## A lost packet
 
 At 0.1% loss, 0.7% of a row's batches wait for a retransmission, which happens every 1.4 s in each row. The nearest quorum is 73% of the validators, so it needs every Frankfurt row.
 But each row has its own copy. So a validator that lacks a proposal's batch first asks a neighbor in another row of its region, after 3 ms plus 1 ms for each 2 KB of recent batches (`b886967c`).
+In the simulator, with every link into one Frankfurt row stalled, the median from order to final stays at 197 ms, against 271 without these pulls. On saturated machines, a validator sent about one pull in 15 blocks.
 A region with one row is sent two copies for that purpose. The older pulls, which may cross an ocean, keep their delays.
 
 ## A bug: a region that returned got no batches

@@ -5,7 +5,7 @@
 //! does not matter.
 
 use bexley_types::{
-    BlockHeader, BlockReference, Digest, FinalityProof, MemberIndex, MonotonicTime, View,
+    BlockHeader, BlockReference, Digest, FinalityProof, MemberIndex, MonotonicTime, View, Vote,
     VoteCertificate,
 };
 
@@ -178,6 +178,11 @@ impl Consensus {
                     return context.peers.ban_member(sender);
                 }
                 context.peers.record_view_claim(sender, simplex.compute_signer_view(&signed.vote));
+                if let Vote::Nullify(view) = signed.vote
+                    && context.topology.grid.is_mesh()
+                {
+                    simplex.contest_view(view);
+                }
                 router.insert_vote(context, simplex, sender, signed);
             }
             Message::VoteSum { vote, signers, sum } => {
@@ -187,6 +192,7 @@ impl Consensus {
             Message::PrepareRelay { roots } => {
                 router.prepare_relay(context, simplex, sender, roots)
             }
+            Message::Refusal(view) => simplex.report_refusal(context, view),
             Message::SyncRequest(request) => {
                 answer_sync_request(context, simplex, verifier, sender, &request);
             }
@@ -241,6 +247,9 @@ impl Consensus {
             Broadcast::NullifyRequest { certificate: None, .. } => true,
         };
         if is_accepted {
+            if let Broadcast::NullifyRequest { view, .. } = content {
+                simplex.contest_view(view);
+            }
             router.relay_broadcast(context, simplex, sender, hop, content);
         }
     }

@@ -50,6 +50,8 @@ message_types! {
         /// From the next leader to a relay outside its column, which opens its links to the members
         /// that will be regional roots. Needs rules version 4.
         PrepareRelay { roots: Vec<MemberIndex> },
+        /// The sender, or a member of its row, has refused the proposal of this view. Needs rules version 4.
+        Refusal(View),
     }
 
     pub enum Hop {

@@ -1,7 +1,7 @@
 //! Measures the round trip to a few validators that declare this node's region, and reports those
 //! that are too distant for it. It changes no route: governance corrects a false region.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 use bexley_types::{MILLISECOND_US, MonotonicTime, NodeKey, SECOND_US};
 use rand::Rng;
@@ -10,8 +10,10 @@ use crate::{PeerMessage, context::Context, settlement::SettlementApplication};
 
 const PROBE_INTERVAL_US: u64 = SECOND_US;
 const MAX_PEER_COUNT: usize = 8;
-/// A dial or a busy core delays some probes, so only the fastest of this many counts.
-const SAMPLE_COUNT: usize = 4;
+/// A wait for a core delays many probes, but distance delays all. So a peer is distant only after this
+/// many slow answers in a row, which are requested at the shorter interval.
+const DISTANT_SAMPLE_COUNT: u32 = 40;
+const REPEAT_INTERVAL_US: u64 = 250 * MILLISECOND_US;
 /// About 2,000 km of fibre.
 const MAX_REGIONAL_ROUND_TRIP_US: u64 = 30 * MILLISECOND_US;
 
@@ -19,14 +21,22 @@ const MAX_REGIONAL_ROUND_TRIP_US: u64 = 30 * MILLISECOND_US;
 struct ProbedPeer {
     /// The nonce and the time of the unanswered probe.
     pending_probe: Option<(u64, MonotonicTime)>,
-    round_trips_us: VecDeque<u64>,
+    /// The slow answers since the last fast one, or `None` before the first answer.
+    slow_count: Option<u32>,
 }
 
 impl ProbedPeer {
-    /// Returns `None` until there are enough samples.
+    /// Returns `None` while it is undecided.
     fn is_distant(&self) -> Option<bool> {
-        (self.round_trips_us.len() == SAMPLE_COUNT)
-            .then(|| self.round_trips_us.iter().all(|it| *it > MAX_REGIONAL_ROUND_TRIP_US))
+        let slow_count =
+            self.slow_count.filter(|count| !(1..DISTANT_SAMPLE_COUNT).contains(count))?;
+        Some(slow_count > 0)
+    }
+
+    fn send_probe(&mut self, context: &mut Context<'_>, peer: NodeKey) {
+        let nonce = context.environment.rng.random();
+        self.pending_probe = Some((nonce, context.now));
+        context.send_message([peer], &PeerMessage::Ping { nonce });
     }
 }
 
@@ -36,6 +46,7 @@ pub(crate) struct RegionMonitor {
     /// The peers that the current pass has yet to probe.
     unprobed_peers: Vec<NodeKey>,
     next_probe_at: MonotonicTime,
+    next_repeat_at: MonotonicTime,
 }
 
 /// Prefers persistent links, and then the keys after this node's, so that the choices spread evenly.
@@ -54,6 +65,7 @@ fn select_peers(context: &Context<'_>, ledger: &SettlementApplication) -> Vec<No
 
 impl RegionMonitor {
     pub fn poll(&mut self, context: &mut Context<'_>, ledger: &SettlementApplication) {
+        self.repeat_probes(context);
         let has_regions = !ledger.get_view().finalized.get_current_regions().validators.is_empty();
         if !has_regions && self.peers.is_empty()
             || !context.take_interval(&mut self.next_probe_at, PROBE_INTERVAL_US)
@@ -68,9 +80,19 @@ impl RegionMonitor {
             context.set_gauge("distant_region_peers", results.into_iter().map(u64::from).sum());
         }
         if let Some(peer) = self.unprobed_peers.pop() {
-            let nonce = context.environment.rng.random();
-            self.peers.entry(peer).or_default().pending_probe = Some((nonce, context.now));
-            context.send_message([peer], &PeerMessage::Ping { nonce });
+            self.peers.entry(peer).or_default().send_probe(context, peer);
+        }
+    }
+
+    fn repeat_probes(&mut self, context: &mut Context<'_>) {
+        let is_due =
+            |peer: &ProbedPeer| peer.pending_probe.is_none() && peer.is_distant().is_none();
+        if self.peers.values().any(is_due)
+            && context.take_interval(&mut self.next_repeat_at, REPEAT_INTERVAL_US)
+        {
+            for (key, peer) in self.peers.iter_mut().filter(|(_, peer)| is_due(peer)) {
+                peer.send_probe(context, *key);
+            }
         }
     }
 
@@ -79,15 +101,36 @@ impl RegionMonitor {
         let Some((_, sent_at)) = peer.pending_probe.take_if(|probe| probe.0 == nonce) else {
             return;
         };
-        let was_distant = peer.is_distant() == Some(true);
-        if peer.round_trips_us.len() == SAMPLE_COUNT {
-            peer.round_trips_us.pop_front();
-        }
-        peer.round_trips_us.push_back(context.now.get_us_since(sent_at));
-        if peer.is_distant() == Some(true) && !was_distant {
-            let round_trip_us = peer.round_trips_us.iter().min();
+        let round_trip_us = context.now.get_us_since(sent_at);
+        let slow_count = peer.slow_count.unwrap_or(0).saturating_add(1);
+        peer.slow_count =
+            Some(if round_trip_us > MAX_REGIONAL_ROUND_TRIP_US { slow_count } else { 0 });
+        if peer.slow_count == Some(DISTANT_SAMPLE_COUNT) {
             context.increment_counter("region_contradictions_total", 1);
             tracing::warn!(peer = %sender, round_trip_us, "a validator of this node's region is distant");
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::tests::Fixture;
+
+    #[test]
+    fn one_fast_answer_in_forty_clears_a_peer() {
+        let (mut fixture, mut monitor) = (Fixture::new(), RegionMonitor::default());
+        let mut answer_after = |delay_ms: u64| {
+            let probe = (delay_ms, fixture.now);
+            monitor.peers.entry(NodeKey::ZERO).or_default().pending_probe = Some(probe);
+            fixture.now = fixture.now.add_us(delay_ms * MILLISECOND_US);
+            monitor.handle_pong(&mut fixture.create_context(), NodeKey::ZERO, probe.0);
+            monitor.peers[&NodeKey::ZERO].is_distant()
+        };
+        for (last_delay_ms, expected) in [(2, false), (60, true)] {
+            assert!((1..DISTANT_SAMPLE_COUNT).all(|_| answer_after(60).is_none()));
+            assert_eq!(answer_after(last_delay_ms), Some(expected));
+        }
+        assert_eq!(answer_after(2), Some(false));
     }
 }

@@ -6,6 +6,7 @@
 //! valid child of the block for which this node voted in the view before.
 
 mod chain;
+mod contested_views;
 mod leaders;
 mod pipeline;
 mod proposals;
@@ -14,7 +15,10 @@ mod timeouts;
 mod view_state;
 mod voter;
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    sync::Arc,
+};
 
 use bexley_types::{
     Block, BlockHeader, BlockReference, MemberIndex, MonotonicTime, SECOND_US, View, Vote,
@@ -89,6 +93,8 @@ pub(crate) struct Simplex {
     suspension: Option<(RegionIndex, MonotonicTime)>,
     view_window: u64,
     view_state: ViewState,
+    /// See `contested_views.rs`.
+    contested_views: BTreeSet<View>,
     timeouts: Timeouts,
     /// The last two views that ended with their notarization, and when. The newest is last.
     notarization_times: [(View, MonotonicTime); 2],
@@ -115,6 +121,7 @@ impl Simplex {
             suspension: None,
             view_window: view_window as u64,
             view_state: ViewState::new(context.now, 0),
+            contested_views: BTreeSet::new(),
             timeouts: Timeouts::new(&context.config),
             notarization_times: Default::default(),
             next_proposal_at: context.now,
@@ -400,6 +407,7 @@ impl Simplex {
             self.view_state.max_timeout_at =
                 context.now.add_us(MAX_TIMEOUTS_PER_ROUND * timeout_us);
             self.view_state.is_shortened = false;
+            self.limit_contested_view();
         }
     }
 
@@ -642,6 +650,9 @@ impl Simplex {
     pub fn review_proposals(&mut self, context: &mut Context) {
         if self.pipeline.review == Review::AwaitingProposal && self.can_notarize() {
             self.review_next_proposal(context);
+        }
+        if let Review::Refused(block) = self.pipeline.review {
+            self.report_refusal(context, block.view);
         }
         if self.pipeline.is_current_block_refused() {
             self.abandon_view();

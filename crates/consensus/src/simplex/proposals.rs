@@ -15,7 +15,7 @@ const MAX_LARGE_BYTES: usize = 16 << 20;
 
 pub(crate) struct StoredProposal {
     pub block: Block,
-    sender: MemberIndex,
+    pub sender: MemberIndex,
     pub received_at: MonotonicTime,
     byte_count: usize,
     pub is_announced: bool,

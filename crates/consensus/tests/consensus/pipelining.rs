@@ -1,6 +1,6 @@
 //! Several blocks in flight in five regions, and what a failed leader then costs.
 
-use bexley_consensus::{Broadcast, Message};
+use bexley_consensus::{Broadcast, Input, Message};
 use bexley_types::{MILLISECOND_US, MemberIndex, SECOND_US, View};
 
 use crate::{harness::Cluster, near_leaders::create_wide_area_cluster};
@@ -85,6 +85,43 @@ fn an_invalid_block_in_flight_costs_one_view_without_a_timeout() {
     let (gap_ms, lost_count) = measure_gap_ms(&mut cluster, 3 * SECOND_US);
     println!("gap {gap_ms} ms");
     assert!(gap_ms < 600 && lost_count == 1);
+}
+
+/// With the paused members, neither the refusers nor the others are a quorum.
+#[test]
+fn a_split_vote_is_not_extended() {
+    for (member_count, paused_count, refuser_count, max_gap_ms) in
+        [(100, 30, 5, 900), (100, 30, 28, 900), (7, 2, 1, 1_400)]
+    {
+        let mut cluster = create_wide_area_cluster(member_count, 0);
+        let mut members = cluster.select_members(member_count);
+        members.drain(..paused_count).for_each(|index| cluster.set_paused(index, true));
+        cluster.run_for_us(5 * SECOND_US);
+        let leader = cluster.find_leader();
+        members.retain(|index| *index != leader);
+        cluster.refusing_nodes = members[..refuser_count].to_vec();
+        cluster.invalid_proposer = Some(MemberIndex(leader as u16));
+        let (gap_ms, lost_count) = measure_gap_ms(&mut cluster, 2 * SECOND_US);
+        println!("{member_count} members, {refuser_count} refuse: gap {gap_ms} ms");
+        assert!(lost_count > 0 && gap_ms < max_gap_ms);
+    }
+}
+
+#[test]
+fn false_refusals_lose_no_view() {
+    let mut cluster = create_wide_area_cluster(100, 0);
+    let height = cluster.get_height();
+    for _ in 0..100 {
+        let view = cluster.checker.chain.last().unwrap().0.view.0;
+        for (index, offset) in (0..100).flat_map(|index| (4..12).map(move |offset| (index, offset)))
+        {
+            let message = Message::Refusal(View(view + offset));
+            let sender = MemberIndex((index as u16 + 1) % 100);
+            cluster.deliver_input(index, Input::MessageReceived { sender, message });
+        }
+        cluster.run_for_us(25 * MILLISECOND_US);
+    }
+    assert!(cluster.get_height() > height + 75 && cluster.count_lost_views(height) == 0);
 }
 
 #[test]

@@ -434,6 +434,10 @@ impl Router for GridRouter {
 fn compute_root_delay_us(context: &Context, simplex: &Simplex) -> u64 {
     let (own_index, delay_us) =
         (context.get_own_index(), simplex.get_timeouts().get_widening_delay_us());
+    // It may be the only one that knows of the refusals.
+    if simplex.get_leader() == own_index && simplex.is_view_contested() {
+        return 0;
+    }
     let is_own_turn = |index: &u64| simplex.find_successor(index + 1) == Some(own_index);
     if let Some(index) = (0..SUCCESSOR_ROOT_COUNT).find(is_own_turn) {
         return index * delay_us / 2;

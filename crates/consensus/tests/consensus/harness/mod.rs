@@ -64,6 +64,8 @@ pub struct Cluster {
     pub is_idle: bool,
     /// The member whose blocks fail verification.
     pub invalid_proposer: Option<MemberIndex>,
+    /// The nodes at which the blocks of `invalid_proposer` fail, unless it is empty.
+    pub refusing_nodes: Vec<usize>,
     /// Fails the verification of each block that keeps the lead in a region, as an omission does.
     pub refuses_near_blocks: bool,
     /// Replaces the last field of `consensus_data` in every block.
@@ -110,6 +112,7 @@ impl Cluster {
             stalled_verifiers: Vec::new(),
             is_idle: false,
             invalid_proposer: None,
+            refusing_nodes: Vec::new(),
             refuses_near_blocks: false,
             forced_absent_mask: None,
             filter: Box::new(|_, _, _| true),

@@ -221,7 +221,10 @@ impl Cluster {
                 if self.keys.committee.get_tier() == Tier::Settlement {
                     self.schedule_input(index, 0, Input::BlockLogged(block.get_reference()));
                 }
-                let is_valid = Some(block.get_header().proposer) != self.invalid_proposer
+                let is_refuser =
+                    self.refusing_nodes.is_empty() || self.refusing_nodes.contains(&index);
+                let is_valid = (!is_refuser
+                    || Some(block.get_header().proposer) != self.invalid_proposer)
                     && !(self.refuses_near_blocks
                         && find_retained_region(block.get_header()).is_some());
                 self.schedule_input(

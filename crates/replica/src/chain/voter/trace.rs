@@ -27,6 +27,7 @@ fn describe_message(message: &Message) -> String {
         Message::VoteSum { vote, signers, .. } => {
             format!("sum {} signers={}", describe_vote(vote), signers.count_signers())
         }
+        Message::Refusal(view) => format!("refusal {view}"),
         Message::SumRejected(vote) => format!("sum_rejected {}", describe_vote(vote)),
         Message::PrepareRelay { .. } => "prepare_relay".into(),
         Message::SyncRequest(_) => "sync_request".into(),
