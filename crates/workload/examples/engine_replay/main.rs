@@ -68,6 +68,9 @@ struct Totals {
 
 impl Totals {
     fn print_row(&mut self, label: &str) {
+        if self.action_count == 0 {
+            return;
+        }
         self.block_times.sort_unstable();
         let [p50, p99, max] =
             [50, 99, 100].map(|rank| self.block_times[(self.block_times.len() - 1) * rank / 100]);
@@ -116,7 +119,8 @@ fn main() -> Result<()> {
     let blocks = inputs::start_clients(&trace, accounts, header.timestamp)?;
     println!("replaying");
 
-    let [mut interval, mut whole] = [Totals::default(), Totals::default()];
+    let [mut interval, mut whole, mut in_scan, mut outside_scan] =
+        [(); 4].map(|()| Totals::default());
     let (mut batches, mut digest, mut scan) = (Vec::new(), Digest::ZERO, None);
     for (index, (timestamp, mut payloads)) in blocks.into_iter().enumerate() {
         if index.is_multiple_of(BLOCKS_PER_SETTLEMENT) {
@@ -138,7 +142,8 @@ fn main() -> Result<()> {
         std::hint::black_box((engine.get_next_due_time(), engine.get_admission_rule()));
         let finished_at = get_thread_time();
 
-        for totals in [&mut interval, &mut whole] {
+        let phase = if scan.is_some() { &mut in_scan } else { &mut outside_scan };
+        for totals in [&mut interval, &mut whole, phase] {
             totals.action_count += payloads.iter().flat_map(|it| it.get_requests()).count() as u32;
             totals.fill_count += result.fill_count;
             totals.capture_time = totals.capture_time.max(captured_at - started_at);
@@ -155,6 +160,8 @@ fn main() -> Result<()> {
             std::mem::take(&mut interval).print_row(&format!("{} s", (index + 1) / 100));
         }
     }
+    in_scan.print_row("scans");
+    outside_scan.print_row("others");
     whole.print_row("all");
     println!("digest of the results and batches: {digest}");
     drop((proposals, scan));
