@@ -203,6 +203,17 @@ impl AccountIndex {
             .filter_map(move |market| self.find_head(account, market))
     }
 
+    /// Collects `iter_lists`, and overlaps its cache misses.
+    pub fn list_heads(&self, account: AccountId, market: Option<MarketId>) -> Vec<ListHead> {
+        let markets = market.map_or_else(|| self.iter_markets(account).collect(), |it| vec![it]);
+        let mut heads = Vec::with_capacity(markets.len());
+        for group in markets.chunks(CONCURRENT_LIST_COUNT) {
+            group.iter().for_each(|market| _ = self.prefetch_head(account, *market));
+            heads.extend(group.iter().filter_map(|market| self.find_head(account, *market)));
+        }
+        heads
+    }
+
     pub fn iter_slots(
         &self,
         account: AccountId,
@@ -230,9 +241,8 @@ impl AccountIndex {
                 });
             }
         };
-        for markets in Vec::from_iter(self.iter_markets(account)).chunks(CONCURRENT_LIST_COUNT) {
-            markets.iter().for_each(|market| _ = self.prefetch_head(account, *market));
-            for head in markets.iter().filter_map(|market| self.find_head(account, *market)) {
+        for heads in self.list_heads(account, None).chunks(CONCURRENT_LIST_COUNT) {
+            for head in heads {
                 self.prefetch_link(head.newest_slot);
                 cursors.push((head.newest_slot, start_index));
                 start_index += head.order_count as usize;

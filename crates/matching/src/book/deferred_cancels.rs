@@ -3,6 +3,8 @@
 //! Priorities only grow, so one priority separates a list's closed orders from its later ones. A
 //! closed order keeps its price level and its reservation until its removal, and never matches.
 
+use std::ops::RangeInclusive;
+
 use bexley_types::{AccountId, MarketId, Timestamp, client_protocol::OrderStatus};
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -30,6 +32,14 @@ fn get_generic_reason(status: OrderStatus) -> CloseReason {
     if status == OrderStatus::Expired { CloseReason::Expired } else { CloseReason::UserCancel }
 }
 
+/// `None` selects every market.
+fn get_key_range(
+    account: AccountId,
+    market: Option<MarketId>,
+) -> RangeInclusive<DeferredCancelKey> {
+    (account, market.unwrap_or(MarketId(0)))..=(account, market.unwrap_or(MarketId(u16::MAX)))
+}
+
 impl OrderBooks {
     /// Yields the orders that `mark_orders_closed` would close, in the order of `iter_account_slots`.
     pub(crate) fn iter_open_slots(
@@ -48,7 +58,10 @@ impl OrderBooks {
         (account, market): (AccountId, Option<MarketId>),
         status: OrderStatus,
     ) {
-        for list in self.accounts.iter_lists(account, market).collect::<Vec<_>>() {
+        if self.deferred_cancels.range(get_key_range(account, market)).next().is_none() {
+            return;
+        }
+        for list in self.accounts.list_heads(account, market) {
             if let Some(&cancel) = self.deferred_cancels.get(&(account, list.market))
                 && cancel.status != status
                 && cancel.order_count < list.order_count
@@ -74,7 +87,7 @@ impl OrderBooks {
     ) -> usize {
         let first_open_priority = self.slots.get_next_priority();
         let mut closed_count = 0;
-        for list in self.accounts.iter_lists(account, market).collect::<Vec<_>>() {
+        for list in self.accounts.list_heads(account, market) {
             let (newest_slot, order_count) = (list.newest_slot, list.order_count);
             let mut cancel = DeferredCancel {
                 status,
@@ -162,14 +175,14 @@ impl OrderBooks {
         max_count: usize,
         events: &mut Vec<MatchEvent>,
     ) -> usize {
-        let [first, last] = [0, u16::MAX].map(|id| (account, market.unwrap_or(MarketId(id))));
         let iter_closed_slots = |(_, cancel): (_, &DeferredCancel)| {
             let get_older = |slot: &OrderSlot| {
                 Some(self.accounts.get_older_slot(*slot)).filter(|it| *it != NO_SLOT)
             };
             std::iter::successors(Some(cancel.newest_slot), get_older)
         };
-        let slots = self.deferred_cancels.range(first..=last).flat_map(iter_closed_slots);
+        let slots =
+            self.deferred_cancels.range(get_key_range(account, market)).flat_map(iter_closed_slots);
         let slots: Vec<_> = slots.take(max_count).collect();
         // Each order's deferred cancel replaces the reason.
         self.close_orders(&slots, CloseReason::UserCancel, events);
