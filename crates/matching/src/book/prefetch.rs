@@ -153,7 +153,16 @@ impl OrderBooks {
         true
     }
 
-    /// It compares only hashes, so it does not wait for the order.
+    /// Returns the order's probable slot. It compares only hashes, so it does not wait for the order.
+    #[inline(always)]
+    pub(crate) fn prefetch_named_order(
+        &self,
+        key: (AccountId, ClientOrderId),
+    ) -> Option<OrderSlot> {
+        let slot = self.slots_by_id.find_value(self.slots_by_id.hash_key(key), |_| true);
+        slot.copied().inspect(|slot| self.prefetch_slot(*slot))
+    }
+
     #[inline(always)]
     pub(crate) fn add_named_order(
         &self,
@@ -161,10 +170,7 @@ impl OrderBooks {
         key: (AccountId, ClientOrderId),
         order_use: OrderUse,
     ) {
-        if let Some(&slot) = self.slots_by_id.find_value(self.slots_by_id.hash_key(key), |_| true) {
-            self.prefetch_slot(slot);
-            prefetcher.orders.push((slot, order_use));
-        }
+        prefetcher.orders.extend(self.prefetch_named_order(key).map(|slot| (slot, order_use)));
     }
 
     /// Runs rounds until every chain has ended, and calls `visit_order` for each order that will

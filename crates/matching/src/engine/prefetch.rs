@@ -24,6 +24,21 @@ pub(super) struct Prefetcher {
 }
 
 impl MatchingEngine {
+    /// Starts loading what `check_request` and `is_effective_cancel` read for a few dozen requests.
+    pub fn prefetch_checks<'a>(&self, requests: impl Iterator<Item = &'a Request> + Clone) {
+        let cancelled_orders = requests.clone().flat_map(|request| {
+            let cancels = request.get_actions().iter().filter(|action| action.is_cancel());
+            let keys = cancels.filter_map(Action::get_order_key).take(GROUP_ACTION_COUNT);
+            keys.map(|(id, market)| ((request.account, id), market))
+        });
+        for request in requests {
+            self.risk.ledger.prefetch_account(request.account);
+            self.retained_results.prefetch_key((request.account, request.request_id));
+        }
+        cancelled_orders.clone().for_each(|(key, market)| self.books.prefetch_keys(key, market));
+        cancelled_orders.for_each(|(key, _)| _ = self.books.prefetch_named_order(key));
+    }
+
     /// Precedes the execution of `requests[index]`.
     #[inline]
     pub(super) fn prefetch_requests(

@@ -17,6 +17,8 @@ use crate::{
     executor::{CapturedState, StateMachine},
 };
 
+const PREFETCH_REQUEST_COUNT: usize = 64;
+
 /// A block with a settlement payload takes two commands, so that its acks leave between them.
 pub(crate) enum EngineCommand {
     /// Executes the requests of a valid child of the last block, and keeps the results private. If
@@ -145,8 +147,14 @@ impl EngineMachine {
     }
 
     pub fn inspect_requests(&self, requests: Vec<(u64, Request)>, now: Timestamp) -> EngineOutcome {
-        let inspect_request = |(id, request)| (id, Inspection::new(&self.engine, &request, now));
-        EngineOutcome::RequestsInspected(requests.into_iter().map(inspect_request).collect())
+        let mut inspections = Vec::with_capacity(requests.len());
+        for group in requests.chunks(PREFETCH_REQUEST_COUNT) {
+            self.engine.prefetch_checks(group.iter().map(|(_, request)| request));
+            let inspect_request =
+                |(id, request): &(u64, Request)| (*id, Inspection::new(&self.engine, request, now));
+            inspections.extend(group.iter().map(inspect_request));
+        }
+        EngineOutcome::RequestsInspected(inspections)
     }
 
     fn execute_requests(&mut self, finalized: &OrderLogBlock) -> LogBlockResult {
