@@ -20,6 +20,7 @@ use crate::{
 impl MatchingEngine {
     /// Recording is off by default, and after a restore, because only gateways read events.
     pub fn set_event_recording(&mut self, is_enabled: bool) {
+        self.post_trade.closed_orders.set_synchronous(is_enabled);
         self.post_trade.feed = is_enabled.then(|| self.create_feed());
     }
 

@@ -180,6 +180,7 @@ impl MatchingEngine {
         let log_time = header.timestamp.max(final_time);
         self.close_overdue_batch(log_time);
         self.risk.template.log_time = log_time;
+        self.post_trade.closed_orders.start_block(final_time, log_time);
         if is_first_block {
             self.schedule_closure_cancels();
         }
@@ -224,17 +225,12 @@ impl MatchingEngine {
                 self.report_settlement_closes(block, previous_receipt_deadline);
             }
         }
-        Ok(self.take_feed_events())
+        Ok(self.finish_events())
     }
 
-    fn list_retention_logs(&mut self) -> [&mut RetentionLog; 4] {
+    fn list_retention_logs(&mut self) -> [&mut RetentionLog; 3] {
         let Sessions { tombstones, suspensions, .. } = &mut self.risk.sessions;
-        [
-            &mut self.retained_results,
-            &mut self.post_trade.closed_orders,
-            &mut tombstones.records,
-            &mut suspensions.additions,
-        ]
+        [&mut self.retained_results, &mut tombstones.records, &mut suspensions.additions]
     }
 
     /// Passes the pending events to both consumers. It precedes each read of the funds or the
@@ -263,8 +259,10 @@ impl MatchingEngine {
         self.events.clear();
     }
 
-    fn take_feed_events(&mut self) -> Vec<BookEvent> {
+    /// Ends either half of a block, and returns the feed's events.
+    fn finish_events(&mut self) -> Vec<BookEvent> {
         assert!(self.events.is_empty(), "process_events precedes the end of a block");
+        self.post_trade.closed_orders.submit_orders();
         self.events.shrink_to(MAX_IDLE_EVENT_CAPACITY);
         self.post_trade.feed.as_mut().map(Feed::take_events).unwrap_or_default()
     }
@@ -291,7 +289,7 @@ impl MatchingEngine {
             usage,
             closed_batches: std::mem::take(&mut post_trade.batcher.newly_closed),
             fill_count: std::mem::take(&mut post_trade.block_fill_count),
-            events: self.take_feed_events(),
+            events: self.finish_events(),
         }
     }
 
@@ -364,5 +362,6 @@ impl MatchingEngine {
         self.post_trade.batcher.refresh_from_ledger(ledger);
         let has_sections = ledger.get_protocol_config().has_snapshot_sections;
         self.list_retention_logs().into_iter().for_each(|log| log.set_replication(has_sections));
+        self.post_trade.closed_orders.set_replication(has_sections);
     }
 }

@@ -19,7 +19,8 @@ pub(super) struct Prefetcher {
     end_index: usize,
     /// The group's actions that name an order.
     actions: Vec<(AccountId, Action)>,
-    mark_indexes: Vec<u32>,
+    /// The index of each request in the group, and of its session's marks.
+    mark_indexes: Vec<(usize, u32)>,
     books: BookPrefetcher,
 }
 
@@ -88,12 +89,13 @@ impl MatchingEngine {
         }
         actions.iter().for_each(|(account, action)| self.prefetch_action(books, *account, action));
         mark_indexes.clear();
-        mark_indexes.extend(group.iter().filter_map(|request| {
-            sessions.marks.prefetch_entry((request.account, request.get_session()?.session_id))
+        mark_indexes.extend(group.iter().enumerate().filter_map(|(index, request)| {
+            let key = (request.account, request.get_session()?.session_id);
+            Some((index, sessions.marks.prefetch_entry(key)?))
         }));
         self.books
             .finish_prefetching(books, |order, order_use| self.prefetch_order(order, order_use));
-        mark_indexes.iter().for_each(|index| sessions.marks.prefetch_overlay_entry(*index));
+        mark_indexes.iter().for_each(|(_, index)| sessions.marks.prefetch_overlay_entry(*index));
         for (account, action) in &*actions {
             if let Action::Place(NewOrder { market, .. })
             | Action::Amend { market, .. }
@@ -101,6 +103,9 @@ impl MatchingEngine {
             {
                 ledger.prefetch_locked_amounts(*account, *market);
             }
+        }
+        for (index, mark_index) in &*mark_indexes {
+            sessions.prefetch_late_orders(group[*index], *mark_index);
         }
         group.len()
     }

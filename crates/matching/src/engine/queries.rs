@@ -86,7 +86,7 @@ impl MatchingEngine {
     pub fn get_order(&self, account: AccountId, id: ClientOrderId) -> Option<OrderView> {
         let log_time = self.risk.get_log_time();
         (self.books.find_slot(account, id).map(|slot| self.create_order_view(slot)))
-            .or_else(|| self.post_trade.find_closed_order((account, id), log_time))
+            .or_else(|| self.post_trade.closed_orders.find_order(account, id, log_time))
     }
 
     /// Returns whether `action` is a cancel that would remove an order now.

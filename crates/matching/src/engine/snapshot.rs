@@ -20,7 +20,7 @@ use super::{
     records::{decode_closed_order, decode_results},
     sessions::Sessions,
 };
-use crate::book::SlotCursor;
+use crate::{book::SlotCursor, collections::RetentionLog};
 
 pub const MAGIC: Magic = *b"engine/2";
 
@@ -93,7 +93,7 @@ impl MatchingEngine {
             + self.risk.sessions.tombstones.records.estimate_snapshot_bytes()
             + self.risk.sessions.marks.estimate_snapshot_bytes()
             + self.retained_results.estimate_snapshot_bytes()
-            + self.post_trade.closed_orders.estimate_snapshot_bytes()
+            + self.post_trade.closed_orders.read_log(RetentionLog::estimate_snapshot_bytes)
     }
 
     /// Shares the state's segments with the returned iterator, which does the encoding.
@@ -121,7 +121,10 @@ impl MatchingEngine {
         };
         let reference_prices = Some(risk.reference_prices.clone()).filter(|it| !it.is_empty());
         let Sessions { marks, tombstones, switches, suspensions, .. } = &risk.sessions;
-        let (results, orders) = (&self.retained_results, &post_trade.closed_orders);
+        let results = &self.retained_results;
+        let (legacy_orders, orders) = post_trade.closed_orders.read_log(|log| {
+            (capture_records(log, log_time, decode_closed_order), log.capture_segments(log_time))
+        });
         vec![
             (Section::Summary, encode_items([summary])),
             (Section::ReferencePrices, encode_items(reference_prices)),
@@ -129,7 +132,7 @@ impl MatchingEngine {
             (Section::Orders, encode_items(self.books.slots.capture_entries())),
             (Section::UnresolvedBatches, encode_items(self.get_unresolved_batches().clone())),
             (Section::LegacyResults, capture_records(results, log_time, decode_results)),
-            (Section::LegacyClosedOrders, capture_records(orders, log_time, decode_closed_order)),
+            (Section::LegacyClosedOrders, legacy_orders),
             (Section::DeferredCancels, encode_items(self.books.capture_deferred_cancels())),
             (Section::EarlierStatuses, encode_items(self.books.earlier_statuses.clone())),
             (Section::HaltCancels, encode_items(risk.halt_cancels.clone())),
@@ -143,7 +146,7 @@ impl MatchingEngine {
             (Section::KeyAdditions, suspensions.additions.capture_segments(log_time)),
             (Section::LedgerLease, encode_items(self.ledger_lease)),
             (Section::RetainedResults, results.capture_segments(log_time)),
-            (Section::ClosedOrders, orders.capture_segments(log_time)),
+            (Section::ClosedOrders, orders),
         ]
     }
 }

@@ -1,6 +1,6 @@
 //! An engine that executes and reverts other blocks is indistinguishable from one that does not.
 
-use bexley_matching::MatchingEngine;
+use bexley_matching::{BookEvent, MatchingEngine, OrderEvent};
 use bexley_types::*;
 
 use crate::{
@@ -22,6 +22,7 @@ pub fn assert_reverts_change_nothing(
     exchange: &Exchange,
     lookahead: usize,
 ) {
+    let first_engine = expected.clone();
     let (mut engine, history) = (expected.clone(), &exchange.history);
     for (index, (block, payloads, result)) in history.iter().enumerate() {
         let later_blocks = &history[index..history.len().min(index + 1 + index % lookahead)];
@@ -36,6 +37,35 @@ pub fn assert_reverts_change_nothing(
         actual.events.extend(engine.apply_block_settlement(payloads).unwrap());
         assert!(actual == *result, "block {index}");
         expected.execute_block(block, payloads).unwrap();
+    }
+    assert_pipeline_changes_nothing(first_engine, exchange);
+}
+
+/// An engine without a feed records closed orders after their block, and long lists on another thread.
+fn assert_pipeline_changes_nothing(mut expected: MatchingEngine, exchange: &Exchange) {
+    let mut engine = expected.clone();
+    engine.set_event_recording(false);
+    for (index, (block, payloads, result)) in exchange.history.iter().enumerate() {
+        if index % 3 > 0 {
+            engine.speculate_block_requests(block, payloads);
+            if index % 3 == 1 { engine.revert_speculation() } else { engine.confirm_speculation() }
+        }
+        if index % 3 < 2 {
+            assert!(engine.execute_block_requests(block, payloads).results == result.results);
+        }
+        engine.apply_block_settlement(payloads).unwrap();
+        expected.execute_block(block, payloads).unwrap();
+        // The other blocks start while the thread may still be recording.
+        if index % 2 == 0 {
+            continue;
+        }
+        for event in result.events.iter().rev().take(20) {
+            if let BookEvent::OrderChanged(OrderEvent { account, order, .. }) = *event {
+                let id = order.order.client_order_id;
+                assert_eq!(engine.get_order(account, id), expected.get_order(account, id));
+            }
+        }
+        assert!(list_chunks(&engine) == list_chunks(&expected), "after block {index}");
     }
 }
 

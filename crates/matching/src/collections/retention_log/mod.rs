@@ -59,6 +59,7 @@ impl Segments {
         segment.get_record(index).expect("the index names a well-formed record")
     }
 
+    #[inline(never)]
     fn has_key(&self, sequence: u32, key: RecordKey) -> bool {
         self.contains_sequence(sequence) && {
             let (segment, index) = self.locate_record(sequence);

@@ -4,27 +4,21 @@
 //! the sequences in their results and as settlement's capacity.
 
 pub mod batcher;
+mod closed_orders;
 mod feed;
 mod open_batch;
 mod usage;
 
 use batcher::Batcher;
 use bexley_ledger::Ledger;
-use bexley_types::{
-    AccountId, BatchHeader, BlockHeight, ClientOrderId, Fill, MarketId, Timestamp,
-    client_protocol::{OrderStatus, OrderView},
-};
+use bexley_types::{BatchHeader, Fill, MarketId, Timestamp, client_protocol::OrderStatus};
+use closed_orders::ClosedOrder;
+pub use closed_orders::ClosedOrders;
 pub use feed::Feed;
 pub use usage::PayloadUsage;
 
-use super::{
-    records::{append_closed_order, decode_closed_order},
-    risk::funds::compute_fill_debits,
-};
-use crate::{
-    book::{MatchEvent, Order, Placement},
-    collections::{RecordHeader, RetentionLog},
-};
+use super::risk::funds::compute_fill_debits;
+use crate::book::{MatchEvent, Order, Placement};
 
 /// What consecutive events have in common.
 pub struct EventContext<'a> {
@@ -39,8 +33,7 @@ pub struct EventContext<'a> {
 #[derive(Clone)]
 pub struct PostTrade {
     pub batcher: Batcher,
-    /// The last `OrderView` of closed and rejected orders, by account and client order ID.
-    pub closed_orders: RetentionLog,
+    pub closed_orders: ClosedOrders,
     /// `None` while recording is off.
     pub feed: Option<Feed>,
     pub block_fill_count: u64,
@@ -52,7 +45,7 @@ impl PostTrade {
     pub fn new(ledger: &Ledger) -> Self {
         Self {
             batcher: Batcher::new(ledger),
-            closed_orders: RetentionLog::default(),
+            closed_orders: ClosedOrders::default(),
             feed: None,
             block_fill_count: 0,
             usage: PayloadUsage::default(),
@@ -106,7 +99,8 @@ impl PostTrade {
         self.batcher.append_fill(batch_rules, market, fee_rates, fill, debits)
     }
 
-    /// Returns `false` if the record keeps an earlier order with the same key instead.
+    /// With a feed, it returns `false` if the record keeps an earlier order with the same key instead.
+    #[inline]
     fn record_closed_order(
         &mut self,
         context: &EventContext<'_>,
@@ -117,39 +111,14 @@ impl PostTrade {
         let expires_at = order.request_expires_at.max(context.request_expires_at);
         let retention_us = context.ledger.get_parameters().result_retention_us;
         let retain_until = expires_at.max(context.template.log_time).add_us(retention_us);
-        let (key, view) = ((order.account, order.terms.client_order_id.0), order.to_view(status));
-        let original = self.find_original_order(context, order, &view);
-        let header = RecordHeader { key, retain_until, log_height: BlockHeight(0) };
-        let retained = original.as_ref().unwrap_or(&view);
-        self.closed_orders.insert_record(header, |output| append_closed_order(output, retained));
-        original.is_none()
-    }
-
-    pub fn find_closed_order(
-        &self,
-        (account, id): (AccountId, ClientOrderId),
-        now: Timestamp,
-    ) -> Option<OrderView> {
-        decode_closed_order(self.closed_orders.find_record((account, id.0), now)?)
-    }
-
-    /// Returns the retained order that `closed` must not replace. A lookup by client order ID is
-    /// how a client recovers a lost ack, so a repeat that did nothing must not hide the original.
-    fn find_original_order(
-        &self,
-        context: &EventContext<'_>,
-        order: &Order,
-        closed: &OrderView,
-    ) -> Option<OrderView> {
-        let is_rejected = closed.status == OrderStatus::Rejected;
-        let is_unfilled_taker = !order.can_rest() && closed.filled_lots == 0;
-        if !(is_rejected || is_unfilled_taker)
-            || !context.ledger.get_protocol_config().keeps_original_closed_order
-        {
-            return None;
-        }
-        let earlier = self.find_closed_order(order.get_key(), context.template.log_time)?;
-        (earlier.filled_lots > 0 || (is_rejected && earlier.status != OrderStatus::Rejected))
-            .then_some(earlier)
+        let did_nothing =
+            status == OrderStatus::Rejected || (!order.can_rest() && order.get_filled_lots() == 0);
+        self.closed_orders.add_order(ClosedOrder {
+            account: order.account,
+            view: order.to_view(status),
+            retain_until,
+            may_be_repeat: did_nothing
+                && context.ledger.get_protocol_config().keeps_original_closed_order,
+        })
     }
 }

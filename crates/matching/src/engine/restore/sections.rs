@@ -13,6 +13,7 @@ use crate::{
     engine::{
         MatchingEngine,
         legacy_records::{restore_closed_orders, restore_results},
+        post_trade,
         risk::{PreTradeRisk, check_market_limits, funds::list_receipt_debits},
         sessions::Sessions,
         snapshot::{Section, Summary},
@@ -119,7 +120,9 @@ pub fn restore_engine(
     );
     let mut engine = engine?;
     engine.risk.sessions = sessions?;
-    (engine.retained_results, engine.post_trade.closed_orders) = (results?, closed_orders?);
+    engine.retained_results = results?;
+    engine.post_trade.closed_orders =
+        post_trade::ClosedOrders::from_log(closed_orders?, has_sections);
     Ok(engine)
 }
 

@@ -65,6 +65,12 @@ impl MarkTable {
         self.entries.prefetch_overlay_element(index as usize);
     }
 
+    /// `index` is from `prefetch_entry`. The entry may have expired.
+    #[inline(always)]
+    pub fn get_max_sequence(&self, index: u32) -> u64 {
+        self.entries[index as usize].max_sequence
+    }
+
     #[inline(always)]
     fn find_index(&self, key: SessionKey) -> Option<usize> {
         let is_match = |index: &u32| self.entries[*index as usize].key == key;

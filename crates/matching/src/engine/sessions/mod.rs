@@ -11,8 +11,8 @@ mod tombstones;
 use std::collections::BTreeMap;
 
 use bexley_types::{
-    AccountId, Action, ActionError, MAX_REQUEST_LIFETIME_US, OrderSession, Request, SessionHeader,
-    SessionId, Timestamp,
+    AccountId, Action, ActionError, ClientOrderId, MAX_REQUEST_LIFETIME_US, MarketId, OrderSession,
+    Request, SessionHeader, SessionId, Timestamp,
 };
 
 use self::{
@@ -29,6 +29,14 @@ const FENCE_ID: SessionId = SessionId(0);
 
 fn compute_retention_end(sequence: u64) -> Timestamp {
     Timestamp(sequence).add_us(MAX_REQUEST_LIFETIME_US)
+}
+
+fn list_covering_targets((id, market): (ClientOrderId, MarketId)) -> [CancelTarget; 3] {
+    [
+        CancelTarget::Order(id, market),
+        CancelTarget::Orders(Some(market)),
+        CancelTarget::Orders(None),
+    ]
 }
 
 /// Inserts or removes the entry, and returns its previous value.
@@ -82,6 +90,20 @@ impl Sessions {
             if let Action::Cancel { client_order_id, market } = *action {
                 self.tombstones.prefetch_target(key, CancelTarget::Order(client_order_id, market));
             }
+        }
+    }
+
+    /// Starts loading the tombstones that a late request's orders look up. `mark_index` is the result
+    /// of `MarkTable::prefetch_entry`.
+    #[inline(always)]
+    pub fn prefetch_late_orders(&self, request: &Request, mark_index: u32) {
+        let max_sequence = self.marks.get_max_sequence(mark_index);
+        let Some(header) = request.get_session().filter(|it| it.sequence < max_sequence) else {
+            return;
+        };
+        let orders = request.get_actions().iter().filter(|action| !action.is_cancel());
+        for target in orders.filter_map(Action::get_order_key).flat_map(list_covering_targets) {
+            self.tombstones.prefetch_target((request.account, header.session_id), target);
         }
     }
 
@@ -178,12 +200,9 @@ impl Sessions {
         log_time: Timestamp,
     ) -> bool {
         let (key, sequence) = (session.key, session.header.sequence);
-        let (id, market) = action.get_order_key().expect("the action places or amends an order");
-        let targets = [
-            CancelTarget::Order(id, market),
-            CancelTarget::Orders(Some(market)),
-            CancelTarget::Orders(None),
-        ];
+        let targets = list_covering_targets(
+            action.get_order_key().expect("the action places or amends an order"),
+        );
         let is_covering = |target| sequence < self.tombstones.get_sequence(key, target, log_time);
         (session.is_late && targets.into_iter().any(is_covering))
             || (sequence < self.fence_bound
