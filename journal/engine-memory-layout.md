@@ -66,7 +66,7 @@ An idle 32-core AMD EPYC virtual machine without AVX-512, the release profile wi
 
 **The gains are 17, 8 and 8%, far below the 25 to 40% that I expected from the loaded machine.** There, cache misses cost more, and the missing link-time optimization made inlining look like a gain. One thread now
 carries 555,000, 570,000 and 910,000 actions a second. That is 54% of it for `peak`, and 79 and 70% at the two goals. These runs ended before the retry record reached its full 100 s.
-[A second thread](engine-pipeline.md) was not added.
+A busy matcher needed almost twice as long, so [some work moved to a second thread](engine-pipeline.md).
 
 ## What no longer grows with the markets
 
