@@ -97,12 +97,19 @@ fn a_split_vote_is_not_extended() {
         let mut members = cluster.select_members(member_count);
         members.drain(..paused_count).for_each(|index| cluster.set_paused(index, true));
         cluster.run_for_us(5 * SECOND_US);
+        // A term that is about to end would have no block left to refuse.
+        let previous_leader = cluster.find_leader();
+        while cluster.find_leader() == previous_leader {
+            cluster.wait_for_blocks(1);
+        }
         let leader = cluster.find_leader();
         members.retain(|index| *index != leader);
         cluster.refusing_nodes = members[..refuser_count].to_vec();
         cluster.invalid_proposer = Some(MemberIndex(leader as u16));
         let (gap_ms, lost_count) = measure_gap_ms(&mut cluster, 2 * SECOND_US);
-        println!("{member_count} members, {refuser_count} refuse: gap {gap_ms} ms");
+        println!(
+            "{member_count} members, {refuser_count} refuse: gap {gap_ms} ms, {lost_count} lost"
+        );
         assert!(lost_count > 0 && gap_ms < max_gap_ms);
     }
 }
