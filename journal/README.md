@@ -128,6 +128,9 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [order-path-latency](order-path-latency.md) | The time from an order to its ack |
 | [client-steering](client-steering.md) | Moving accounts to faster matchers |
 | [state-machine-tuning](state-machine-tuning.md) | CPU time of the ledger and the matching engine |
+| [compact-accounts](compact-accounts.md) | An account in 87 bytes, the allocator's padding, and the restore on three threads |
+| [ten-thousand-markets](ten-thousand-markets.md) | Split chunks, no cost for an idle market, paged reads and bulk listings |
+| [transactions-at-the-peak](transactions-at-the-peak.md) | Batched admission, conflicts with pre-executed batches, and the limits across regions |
 | [checkpoint-pacing](checkpoint-pacing.md) | How checkpoints are kept from delaying trading |
 | [settlement-ahead-of-the-proposal](settlement-ahead-of-the-proposal.md) | Executing batches before their block, and what did not shorten a view or a checkpoint |
 | [validator-cost-per-block](validator-cost-per-block.md) | What a block costs a validator, and what was taken off it |

@@ -9,10 +9,10 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use sysinfo::{MemoryRefreshKind, RefreshKind, System};
 
 const MIB: u64 = 1 << 20;
-// Idle nodes at 2 million accounts measured 280 MiB for a validator and 410 MiB for a matcher.
+// At 10 million accounts a validator under load measured about 1,000 MiB. A matcher has two ledgers.
 const VALIDATOR_BASE_MEMORY_BYTES: u64 = 16 * MIB;
 const MATCHER_BASE_MEMORY_BYTES: u64 = 64 * MIB;
-const VALIDATOR_BYTES_PER_ACCOUNT: u64 = 160;
+const VALIDATOR_BYTES_PER_ACCOUNT: u64 = 110;
 const MATCHER_BYTES_PER_ACCOUNT: u64 = 200;
 /// Huge pages cost a validator about 25 MiB, which is more than a ledger of this size.
 const MAX_ACCOUNTS_WITHOUT_HUGE_PAGES: u32 = 200_000;

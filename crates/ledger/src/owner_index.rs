@@ -35,53 +35,64 @@ impl Default for OwnerIndex {
     }
 }
 
-fn get_tag(hash: u32) -> u8 {
-    hash.to_be_bytes()[0]
-}
-
-/// Indexes the accounts of a snapshot. It keeps 44 bits of each hash, to find duplicates.
+/// Indexes the accounts of a snapshot, in no more memory than the index then takes.
 pub(crate) struct OwnerIndexBuilder {
     index: OwnerIndex,
-    /// Each word has 32 bits of the hash above the account.
-    shards: Vec<Vec<u64>>,
+    shards: Vec<Vec<Entry>>,
 }
 
 impl OwnerIndexBuilder {
     /// `account_count` only sizes the first allocations.
     pub fn new(account_count: u32) -> Self {
-        let capacity = account_count.min(1 << 24) as usize / SHARD_COUNT * 9 / 8;
+        let capacity = account_count.min(1 << 24) as usize / SHARD_COUNT * 17 / 16;
         let shards = (0..SHARD_COUNT).map(|_| Vec::with_capacity(capacity)).collect();
         Self { index: OwnerIndex::default(), shards }
     }
 
     #[inline]
     pub fn add_account(&mut self, account: AccountId, owner_key: &Ed25519PublicKey) {
-        let (shard_index, hash) = self.index.hash_key(owner_key);
-        self.shards[shard_index].push(u64::from(hash) << u32::BITS | u64::from(account.0));
+        let (shard_index, tag) = self.index.hash_key(owner_key);
+        reserve_entry(&mut self.shards[shard_index]).push(Entry { tag, account });
     }
 
     /// Fails with the lowest account that has the owner key of an earlier one.
     pub fn build(self, keys: &KeyTable) -> Result<OwnerIndex, AccountId> {
         let Self { mut index, shards } = self;
-        let split = |word: &u64| ((word >> u32::BITS) as u32, AccountId(*word as u32));
-        let mut duplicates = Vec::new();
-        for (shard, mut words) in index.shards.iter_mut().zip(shards).filter(|it| !it.1.is_empty())
+        let get_key = |entry: &Entry| keys.get_owner_key(entry.account).expect("it is indexed");
+        let (mut duplicates, mut prefixes) = (Vec::new(), Vec::new());
+        for (shard, mut entries) in
+            index.shards.iter_mut().zip(shards).filter(|it| !it.1.is_empty())
         {
-            words.sort_unstable();
-            for run in words.chunk_by(|left, right| split(left).0 == split(right).0) {
-                let get_key = |word| keys.get_owner_key(split(word).1);
-                let is_duplicate =
-                    |it: &usize| run[..*it].iter().any(|word| get_key(word) == get_key(&run[*it]));
-                duplicates.extend((1..run.len()).find(is_duplicate).map(|it| split(&run[it]).1));
+            // The accounts of one tag stay in ascending order.
+            entries.sort_by_key(|entry| entry.tag);
+            // A loop of independent loads overlaps their cache misses.
+            prefixes.clear();
+            prefixes.extend(entries.iter().map(|it| {
+                u64::from_le_bytes(*get_key(it).0.first_chunk().expect("it has 32 bytes"))
+            }));
+            let mut run_start = 0;
+            for (position, entry) in entries.iter().enumerate() {
+                if entries[run_start].tag != entry.tag {
+                    run_start = position;
+                }
+                let is_equal = |it: usize| {
+                    prefixes[it] == prefixes[position] && get_key(&entries[it]) == get_key(entry)
+                };
+                duplicates.extend((run_start..position).any(is_equal).then_some(entry.account));
             }
-            let entries = words
-                .iter()
-                .map(split)
-                .map(|(hash, account)| Entry { tag: get_tag(hash), account });
-            *shard = Arc::new(entries.collect());
+            *shard = Arc::new(entries);
         }
         duplicates.into_iter().min().map_or(Ok(index), Err)
     }
+}
+
+#[inline]
+fn reserve_entry(shard: &mut Vec<Entry>) -> &mut Vec<Entry> {
+    if shard.len() == shard.capacity() {
+        // Doubling would leave a third of the memory unused.
+        shard.reserve_exact(1 + shard.len() / 8);
+    }
+    shard
 }
 
 impl OwnerIndex {
@@ -90,16 +101,16 @@ impl OwnerIndex {
         self.shards.clear();
     }
 
-    /// Returns the shard's index, and 32 other bits.
-    fn hash_key(&self, owner_key: &Ed25519PublicKey) -> (usize, u32) {
+    /// Returns the shard's index, and the tag.
+    fn hash_key(&self, owner_key: &Ed25519PublicKey) -> (usize, u8) {
         let hash = self.hasher.hash_one(owner_key);
-        (hash as usize % SHARD_COUNT, (hash >> 32) as u32)
+        (hash as usize % SHARD_COUNT, (hash >> 32) as u8)
     }
 
     /// `keys` are those that the index covers.
     pub fn find_account(&self, owner_key: &Ed25519PublicKey, keys: &KeyTable) -> Option<AccountId> {
-        let (shard_index, hash) = self.hash_key(owner_key);
-        let (shard, tag) = (&self.shards[shard_index], get_tag(hash));
+        let (shard_index, tag) = self.hash_key(owner_key);
+        let shard = &self.shards[shard_index];
         let start = shard.partition_point(|entry| entry.tag < tag);
         let mut candidates =
             shard[start..].iter().take_while(|it| it.tag == tag).map(|it| it.account);
@@ -108,12 +119,8 @@ impl OwnerIndex {
     }
 
     pub fn insert(&mut self, owner_key: &Ed25519PublicKey, account: AccountId) {
-        let (shard_index, hash) = self.hash_key(owner_key);
-        let (shard, tag) = (Arc::make_mut(&mut self.shards[shard_index]), get_tag(hash));
-        if shard.len() == shard.capacity() {
-            // Doubling would leave a third of the memory unused.
-            shard.reserve_exact(1 + shard.len() / 8);
-        }
+        let (shard_index, tag) = self.hash_key(owner_key);
+        let shard = reserve_entry(Arc::make_mut(&mut self.shards[shard_index]));
         shard.insert(shard.partition_point(|entry| entry.tag <= tag), Entry { tag, account });
     }
 
