@@ -71,3 +71,10 @@ It now compares the keys themselves.
 
 **Archives.** An object of 96 MiB grew by doubling and was then shifted behind its index. Its frames now stay separate, and a settlement object holds 33 MiB of blocks (`931527a1`). Smaller objects would each cost a catalog entry for ever,
 and a temporary file would stop the moves when the disk is full, which is when they are needed.
+
+## Long runs
+
+To separate leaks from new balances, a cluster of 4 matchers and 4 validators ran for 25 minutes with 20,000 accounts and 4 markets, at 5,000 fills and 1,000 transfers a second (one run).
+A validator that is no archive grew from 35 to 49 MiB in the first 8 minutes. Other work then raised the machine's load average to 260, and the three rose to 131, 161 and 155 MiB in a few steps; the archive reached 200.
+In the last 6 minutes none grew by over 2 MiB. So I found no leak for each block or transaction, but a stall's backlog stays in a heap that never shrinks. I did not identify which queues made those steps,
+and no run lasted an hour.
