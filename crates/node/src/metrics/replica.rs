@@ -10,7 +10,8 @@ use super::{NodeMetrics, registry::MetricRegistry};
 const HELP: &str = "Reported by the replica; see docs/monitoring.md";
 
 /// These start at 0, because Prometheus sees no increase in a series' first sample.
-const ALERTING_COUNTERS: [&str; 10] = [
+const ALERTING_COUNTERS: [&str; 11] = [
+    "region_contradictions_total",
     "damaged_blocks_total",
     "malformed_frames_total",
     "throttled_frames_total",
@@ -23,7 +24,7 @@ const ALERTING_COUNTERS: [&str; 10] = [
     "requests_refused_total",
 ];
 /// The replica reports these only when they change from 0.
-const ALERTING_GAUGES: [&str; 1] = ["ignored_clock_step_seconds"];
+const ALERTING_GAUGES: [&str; 2] = ["distant_region_peers", "ignored_clock_step_seconds"];
 
 pub(crate) struct ReplicaMetrics {
     registry: MetricRegistry,
