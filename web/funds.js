@@ -215,6 +215,7 @@ export class FundsDialog {
   }
 
   #renderPrivacy() {
+    this.#catalog.selectedAsset = this.#getAsset()?.asset ?? 0;
     const isPublic = !this.#getAsset()?.encryption_key;
     Object.assign(getElement("funds-privacy"), {
       textContent: isPublic ? PUBLIC_DESTINATION_TEXT : "Only the issuer can read the destination.",

@@ -26,6 +26,7 @@ let [marketController, accountController] = [new AbortController(), new AbortCon
 function selectMarket() {
   const market = catalog.markets[marketMenu.selectedIndex];
   sessionStorage.setItem(MARKET_STORAGE_KEY, String(market.market));
+  catalog.selectedMarket = market.market;
   marketController.abort();
   marketController = new AbortController();
   ticket.setMarket(market);

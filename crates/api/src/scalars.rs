@@ -7,9 +7,16 @@ use serde_with::{DeserializeFromStr, SerializeDisplay};
 use utoipa::ToSchema;
 
 /// An unsigned 64-bit integer in decimal. JSON numbers lose precision above 2^53.
-#[derive(Clone, Copy, Debug, Default, SerializeDisplay, DeserializeFromStr, ToSchema)]
+#[derive(Clone, Copy, Debug, Default, DeserializeFromStr, ToSchema)]
 #[schema(value_type = String, pattern = "^[0-9]{1,20}$")]
 pub struct Uint64(pub u64);
+
+/// The feeds encode millions a second, for which `Display` is slow.
+impl serde::Serialize for Uint64 {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(itoa::Buffer::new().format(self.0))
+    }
+}
 
 impl fmt::Display for Uint64 {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {

@@ -210,6 +210,7 @@ fn create_state(
         demo_key: demo_seed.map_err(Arc::new)?.map(|seed| DemoKey { seed: hex::encode(seed.0) }),
         member_probes: Default::default(),
         ledger: Default::default(),
+        ledger_query: Default::default(),
     }))
 }
 

@@ -10,7 +10,7 @@ use bexley_types::{
     AccountId, BlockHeight, ChainId, MarketId, SettlementBlock,
     client_protocol::{CallError, LedgerView, LogPosition, Query, Response, TradingAccountView},
 };
-use futures_util::StreamExt;
+use futures_util::{StreamExt, future::OptionFuture};
 use parking_lot::Mutex;
 use tokio::{
     runtime::Handle,
@@ -48,6 +48,8 @@ pub struct GatewayState {
     pub member_probes: Mutex<MemberProbes>,
     /// The last view that the follower gave.
     pub ledger: Mutex<Option<Arc<LedgerView>>>,
+    /// Held for each query, which copies every asset and market on the follower's execution thread.
+    pub ledger_query: tokio::sync::Mutex<()>,
 }
 
 /// Sends `$query` to the follower, and evaluates to `$value` from the matching response.
@@ -119,10 +121,17 @@ impl GatewayState {
 
     /// Like `get_ledger`, but the view is of `min_height` at least.
     pub async fn get_ledger_from(&self, min_height: BlockHeight) -> ApiResult<Arc<LedgerView>> {
-        let (status, cached) = (self.backend.get_status(), self.ledger.lock().clone());
+        let status = self.backend.get_status();
         let min_height = min_height.max(status.settlement.height);
-        if let Some(ledger) = cached.filter(|ledger| status.is_ready && ledger.height >= min_height)
-        {
+        let is_current = |ledger: &Arc<LedgerView>| status.is_ready && ledger.height >= min_height;
+        let find_cached = || self.ledger.lock().clone().filter(is_current);
+        if let Some(ledger) = find_cached() {
+            return Ok(ledger);
+        }
+        // A query for a later height may wait, and must not delay the others.
+        let is_shared = status.is_ready && min_height == status.settlement.height;
+        let _guard = OptionFuture::from(is_shared.then(|| self.ledger_query.lock())).await;
+        if let Some(ledger) = find_cached() {
             return Ok(ledger);
         }
         let query = Query::GetLedger { min_height };

@@ -4,6 +4,7 @@ import secrets
 import time
 from collections.abc import Callable, Collection, Sequence
 from dataclasses import replace
+from urllib.parse import urlencode
 
 from . import views
 from .base_client import BaseClient
@@ -54,6 +55,14 @@ _LEASE_MARGIN_S = 4
 _MAX_SIGNED_WITHDRAWAL_COUNT = 4096
 
 
+def _create_asset_query(asset: int) -> dict[str, int]:
+    return {"limit": 1, "after": asset - 1} if asset > 0 else {"limit": 1}
+
+
+def _select_asset(page: object, asset: int) -> views.Asset | None:
+    return next((it for it in decode_json(list[views.Asset], page) if it.asset == asset), None)
+
+
 class LedgerClient(BaseClient):
     def __init__(self) -> None:
         self._next_sequences: dict[int, int] = {}
@@ -66,6 +75,10 @@ class LedgerClient(BaseClient):
         self._signed_withdrawals: dict[bytes, SignedOwnerCommand] = {}
         # The transactions of this client's traders whose outcome no call has returned.
         self.pending_digests: set[bytes] = set()
+
+    def find_asset(self, asset: int) -> views.Asset | None:
+        """Reads one asset, or returns `None` if it is not listed."""
+        return _select_asset(self.get_json("/assets", **_create_asset_query(asset)), asset)
 
     def list_assets(self) -> list[views.Asset]:
         """No `next_deposit_sequence` is one that this client's deposits have used."""
@@ -182,12 +195,13 @@ class LedgerClient(BaseClient):
                 key: bytes | None = account.owner_key
                 next_sequence = max(account.next_nonce, self.get_min_nonce(terms.account))
             else:
-                assets = decode_json(list[views.Asset], self._call("/assets"))
-                if terms.asset >= len(assets):
+                page = self._call("/assets?" + urlencode(_create_asset_query(terms.asset)))
+                asset = _select_asset(page, terms.asset)
+                if asset is None:
                     return True
-                key = assets[terms.asset].issuer_key
+                key = asset.issuer_key
                 next_sequence = max(
-                    assets[terms.asset].next_deposit_sequence,
+                    asset.next_deposit_sequence,
                     self._next_sequences.get(terms.asset, 0),
                 )
             if key == get_signer_key(transaction):

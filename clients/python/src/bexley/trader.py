@@ -294,10 +294,10 @@ class Trader:
             operation.destination
         ):
             return operation
-        client, keys = self._client, {}
+        client, asset = self._client, None
         if client.get_rules_version() >= FIRST_RULES_VERSION_WITH_KEYS:
-            keys = {asset.asset: asset.encryption_key for asset in client.list_assets()}
-        if key := keys.get(operation.asset):
+            asset = client.find_asset(operation.asset)
+        if asset and (key := asset.encryption_key):
             return encrypt_withdrawal(
                 self._key, client.chain_id, self.account, operation, salt, key
             )

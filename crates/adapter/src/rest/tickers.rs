@@ -72,7 +72,10 @@ async fn get_tickers(
     }
     let tickers: Vec<Ticker> = state.manager.gateway.get_json("/tickers").await?;
     let values = listings.iter().filter_map(|listing| {
-        Some(format_ticker(tickers.iter().find(|ticker| ticker.market == listing.id)?, listing))
+        Some(format_ticker(
+            tickers.get(usize::from(listing.id)).filter(|ticker| ticker.market == listing.id)?,
+            listing,
+        ))
     });
     Ok(Json(values.collect()))
 }

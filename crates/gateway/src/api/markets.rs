@@ -160,11 +160,9 @@ async fn read_tickers(
 ) -> ApiResult<Vec<Ticker>> {
     state.wait_for_books(BlockHeight(0)).await?;
     state.check_ledger_current()?;
-    let books: Result<Vec<_>, _> = {
-        let books = state.feeds.books.lock();
-        markets.into_iter().map(|market| books.create_snapshot(MarketId(market), 1)).collect()
-    };
-    let books = books?;
+    // The lock is taken for each market, so that a long list does not delay the feeds.
+    let read_book = |market| state.feeds.books.lock().create_snapshot(MarketId(market), 1);
+    let books = markets.into_iter().map(read_book).collect::<Result<Vec<_>, _>>()?;
     let read = move |index: &Index| {
         let create_ticker = |book: BookSnapshot| {
             let market = MarketId(book.market);

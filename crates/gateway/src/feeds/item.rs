@@ -31,7 +31,10 @@ impl Item {
     ) -> Self {
         let has_cursor = cursor.is_some();
         let message = ServerMessage { topic: topic.map(TopicName), cursor, id: None, body };
-        let text = serde_json::to_string(&message).expect("a message has a JSON form");
+        // Most messages fit, so the buffer need not grow.
+        let mut bytes = Vec::with_capacity(1 << 10);
+        serde_json::to_writer(&mut bytes, &message).expect("a message has a JSON form");
+        let text = str::from_utf8(&bytes).expect("JSON is UTF-8");
         Self { text: text.into(), position, has_cursor }
     }
 }
