@@ -32,6 +32,8 @@ use tokio_tungstenite::{
     tungstenite::{Message, protocol::WebSocketConfig},
 };
 
+/// Otherwise each write of a relay also wakes this thread, which no remote client costs. It counts as lag.
+const POLL_DELAY: Duration = Duration::from_millis(2);
 const CLIENTS_PER_ADDRESS: usize = 200;
 /// Bounds the time for which handshakes delay this process's other clients.
 const MAX_CONCURRENT_HANDSHAKES: usize = 64;
@@ -119,7 +121,8 @@ async fn follow_relay(
 }
 
 async fn run_client(load: Rc<Load>, client_index: usize) {
-    let mut cursors = [None; 2];
+    // Without a cursor, a disconnection before the first trade would lose some.
+    let mut cursors = [None, Some(0)];
     for (attempt_index, relay) in load.options.relays.iter().cycle().enumerate() {
         if let Err(error) = follow_relay(&load, client_index, *relay, &mut cursors).await {
             let mut totals = load.totals.borrow_mut();
@@ -152,8 +155,7 @@ fn report_interval(totals: &mut Totals, duration: Duration) {
 #[global_allocator]
 static ALLOCATOR: bexley_allocator::Allocator = bexley_allocator::Allocator;
 
-#[tokio::main(flavor = "current_thread")]
-async fn main() -> Result<()> {
+fn main() -> Result<()> {
     let (options, limit) = (Options::parse(), getrlimit(Resource::Nofile));
     setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?;
     let markets = Zipf::new(f64::from(options.markets), 1.0)?;
@@ -172,6 +174,8 @@ async fn main() -> Result<()> {
             start_time = Instant::now();
         }
     };
-    LocalSet::new().run_until(run_clients).await;
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    let runtime = builder.enable_all().on_thread_park(|| thread::sleep(POLL_DELAY)).build()?;
+    LocalSet::new().block_on(&runtime, run_clients);
     Ok(())
 }

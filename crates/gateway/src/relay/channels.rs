@@ -28,7 +28,7 @@ const MAX_TOPIC_COUNT: usize = 500_000;
 /// A topic stays subscribed this long after its last client, which may reconnect.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 const EXPIRY_INTERVAL: Duration = Duration::from_millis(500);
-/// A market's messages come on two links. They share a socket write if they are in one batch.
+/// A market's messages share a socket write if they are in one batch.
 const BATCH_DELAY: Duration = Duration::from_millis(1);
 
 /// One topic's part of a batch. A number orders everything that the relay publishes.

@@ -53,8 +53,10 @@ pub struct Link {
     is_connected: AtomicBool,
 }
 
+/// Aggregated trades use the link of their market's book, so that the two reach a client in one write.
 pub fn select_link(topic: Topic) -> usize {
-    (topic.get_subject() as usize * 2 + usize::from(topic.is_of_order_log())) % LINK_COUNT
+    let is_with_books = topic.is_of_order_log() || matches!(topic, Topic::AggregatedTrades(_));
+    (topic.get_subject() as usize * 2 + usize::from(is_with_books)) % LINK_COUNT
 }
 
 impl Link {
