@@ -14,7 +14,8 @@ use super::{
 };
 
 /// `LOG_HEIGHT-INDEX`: the order log block that executed the order, and the number of that block's
-/// earlier orders. An `INDEX` from 2^31 on marks an order that this gateway first saw after a gap.
+/// earlier orders. An `INDEX` from 2^31 on marks an order of a rules version before 4 that this gateway first saw
+/// after a gap.
 #[derive(
     Clone,
     Copy,
@@ -97,8 +98,8 @@ json_types! {
         /// The value of `filled_lots` in atoms of the quote asset, before fees. Null if the order
         /// may have filled in a gap.
         pub filled_quote: Option<Int128>,
-        /// Null if the order may have been placed in a gap. `order_id` and `session_id` can then be
-        /// those of an earlier order with its `client_order_id`.
+        /// Null if the order may have been placed in a gap. Before rules version 4, `order_id` can then
+        /// be that of an earlier order with its `client_order_id`.
         pub created_us: Option<Uint64>,
         pub updated_us: Uint64,
         /// The order log height of the record's last change.

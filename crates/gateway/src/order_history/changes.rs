@@ -2,10 +2,7 @@
 
 use bexley_api::{CloseReason, OrderId};
 use bexley_matching::{OrderEvent, OrderEventKind};
-use bexley_types::{
-    OrderSession,
-    client_protocol::{LogPosition, OrderStatus, OrderView},
-};
+use bexley_types::client_protocol::{LogPosition, OrderStatus, OrderView};
 
 use super::{
     codec::Codec,
@@ -13,15 +10,15 @@ use super::{
     state::HistoryState,
 };
 
-/// The first `OrderId::index` of the orders whose placement is in a gap.
+/// The first `OrderId::index` of the orders whose placement is in a gap, and before rules version 4.
 const FIRST_LOCAL_INDEX: u32 = 1 << 31;
 
 /// The follower's answers about an open order that may have changed in a gap.
 pub struct Lookup {
     pub key: ClientKey,
     pub view: Option<OrderView>,
-    /// The follower knows it only for a resting order.
-    pub session: Option<OrderSession>,
+    /// The follower knows it only for a resting order that was placed under rules version 4 or later.
+    pub order_id: Option<OrderId>,
 }
 
 pub struct Changes<'a> {
@@ -56,7 +53,7 @@ impl<'a> Changes<'a> {
         let is_current = record.get_generation() == self.position.book_generation;
         let reason = if is_current { CloseReason::Unknown } else { CloseReason::ForcedClosure };
         (record.close_reason, record.view.resting_lots) = (Some(reason), 0);
-        record.updated_at = self.position.log_time;
+        (record.updated_at, record.filled_quote) = (self.position.log_time, None);
         self.store_record(record)
     }
 
@@ -77,7 +74,7 @@ impl<'a> Changes<'a> {
 
     pub fn apply_event(&mut self, event: &OrderEvent) {
         let key = (event.account, event.order.order.client_order_id);
-        let log_height = self.position.log_height.0;
+        let (height, log_height) = (self.position.log_height, self.position.log_height.0);
         let create_record = |log_height, index| OrderRecord {
             account: event.account,
             order_id: OrderId { log_height, index },
@@ -86,7 +83,7 @@ impl<'a> Changes<'a> {
             filled_quote: Some(event.filled_quote),
             created_at: Some(event.log_time),
             updated_at: event.log_time,
-            height: self.position.log_height,
+            height,
             close_reason: event.close_reason.map(convert_close_reason),
             rejection: None,
             is_repeat: false,
@@ -103,17 +100,18 @@ impl<'a> Changes<'a> {
                 record
             }
             OrderEventKind::Amended | OrderEventKind::Filled | OrderEventKind::Closed => {
-                // An order from a gap must precede one that this block places with its `client_order_id`.
-                let mut record = create_record(log_height - 1, self.next_local_index);
-                let mut previous = self.take_open_order(key, |previous| {
-                    previous.session != event.session || !previous.is_continued_by(&event.order)
-                });
+                let known_id = (event.order_id)
+                    .map(|id| OrderId { log_height: id.log_height.0, index: id.index });
+                let mut previous =
+                    self.take_open_order(key, |it| !it.is_continued_by(known_id, &event.order));
                 if let Some(previous) = &mut previous
                     && previous.height <= self.state.checkpoint.missed_height
-                    && event.session.is_none()
+                    && known_id.is_none()
                 {
                     previous.clear_origin();
                 }
+                // An order from a gap must precede one that this block places with its `client_order_id`.
+                let mut record = create_record(log_height - 1, self.next_local_index);
                 let earlier_lots = event.order.filled_lots - event.filled_lots;
                 let earlier_quote = match previous {
                     Some(previous) if previous.view.filled_lots == earlier_lots => {
@@ -123,8 +121,8 @@ impl<'a> Changes<'a> {
                 };
                 record.filled_quote = earlier_quote.map(|quote| quote + event.filled_quote);
                 record.created_at = previous.and_then(|previous| previous.created_at);
-                match previous {
-                    Some(previous) => record.order_id = previous.order_id,
+                match known_id.or(previous.map(|previous| previous.order_id)) {
+                    Some(order_id) => record.order_id = order_id,
                     None => self.next_local_index += 1,
                 }
                 record
@@ -135,21 +133,19 @@ impl<'a> Changes<'a> {
 
     /// `lookup` is of heights from `missed_height` up to this block.
     pub fn apply_lookup(&mut self, lookup: Lookup) {
-        let Lookup { key, view, session } = lookup;
+        let Lookup { key, view, order_id } = lookup;
         let missed_height = self.state.checkpoint.missed_height;
         if self.state.find_open_order(key).is_none_or(|it| it.height > missed_height) {
             return;
         }
-        let is_replaced = |record: &OrderRecord| {
-            view.is_none_or(|view| {
-                !record.is_continued_by(&view)
-                    || (view.status == OrderStatus::Resting && session != record.session)
-            })
-        };
+        // Nothing shows whether a closed order is this one, or a later one with its `client_order_id`.
+        let view = view.filter(|view| view.status == OrderStatus::Resting);
+        let is_replaced =
+            |it: &OrderRecord| view.is_none_or(|view| !it.is_continued_by(order_id, &view));
         let Some((mut record, view)) = self.take_open_order(key, is_replaced).zip(view) else {
             return;
         };
-        if session.is_none() {
+        if order_id.is_none() {
             record.clear_origin();
         }
         if view != record.view {
@@ -157,11 +153,6 @@ impl<'a> Changes<'a> {
         }
         record.filled_quote.take_if(|_| view.filled_lots != record.view.filled_lots);
         record.view = view;
-        record.close_reason = match view.status {
-            OrderStatus::Resting => None,
-            OrderStatus::Filled => Some(CloseReason::Filled),
-            _ => Some(CloseReason::Unknown),
-        };
         self.store_record(record)
     }
 }

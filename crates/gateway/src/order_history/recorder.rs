@@ -2,6 +2,7 @@
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
+use bexley_api::OrderId;
 use bexley_replica::Event;
 use bexley_types::client_protocol::{Query, Response};
 use futures_util::{StreamExt, stream};
@@ -98,11 +99,11 @@ async fn read_views(backend: &dyn Backend, mut lookups: Lookups) -> Option<Looku
         lookups.max_height = lookups.max_height.max(position.log_height);
         lookup.view = order.map(|order| *order);
     }
-    read_sessions(backend, lookups).await
+    read_order_ids(backend, lookups).await
 }
 
 /// An order that changes between its two answers has an event by `max_height`, which overrides both.
-async fn read_sessions(backend: &dyn Backend, mut lookups: Lookups) -> Option<Lookups> {
+async fn read_order_ids(backend: &dyn Backend, mut lookups: Lookups) -> Option<Lookups> {
     let min_log_height = lookups.max_height;
     let mut accounts = Vec::from_iter(lookups.orders.iter().map(|lookup| lookup.key.0));
     accounts.dedup();
@@ -114,10 +115,14 @@ async fn read_sessions(backend: &dyn Backend, mut lookups: Lookups) -> Option<Lo
             return None;
         };
         lookups.max_height = lookups.max_height.max(position.log_height);
-        let views = sessions.into_iter().flat_map(|view| view.orders);
-        let sessions: HashMap<_, _> = views.map(|it| (it.client_order_id, it.session)).collect();
+        let placements = sessions.into_iter().flat_map(|view| view.placements);
+        let order_ids: HashMap<_, _> = placements
+            .map(|it| {
+                (it.client_order_id, OrderId { log_height: it.log_height.0, index: it.index })
+            })
+            .collect();
         for lookup in orders {
-            lookup.session = sessions.get(&lookup.key.1).copied();
+            lookup.order_id = order_ids.get(&lookup.key.1).copied();
         }
     }
     Some(lookups)

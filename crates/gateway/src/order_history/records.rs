@@ -69,21 +69,23 @@ impl OrderRecord {
         }
     }
 
-    /// Only a session proves that no equal order took this one's `client_order_id` in a gap. Without that
+    /// Only the engine's order ID proves that no equal order took this one's `client_order_id` in a gap. Without that
     /// proof, the record continues as that of an order that may have been placed there.
     pub fn clear_origin(&mut self) {
         self.created_at = None;
         self.filled_quote.take_if(|_| self.view.filled_lots > 0);
     }
 
-    /// Returns whether `view`, which follows a gap, can be a later state of this open order.
-    pub fn is_continued_by(&self, view: &OrderView) -> bool {
+    /// Returns whether `view` can be a later state of this open order. Without the engine's `order_id`,
+    /// that is a guess after a gap.
+    pub fn is_continued_by(&self, order_id: Option<OrderId>, view: &OrderView) -> bool {
+        if let Some(order_id) = order_id {
+            return order_id == self.order_id;
+        }
         let get_terms = |OrderView { order, .. }: &OrderView| {
             (order.market, order.side, order.time_in_force, order.self_trade_mode)
         };
-        get_terms(view) == get_terms(&self.view)
-            && view.filled_lots >= self.view.filled_lots
-            && view.status != OrderStatus::Rejected
+        get_terms(view) == get_terms(&self.view) && view.filled_lots >= self.view.filled_lots
     }
 }
 

@@ -255,7 +255,10 @@ impl HistoryWriter {
         keys.sort_unstable();
         Some(Lookups {
             max_height: checkpoint.position.0,
-            orders: keys.into_iter().map(|key| Lookup { key, view: None, session: None }).collect(),
+            orders: keys
+                .into_iter()
+                .map(|key| Lookup { key, view: None, order_id: None })
+                .collect(),
             next_scan_start: (index < shards.len()).then_some(index),
         })
     }

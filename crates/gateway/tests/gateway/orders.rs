@@ -159,7 +159,7 @@ fn a_gap_is_reported_and_its_changes_are_recovered_or_unknown() {
         gateway.execute_actions(SELLER, [create_cancel(4), Action::Place(order)]);
     });
     let mut expected = vec![
-        "1 filled filled 4",
+        "1 null unknown 0",
         "2 resting null 1",
         "3 resting null 0",
         "4 null unknown 0",
@@ -205,7 +205,7 @@ fn place_ask_in_session(gateway: &TestGateway, id: u64, price_ticks: u64, sessio
 }
 
 #[test]
-fn an_order_keeps_its_identity_across_a_gap_only_if_its_session_proves_it() {
+fn an_order_keeps_its_identity_across_a_gap_only_if_the_engine_proves_it() {
     let gateway = TestGateway::start();
     let place_ask = |id, price_ticks| {
         gateway.execute_actions(SELLER, [Action::Place(create_ask(&gateway, id, price_ticks, 4))]);
@@ -225,14 +225,20 @@ fn an_order_keeps_its_identity_across_a_gap_only_if_its_session_proves_it() {
     });
     let expected = [
         "1 null unknown 0",
-        "2 cancelled unknown 0",
-        "3 resting null 0",
-        "4 cancelled user_cancel 0",
+        "2 null unknown 0",
+        "3 null unknown 0",
+        "4 null unknown 0",
         "5 resting null 0",
+        "4 cancelled user_cancel 0",
     ];
     let page = wait_for_orders(&gateway, SELLER, &expected);
-    let is_identified = [0, 1, 2, 3, 4].map(|index| !page["orders"][index]["created_us"].is_null());
-    assert_eq!(is_identified, [true, false, false, false, true]);
+    let has_origin = [4, 5].map(|index| !page["orders"][index]["created_us"].is_null());
+    assert_eq!(has_origin, [true, false]);
+    let (gap, order_id) = (&page["gaps"][0], page["orders"][5]["order_id"].as_str().unwrap());
+    assert_eq!(
+        order_id,
+        format!("{}-0", gap["to_sequence"].as_str().unwrap().parse::<u64>().unwrap() - 1)
+    );
 }
 
 #[test]
