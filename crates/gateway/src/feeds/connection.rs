@@ -10,7 +10,7 @@ use std::{
 };
 
 use bexley_api::{ApiError, ApiResult, ClientMessage, ErrorCode, MessageBody, Topic};
-use futures_util::future::{BoxFuture, FutureExt, OptionFuture};
+use futures_util::future::{BoxFuture, FutureExt, OptionFuture, join_all};
 use tokio::{
     sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
     time::{Instant, interval_at, sleep_until},
@@ -33,10 +33,13 @@ use crate::{
 
 pub const MAX_SUBSCRIPTION_COUNT: usize = 1_024;
 const MAX_DELIVERIES_PER_WRITE: usize = 256;
+/// A relay that fails over resumes thousands of topics at once, and most need an empty page.
+const MAX_RELAY_PAGE_COUNT: usize = 256;
 const REPLAY_RETRY_DELAY: Duration = Duration::from_millis(10);
 pub const PING_INTERVAL: Duration = Duration::from_secs(20);
 
 type LimitedPage = (ReplayPage, Option<ByteReservation>);
+type PageResults = Vec<ApiResult<LimitedPage>>;
 
 static NEXT_CONNECTION_ID: AtomicU64 = AtomicU64::new(0);
 
@@ -50,8 +53,9 @@ struct Connection<'a> {
     /// Each subscription's last sent position, or `None` while it is in `replays`.
     positions: HashMap<Topic, Option<u64>>,
     replays: VecDeque<Replay>,
-    /// Reads a page of the first replay. Deliveries wait meanwhile, because the page may lack them.
-    page_read: Option<BoxFuture<'a, ApiResult<LimitedPage>>>,
+    /// Reads a page of each of this many first replays. Deliveries wait meanwhile, because a page may
+    /// lack them.
+    page_read: Option<(usize, BoxFuture<'a, PageResults>)>,
     /// Set while the address is over a limit.
     next_replay_at: Option<Instant>,
 }
@@ -107,7 +111,9 @@ impl Connection<'_> {
                 }
                 message = self.socket.read_message() => self.handle_message(message?).await?,
                 _ = replay_delay, if !is_reading && !self.replays.is_empty() => self.start_page_read(),
-                Some(result) = OptionFuture::from(self.page_read.as_mut()) => self.send_page(result).await?,
+                Some(results) = OptionFuture::from(self.page_read.as_mut().map(|(_, read)| read)) => {
+                    self.send_pages(results).await?;
+                }
                 _ = ping_timer.tick() => self.write_messages([Message::Ping(Default::default())]).await?,
             }
         }
@@ -154,9 +160,8 @@ impl Connection<'_> {
     fn remove_subscription(&mut self, topic: Topic) {
         if let Some(position) = self.positions.remove(&topic) {
             self.state.feeds.hub.remove_subscriber(topic, self.id);
-            if self.replays.front().is_some_and(|replay| replay.topic == topic) {
-                self.page_read = None;
-            }
+            self.page_read
+                .take_if(|(count, _)| self.replays.range(..*count).any(|it| it.topic == topic));
             // A relay can have 100,000 replays, and none of this topic.
             if position.is_none() {
                 self.replays.retain(|replay| replay.topic != topic);
@@ -174,21 +179,34 @@ impl Connection<'_> {
         self.write_items([Item::for_notice(topic, body)]).await
     }
 
-    /// Reads one page, so that a long replay does not hold up the other subscriptions.
+    /// Reads one page of a replay, so that a long one does not hold up the other subscriptions.
     fn start_page_read(&mut self) {
-        let (Replay { topic, after, .. }, limits) = (&self.replays[0], self.limits);
-        let read = read_limited_page(self.state.clone(), limits.clone(), *topic, after.clone());
-        self.page_read =
-            Some(limits.run_read(REPLAY_PAGE_WEIGHT, read).map(Result::flatten).boxed());
+        let max_count = if self.limits.is_relay { MAX_RELAY_PAGE_COUNT } else { 1 };
+        let reads = Vec::from_iter(self.replays.iter().take(max_count).map(|replay| {
+            let (state, limits) = (self.state.clone(), self.limits.clone());
+            read_limited_page(state, limits, replay.topic, replay.after.clone())
+        }));
+        let (count, read) =
+            (reads.len(), self.limits.run_read(REPLAY_PAGE_WEIGHT, join_all(reads)));
+        let read = read.map(|results| results.unwrap_or_else(|error| vec![Err(error)]));
+        self.page_read = Some((count, read.boxed()));
     }
 
-    async fn send_page(&mut self, result: ApiResult<LimitedPage>) -> Result<(), CloseCause> {
+    async fn send_pages(&mut self, results: PageResults) -> Result<(), CloseCause> {
         (self.page_read, self.next_replay_at) = (None, None);
-        if result.as_ref().is_err_and(|error| error.code == ErrorCode::RateLimited) {
-            let delay = self.limits.reads.get_delay() + REPLAY_RETRY_DELAY;
-            self.next_replay_at = Some(Instant::now() + delay);
-            return Ok(());
+        for result in results {
+            if result.as_ref().is_err_and(|error| error.code == ErrorCode::RateLimited) {
+                let delay = self.limits.reads.get_delay() + REPLAY_RETRY_DELAY;
+                self.next_replay_at = Some(Instant::now() + delay);
+                break;
+            }
+            self.send_page(result).await?;
         }
+        Ok(())
+    }
+
+    /// `result` is that of the first replay.
+    async fn send_page(&mut self, result: ApiResult<LimitedPage>) -> Result<(), CloseCause> {
         let Replay { topic, needs_confirmation, .. } =
             self.replays.pop_front().expect("the caller checks for a replay");
         let (page, _reservation) = match result {
