@@ -7,40 +7,51 @@
 use std::{
     cell::RefCell,
     collections::BTreeMap,
-    io::stdin,
+    io::{Cursor, stdin},
     net::{Ipv4Addr, SocketAddr},
     rc::Rc,
     thread,
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use bexley_client::get_wall_time;
 use clap::Parser;
-use futures_util::{SinkExt, StreamExt};
+use futures_util::{FutureExt, SinkExt};
 use rand::Rng;
 use rand_distr::Zipf;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::json;
 use tokio::{
+    io::AsyncReadExt,
     net::TcpSocket,
     sync::{Semaphore, mpsc::unbounded_channel},
     task::{LocalSet, spawn_local},
 };
 use tokio_tungstenite::{
     client_async_with_config,
-    tungstenite::{Message, protocol::WebSocketConfig},
+    tungstenite::{
+        Message,
+        protocol::{
+            WebSocketConfig,
+            frame::{
+                FrameHeader,
+                coding::{Data, OpCode},
+            },
+        },
+    },
 };
 
 /// Otherwise each write of a relay also wakes this thread, which no remote client costs. It counts as lag.
 const POLL_DELAY: Duration = Duration::from_millis(2);
+const READ_BUFFER_BYTES: usize = 64 << 10;
 const CLIENTS_PER_ADDRESS: usize = 200;
 /// Bounds the time for which handshakes delay this process's other clients.
 const MAX_CONCURRENT_HANDSHAKES: usize = 64;
 
 #[derive(Parser)]
 struct Options {
-    /// Loopback addresses. A client moves to the next one when its connection ends
+    /// Loopback addresses. Clients start at the first, and spread over all when their connections end
     #[arg(required = true)]
     relays: Vec<SocketAddr>,
     #[arg(long)]
@@ -66,11 +77,14 @@ struct Load {
     options: Options,
     totals: RefCell<Totals>,
     handshakes: Semaphore,
+    buffer: RefCell<Vec<u8>>,
 }
 
-fn parse_field(text: &str, prefix: &str) -> Option<u64> {
-    let rest = &text[text.find(prefix)? + prefix.len()..];
-    rest[..rest.find(|it: char| !it.is_ascii_digit())?].parse().ok()
+/// Returns the number after the next `prefix` in `text`, and advances `text` to it.
+fn parse_field<const LENGTH: usize>(text: &mut &[u8], prefix: &[u8; LENGTH]) -> Option<u64> {
+    *text = &text[text.windows(LENGTH).position(|window| window == prefix)? + LENGTH..];
+    let digits = text.iter().take_while(|byte| byte.is_ascii_digit());
+    Some(digits.fold(0, |number, digit| 10 * number + u64::from(digit - b'0')))
 }
 
 /// `cursors` are those of the book and of the trades.
@@ -96,34 +110,67 @@ async fn follow_relay(
     }
     socket.flush().await?;
     drop(permit);
+    // The clients share the machine with the relays, so they parse frames in place, in a shared buffer.
+    let (mut stream, mut partial_frame) = (socket.into_inner(), Vec::new());
     loop {
-        let Message::Text(text) = socket.next().await.context("disconnected")?? else { continue };
-        let (head, totals) = (&text[..text.len().min(220)], &mut *load.totals.borrow_mut());
-        let Some(cursor) = parse_field(head, "\"cursor\":\"") else {
-            ensure!(head.contains("\"subscribed\""), "{text}");
-            totals.subscribed_count += 1;
-            continue;
-        };
-        let kind_index = usize::from(!head.starts_with("{\"topic\":\"book"));
-        let previous = cursors[kind_index].replace(cursor);
-        assert!(previous < Some(cursor + u64::from(kind_index == 0)), "{text} after {previous:?}");
-        if kind_index == 1 {
-            totals.fill_counts[client_index].1 += parse_field(head, "\"fill_count\":").unwrap_or(0);
+        stream.readable().await?;
+        let mut buffer = load.buffer.take();
+        buffer.clear();
+        buffer.append(&mut partial_frame);
+        buffer.reserve(READ_BUFFER_BYTES);
+        let read = tokio::task::unconstrained(stream.read_buf(&mut buffer)).now_or_never();
+        ensure!(read.transpose()? != Some(0), "disconnected");
+        let mut input = Cursor::new(&buffer[..]);
+        let mut rest = &buffer[..];
+        while let Some((header, length)) = FrameHeader::parse(&mut input)?
+            && let Some((text, later)) =
+                rest[input.position() as usize..].split_at_checked(length as usize)
+        {
+            if header.opcode == OpCode::Data(Data::Text) {
+                record_message(load, client_index, cursors, text)?;
+            }
+            (rest, input) = (later, Cursor::new(later));
         }
-        totals.byte_count += text.len();
-        if let Some(time_us) = parse_field(head, "\"first_time_us\":\"") {
-            let lag_ms = get_wall_time().0.saturating_sub(time_us).div_ceil(1_000) as usize;
-            let lags = &mut totals.lags[kind_index];
-            lags.resize(lags.len().max(lag_ms + 1), 0);
-            lags[lag_ms] += 1;
-        }
+        partial_frame = rest.to_vec();
+        load.buffer.replace(buffer);
     }
+}
+
+fn record_message(
+    load: &Load,
+    client_index: usize,
+    cursors: &mut [Option<u64>; 2],
+    text: &[u8],
+) -> Result<()> {
+    let (head, totals) = (&mut &text[..text.len().min(220)], &mut *load.totals.borrow_mut());
+    let Some(cursor) = parse_field(head, b"\"cursor\":\"") else {
+        let text = str::from_utf8(text)?;
+        ensure!(text.contains("\"subscribed\""), "{text}");
+        totals.subscribed_count += 1;
+        return Ok(());
+    };
+    let kind_index = usize::from(!text.starts_with(b"{\"topic\":\"book"));
+    let previous = cursors[kind_index].replace(cursor);
+    assert!(previous < Some(cursor + u64::from(kind_index == 0)), "{cursor} after {previous:?}");
+    if kind_index == 1 {
+        totals.fill_counts[client_index].1 += parse_field(head, b"_count\":").unwrap_or(0);
+    }
+    totals.byte_count += text.len();
+    if let Some(time_us) = parse_field(head, b"first_time_us\":\"") {
+        let lag_ms = get_wall_time().0.saturating_sub(time_us).div_ceil(1_000) as usize;
+        let lags = &mut totals.lags[kind_index];
+        lags.resize(lags.len().max(lag_ms + 1), 0);
+        lags[lag_ms] += 1;
+    }
+    Ok(())
 }
 
 async fn run_client(load: Rc<Load>, client_index: usize) {
     // Without a cursor, a disconnection before the first trade would lose some.
     let mut cursors = [None, Some(0)];
-    for (attempt_index, relay) in load.options.relays.iter().cycle().enumerate() {
+    let relays = &load.options.relays;
+    let others = relays.iter().cycle().skip(client_index % relays.len());
+    for (attempt_index, relay) in relays[..1].iter().chain(others).enumerate() {
         if let Err(error) = follow_relay(&load, client_index, *relay, &mut cursors).await {
             let mut totals = load.totals.borrow_mut();
             (totals.last_error, totals.disconnection_count) =
@@ -161,8 +208,12 @@ fn main() -> Result<()> {
     let markets = Zipf::new(f64::from(options.markets), 1.0)?;
     let fill_counts = (0..options.clients).map(|_| (rand::rng().sample(markets) as u16 - 1, 0));
     let totals = Totals { fill_counts: fill_counts.collect(), ..Totals::default() }.into();
-    let load =
-        Rc::new(Load { options, totals, handshakes: Semaphore::new(MAX_CONCURRENT_HANDSHAKES) });
+    let load = Rc::new(Load {
+        options,
+        totals,
+        buffer: RefCell::default(),
+        handshakes: Semaphore::new(MAX_CONCURRENT_HANDSHAKES),
+    });
     let (sender, mut requests) = unbounded_channel();
     thread::spawn(move || stdin().lines().try_for_each(|_| sender.send(())));
     let run_clients = async {
