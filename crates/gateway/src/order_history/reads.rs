@@ -58,9 +58,10 @@ impl<'a> Source<'a> {
     ) -> Result<Records<'a>, IndexError> {
         Ok(match self {
             Self::Run(Run { orders, .. }) => {
-                let orders = &orders[orders.partition_point(|(key, _)| key < keys.start())..];
-                let orders = &orders[..orders.partition_point(|(key, _)| key <= keys.end())];
-                Box::new(orders.iter().map(|(_, record)| Ok(record.unpack())))
+                let orders = &orders[orders.partition_point(|(key, ..)| key < keys.start())..];
+                let orders = &orders[..orders.partition_point(|(key, ..)| key <= keys.end())];
+                let has_id = |id| filter_keys.iter().any(|key| key.1.is_none_or(|it| it.0 == id));
+                Box::new(orders.iter().filter(move |it| has_id(it.1)).map(|it| Ok(it.2.unpack())))
             }
             Self::Table(table) => Box::new(table.read_pages(keys, filter_keys)?.flat_map(|page| {
                 let (records, error) = page.map_or_else(|it| (vec![], Some(it)), |it| (it, None));
@@ -159,9 +160,20 @@ impl HistoryReader {
                 .into(),
         };
         let mut items = self.find_closed_orders(&filter_keys, range, limit + 1)?;
-        items.extend(
-            self.iter_open_orders(client_order_id).filter(|it| range.contains(&it.order_id)),
-        );
+        // A maker can have 100,000 open orders, and most are beyond the page.
+        let mut farthest_id = None;
+        for record in self.iter_open_orders(client_order_id) {
+            let is_near = farthest_id.is_none_or(|id| match range {
+                PageRange::After(_) => record.order_id < id,
+                PageRange::Before(_) => record.order_id > id,
+            });
+            items.extend((is_near && range.contains(&record.order_id)).then_some(record));
+            if items.len() > 2 * (limit + 1) {
+                sort_from_cursor(&mut items, range);
+                items.truncate(limit + 1);
+                farthest_id = Some(items[limit].order_id);
+            }
+        }
         sort_from_cursor(&mut items, range);
         let next_cursor = (items.len() > limit).then(|| items[limit - 1].order_id);
         items.truncate(limit);
@@ -177,6 +189,7 @@ impl HistoryReader {
         limit: usize,
     ) -> Result<Page<OrderRecord, BlockHeight>, IndexError> {
         let (mut items, filter_keys) = (Vec::new(), [FilterKey(self.account, None)]);
+        let mut max_height = None;
         for (source, _) in self.iter_sources().filter(|(_, last_height)| *last_height > after) {
             let keys = (self.account, OrderId::default())..=(self.account, MAX_ORDER_ID);
             for record in source.scan_records(keys, &filter_keys)? {
@@ -184,14 +197,18 @@ impl HistoryReader {
             }
             // The page then ends within the sources that were read.
             if items.len() > limit {
-                items.sort_by_key(|record| record.height);
+                items.sort_by_cached_key(|record| record.height);
                 if items[limit - 1].height < items[items.len() - 1].height {
+                    max_height = Some(items[limit - 1].height);
                     break;
                 }
             }
         }
-        items.extend(self.iter_open_orders(None).filter(|record| record.height > after));
-        items.sort_by_key(|record| (record.height, record.order_id));
+        let max_height = max_height.unwrap_or(self.checkpoint.position.0);
+        let is_selected =
+            |record: &OrderRecord| record.height > after && record.height <= max_height;
+        items.extend(self.iter_open_orders(None).filter(is_selected));
+        items.sort_by_cached_key(|record| (record.height, record.order_id));
         let last_height = items.get(limit - 1).map(|record| record.height);
         let item_count =
             items.partition_point(|it| last_height.is_none_or(|last| it.height <= last));

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use bexley_types::{AccountId, BlockHeight};
+use bexley_types::{AccountId, BlockHeight, ClientOrderId};
 use foldhash::HashMap;
 
 use super::{
@@ -19,18 +19,21 @@ const MAX_MERGED_RUN_LENGTH: usize = 1 << 13;
 /// The open orders of some accounts.
 pub type Shard = HashMap<ClientKey, PackedRecord>;
 
+/// A lookup compares the `ClientOrderId` without decoding the record.
+pub type ClosedOrder = (OrderKey, ClientOrderId, PackedRecord);
+
 /// The orders that closed in consecutive blocks, sorted by key.
 #[derive(Clone)]
 pub struct Run {
     pub last_height: BlockHeight,
-    pub orders: Vec<(OrderKey, PackedRecord)>,
+    pub orders: Vec<ClosedOrder>,
 }
 
 pub struct HistoryState {
     pub checkpoint: Checkpoint,
     pub shards: Vec<Arc<Shard>>,
     /// The orders that closed in the block that is being applied.
-    block_orders: Vec<(OrderKey, PackedRecord)>,
+    block_orders: Vec<ClosedOrder>,
     /// The orders that closed after `sealed_position`, oldest run first.
     pub runs: Vec<Arc<Run>>,
     /// The orders that closed after the last table, up to `sealed_position`. They become the next one.
@@ -81,7 +84,7 @@ impl HistoryState {
         if record.close_reason.is_none() {
             self.get_shard_mut(record.account).insert(record.get_client_key(), packed);
         } else if record.height > self.sealed_position.0 {
-            self.block_orders.push((record.get_order_key(), packed));
+            self.block_orders.push((record.get_order_key(), record.get_client_key().1, packed));
         }
     }
 
@@ -107,7 +110,7 @@ impl HistoryState {
         {
             orders.extend(Arc::unwrap_or_clone(run).orders);
         }
-        orders.sort_by_key(|(key, _)| *key);
+        orders.sort_by_key(|(key, ..)| *key);
         orders.shrink_to_fit();
         self.runs.push(Arc::new(Run { last_height: self.checkpoint.position.0, orders }));
     }

@@ -227,7 +227,7 @@ impl HistoryWriter {
             sync_job.join_work()?;
             journal.sync_data()?;
             let orders = runs.iter().flat_map(|run| &run.orders);
-            let mut orders = Vec::from_iter(orders.map(|(key, record)| (*key, record)));
+            let mut orders = Vec::from_iter(orders.map(|(key, _, record)| (*key, record)));
             orders.sort_by_key(|(key, _)| *key);
             let table = Table::create(&directory, blocks, orders.iter().map(|it| it.1.unpack()))?;
             let removed_tables = shared.lock().add_table(table, max_bytes);

@@ -1,0 +1,46 @@
+# The gateway's index with 10,000 markets
+
+## The problem
+
+Compaction had quadrupled in 12 minutes with 300 markets. `examples/index_load.rs` (ab9a295a) writes the fills of `peak` as fast as it can: blocks of 1,250, over 10 million accounts and 10,000 markets, both Zipf.
+The writer then took 12 µs per fill, so it could not follow the peak's 100,000 fills a second, and compaction took twice that after eight minutes' worth of fills.
+
+A block had a key for each of its accounts (1.3 per fill) and three for each of its markets (another 1.3). It also copied every market's open candles, 5 MB, and each second stored them all, even with no trade.
+
+## Options
+
+Single runs of 25 million fills on a busy 32-core virtual machine, in CPU µs per fill. Compaction comes in bursts, so it is the mean of the last four tenths.
+
+| Version | Writer | Compaction | Written bytes | Fills/s |
+|---|--:|--:|--:|--:|
+| A key per block (ab9a295a) | 11.8 | 23.7 | 770 | 81,000 |
+| A key per owner and checkpoint; no keys for fill IDs and receipts; a key per changed market (5042eb11) | 3.7 | 5.7 | 420 | 253,000 |
+| Also a first level of 96 MiB, and level ratios from 4 (3be5cff2) | 3.6 | 2.9 | 281 | 268,000 |
+
+The three changes of the second row share one format, and were not measured apart.
+
+- **A longer interval gains little.** By calculation, the distinct accounts are 66% of a block's entries, 47% of a second's, 39% of 4 s and 33% of 10 s. The markets' keys gain most. A checkpoint under load now comes after 4 s.
+- **Fill IDs and receipts need no keys.** Both ascend with the height, so a binary search over the market's runs finds them in about 25 seeks.
+- **Time partitions** would bound compaction exactly, but a rare account's page would then visit each partition, for ever by default. Levels grow with the logarithm. Not built.
+- **fjall's bulk ingestion** skips the journal, but is not atomic with the checkpoint, and under a light load makes a tiny table each second. Not built.
+- **Transactions are still not pruned.** A lookup's "not found" decides whether a client pays again, so pruning needs a new answer in every client first.
+
+## Released data
+
+The old keys are read up to the height of the old checkpoint, which is never written again. A release that is rolled back resumes from there, and writes its own keys for the later blocks. Updating one
+checkpoint for both would have let it answer without the fills that it cannot decode. An existing index keeps its level sizes, which fjall stores at creation.
+
+## One hour
+
+HOUR
+
+## The other costs per market
+
+| Cost | Change |
+|---|---|
+| Each 5 ms, the book feed scanned every changed market, and encoded updates that nobody followed | One list per phase; encoding on demand |
+| 200 retained updates per market, about 600 MB in the end | 262,144 in all |
+| The page read every market and asset, 6 MB, each 3 s | It reads the last 100, and those around the selected one |
+| Python read every asset for one key; the adapter matched tickers in quadratic time | One asset; by index |
+
+Still linear in the markets: the gateway copies the ledger's listings once per block while anyone reads them, the adapter does so every 5 s, and a fee account's statement visits every market.

@@ -1,0 +1,44 @@
+# The order history at 300,000 actions a second
+
+This replaces the storage of [the first order history](order-history.md). Its gaps and its answers stay.
+
+## The problem
+
+That design wrote three to five LSM keys per order. It [took](cost-of-rules-version-4.md) 10 to 13 µs per order in one thread, as much again in compaction, and 270 bytes on disk. So it would have had gaps
+from about 100,000 orders a second, 16 GiB held minutes, and its flushes delayed the syncs of matchers on the same disk.
+
+## The roofline
+
+`peak` at 150,000 actions a second has 200,000 order events and 90,000 closed orders a second, and 3 million open ones. An event needs one lookup among those, which is two or three cache misses (0.3 µs),
+and about 30 bytes in a journal. A closed order never changes, and has about 25 bytes of information. So the floor is 0.1 core, and 8 GB an hour at rest.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Several writer threads | Not built. It removes the gaps, and none of the processor time, the size or the disk load. |
+| One LSM key per account and interval | Not built. With Zipf accounts, 10 s of orders still have a third as many accounts, and compaction rewrites the records. |
+| The journal as the store, with an index of offsets | Not built. It keeps every version of an order: 28 GB an hour. |
+| Tables that are merged in tiers | Not built. A busy account's part of a large table needs two more sort orders, by change and by `client_order_id`. |
+| Persistent B-trees in memory, and immutable tables (bd275c4e) | 0.58 core in the writer and 0.15 in flushes, at a mean of 190,000 actions a second: 2.4 µs per event. I had guessed 1.2. It would saturate near the peak. |
+| **Hash shards and sorted runs in memory, and the same tables** (7f80841f) | Chosen. See below. |
+
+## The design
+
+- **Open orders** are in 16,384 hash tables by account, with the encoded record inline. A reader or a snapshot shares a shard, and the writer copies it only if it changes meanwhile.
+- **Closed orders** become a sorted run per block. Each million become a table, sorted by account and order ID, which is never merged. A run and a table are the same to a reader.
+- **A table has one Bloom filter** for accounts and for (account, `client_order_id`, rank), of which a lookup reads 520 bytes. The rank is in the key because a maker that reuses one ID would otherwise make a search for
+  a rejected order read its whole history. A page tightens its bound as it goes from table to table.
+- **The journal** has one frame per block, and a snapshot of the open orders replaces it once it is twice as large. Every file is synced after each megabyte, or each 250 ms, so no sync is large.
+- **There is no manifest.** Tables name their blocks, so a missing or damaged one becomes a gap, like one that the size limit deleted.
+
+The price: a read may visit every table, about 500 at 16 GiB. So a resumed order stream now gives a snapshot beyond 500 rejected orders, each of which needs such a lookup.
+
+## Measurements
+
+MEASUREMENTS
+
+## An order's identity
+
+The engine now stores each resting order's ID under rules version 4, so the guess across a gap is gone. It has no ID for a closed order. Reporting such an order's outcome could describe a later one with the same
+`client_order_id`, so an order that closed in a gap is now always `unknown`. After a gap of over a minute, most were already.
