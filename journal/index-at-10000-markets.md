@@ -32,7 +32,13 @@ checkpoint for both would have let it answer without the fills that it cannot de
 
 ## One hour
 
-HOUR
+One run of the last version on the same busy machine, without transactions or reads. Each column is six minutes of `peak`.
+
+| Million fills | 18 | 36 | 54 | 72 | 90 | 108 |
+|---|--:|--:|--:|--:|--:|--:|
+| Writer, µs per fill | 3.6 | 4.0 | 4.1 | 3.7 | 3.9 | 3.9 |
+| Compaction, µs per fill | 2.2 | 3.8 | 5.7 | 5.2 | 5.3 | 5.3 |
+| Memory, MiB | 389 | 444 | 548 | 471 | 505 | 531 |
 
 ## The other costs per market
 

@@ -36,7 +36,25 @@ The price: a read may visit every table, about 500 at 16 GiB. So a resumed order
 
 ## Measurements
 
-MEASUREMENTS
+`scripts/order-history-benchmark --matchers 4` on an otherwise idle 32-core AMD EPYC virtual machine. **Each column is one run.** The first two had one seed and the same disk for every node. The builds also differ in
+the [index](index-at-10000-markets.md) and in the matchers.
+
+| | 36200bd6, `fill-heavy` at 60,000/s | This design | This design, `peak` |
+|---|--:|--:|--:|
+| Writer, cores | 0.67 | 0.16 | 0.33 |
+| Compaction or flushes, cores | 0.37, with the index's | 0.04 | 0.14 |
+| Whole gateway, cores | 2.34 | 1.30 | 2.48 |
+| History, bytes per action, with its journal | 262 | 44 | 23 |
+| Ack p99; final p99, ms | 33; 78 | 26; 74 | Overloaded |
+| Gaps | None | None | None |
+| Busiest account, ms: newest page; oldest page; changes; an absent order | 2.3; 21; 37; 1.6 | 2.0; 2.5; 43; 19 | 86; 84; 139; 16 |
+| A rare account's page, ms | 1.3 | 1.8 | 2.4 |
+
+`peak` had 10,000 markets and 2 million accounts, and offered 150,000 actions a second for 30 s and 300,000 for 60 s, on a RAM disk. The matchers, without AVX-512 IFMA, had 3.6 million misses among those 22.5 million actions, so the
+gateway got less than the full peak. The writer took about 1.5 µs per action, so by extrapolation 300,000 a second take under half of its thread. The disk's effect on 12 matchers was not measured again.
+
+A busy account's reads were slow because they decoded all its orders in memory, and sorted the open ones. They now compare IDs first and keep only a page, which is not timed yet.
+The rest of the gap to the floor is spread over the shard's cache misses, two encodings of each record, and the merges of runs.
 
 ## An order's identity
 

@@ -1,5 +1,7 @@
 # The gateway's order history
 
+[Tables](order-history-tables.md) have since replaced the storage that this entry describes.
+
 ## The problem
 
 The engine forgets a closed order after `result_retention_us`. A gateway kept the last 524,288 order changes in memory, four seconds at peak load and nothing after a restart.

@@ -111,7 +111,7 @@ def test_only_the_issuer_reads_a_destination(cluster, client, trader, options):
 
 def hide_encryption_key(client, patch):
     assets = [replace(asset, encryption_key=None) for asset in client.list_assets()]
-    patch.setattr(client, "list_assets", lambda: assets)
+    patch.setattr(client, "find_asset", lambda asset: assets[asset])
 
 
 def test_public_destination_is_announced_before_it_is_signed(client, trader, monkeypatch):

@@ -16,6 +16,7 @@ has_trade() {
 }
 wait_until has_trade
 # include gateway.md: curl
+# include relay.md: bexley relay
 
 # The endpoints of monitoring.md.
 addresses=$(jq -r '.nodes[].metrics_address' net/cluster.json)
