@@ -64,13 +64,26 @@ With 2 million accounts and 300 markets, the rows took 347 ns a fill against 344
 A profile of that case is flat: 90 ns move the amounts, 56 prefetch, 49 decode, 40 grow tables, and 11 hash. Growing a table without a temporary list (`bbda9710`) changed nothing that I could measure.
 
 **Restore.** The rows, the keys and the owner index each decode every chunk on a thread of their own, beside the caller's reads. Decoding three times is cheaper than handing over decoded records, and each thread takes its
-own page faults. Alternating, at a load of 64: 4.3 and 2.9 s on one thread, 2.1 and 1.4 on three. The index first kept 8 bytes per account while it looked for duplicates, and a heap that never shrinks kept those 90 MiB.
-It now compares the keys themselves.
+own page faults. Alternating, at a load of 64: 4.3 and 2.9 s on one thread, 2.1 and 1.4 on three. The index first kept 8 bytes per account while it looked for duplicates, and now compares the keys themselves, which I did not time.
+I expected 90 MiB from that, but with it and the threads a validator started only 15 MiB lower. The example suggests that the threads leave up to 57 MiB in the heap (933 against 990 MiB, twice).
 
 **Snapshots.** A scan over 2 s under load adds 30 MiB, and one that stalls for 20 s another 41, as before. A fill costs about 1.4 times as much while a scan shares its rows. Pre-images instead of overlays would end that, and were not built.
 
 **Archives.** An object of 96 MiB grew by doubling and was then shifted behind its index. Its frames now stay separate, and a settlement object holds 33 MiB of blocks (`931527a1`). Smaller objects would each cost a catalog entry for ever,
 and a temporary file would stop the moves when the disk is full, which is when they are needed.
+
+## On a cluster
+
+4 matchers and 4 validators, three of them archives, on one shared 32-core machine: 10 million accounts, 10,000 markets, and the first 100 s of `peak` at 150,000 actions/s with 5,000 transfers/s. One run each.
+
+| Validator's resident MiB | At the start | At the end | Archives at the end | Traffic |
+|---|--:|--:|--:|---|
+| The rows, before the allocator | 1,266 | 1,335 | 1,362 to 1,390 | All of it executed; final p99 101 ms |
+| With the allocator | 972 | 1,063 | 1,052 to 1,062 | Other work took the load average above 200, and 96% was refused |
+| With three threads and the smaller index | 957 to 968 | 1,077 | 1,103 to 1,108; 1,122 at most | At a load of 100, 75% was refused |
+
+**So 1,100 MiB is not shown.** The only run that kept up added 69 MiB, and up to 124 in an archive, which would now give 1,030 and 1,090. In the other two, backlogs added more than the fills. Six minutes of `peak` add
+more balances, and keyed transactions 93 MiB. The next gains, in order: the 75 MiB by which a node's start exceeds its tables, the backlogs of a stall, narrower idempotency records, and then 190 MiB from keys outside memory or 110 from cold pages.
 
 ## Long runs
 

@@ -9,7 +9,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use sysinfo::{MemoryRefreshKind, RefreshKind, System};
 
 const MIB: u64 = 1 << 20;
-// At 10 million accounts a validator under load measured about 1,000 MiB. A matcher has two ledgers.
+// At 10 million accounts a validator measured 960 to 1,120 MiB. A matcher has two ledgers.
 const VALIDATOR_BASE_MEMORY_BYTES: u64 = 16 * MIB;
 const MATCHER_BASE_MEMORY_BYTES: u64 = 64 * MIB;
 const VALIDATOR_BYTES_PER_ACCOUNT: u64 = 110;
