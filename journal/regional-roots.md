@@ -52,6 +52,9 @@ term. Their logs had gaps of 30 to 90 ms, on machines that were 60% to 80% busy 
 | The next leader prepares a relay for its own row, which dials the roots in advance. | A third of the leader's frames |
 
 In the harness with 1,000 members, a block's frames fell from 465 to 308 at the leader, and from 376 to 224 at the busiest relay, with the same 204 ms to the finalization. I did not measure the four singly.
+On separate machines, the first validators in Virginia then had the finalization after 296 ms instead of 391, at 12 and 11 blocks a second. Those are single runs (`1c0f5d28` and `9b374bb6`) on different noisy hosts,
+with other changes between them, including those of the next section. Gaps of 20 to 55 ms remain in the logs of roots whose machines are under 65% busy. I did not find their cause; the [hosts' CPU quota](latency-under-load.md) would fit.
+
 A root in the leader's own region (`fcc34066`) finalizes and announces the blocks in flight when the leader stalls.
 
 **Not built:** a regional root that sends one sum for its region. It would save the roots another third, but every vote of a region would wait for one busy machine twice.
@@ -101,6 +104,9 @@ Before pipelining, with 100 members, hops of 1 ms and dials of 300 ms; the leade
 That last figure is from before the next leader opened its links in advance. It now chooses a standby for each row whose member in its column is absent or slow, and
 that standby dials the likely regional roots. With five members of one Frankfurt row down, 14 of 171 blocks took 200 to 250 ms without this, and none of 210 with it. My first test of it
 passed without the change, because its quorum needed Tokyo anyway, and so had rows to spare. The gain from avoiding slow relays is not measured.
+
+With pipelining (`ea5cae26`, three seeds), a random three in ten dead cost a gap of 0.4 to 3.7 s, and later gaps of at most 0.3 s. When three in ten corrupt all their sums, the median block takes about 250 ms
+and the worst 1.3 s, because each rejected relay's substitute needs a dial.
 
 With 33 Byzantine members of 100, the median block took 247 ms when they corrupted their votes and sums, 163 when they relayed nothing, 206 when they sent sums to only some roots, and 339 when they forged
 certificates. The longest gaps, of 1.1 to 8.8 s, include their own terms.
