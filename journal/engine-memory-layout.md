@@ -13,7 +13,7 @@ It reports thread CPU time, and a digest of all results and receipt batches. **T
 
 Steps were compared on a 32-core Zen 5 virtual machine at a load average of 45 to 80, without link-time optimization: the builds ran at the same time, once. One build varied by up to 30%
 between such runs, so compare only within a cell, and treat less than 10% as noise. The machine has no performance counters. Instruction counts are callgrind's, for 600,000 actions of `peak`
-with 200,000 accounts and 2,000 markets.
+with 200,000 accounts and 2,000 markets, from step 3 on.
 
 ## Roofline
 
@@ -28,7 +28,7 @@ A C loop over guest huge pages on that machine, in ns per random cache line:
 The cost grows long after the caches are exceeded, so I infer that the host maps small pages, and that each line also misses the translation cache. Spreading the prefetches through
 the execution would therefore lose against bursts, and was not built.
 
-By reading the code, an action of `peak` touches about 20 lines at random: 0.44 µs. It took **8,000 instructions**, and 7,200 after the last step: 0.7 to 0.8 µs at an assumed 3 a
+By reading the code, an action of `peak` touches about 20 lines at random: 0.44 µs. It took **8,000 instructions** after step 3, and 7,200 after the last step: 0.7 to 0.8 µs at an assumed 3 a
 cycle and 3 to 3.5 GHz. A burst of prefetches overlaps with no other work, so this code's limit is their sum, **about 1.2 µs**.
 
 ## Steps

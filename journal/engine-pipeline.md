@@ -42,7 +42,16 @@ synchronously. The matching tests compare that engine's answers and snapshots wi
 The same commit prefetches the three tombstones that a late order looks up. In an overloaded local cluster, lookups of retained records took 12% of the execution thread, against 2% in the benchmark, whose orders are never late. Admission's
 inspections, which are now prefetched too, also make such lookups. Neither prefetch was measured by itself.
 
-In one run beside its parent on the loaded machine, `fill-heavy` went from 1,927 to 1,602 ns, and `peak` from 1,869 to 1,844.
+`651b1a72` ran beside the build before it on the loaded machine, in ns per action on the execution thread:
+
+| | Before | After |
+|---|--:|--:|
+| `fill-heavy` | 1,927; 1,847; 1,768 | 1,602; 1,753; 1,768 |
+| `peak` | 1,869; 2,004; 1,774 | 1,844; 2,120; 1,686 |
+| `quote-heavy`, one run | 1,287 | 1,347 |
+
+**That is about 7% for `fill-heavy`, within this machine's noise, and nothing for the others.** Relative to each run's own settlement time, which the change does not touch, the requests took 8 to 14% less for `fill-heavy`, and 1 to 4% less for `peak`. The list's
+88 bytes an order go to memory that the other core read last, which I suspect costs part of the gain.
 
 ## What stands in the way
 
