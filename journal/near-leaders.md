@@ -35,11 +35,11 @@ A change of term does not show: a block takes 160 ms at p50 and 161 at p99. The 
 
 ## Colluding leaders
 
-In the simulator, all 7 near validators of 25 drop every batch, or every transaction. Eight seeds each, with pipelining:
+In the simulator, all 7 near validators of 25 drop every batch, or every transaction. With pipelining, over eight seeds before the last change of the rules and three after it:
 
 | Omitted | From submission or certification to finality |
 |---|---|
-| A withdrawal that is submitted in another region | 1.8 to 3.3 s, or under 0.6 s if the full order already leads |
+| A withdrawal that is submitted in another region | 1.8 to 3.4 s, or under 0.6 s if the full order already leads |
 | Batches, for 30 s: the slowest of each run | 2.4 to 2.9 s. No order met an expired lease. |
 
 Before pipelining, one withdrawal in 11 took 4.1 s. When only a third of the voters refuse a block, the others wait for its votes, and a leader that repeats its proposal gets three timeouts.

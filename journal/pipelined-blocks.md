@@ -30,7 +30,7 @@ Both models run the production `VotingRules`, with three honest members and one 
 
 | Model | `k` | Cases | States |
 |---|--:|---|--:|
-| No fork | 1; 2 | 4 views | 2,468,386; 22,098 |
+| No fork | 1; 2; 3 | 4, 4 and 5 views | 2,468,386; 22,098; 122,252 |
 | No conflicting votes | 1 | A restart with an intact or empty disk; a rollback; an operator's restart | 152,386; 1,883,268; 209,494 |
 | | 1 | Two restarts of one member; one each of two members (ignored test) | 646,409; 20,681,351 |
 | | 2 | The first three cases (ignored test) | 1,121,243; 32,040,882; 1,579,126 |
@@ -46,7 +46,7 @@ Both models run the production `VotingRules`, with three honest members and one 
 | A restart does not wait for the survivors' nullify votes | 14,856 |
 | A recovering node answers as voting; a vote is logged without its certificate (ignored test) | 20,886,722; 27,442,272 |
 
-The production `k` of 4 is beyond both models.
+The production `k` of 4 is beyond both models. With five views, I stopped `k` = 1 after 16 minutes and `k` = 2 after 10, without a result.
 My first versions did not finish in four minutes. Letting a member take any view as its current one, and dropping the states in which the selected block can no longer be finalized, fixed that.
 One of my planted errors was none: two honest finalize votes for a block that each has notarized imply that it can be notarized.
 

@@ -254,14 +254,9 @@ fn check_model(lookahead: usize, view_count: usize) {
 
 #[test]
 fn pipelined_votes_certify_no_fork() {
+    check_model(3, 5);
     check_model(2, 4);
     check_model(1, 4);
-}
-
-#[test]
-#[ignore = "it takes minutes"]
-fn pipelined_votes_certify_no_fork_in_five_views() {
-    (2..=3).rev().for_each(|lookahead| check_model(lookahead, 5));
 }
 
 #[test]
