@@ -80,7 +80,20 @@ fill three quarters of a machine and 20 saturate it. So I chose 10 checks.
 | Pipelined, 10 checks (`9b374bb6`) | 11.2 | 222; 386 | 590 / 1,028 |
 
 The machines were 71% busy on average, but a quarter were above 80%, and a quorum needs 86% of the nearest three regions. Halving the interval saved about 50 ms of waiting, and cost 100 in the rounds.
-The interval is now the square of a check's time over 0.2 ms, between 10 checks and one round. A core with time to spare then has four blocks in flight, and a quarter core has one.
+I then made the interval the square of a check's time over 0.2 ms, between 10 checks and one round. A core with time to spare then has four blocks in flight, and a quarter core about one.
+
+**That did not back off on faster processors.** In the next run (`1c0f5d28`, 8% steal), the validators' median checks were 2.8 to 8.8 ms from p10 to p90. The chain made 12 blocks a second, and order to final was 449 / 881.
+Its leaders' intervals differed, so its first 23 terms show the trade-off. These are rough means of each term's median:
+
+| A term's interval, ms | Proposal to finalization in Virginia | With half an interval |
+|---|--:|--:|
+| 52 to 71 | 350 | 385 |
+| 79 to 91 | 305 | 345 |
+| 97 to 109 | 300 | 350 |
+| 125 to 159 | 290 | 360 |
+
+The optimum is flat above 80 ms, and the leaders on the fastest machines are below it. So the unit is now 0.125 ms instead of 0.2. **That last change is not measured with 1,000 validators.**
+On a quarter core, pipelining thus gains about 10 ms at best, as the model had predicted. One machine's checks remain a poor estimate of the whole committee's spare time.
 
 A feedback on the round's excess over its propagation time was not built. It needs the least round ever seen: one false sample after a pause would spoil that for good, and a floor that expires creeps up under lasting load.
 

@@ -30,6 +30,11 @@ and a sixth of a timeout lost the second view. It is now at least `min_view_time
 Its nullify request got certificates instead of sums, so it took every relay for dead, dialed substitutes, and lost its own view. A second root in the leader's region would cost every relay a fifth more sums for each block.
 Instead, a node asks one neighbor in another region once a notarization is half a round late.
 
+## Real processes
+
+`scripts/wide-area-benchmark --leader-faults 7` with 48 validators at 10,000 actions/s hit the leader five times, and the longest gap between final fills was 1,088 ms. That machine's load average was over 150, and a
+fill took 549 ms instead of 196 at p50, so the figure shows only that each fault costs one view. No run on an idle machine was made for this entry.
+
 ## What stands in the way
 
 - A root asks for nullify votes only after its own timeout. Asking earlier would save one crossing, 46 ms.

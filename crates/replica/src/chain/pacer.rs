@@ -20,8 +20,8 @@ const CHECKS_PER_INTERVAL: u64 = 20;
 /// Across regions, the members' work for a block overlaps the propagation of others.
 const WIDE_AREA_CHECKS_PER_INTERVAL: u64 = 10;
 /// Pipelining gains only while the cores have time to spare, so up to one round, the interval is the square
-/// of a check's time over this: 20 ms at 2 ms, and 320 at 8. See `journal/pipelined-blocks.md`.
-const CONTENTION_UNIT_US: u64 = 200;
+/// of a check's time over this: 32 ms at 2 ms, and 128 at 4. See `journal/pipelined-blocks.md`.
+const CONTENTION_UNIT_US: u64 = 125;
 /// A leader on a slow machine exceeds the chain's recent intervals by at most this fraction.
 const MAX_EXCESS_DIVISOR: u64 = 10;
 
@@ -139,7 +139,7 @@ mod tests {
     #[test]
     fn a_wide_area_leader_pipelines_only_while_checks_are_fast() {
         for (check_us, expected_us) in
-            [(1_500, 25_000), (4_000, 80_000), (8_000, 170_000), (30_000, 300_000)]
+            [(1_500, 25_000), (4_000, 128_000), (8_000, 170_000), (30_000, 300_000)]
         {
             let mut pacer = Pacer::default();
             pacer.record_check(check_us);
