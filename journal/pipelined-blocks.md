@@ -93,7 +93,8 @@ Its leaders' intervals differed, so its first 23 terms show the trade-off. These
 | 125 to 159 | 290 | 360 |
 
 The optimum is flat above 80 ms, and the leaders on the fastest machines are below it. So the unit is now 0.125 ms instead of 0.2. **That last change is not measured with 1,000 validators.**
-On a quarter core, pipelining thus gains about 10 ms at best, as the model had predicted. One machine's checks remain a poor estimate of the whole committee's spare time.
+Two more runs on those machines, without trace logs, gave 463 / 758 with the unit of 0.2 ms, and 399 / 643 with a fixed interval of 140 ms, which is about one round.
+On a quarter core, pipelining thus has no measured gain, as the model had predicted. One machine's checks remain a poor estimate of the whole committee's spare time.
 
 A feedback on the round's excess over its propagation time was not built. It needs the least round ever seen: one false sample after a pause would spoil that for good, and a floor that expires creeps up under lasting load.
 
