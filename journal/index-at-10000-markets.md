@@ -15,7 +15,7 @@ Single runs of 25 million fills on a busy 32-core virtual machine, in CPU µs pe
 |---|--:|--:|--:|--:|
 | A key per block (ab9a295a) | 11.8 | 23.7 | 770 | 81,000 |
 | A key per owner and checkpoint; no keys for fill IDs and receipts; a key per changed market (5042eb11) | 3.7 | 5.7 | 420 | 253,000 |
-| Also a first level of 96 MiB, and level ratios from 4 (3be5cff2) | 3.6 | 2.9 | 281 | 268,000 |
+| Also tables of 12 MiB, a first level of 96 MiB, and level ratios from 4 (3be5cff2; **reverted**) | 3.6 | 2.9 | 281 | 268,000 |
 
 The three changes of the second row share one format, and were not measured apart.
 
@@ -28,17 +28,23 @@ The three changes of the second row share one format, and were not measured apar
 ## Released data
 
 The old keys are read up to the height of the old checkpoint, which is never written again. A release that is rolled back resumes from there, and writes its own keys for the later blocks. Updating one
-checkpoint for both would have let it answer without the fills that it cannot decode. An existing index keeps its level sizes, which fjall stores at creation.
+checkpoint for both would have let it answer without the fills that it cannot decode.
 
-## One hour
+## Small tables halted the index
 
-One run of the last version on the same busy machine, without transactions or reads. Each column is six minutes of `peak`.
+I ran the third version for one hour's fills, on the same busy machine, without transactions or reads. Each column is six minutes of `peak`.
 
 | Million fills | 18 | 36 | 54 | 72 | 90 | 108 |
 |---|--:|--:|--:|--:|--:|--:|
 | Writer, µs per fill | 3.6 | 4.0 | 4.1 | 3.7 | 3.9 | 3.9 |
 | Compaction, µs per fill | 2.2 | 3.8 | 5.7 | 5.2 | 5.3 | 5.3 |
 | Memory, MiB | 389 | 444 | 548 | 471 | 505 | 531 |
+
+It seemed level, and then **stopped for good** before 126 million fills. The writer slept in fjall's `check_write_halt`, which waits for fewer than 30 runs in level 0, and both workers had no task.
+fjall 3.1.14 requests compaction only at a start and after a flush, one step per worker thread. A step moves about one table. By my estimate, a 10 MB flush needs nearly one step per level with 12 MiB tables, so
+two steps no longer sufficed at that depth. Level 0 filled, the halt prevented the next flush, and nothing requested another step. The level cost in the table was partly that limit.
+
+The default 64 MiB tables need a fifth as many steps. They are back, with four threads in place of two, so four steps per flush cover about one that five levels need. A run of 25 million fills could not show this.
 
 ## The other costs per market
 

@@ -43,7 +43,6 @@ use fill_log::FillWriter;
 pub use fill_reads::{FillLookup, FillScope};
 use fjall::{
     Database, Keyspace, KeyspaceCreateOptions,
-    compaction::Leveled,
     config::{FilterPolicy, PartitioningPolicy},
 };
 pub use funds::NumberedWithdrawal;
@@ -62,12 +61,9 @@ pub use transactions::{
 };
 
 const CACHE_BYTES: u64 = 256 << 20;
-const COMPACTION_THREAD_COUNT: usize = 2;
-/// A flush has a few megabytes per keyspace, and each merge rewrites the level below it. So the first
-/// level is small (their product), and the early ones grow slowly. An existing keyspace keeps its values.
-const TABLE_BYTES: u64 = 12 << 20;
-const L0_TABLE_COUNT: u8 = 8;
-const LEVEL_RATIOS: [f32; 5] = [4.0, 4.0, 6.0, 8.0, 10.0];
+/// fjall runs this many compaction steps per flush. If a keyspace needs more, as with smaller tables than
+/// the default, its writes halt for ever (journal/index-at-10000-markets.md).
+const COMPACTION_THREAD_COUNT: usize = 4;
 const FILL_RUNS_KEYSPACE: &str = "fill_runs";
 /// Only releases up to 0.3.3 use it.
 const FILL_HEIGHTS_KEYSPACE: &str = "fill_heights";
@@ -303,12 +299,7 @@ fn open_database(directory: &Path, first_height: Arc<AtomicU64>) -> fjall::Resul
 /// Almost every read is a range scan, which uses no Bloom filter. A partitioned block index keeps
 /// a cache miss at 4 KiB.
 fn create_keyspace_options() -> KeyspaceCreateOptions {
-    let compaction = Leveled::default()
-        .with_table_target_size(TABLE_BYTES)
-        .with_l0_threshold(L0_TABLE_COUNT)
-        .with_level_ratio_policy(LEVEL_RATIOS.into());
     KeyspaceCreateOptions::default()
-        .compaction_strategy(Arc::new(compaction))
         .filter_policy(FilterPolicy::disabled())
         .index_block_partitioning_policy(PartitioningPolicy::new([false, false, true]))
 }
