@@ -68,6 +68,9 @@ An idle 32-core AMD EPYC virtual machine without AVX-512, the release profile wi
 carries 555,000, 570,000 and 910,000 actions a second. That is 54% of it for `peak`, and 79 and 70% at the two goals. These runs ended before the retry record reached its full 100 s.
 A busy matcher needed almost twice as long, so [some work moved to a second thread](engine-pipeline.md).
 
+The books alone, which `benchmarks/matching-peers` runs without prefetching, did not get slower. In million actions a second on the loaded machine, each the median of five replays: `fill-heavy` had 3.35, 3.12 and 2.76 before, and 3.55, 3.38 and 3.73 after.
+`quote-heavy` had 2.26, 2.20 and 3.07, and then 1.59, 2.58 and 2.76. That was unclear, so I repeated it with both builds sharing one core: 1.50, 1.77 and 1.47 before, and 1.56, 1.89 and 1.51 after. `orderbook-rs` was not run again.
+
 ## What no longer grows with the markets
 
 | Work | Before | Now |
