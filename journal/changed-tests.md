@@ -117,3 +117,9 @@ The 40 scripts of `tests/reproductions` became pytest functions on [one harness]
 
 The SDK now confirms the ledger with `GetLedgerPage`, whose answers no existing forgery would have changed. So the mock cluster and the forging proxy of the command line's tests
 turn that query into `GetLedger`, as for a node of wire version 2. Every forgery then still reaches every confirmed read. No assertion changed.
+
+## An archive and an epoch whose sealed block is lost
+
+`an_archive_fetches_the_epochs_before_one_whose_sealed_block_is_lost` asserted that the archive lacks a block from the middle of that epoch, at the moment when it has the earlier epoch. Since a
+[settled batch can vouch for a block](settled-batches-as-trust-anchors.md), the archive rightly fetches that block a moment later: in 11 of 12 seeds within 20 s. The assertion held only by that moment, and one seed lost it when the
+timing changed. The test now waits 20 s, and asserts that the archive lacks the holder's last block, which nothing can vouch for.

@@ -152,8 +152,8 @@ fn an_archive_fetches_the_epochs_before_one_whose_sealed_block_is_lost() {
         let sets = [(); 3].map(|()| simulation.add_matchers());
         simulation.activate_members(&sets[0]);
         simulation.advance_time(5 * SECOND_US);
-        let unlinked_height = simulation.get_log_height();
-        simulation.wait_until(|it| it.has_block(holder, tier, unlinked_height));
+        let held_height = simulation.get_log_height();
+        simulation.wait_until(|it| it.has_block(holder, tier, held_height));
         simulation.advance_time(3 * SECOND_US);
         simulation.retire_node(holder);
         simulation.activate_members(&sets[1]);
@@ -168,8 +168,11 @@ fn an_archive_fetches_the_epochs_before_one_whose_sealed_block_is_lost() {
         simulation.advance_time(10 * SECOND_US);
         simulation.deploy_node(holder);
         simulation.wait_until(|it| it.has_block(ARCHIVE, tier, linked_height));
-        assert!(simulation.has_block(holder, tier, unlinked_height));
-        assert!(!simulation.has_block(ARCHIVE, tier, unlinked_height));
+        // Only a later block could hold a settled batch that names the holder's last one.
+        let heights = (held_height.0..).map(BlockHeight);
+        let last_height = heights.take_while(|it| simulation.has_block(holder, tier, *it)).last();
+        simulation.advance_time(20 * SECOND_US);
+        assert!(!simulation.has_block(ARCHIVE, tier, last_height.unwrap()));
     });
 }
 
