@@ -117,6 +117,42 @@ asked about transactions only.
 **Question for the cluster.** One machine holds four matchers, so each origin sends three copies over loopback. What limits twelve matchers with 8 cores each, at 300,000 to 450,000 actions a second, when each origin sends eleven over a
 network? That takes 12 machines, one for four validators, and two for the load.
 
+Commit `705f9de1`, one run each, on Zen 3 without AVX-512, whose hosts took 4% to 10%. Every audit passed, without `--rematch`. The `peak` has 10 million accounts and 10,000 markets, and 40 of its 180 s are at twice the rate. The others have
+2 million and 300.
+
+| | `peak`, at 150,000/s | at 300,000/s | `fill-heavy`, 300,000/s offered | `quote-heavy`, 450,000/s | `bursty` |
+|---|--:|--:|--:|--:|--:|
+| Acked each second | All | About 270,000 | 257,000 | 257,000 | All |
+| Final p99, ms | About 135 in the median second | A miss | A miss | A miss | 537 |
+| Cancel ack p99, ms | About 85 | 250 to 2,130 by second | | A miss | 201 |
+| Execution thread, % of a core | | **86** | **88** | 62 | 19 |
+| Signature threads | | 224 | 276 | **313**, and 87 waiting | 94 |
+| Replica thread | | 51 | 50 | 51 | 58 |
+| Machines idle, % | | 28 | 24 | 20 | 58 |
+
+**The limit.** Signatures take 10 µs each on these processors, and the node's other threads and the kernel about 12 more, so eight fully used cores would carry about 350,000 a second. One thread executes an action in 3.2 to 3.4 µs, which
+allows 300,000; it is the bottleneck wherever orders fill. The same code takes 1.75 µs in a replay on an otherwise idle Zen 5 core. **The last machines** were those whose hosts took 11% and 18%: their execution threads were saturated, and
+they fell so far behind that they checked few or no signatures. With `quote-heavy`, 168,226 requests timed out, and the cancels' p99 was a miss throughout: the overload control failed for the account that sends a tenth of the load.
+
+**A second question for these machines.** Do the fixes for that account's cancels hold with twelve matchers, and what rate passes?
+
 ## With a pacer that backs off, and fewer frames at the roots
 
 **Question for the cluster.** Do the fixes for the last runs hold with 1,000 validators: no loss from pipelining, no stall while Frankfurt is cut off, and what is the figure without trace logging?
+
+Commit `1c0f5d28`, one run each, on a fourth set of machines with AVX-512 IFMA. Their hosts took 6% to 10% of the validators' time, and 10% to 17% of the matchers'. No order was refused, and every audit passed.
+
+| ms | Default | Without trace logs | The same, with a block every 140 ms | Frankfurt cut off for 20 s |
+|---|--:|--:|--:|--:|
+| **Order to final, p50 / p99** | **449 / 881** | **463 / 758** | **399 / 643** | 549 / 922 |
+| The worst second's p99 | 1,171 | 1,004 | 819 | **1,139** |
+| Ack, p50 / p99 | 39 / 214 | 35 / 100 | 34 / 112 | 37 / 153 |
+| Means: wait for a proposal; proposal to final | 51; 361 | 52; 389 | 75; 257 | 52; 473 |
+| Blocks a second | 12.0 | 11.8 | 7.0 | 12.1 |
+| Block validated by 50%; 90%; the last | 67; 128; 266 | | | 58; 127; 336 |
+| Notarization received | 192; 222; 317 | | | 287; 325; 417 |
+| Block committed | 403; 475; 1,095 | | | |
+| Validators' machines busy, with the stolen time | 70% | 69% | 59% | 56% |
+
+The cut-off no longer stalls anything. Fewer frames took 145 ms from a pipelined block. But the pacer did not back off, because leaders on fast machines judged by their own checks. A fixed, longer interval won by 64 ms at p50:
+at 12 blocks a second, each block waited 132 ms longer for cores, to save 23 ms of waiting for a proposal. Trace logs make no difference that these runs can show.
