@@ -389,6 +389,8 @@ def test_rules_version_3_has_no_keys_no_encryption_and_no_lease(tmp_path):
         wait_until(lambda: get_available(client, trader) >= 100)
         with pytest.warns(bexley.PublicDestinationWarning):
             trader.execute_operation(WITHDRAWAL)
+        # The gateway follows the chain through the matchers, so it must catch up before they pause.
+        get_available(client, trader)
         client.timeout_s = 3
         with cluster.pause_nodes("matcher"), pytest.raises(bexley.RevocationUnconfirmedError):
             trader.execute_operation(revocation)
