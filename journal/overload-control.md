@@ -44,4 +44,23 @@ The first row's overload was twice the capacity for 8 s, and the second's 1.5 ti
 from one sample to the next on real processes, and it left a factor of two as slack. The new one weighs each batch by its part of the pipeline. With 4 matchers it reached only 278,000/s, so the target is 60 ms.
 It recovers more slowly from a stall, because one slow sample lowers it.
 
+A stall enlarges the least window, so that a slow log takes a burst in one block. In the model at 40,000/s, that made the next block last over 350 ms, which counted as another stall, and so on. It now applies
+only if the pipeline was small at the last result (`f174803f`).
+
 The separate target of 25 ms in a sustained overload is gone. It lowered the throughput, and so prolonged the overload.
+
+## What the first design missed
+
+With all of the above, an idle machine still lost most of its goodput in the fifth second of an overload, and cancel ack p99 was 1,507 ms. Counters in a scratch build showed two causes.
+
+- **Honest resends looked like a replay flood.** Above 1,000 unexecuted actions a second, every matcher has the engine inspect every request. One client that left one matcher exceeded that. Inspections ran at about
+  25,000 a second, so further attempts timed out, and their resends kept the mode on. The tolerance is now a quarter of the executed rate more (`005f2aee`), and a task takes 2,048 small requests instead of 800.
+  An attacker can therefore add a quarter to the log's load without an allowance, within its address's limit.
+- **Fifteen clients' least windows exceeded a matcher's short queue**, so its refusals and the resends returned. A link's least window is now 128 for 3 s after a refusal (`ba8d6b10`).
+
+The short queue also needed another victim. Its last flow is the newest, so one maker could displace every other account. It now refuses the longest flow (`c4c015cf`).
+
+Wrong guesses:
+
+- I first compared each link's backlog with its own earlier length. After a stall, the busiest link's grows until the others are empty, so the model refused 44,524 orders. The sum counts now, over 1 s.
+- I lowered the priority of `bench`'s signing threads. Beside other processes they then starved, and requests left 18 s late. That was not kept.
