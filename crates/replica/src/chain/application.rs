@@ -42,7 +42,7 @@ pub(crate) enum Verdict {
     Invalid(String),
     /// The check is repeated at each poll.
     Pending,
-    /// Like `Pending`, for a block within the size limits that the executor is checking.
+    /// Like `Pending`, for a block within the size limits that the executor or a job is checking.
     Executing,
 }
 

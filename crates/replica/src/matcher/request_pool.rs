@@ -128,6 +128,10 @@ impl RequestPool {
         self.entries.get(digest).map(|entry| &entry.batch)
     }
 
+    pub fn is_valid(&self, digest: &Digest) -> bool {
+        self.entries.get(digest).is_some_and(|entry| entry.state == CheckState::Valid)
+    }
+
     /// Adds a batch from its origin. `state` is `Valid` for this node's own, and else `Queued`.
     pub fn add_batch(
         &mut self,

@@ -48,7 +48,7 @@ pub(super) enum OrderLogEvent {
     BatchesReplaced(UnresolvedBatches),
     /// A snapshot or empty books replaced the engine, so pending requests get no results.
     EngineReplaced,
-    /// With the IDs that `validate_requests` returned.
+    /// With the IDs that `start_inspections` returned.
     RequestsInspected(Vec<(u64, Inspection)>),
     /// A proposal embeds this block, which this node has not verified.
     SettlementBlockProposed(Arc<SettlementBlock>),
@@ -188,14 +188,21 @@ impl OrderLogApplication {
             .find(|height| held_heights.next().is_none_or(|(held, _)| held != height))
     }
 
-    /// Executes `child` ahead of its finalization. It is a valid child of the committed block.
+    /// Executes `child` ahead of its finalization. It is a child of the committed block, and valid once
+    /// its request batches are.
     pub(super) fn speculate_block(
         &mut self,
         context: &mut Context<'_>,
         child: CompleteBlock<LogPayload>,
     ) {
         let digest = child.block.get_digest();
-        if self.executor.submit_speculation(context, EngineCommand::Speculate(child)) {
+        let is_checked = |payload: &LogPayload| match payload {
+            LogPayload::Requests(batch) => self.requests.is_valid(&batch.get_digest()),
+            LogPayload::Settlement(_) => true,
+        };
+        if child.payloads.iter().all(is_checked)
+            && self.executor.submit_speculation(context, EngineCommand::Speculate(child))
+        {
             self.last_speculated_digest = digest;
         }
     }

@@ -226,16 +226,16 @@ impl OrderLogApplication {
             return Verdict::Invalid("the parent's settlement_height lags this node's".into());
         }
         let mut is_pending = content.ends_epoch && !self.may_end_epoch;
+        let mut is_checking = false;
         for payload in &proposal.payloads[settlement_blocks.len()..] {
             let LogPayload::Requests(batch) = payload else {
                 return Verdict::Invalid("a settlement block follows a request batch".into());
             };
             match self.requests.require_check(context.now, batch) {
                 CheckState::Invalid => return Verdict::Invalid("a request is invalid".into()),
-                state => {
-                    is_pending |= state != CheckState::Valid || self.has_inactive_action(batch)
-                }
+                state => is_checking |= state != CheckState::Valid,
             }
+            is_pending |= self.has_inactive_action(batch);
         }
         match self.verify_settlement_payloads(
             context,
@@ -244,6 +244,8 @@ impl OrderLogApplication {
             &settlement_blocks,
         ) {
             Verdict::Valid if is_pending => Verdict::Pending,
+            // The vote's sync overlaps the checks, and the vote leaves only after both.
+            Verdict::Valid if is_checking => Verdict::Executing,
             verdict => verdict,
         }
     }
