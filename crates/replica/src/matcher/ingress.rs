@@ -141,12 +141,11 @@ impl Ingress {
     }
 
     /// Admits, answers or defers the new requests. The engine must inspect one that fails `is_valid`.
-    /// Returns the requests to inspect now, whose results go to `record_inspections`.
     pub fn validate_requests(
         &mut self,
         context: &mut Context<'_>,
         is_valid: impl Fn(&Request) -> bool,
-    ) -> Option<Vec<(u64, Request)>> {
+    ) {
         let Self { arrivals, deferred, admission, .. } = self;
         let now = context.now;
         if std::mem::take(&mut self.may_retry_deferred) {
@@ -178,6 +177,10 @@ impl Ingress {
             admission.release_queued(now);
         }
         self.send_answers(context);
+    }
+
+    /// Returns the requests to inspect now, whose results go to `record_inspections`.
+    pub fn start_inspections(&mut self) -> Option<Vec<(u64, Request)>> {
         self.deferred.start_task()
     }
 

@@ -53,13 +53,7 @@ impl Matcher {
         let (keys, order_log_application) =
             (self.chains.settlement_application.get_keys(), &self.chains.order_log_application);
         let (rule, now) = (order_log_application.get_view().admission_rule, context.wall_time);
-        let undecided = self
-            .ingress
-            .validate_requests(context, |request| rule.admits_request(keys, request, now));
-        if let Some(requests) = undecided {
-            let executor = order_log_application.get_executor();
-            executor.submit_task(context, move |machine| machine.inspect_requests(requests, now));
-        }
+        self.ingress.validate_requests(context, |request| rule.admits_request(keys, request, now));
         let is_vote_syncing = self.chains.order_log.is_first_vote_syncing();
         self.ingress.start_checks(context, is_vote_syncing);
         self.send_request_batches(context, is_vote_syncing);
@@ -97,6 +91,7 @@ impl Matcher {
         self.chains.order_log.poll(context, &mut self.chains.order_log_application);
         self.handle_order_log_events(context);
         self.speculate_next_block(context);
+        self.inspect_requests(context);
         let refusal = self.availability.poll(context, &self.chains, &self.membership);
         if self.availability.is_ledger_stale() {
             self.ingress.abandon_held_orders(context);
@@ -115,6 +110,16 @@ impl Matcher {
         let is_behind = order_log.count_missing_blocks() > MAX_CHECKING_LAG_BLOCK_COUNT;
         if !order_log.is_voting_paused() && (!is_behind || pool.is_check_urgent()) {
             pool.start_checks(context, leader == Some(context.environment.node_key));
+        }
+    }
+
+    /// Admit: asks the engine about the undecided requests. A waiting task prevents speculation, so
+    /// this follows `speculate_next_block`, or a stream of inspections would prevent it for good.
+    fn inspect_requests(&mut self, context: &mut Context<'_>) {
+        if let Some(requests) = self.ingress.start_inspections() {
+            let (executor, now) =
+                (self.chains.order_log_application.get_executor(), context.wall_time);
+            executor.submit_task(context, move |machine| machine.inspect_requests(requests, now));
         }
     }
 

@@ -206,10 +206,12 @@ fn validate_with_engine(
     engine: &MatchingEngine,
     is_valid: fn(&Request) -> bool,
 ) {
-    let requests = ingress.validate_requests(&mut fixture.create_context(), is_valid).unwrap();
+    ingress.validate_requests(&mut fixture.create_context(), is_valid);
+    let requests = ingress.start_inspections().unwrap();
     let inspect_request = |(id, request)| (id, Inspection::new(engine, &request, Timestamp(0)));
     ingress.record_inspections(requests.into_iter().map(inspect_request).collect());
-    assert!(ingress.validate_requests(&mut fixture.create_context(), is_valid).is_none());
+    ingress.validate_requests(&mut fixture.create_context(), is_valid);
+    assert!(ingress.start_inspections().is_none());
 }
 
 #[test]
@@ -238,7 +240,8 @@ fn one_connections_inspections_do_not_delay_those_of_another() {
             .add_request(START, Caller { connection_id, call_id: 0 }, signed, Vec::new())
             .unwrap();
     }
-    let task = ingress.validate_requests(&mut fixture.create_context(), |_| false).unwrap();
+    ingress.validate_requests(&mut fixture.create_context(), |_| false);
+    let task = ingress.start_inspections().unwrap();
     let small_count = task.iter().filter(|(_, request)| request.actions.len() == 1).count();
     assert!(small_count == 200 && task.len() < 216 && task[1].1.actions.len() == 1);
 }
