@@ -117,6 +117,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [latency-under-load](latency-under-load.md) | Order-to-final latency with 1,000 validators |
 | [matcher-throughput](matcher-throughput.md) | Signature cost and overload on the matchers |
 | [matcher-capacity](matcher-capacity.md) | What limits the matchers' throughput, bursts and restarts |
+| [order-path-roofline](order-path-roofline.md) | The cost of each thread from request to ack, and the latency under load |
 | [execution-thread](execution-thread.md) | The CPU time of an action on a matcher, and its roofline |
 | [engine-memory-layout](engine-memory-layout.md) | The engine's trees and tables at 10 million accounts and 10,000 markets |
 | [engine-pipeline](engine-pipeline.md) | Which of the engine's work runs on a second thread |
