@@ -37,6 +37,53 @@ struct StartedRequest {
     may_run_ahead: bool,
     /// Whether it is no known copy.
     is_original: bool,
+    is_removed: bool,
+}
+
+/// One account's started requests, by ascending `call_id`. Its cancels end behind waiting orders, so a
+/// removal only marks its entry, and moves none.
+#[derive(Default)]
+struct StartedRequests {
+    /// Neither the first nor the last is removed, and at most half are.
+    entries: VecDeque<StartedRequest>,
+    removed_count: usize,
+}
+
+impl StartedRequests {
+    /// Returns how many entries precede `call_id`. Answers concern the oldest, and attempts the newest.
+    fn count_earlier(&self, call_id: u64) -> usize {
+        match (self.entries.front(), self.entries.back()) {
+            (Some(oldest), _) if oldest.call_id >= call_id => 0,
+            (_, Some(newest)) if newest.call_id == call_id => self.entries.len() - 1,
+            _ => self.entries.partition_point(|request| request.call_id < call_id),
+        }
+    }
+
+    fn iter_earlier(&self, call_id: u64) -> impl DoubleEndedIterator<Item = &StartedRequest> {
+        self.entries.range(..self.count_earlier(call_id)).filter(|request| !request.is_removed)
+    }
+
+    fn get_request_mut(&mut self, call_id: u64) -> &mut StartedRequest {
+        let index = self.count_earlier(call_id);
+        &mut self.entries[index]
+    }
+
+    fn remove_request(&mut self, call_id: u64) -> StartedRequest {
+        let entry = self.get_request_mut(call_id);
+        entry.is_removed = true;
+        let request = *entry;
+        self.removed_count += 1;
+        while self.entries.pop_front_if(|it| it.is_removed).is_some()
+            || self.entries.pop_back_if(|it| it.is_removed).is_some()
+        {
+            self.removed_count -= 1;
+        }
+        if 2 * self.removed_count > self.entries.len() {
+            self.entries.retain(|it| !it.is_removed);
+            self.removed_count = 0;
+        }
+        request
+    }
 }
 
 /// Why an account's requests wait for the next resend.
@@ -51,8 +98,8 @@ enum Hold {
 
 #[derive(Default)]
 pub struct Sequencer {
-    /// The pending requests that have left the backlogs, by ascending `call_id`. No list is empty.
-    started: HashMap<AccountId, VecDeque<StartedRequest>>,
+    /// The pending requests that have left the backlogs. No list is empty.
+    started: HashMap<AccountId, StartedRequests>,
     recent_ids: RecentIds,
     /// The started requests that may not run ahead.
     ordered: ConflictIndex,
@@ -78,15 +125,6 @@ fn append_predecessors<'a>(
     Some(None)
 }
 
-/// Returns how many of `requests` precede `call_id`. Answers concern the oldest, and attempts the newest.
-fn count_earlier(requests: &VecDeque<StartedRequest>, call_id: u64) -> usize {
-    match (requests.front(), requests.back()) {
-        (Some(oldest), _) if oldest.call_id >= call_id => 0,
-        (_, Some(newest)) if newest.call_id == call_id => requests.len() - 1,
-        _ => requests.partition_point(|request| request.call_id < call_id),
-    }
-}
-
 impl Sequencer {
     /// Sets `pending.position`.
     pub fn add_request<Caller>(
@@ -108,14 +146,22 @@ impl Sequencer {
         if !may_run_ahead {
             self.ordered.add_request(request);
         }
-        let pending_keys = (self.started.iter())
-            .flat_map(|(account, requests)| requests.iter().map(|it| (*account, it.request_id)));
+        let pending_keys = (self.started.iter()).flat_map(|(account, requests)| {
+            requests.iter_earlier(u64::MAX).map(|it| (*account, it.request_id))
+        });
         let (account, request_id) = (request.account, request.request_id);
         let is_original =
             self.recent_ids.insert_key((account, request_id), pending_keys, pending.started_at);
         let source_id = pending.submission.source_id;
-        let started = StartedRequest { call_id, request_id, source_id, may_run_ahead, is_original };
-        self.started.entry(account).or_default().push_back(started);
+        let started = StartedRequest {
+            call_id,
+            request_id,
+            source_id,
+            may_run_ahead,
+            is_original,
+            is_removed: false,
+        };
+        self.started.entry(account).or_default().entries.push_back(started);
         pending.position = if may_run_ahead { Position::Ahead } else { Position::InOrder };
     }
 
@@ -123,8 +169,7 @@ impl Sequencer {
     pub fn move_ahead<Caller>(&mut self, call_id: u64, pending: &mut PendingRequest<Caller>) {
         let requests =
             self.started.get_mut(&pending.get_account()).expect("the request has started");
-        let index = count_earlier(requests, call_id);
-        requests[index].may_run_ahead = true;
+        requests.get_request_mut(call_id).may_run_ahead = true;
         self.ordered.remove_request(pending.get_request());
         pending.position = Position::Ahead;
     }
@@ -140,9 +185,8 @@ impl Sequencer {
         let Entry::Occupied(mut requests) = self.started.entry(account) else {
             unreachable!("the request has started");
         };
-        let index = count_earlier(requests.get(), call_id);
-        let started = requests.get_mut().remove(index).expect("the request has started");
-        if requests.get().is_empty() {
+        let started = requests.get_mut().remove_request(call_id);
+        if requests.get().entries.is_empty() {
             requests.remove();
         }
         if started.is_original && has_failed {
@@ -155,12 +199,15 @@ impl Sequencer {
 
     /// Yields the `call_id` of the account's started requests before `call_id`.
     pub fn iter_earlier(&self, account: AccountId, call_id: u64) -> impl Iterator<Item = u64> {
-        let requests = self.started.get(&account).into_iter().flatten();
-        requests.map(|request| request.call_id).take_while(move |earlier_id| *earlier_id < call_id)
+        let requests = self.started.get(&account).into_iter();
+        requests.flat_map(move |it| it.iter_earlier(call_id)).map(|request| request.call_id)
     }
 
     pub fn has_successor(&self, account: AccountId, call_id: u64) -> bool {
-        self.started.get(&account).and_then(VecDeque::back).is_some_and(|it| it.call_id > call_id)
+        self.started
+            .get(&account)
+            .and_then(|it| it.entries.back())
+            .is_some_and(|it| it.call_id > call_id)
     }
 
     /// Returns the ID of each chain's previous request that may not run ahead, and those of the cancels
@@ -174,8 +221,7 @@ impl Sequencer {
         if pending.is_ahead() {
             return Some(request_ids);
         }
-        let requests = &self.started[&account];
-        let mut earlier = requests.range(..count_earlier(requests, call_id)).rev();
+        let mut earlier = self.started[&account].iter_earlier(call_id).rev();
         let is_in_second_chain =
             |it: &&StartedRequest| it.is_original && it.source_id == pending.submission.source_id;
         // The second chain ends at the same request if that is one of its own.
