@@ -44,6 +44,8 @@ use crate::Caller;
 
 /// Cancels of accounts within their allowance need no look at the book below this many windows.
 const CANCEL_WINDOW_COUNT: usize = 2;
+/// The further room for the cancels of accounts with a large allowance.
+const MAX_CANCEL_OVERFLOW_WORK: usize = 16_384;
 /// Even a cancel that can remove an order waits above this.
 const MAX_PIPELINE_WORK: usize = 32_768;
 /// The window of the accounts above their allowance.
@@ -88,6 +90,8 @@ pub(super) struct PipelineWork {
     excess: usize,
     /// The cancels that passed the queue, and the requests that they took along.
     cancel: usize,
+    /// The part of `cancel` that exceeds the cancels' window, by `covers_cancel_overflow`.
+    cancel_overflow: usize,
 }
 
 impl PipelineWork {
@@ -99,12 +103,14 @@ impl PipelineWork {
         self.normal += other.normal;
         self.excess += other.excess;
         self.cancel += other.cancel;
+        self.cancel_overflow += other.cancel_overflow;
     }
 
     fn subtract_work(&mut self, other: Self) {
         self.normal -= other.normal;
         self.excess -= other.excess;
         self.cancel -= other.cancel;
+        self.cancel_overflow -= other.cancel_overflow;
     }
 }
 
@@ -206,7 +212,7 @@ impl Admission {
         let request = &waiting.signed.request;
         self.replay_flood.is_flooded(now)
             || self.meter.get_standing(request.account).find_refusal_us().is_some()
-            || (request.is_cancel_only() && !self.trusts_cancel(self.select_lane(waiting)))
+            || (request.is_cancel_only() && !self.trusts_cancel(waiting, self.select_lane(waiting)))
     }
 
     fn select_lane(&self, waiting: &WaitingRequest) -> Lane {
@@ -217,8 +223,18 @@ impl Admission {
     }
 
     /// A cancel's order may still be in the pipeline, or may have just filled.
-    fn trusts_cancel(&self, lane: Lane) -> bool {
-        lane == Lane::Normal && self.has_cancel_capacity()
+    fn trusts_cancel(&self, waiting: &WaitingRequest, lane: Lane) -> bool {
+        lane == Lane::Normal && (self.has_cancel_capacity() || self.covers_cancel_overflow(waiting))
+    }
+
+    /// Returns whether the account's allowance could pay for all cancels in the pipeline. A large maker's
+    /// cancels alone can exceed their window, and its flow is the first that a full queue refuses.
+    fn covers_cancel_overflow(&self, waiting: &WaitingRequest) -> bool {
+        let standing = self.meter.get_standing(waiting.signed.request.account);
+        waiting.is_unordered_cancel()
+            && self.pipeline.cancel_overflow < MAX_CANCEL_OVERFLOW_WORK
+            && self.pipeline.get_unpaced_work() < MAX_PIPELINE_WORK
+            && standing.select_lane(self.pipeline.cancel + waiting.estimate_work()) == Lane::Normal
     }
 
     /// Releases, queues or answers a request that is valid or inspected. Returns it if it must be
@@ -294,7 +310,7 @@ impl Admission {
     ) {
         let (key, lane) = (waiting.get_flow_key(), self.select_lane(&waiting));
         if is_effective_cancel
-            || (waiting.signed.request.is_cancel_only() && self.trusts_cancel(lane))
+            || (waiting.signed.request.is_cancel_only() && self.trusts_cancel(&waiting, lane))
         {
             self.add_cancel(now, waiting, lane);
         } else if let Err(error) = self.check_deficit(&waiting)
@@ -400,7 +416,8 @@ impl Admission {
     }
 
     fn has_cancel_capacity(&self) -> bool {
-        self.pipeline.cancel < CANCEL_WINDOW_COUNT * self.window.get_burst_size()
+        self.pipeline.cancel - self.pipeline.cancel_overflow
+            < CANCEL_WINDOW_COUNT * self.window.get_burst_size()
             && self.pipeline.get_unpaced_work() < MAX_PIPELINE_WORK
     }
 
@@ -418,7 +435,10 @@ impl Admission {
     }
 
     fn release_as_cancel(&mut self, now: MonotonicTime, waiting: WaitingRequest) {
-        let pipeline_work = PipelineWork { cancel: waiting.estimate_work(), ..Default::default() };
+        let cancel = waiting.estimate_work();
+        let is_overflow = !self.has_cancel_capacity() && self.covers_cancel_overflow(&waiting);
+        let cancel_overflow = if is_overflow { cancel } else { 0 };
+        let pipeline_work = PipelineWork { cancel, cancel_overflow, ..Default::default() };
         self.enter_pipeline(now, waiting, pipeline_work);
     }
 

@@ -403,6 +403,18 @@ fn twice_the_capacity_keeps_the_goodput_and_the_cancels_and_refuses_without_dela
 }
 
 #[test]
+fn no_cancel_is_lost_while_cancels_alone_take_most_of_the_capacity() {
+    let scenario = create_scenario(60_000, &[(1_000, 15_000), (7_000, 105_000)]);
+    let outcomes = Outcomes::simulate(Scenario { cancel_percent: 49, ..scenario });
+    assert_eq!(outcomes.count_outcomes(|it| it.is_cancel && !it.is_acked), 0);
+    let cancel_ms = outcomes.compute_p99_ms(|it| it.is_cancel);
+    assert!(cancel_ms <= 1_000, "cancel p99 {cancel_ms} ms");
+    let is_late_order = |it: &Outcome| !it.is_cancel && it.sent_at.0 >= 7 * SECOND_US;
+    let order_count = outcomes.count_outcomes(|it| it.is_acked && is_late_order(it));
+    assert!(order_count >= 3_000, "{order_count} orders in the last second");
+}
+
+#[test]
 fn the_backlog_of_a_stall_is_absorbed_at_half_the_capacity() {
     let scenario = create_scenario(40_000, &[(11_000, 20_000)]);
     let outcomes = Outcomes::simulate(Scenario { stall_ms: 1_000..5_000, ..scenario });

@@ -394,6 +394,18 @@ fn a_maker_does_not_displace_other_accounts_from_a_short_queue() {
 }
 
 #[test]
+fn only_a_large_allowance_takes_a_sessions_cancels_beyond_their_window() {
+    let mut matcher = TestMatcher::new();
+    matcher.fill_both_windows();
+    let mut actions = vec![create_cancel(7); 256];
+    actions.push(create_header(2));
+    for (account, expected_work) in [(TRADER, 0), (MAKER, MAX_CANCEL_OVERFLOW_WORK)] {
+        (0..100).for_each(|_| _ = matcher.send_actions(account, actions.clone()));
+        assert_eq!(256 * matcher.take_released_ids().len(), expected_work, "{account}");
+    }
+}
+
+#[test]
 fn cancels_leave_the_orders_half_of_their_window() {
     let mut matcher = TestMatcher::new();
     matcher.fill_pipeline(create_cancel(0), CANCEL_WINDOW_COUNT * MIN_BURST_WORK);
