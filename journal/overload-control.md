@@ -64,3 +64,20 @@ Wrong guesses:
 
 - I first compared each link's backlog with its own earlier length. After a stall, the busiest link's grows until the others are empty, so the model refused 44,524 orders. The sum counts now, over 1 s.
 - I lowered the priority of `bench`'s signing threads. Beside other processes they then starved, and requests left 18 s late. That was not kept.
+
+## On separate machines
+
+12 eight-core Zen 3 matchers without IFMA and two load machines, at `705f9de1`; one audited run each. **The cancel targets were missed.**
+
+| Load | Acked a second | Cancel ack p99, ms |
+|---|--:|---|
+| `bursty` | All | 201 |
+| `peak` at 300,000/s | 270,000 | 300 to 650 in most seconds |
+| `quote-heavy` at 450,000/s | 257,000 | 14% of the cancels were refused or timed out |
+
+Three changes followed. Their causes come from reading the code beside those reports, and were not traced.
+
+- **A large maker's cancels may exceed their window.** From the fourth second of `quote-heavy`, a tenth of the cancels failed, which is one account's share. At a latency of 300 ms, two least windows carry only 13,000 cancels a second.
+  The rest waited in the account's flow, which a full queue refuses first. A session's cancel now has 16,384 units more, if its account's allowance could pay for all cancels in the pipeline. Fresh accounts cannot, so a flood gains nothing.
+- **The SDK removes a started request in constant time.** My list for each account moved every earlier entry, and a busy account's cancels end behind thousands of waiting orders.
+- **A matcher that stays over six blocks behind for 100 ms answers `Syncing`.** At the execution limit, the quorum sets the pace and up to three matchers fall behind. They served clients until they lacked 16 blocks, which at this load is 300 to 600 ms.
