@@ -1,7 +1,7 @@
 //! Decides whether this matcher takes requests at all.
 
 use bexley_crypto::Committee;
-use bexley_types::{MILLISECOND_US, MonotonicTime, NodeKey, Request, RequestError, SECOND_US};
+use bexley_types::{MonotonicTime, NodeKey, Request, RequestError, SECOND_US};
 
 use super::{chains::Chains, disk_pressure::DiskPressure, membership::Membership};
 use crate::context::Context;
@@ -11,17 +11,11 @@ const QUORUM_TIMEOUT_US: u64 = 3 * SECOND_US;
 /// A matcher that falls this far behind the final log would ack late, so it sends its clients to
 /// the others until it has recovered.
 const MAX_LAG_BLOCK_COUNT: u64 = 16;
-/// The same for a lag that lasts `MAX_LAG_DURATION_US`. A quorum that waits for this node stays within
-/// it, so the others are faster, and under load each of these blocks delays a cancel by 20 ms or more.
-const MAX_LASTING_LAG_BLOCK_COUNT: u64 = 6;
-const MAX_LAG_DURATION_US: u64 = 100 * MILLISECOND_US;
 const RECOVERED_LAG_BLOCK_COUNT: u64 = 2;
 
 pub(super) struct Availability {
     /// Why requests are refused, as of the last poll.
     refusal: Option<RequestError>,
-    /// Since when the lag has exceeded `MAX_LASTING_LAG_BLOCK_COUNT`.
-    lagging_since: Option<MonotonicTime>,
     disk_pressure: DiskPressure,
     /// No block takes orders then, and a batch with one would delay the cancels behind it.
     is_ledger_stale: bool,
@@ -33,7 +27,6 @@ impl Availability {
     pub fn new() -> Self {
         Self {
             refusal: Some(RequestError::Syncing),
-            lagging_since: None,
             disk_pressure: DiskPressure::default(),
             is_ledger_stale: false,
             lease_remaining_s: None,
@@ -80,8 +73,6 @@ impl Availability {
         membership: &Membership,
     ) -> Option<RequestError> {
         self.is_ledger_stale = chains.order_log_application.is_engine_ledger_stale(context);
-        let is_lagging = chains.order_log.count_waiting_blocks() > MAX_LASTING_LAG_BLOCK_COUNT;
-        self.lagging_since = is_lagging.then(|| self.lagging_since.unwrap_or(context.now));
         self.refusal = self.find_refusal(context, chains, membership);
         self.report_lease(context, chains);
         self.refusal
@@ -114,13 +105,8 @@ impl Availability {
                 RequestError::NotActiveMatcher
             });
         };
-        let max_lag = match (self.refusal, self.lagging_since) {
-            (Some(_), _) => RECOVERED_LAG_BLOCK_COUNT,
-            (None, Some(since)) if context.now.get_us_since(since) >= MAX_LAG_DURATION_US => {
-                MAX_LASTING_LAG_BLOCK_COUNT
-            }
-            (None, _) => MAX_LAG_BLOCK_COUNT,
-        };
+        let max_lag =
+            if self.refusal.is_some() { RECOVERED_LAG_BLOCK_COUNT } else { MAX_LAG_BLOCK_COUNT };
         let last_header = chains.order_log.get_committed().get_header();
         let config = &context.environment.config.order_log;
         let timeout_us =
