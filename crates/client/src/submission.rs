@@ -31,9 +31,6 @@ use crate::{
 /// While the matchers are busy, submissions are taken at most this often. That adds up to 4% to the
 /// latency, and saves most packets and wake-ups.
 const COALESCING_DELAY: Duration = Duration::from_millis(1);
-/// A connection's task that the session wakes runs on the same thread, and no other thread can take it.
-/// Tokio's own budget would let 128 steps pass first, which is a second while a backlog is refused.
-const YIELD_INTERVAL: Duration = Duration::from_millis(1);
 
 type OutcomeCallback = Box<dyn FnOnce(RequestOutcome) + Send>;
 
@@ -239,12 +236,8 @@ async fn run_session(
     let mut ticks = tokio::time::interval(TICK_INTERVAL);
     let (mut new_submissions, mut new_events, mut is_open) = (Vec::new(), Vec::new(), true);
     let mut coalescing = pin!(tokio::time::sleep(Duration::ZERO));
-    let (mut is_coalescing, mut yielded_at) = (false, clock.get_time());
+    let mut is_coalescing = false;
     while is_open || !session.is_idle() {
-        if clock.get_time() - yielded_at >= YIELD_INTERVAL {
-            tokio::task::yield_now().await;
-            yielded_at = clock.get_time();
-        }
         let mut is_step_due = false;
         tokio::select! {
             _ = events.recv_many(&mut new_events, STEP_CAPACITY) => {
