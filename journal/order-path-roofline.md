@@ -39,3 +39,17 @@ In the first, execution was 86% busy, signatures took 2.2 cores and the replica 
 - **Sending the points' x coordinates.** It would remove about half of an AVX2 check, and add 45% to the upload, which the busiest origin cannot spare.
 - **Decoding a batch in its signature job.** It moves about 0.1 µs, and a lagging node, which skips the checks, would pay that on its execution thread.
 - **Logging batches on arrival**, so that a vote's sync is small. It changes the vote log's format.
+
+## Latency
+
+12 matchers on the one machine, so about 2.5 hardware threads each, and `fill-heavy` at 60,000/s with 200,000 accounts. Figures are ack p50 / p99 in ms, in two alternating pairs of 6 s runs.
+
+| A voter | First pair | Second pair |
+|---|--:|--:|
+| Syncs its vote after the block's signature checks | 28 / 46 | 27 / 44 |
+| **Syncs it during them** | 27 / 47 | 26 / 43 |
+
+The gain is about 1 ms, because a leader proposes only batches that it has checked, and most voters have checked those too by then. An earlier scratch build showed 36 / 63 against 30 / 54, but a mistake in it made the replica thread
+spin. In that build, proposing unchecked batches as well gave 31 / 54, and a leader that waits 4 ms for checks instead of 1.5 gave 36 / 61. Neither was kept.
+
+With 4 matchers on that machine, an ack takes 13 / 22 ms. So the p99 is 1.7 times the median with either count, and I did not reproduce the factor of three that separate machines have shown.

@@ -75,9 +75,46 @@ Wrong guesses:
 | `peak` at 300,000/s | 270,000 | 300 to 650 in most seconds |
 | `quote-heavy` at 450,000/s | 257,000 | 14% of the cancels were refused or timed out |
 
-Three changes followed. Their causes come from reading the code beside those reports, and were not traced.
+Two changes followed, and have not run on separate machines. Their causes come from reading the code beside those reports, and were not traced.
 
 - **A large maker's cancels may exceed their window.** From the fourth second of `quote-heavy`, a tenth of the cancels failed, which is one account's share. At a latency of 300 ms, two least windows carry only 13,000 cancels a second.
   The rest waited in the account's flow, which a full queue refuses first. A session's cancel now has 16,384 units more, if its account's allowance could pay for all cancels in the pipeline. Fresh accounts cannot, so a flood gains nothing.
 - **The SDK removes a started request in constant time.** My list for each account moved every earlier entry, and a busy account's cancels end behind thousands of waiting orders.
-- **A matcher that stays over six blocks behind for 100 ms answers `Syncing`.** At the execution limit, the quorum sets the pace and up to three matchers fall behind. They served clients until they lacked 16 blocks, which at this load is 300 to 600 ms.
+
+## On one machine
+
+An idle 32-thread Zen 3 virtual machine without IFMA, 4 matchers, 4 validators, 2 million accounts, release builds without LTO, and data on a RAM disk except in the first two rows. Each row is one run of 7 to 19 s, so none spans a
+checkpoint. Only `peak` was audited, with `--rematch`. The first two rows are of `b03f8a81`'s code, and the others have both changes above.
+
+| Load | Refused | Cancel ack p50 / p99, ms |
+|---|--:|--:|
+| Two matchers pause for 4 s at 60,000/s | 0 | |
+| `bursty` | 0 | 21 / 95 |
+| `peak` at 300,000/s, 300 markets | 0 | 38 / 65 |
+| `quote-heavy` at 500,000/s; about 365,000/s acked, and no cancel lost | 27% | 138 / 373 |
+| `fill-heavy` at 600,000/s with 5% cancels | 62% | 104 / 823 |
+
+**The last row misses its target of 200 ms, in the two seconds in which the burst becomes a sustained overload.** Those have a p99 of 979 and 778, and the six others 139 to 212. Each client then refuses a backlog of about
+100,000 orders. That this work delays the cancels is likely, but I did not find how. A shorter burst limit, or refusing the backlog more slowly, are the next things to try.
+
+## What failed
+
+Each is a commit that a later one removes.
+
+- **"Send clients away from a matcher that stays six blocks behind".** At the execution limit, the slowest matchers fall 16 blocks behind before they answer `Syncing`. With one of four matchers confined to two cores, `peak` at
+  300,000/s had an ack p50 of 27 ms, a cancel p99 of 283 and no refusal. With the earlier limit it had 434, 362 and 29,192 refusals. That is one pair; each departure makes the clients resend their windows.
+- **"Yield the SDK's submission task every millisecond".** I guessed that a busy task starves the connection tasks that it wakes on its thread. In three alternating pairs of the last row's load, on a contended host, cancel p99 was
+  1,606, 860 and 705 ms without the yield, and 877, 823 and 840 with it.
+
+## 100 colluding accounts
+
+`scripts/scenario flood --size full --validators 4 --pin-nodes --floods colluding-orders` on that machine. Each figure is one run: the honest ack p99 over calm. **The target of 1.5 is missed.**
+
+| | 12 matchers | 4 matchers |
+|---|--:|--:|
+| An inspection may start before the next block's speculation | 2.67 | |
+| **It starts after it** | 1.67 | 1.71 |
+| And accounts above their allowance are paced 3.75 times slower; not kept | 1.74 | |
+
+A waiting inspection prevents speculation, and the next one always started first, so the colluders' cancels could turn speculation off. Most of the first row's excess was in the flood's first second, so one run does not establish the gain.
+The slower pace still admitted 760,000 units in 10 s, so I believe that most of the flood enters before its accounts are charged. Counting an account's unexecuted work against its allowance was not built.
