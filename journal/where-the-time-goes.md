@@ -156,3 +156,7 @@ Commit `1c0f5d28`, one run each, on a fourth set of machines with AVX-512 IFMA. 
 
 The cut-off no longer stalls anything. Fewer frames took 145 ms from a pipelined block. But the pacer did not back off, because leaders on fast machines judged by their own checks. A fixed, longer interval won by 64 ms at p50:
 at 12 blocks a second, each block waited 132 ms longer for cores, to save 23 ms of waiting for a proposal. Trace logs make no difference that these runs can show.
+
+## With the pacer's final constant
+
+**Question for the cluster.** The pacer now backs off sooner. Does the default reach what the fixed interval did, in alternating runs against the release, and is one site no worse?
