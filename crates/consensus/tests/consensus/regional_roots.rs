@@ -45,15 +45,15 @@ fn list_relays(cluster: &Cluster) -> Vec<MemberIndex> {
     cluster.topology.grid.list_column(leader).into_iter().filter(|it| *it != leader).collect()
 }
 
-/// Runs `block_count` blocks, none of whose views may be lost. Returns, for those from Virginia, the
-/// ascending times from building each until half of region `name` has committed it.
-fn measure_latencies_ms(cluster: &mut Cluster, block_count: usize, name: &str) -> Vec<u64> {
+/// Runs `block_count` blocks, none of whose views may be lost. Returns, for each from Virginia, its
+/// index in its leader's term and the time from building it until half of region `name` has committed it.
+fn measure_blocks(cluster: &mut Cluster, block_count: usize, name: &str) -> Vec<(usize, u64)> {
     let height = cluster.get_height();
     cluster.wait_for_blocks(block_count);
     assert_eq!(cluster.count_lost_views(height), 0);
     let (members, near_members) = (list_members(cluster, name), list_members(cluster, "virginia"));
     let headers = cluster.checker.chain[height..height + block_count].iter().map(|(it, _)| it);
-    let mut latencies_ms = Vec::new();
+    let mut samples = Vec::new();
     for header in headers.filter(|header| near_members.contains(&header.proposer.0.into())) {
         let find_commit_time_us = |member: &usize| {
             let commit_times_us = &cluster.nodes[*member].commit_times_us;
@@ -61,10 +61,20 @@ fn measure_latencies_ms(cluster: &mut Cluster, block_count: usize, name: &str) -
         };
         let mut times_us: Vec<_> = members.iter().filter_map(find_commit_time_us).collect();
         times_us.sort_unstable();
-        latencies_ms.push((times_us[members.len() / 2] - header.timestamp.0) / MILLISECOND_US);
+        let latency_ms = (times_us[members.len() / 2] - header.timestamp.0) / MILLISECOND_US;
+        let ancestors = cluster.checker.chain[..header.height.0 as usize - 1].iter().rev();
+        let index_in_term = ancestors.take_while(|(it, _)| it.proposer == header.proposer).count();
+        samples.push((index_in_term, latency_ms));
     }
+    println!("{name}: {samples:?}");
+    samples
+}
+
+/// Returns the latencies of `measure_blocks` in ascending order.
+fn measure_latencies_ms(cluster: &mut Cluster, block_count: usize, name: &str) -> Vec<u64> {
+    let samples = measure_blocks(cluster, block_count, name);
+    let mut latencies_ms = Vec::from_iter(samples.into_iter().map(|(_, latency_ms)| latency_ms));
     latencies_ms.sort_unstable();
-    println!("{name}: {latencies_ms:?}");
     latencies_ms
 }
 
@@ -284,9 +294,16 @@ fn dead_relays_of_a_needed_region_are_replaced_without_a_stall() {
     members.retain(|member| relays.contains(&MemberIndex(*member as u16)));
     members.into_iter().for_each(|member| cluster.cut_power(member));
     assert!(measure_max_latency_ms(&mut cluster, 12) < MAX_WITHOUT_FRANKFURT_MS);
-    // The next leader may be in the same column, and must then replace the same relays.
     assert!(measure_max_latency_ms(&mut cluster, 3) < MAX_REGIONAL_MS);
-    assert!(measure_max_latency_ms(&mut cluster, 30) < MAX_WITHOUT_FRANKFURT_MS);
+    let mut regional_count = 0;
+    for (index_in_term, latency_ms) in measure_blocks(&mut cluster, 100, "virginia") {
+        // The next leader may be in the same column, and must then replace the same relays.
+        let is_regional = index_in_term >= 12;
+        let max_ms = if is_regional { MAX_REGIONAL_MS } else { MAX_WITHOUT_FRANKFURT_MS };
+        assert!(latency_ms < max_ms, "block {index_in_term} of its term took {latency_ms} ms");
+        regional_count += usize::from(is_regional);
+    }
+    assert!(regional_count >= 30, "MAX_REGIONAL_MS applied to only {regional_count} blocks");
 }
 
 /// The three nearest regions still have a quorum, but not without the row of a dead relay.

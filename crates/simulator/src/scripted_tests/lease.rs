@@ -2,7 +2,7 @@
 
 use bexley_types::{
     AccountId, Action, BlockHeight, MarketId, Request, RulesVersion, SECOND_US, Side, Tier,
-    client_protocol::Query,
+    client_protocol::Query, compute_fault_limit,
 };
 
 use super::{ARCHIVE, FIRST_SET, STEP_US, run_configured_script};
@@ -21,7 +21,7 @@ pub(super) struct Requote {
 }
 
 /// The default `receipt_ttl_us`, so that half of it does not shorten the lease.
-fn use_default_lease(scenario: &mut Scenario) {
+pub(super) fn use_default_lease(scenario: &mut Scenario) {
     scenario.first_rules_version = RulesVersion::NEWEST;
     scenario.parameters.receipt_ttl_us = 600 * SECOND_US;
     scenario.parameters.max_unresolved_receipts = 1_000_000;
@@ -94,7 +94,8 @@ impl Simulation {
 
     /// The lease, and the spread of the honest clocks.
     fn compute_bound_us(&self) -> u64 {
-        let skews_us = FIRST_SET.map(|node| self.nodes[node].clock_skew_us);
+        let members = self.list_active_members();
+        let skews_us = Vec::from_iter(members.iter().map(|node| self.nodes[*node].clock_skew_us));
         LEASE_US + skews_us.iter().max().unwrap().abs_diff(*skews_us.iter().min().unwrap())
     }
 }
@@ -122,6 +123,33 @@ fn validators_that_answer_late_after_a_matcher_stall_extend_no_lease() {
             simulation.check_exposure(duration_us, simulation.compute_bound_us());
         });
     }
+}
+
+#[test]
+fn an_isolated_validator_that_answers_with_an_old_tip_extends_no_lease() {
+    (0..4).for_each(|step| check_isolated_validators(4, 20 * SECOND_US + step * SECOND_US / 3));
+}
+
+#[test]
+fn f_of_31_validators_that_answer_with_an_old_tip_extend_no_lease() {
+    check_isolated_validators(31, 20 * SECOND_US);
+}
+
+/// The matchers stall for `stall_us`, and are partitioned together with f validators for 3 s longer.
+fn check_isolated_validators(validator_count: usize, stall_us: u64) {
+    run_configured_script((validator_count as u64, 4), false, use_default_lease, |simulation| {
+        simulation.advance_time(2 * SECOND_US);
+        let matchers = simulation.list_active_members();
+        simulation.delay_syncs(&matchers, simulation.get_now_us() + stall_us);
+        for node in compute_fault_limit(validator_count)..validator_count {
+            simulation.nodes[node].partition_side = 1;
+        }
+        let duration_us = stall_us + 3 * SECOND_US;
+        simulation.conditions.partition_until_us = simulation.get_now_us() + duration_us;
+        (0..simulation.nodes.len()).for_each(|node| simulation.refresh_links(node));
+        // `send_requotes` rounds down, and `check_exposure` must redial after the partition.
+        simulation.check_exposure(duration_us + STEP_US, simulation.compute_bound_us());
+    });
 }
 
 /// At these paces, the blocks resemble those of a chain whose clock is wrong.

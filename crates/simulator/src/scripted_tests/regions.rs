@@ -128,18 +128,24 @@ fn a_row_pulls_a_delayed_batch_from_its_own_region() {
     );
 }
 
+/// A matcher sends no batch on a link that is down, so only its redial restores the link.
 #[test]
 fn a_region_that_returns_receives_batches_again() {
+    const PARTITION_US: u64 = 6 * SECOND_US;
+    /// The median is back to normal 4 to 5 s after the partition.
+    const MAX_RECOVERY_US: u64 = 7 * SECOND_US;
     run_regional_script(
         |_| {},
         |simulation| {
-            simulation.cut_off_nodes(&simulation.list_region(Region::FRANKFURT), 3 * SECOND_US);
-            assert!(simulation.measure_latency_ms(4 * SECOND_US)[1] < 900);
-            simulation.wait_until(|it| {
-                let pull_count = it.coverage.get_count("payload_pulls_total");
-                it.measure_latency_ms(SECOND_US)[0] < MAX_CALM_MEDIAN_MS
-                    && it.coverage.get_count("payload_pulls_total") == pull_count
-            });
+            simulation.cut_off_nodes(&simulation.list_region(Region::FRANKFURT), PARTITION_US);
+            let deadline_us = simulation.get_now_us() + PARTITION_US + MAX_RECOVERY_US;
+            assert!(simulation.measure_latency_ms(PARTITION_US + SECOND_US)[1] < 900);
+            simulation.advance_time(deadline_us - simulation.get_now_us());
+            let pull_count = simulation.coverage.get_count("payload_pulls_total");
+            for _ in 0..3 {
+                assert!(simulation.measure_latency_ms(SECOND_US)[0] < MAX_CALM_MEDIAN_MS);
+                assert_eq!(simulation.coverage.get_count("payload_pulls_total"), pull_count);
+            }
         },
     );
 }

@@ -6,18 +6,38 @@ use bexley_types::{
     Side, Store, Tier, Timestamp, client_protocol::Query, compute_fault_limit, decode_value,
 };
 
-use super::{ARCHIVE, FIRST_SET, STEP_US, run_script, run_script_without_lease};
+use super::{
+    ARCHIVE, FIRST_SET, STEP_US, lease::use_default_lease, run_configured_script, run_script,
+    run_script_without_lease,
+};
 use crate::{cluster::NodeId, faults::Condition, simulation::Simulation};
 
 impl Simulation {
     /// No new vote log sync of `nodes` ends before `until_us`.
-    fn delay_syncs(&mut self, nodes: &[NodeId], until_us: u64) {
+    pub(super) fn delay_syncs(&mut self, nodes: &[NodeId], until_us: u64) {
         nodes.iter().for_each(|node| self.get_process(*node).vote_log_busy_until_us = until_us);
     }
 
     fn read_log_block(&self, height: BlockHeight) -> OrderLogBlock {
         let archive = self.archives[&Tier::OrderLog][0];
         decode_value(&self.nodes[archive].disk.read_block(Tier::OrderLog, height).unwrap()).unwrap()
+    }
+
+    /// Returns how many actions other than cancels block `height` executed.
+    fn count_executed_orders(&self, height: BlockHeight) -> usize {
+        let mut order_count = 0;
+        for payload in &self.read_log_block(height).payloads {
+            let LogPayload::Requests(batch) = payload else { continue };
+            for request in batch.get_requests().iter().map(|it| &it.request) {
+                // A retry has the result of an earlier block.
+                let ack = self.checkers.order_log.find_result(request);
+                let Some(ack) = ack.filter(|it| it.log_height == height) else { continue };
+                for (action, result) in request.get_actions().iter().zip(&ack.results) {
+                    order_count += usize::from(result.is_ok() && !action.is_cancel());
+                }
+            }
+        }
+        order_count
     }
 
     /// Returns the timestamp of an order log block without its proposer's clock skew.
@@ -363,14 +383,23 @@ fn no_order_executes_while_lagging_matchers_receive_no_settlement_data() {
 
 /// The validators prune the blocks of a partition, and their only archive is down when it ends. The
 /// matchers still hold order batches, download a snapshot, and cannot bring the log's ledger up to date.
+/// That holds only without a lease; see `check_stale_ledger`.
 #[test]
 fn matchers_that_cannot_obtain_the_settlement_blocks_execute_only_cancels() {
     [0, 15 * SECOND_US].into_iter().for_each(|download_us| check_stale_ledger(download_us, 0));
 }
 
 /// The validators send nothing in the last `silence_us` of the download.
+///
+/// Under a lease, they keep the blocks that the log has not embedded, so orders resume without the
+/// archive. Until then, orders may enter the log, which must refuse them.
 fn check_stale_ledger(download_us: u64, silence_us: u64) {
-    run_script_without_lease((4, 4), |simulation| {
+    let script = |simulation: &mut Simulation| {
+        let has_lease = simulation.scenario.first_rules_version.get_config().has_ledger_lease;
+        let run_workload = |simulation: &mut Simulation, duration_us| match has_lease {
+            true => drop(simulation.send_requotes(duration_us)),
+            false => simulation.advance_time(duration_us),
+        };
         simulation.archives.insert(Tier::Settlement, vec![0]);
         simulation.advance_time(2 * SECOND_US);
         FIRST_SET.iter().for_each(|node| simulation.nodes[*node].partition_side = *node as u8);
@@ -378,13 +407,14 @@ fn check_stale_ledger(download_us: u64, silence_us: u64) {
         simulation.conditions.partition_until_us = simulation.get_now_us() + 40 * SECOND_US;
         simulation.advance_time(39 * SECOND_US);
         let stalled_height = simulation.checkers.chains.get_tip(Tier::OrderLog).height;
+        let min_height = simulation.checkers.chains.get_tip(Tier::Settlement).height;
         simulation.retire_node(0);
         simulation.advance_time(SECOND_US);
         (0..simulation.nodes.len()).for_each(|node| simulation.refresh_links(node));
         simulation.conditions.chunks_held_until_us = simulation.get_now_us() + download_us;
-        simulation.advance_time(download_us - silence_us);
+        run_workload(simulation, download_us - silence_us);
         simulation.pause_nodes(&[1, 2, 3], simulation.get_now_us() + silence_us);
-        simulation.advance_time(silence_us + 3 * SECOND_US);
+        run_workload(simulation, silence_us + 3 * SECOND_US);
         let mut cancels = Vec::new();
         for _ in 0..20 {
             let cancel =
@@ -401,16 +431,28 @@ fn check_stale_ledger(download_us: u64, silence_us: u64) {
         simulation.wait_until(|it| {
             it.nodes[ARCHIVE].disk.lock_contents().has_intact_block(Tier::OrderLog, last_height)
         });
+        let mut total_order_count = 0;
         // Blocks that were proposed before the partition may become final after it.
-        for height in stalled_height.0 + 3..=last_height.0 {
-            for payload in &simulation.read_log_block(BlockHeight(height)).payloads {
-                assert!(!has_orders(payload), "block {height} holds an order");
+        for height in (stalled_height.0 + 3..=last_height.0).map(BlockHeight) {
+            for payload in &simulation.read_log_block(height).payloads {
+                assert!(has_lease || !has_orders(payload), "block {height} holds an order");
                 if let LogPayload::Requests(batch) = payload {
                     cancels.retain(|cancel| !batch.get_requests().contains(cancel));
                 }
             }
+            let parent = simulation.read_log_block(BlockHeight(height.0 - 1));
+            let ledger_height = parent.block.get_header().as_order_log().unwrap().settlement_height;
+            let order_count = simulation.count_executed_orders(height);
+            assert!(
+                order_count == 0 || ledger_height >= min_height,
+                "block {height} executed an order on settlement_height {ledger_height}, below {min_height}"
+            );
+            total_order_count += order_count;
         }
         // One request in ten goes to any matcher, which may be the archive.
         assert!(cancels.len() <= 4, "{} of 20 cancels are in no block", cancels.len());
-    });
+        assert!(!has_lease || total_order_count > 0, "no order executed without the archive");
+    };
+    run_script_without_lease((4, 4), script);
+    run_configured_script((4, 4), false, use_default_lease, script);
 }

@@ -322,9 +322,42 @@ fn simulate_window(round_trip_us: u64) -> usize {
 
 #[test]
 fn the_window_covers_the_round_trip_and_a_bounded_queue() {
-    let (near_count, distant_count) = (simulate_window(10_000), simulate_window(100_000));
-    assert!((MIN_WINDOW_WORK..1_500 + MIN_WINDOW_WORK).contains(&near_count), "{near_count}");
-    assert!((2_000..3_600 + MIN_WINDOW_WORK).contains(&distant_count), "{distant_count}");
+    const DELAY_TARGET_US: u64 = 60_000;
+    for round_trip_us in [10_000, 100_000] {
+        // By Little's law, at 50 µs per action. The base latency includes one request of 64 actions,
+        // and the last released request may exceed the window.
+        let target_count = ((round_trip_us + DELAY_TARGET_US) / 50) as usize + MIN_WINDOW_WORK;
+        let expected_counts = target_count..=target_count + 2 * 64;
+        let action_count = simulate_window(round_trip_us);
+        assert!(
+            expected_counts.contains(&action_count),
+            "{action_count} not in {expected_counts:?}"
+        );
+    }
+}
+
+#[test]
+fn a_stall_enlarges_the_burst_window_up_to_its_cap_until_a_result_arrives() {
+    let mut window = Window::default();
+    window.record_stall(400_000);
+    assert_eq!((window.get_burst_size(), window.get_size()), (4 * MIN_BURST_WORK, MIN_WINDOW_WORK));
+    window.record_batch(START.add_us(400_000), 10_000, 1, 1);
+    assert_eq!(window.get_burst_size(), MIN_BURST_WORK);
+    window.record_stall(60 * SECOND_US);
+    assert_eq!(window.get_burst_size(), MAX_PIPELINE_WORK / 2);
+}
+
+#[test]
+fn a_stall_is_measured_from_the_last_result() {
+    let mut matcher = TestMatcher::new();
+    matcher.fill_pipeline(create_amend(0), MIN_BURST_WORK);
+    (0..100).for_each(|_| _ = matcher.send_actions(MAKER, vec![create_amend(0); 256]));
+    let now = START.add_us(400_000);
+    matcher.admission.expire_requests(now);
+    assert!(matcher.admission.window.get_burst_size() > MIN_BURST_WORK);
+    matcher.admission.record_batch(now, 10_000, PipelineWork::default());
+    matcher.admission.expire_requests(now.add_us(50_000));
+    assert_eq!(matcher.admission.window.get_burst_size(), MIN_BURST_WORK);
 }
 
 #[test]
