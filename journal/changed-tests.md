@@ -103,7 +103,7 @@ with a log time past `expires_at`. No client can execute such a request, so the 
 
 ## The reproductions as system tests
 
-The 40 scripts of `tests/reproductions` became pytest functions on [one harness](system-test-harness.md). The old and the new ones fail in the same 10 cases on release 0.3.3. The change has not yet been checked independently.
+The 40 scripts of `tests/reproductions` became pytest functions on [one harness](system-test-harness.md). The old and the new ones fail in the same 10 cases on release 0.3.3.
 
 ## Tests that counted rounds in blocks
 
@@ -123,3 +123,18 @@ turn that query into `GetLedger`, as for a node of wire version 2. Every forgery
 `an_archive_fetches_the_epochs_before_one_whose_sealed_block_is_lost` asserted that the archive lacks a block from the middle of that epoch, at the moment when it has the earlier epoch. Since a
 [settled batch can vouch for a block](settled-batches-as-trust-anchors.md), the archive rightly fetches that block a moment later: in 11 of 12 seeds within 20 s. The assertion held only by that moment, and one seed lost it when the
 timing changed. The test now waits 20 s, and asserts that the archive lacks the holder's last block, which nothing can vouch for.
+
+## An independent reading of these changes
+
+A model that wrote none of them read the change above to the archive's test, all 40 system tests beside their old scripts, the changed tests of consensus, sessions, the SDK, the replica and the gateway, and the earlier changes to
+`stale_ledger.rs`, the balance checker, the simulator's clients and the fault test's model. It found no weaker safety checker, and these weaker tests:
+
+| Weaker | Now |
+|---|---|
+| The test of a gateway without its index passed if the gateway did not answer. | Repaired |
+| The test of 100 subscribed markets sent no pings, and that of the overloaded gateway printed no polls. | Repaired |
+| The harness allows a command 400 s instead of 150 to 300, a wait 120 s instead of 60 or 90, and a poll 5 s instead of 2. | Open |
+| Since finalize sums go only toward the matchers, the test of regional roots allows Tokyo 248 ms instead of 191, and Singapore 282 instead of 225. | It follows [that trade](regional-roots.md). |
+| The admission tests no longer require refusals during a stall, and allow a window of 1,500 instead of 1,200. | They follow [the new overload control](overload-control.md). |
+
+The Python test of rules version 3 paused the matchers while its gateway could still be a block behind. It now reads an account first; no assertion changed.

@@ -179,10 +179,10 @@ def list_stream_names(market_count, *kinds):
 
 
 @contextlib.contextmanager
-def open_streams(cluster, *subscriptions):
+def open_streams(cluster, *subscriptions, ping_interval_s=None):
     """Yields a socket that has sent each subscription, with its index as the ID."""
     url = f"{Adapter(cluster, 1).start_process().url.replace('http', 'ws')}/stream"
-    with connect(url, proxy=None, ping_interval=None, max_queue=None) as socket:
+    with connect(url, proxy=None, ping_interval=ping_interval_s, max_queue=None) as socket:
         for index, names in enumerate(subscriptions):
             socket.send(json.dumps({"id": index, "method": "SUBSCRIBE", "params": names}))
         yield socket
@@ -190,7 +190,9 @@ def open_streams(cluster, *subscriptions):
 
 def test_subscription_above_the_gateways_budget_succeeds(start_cluster):
     cluster = start_cluster("--markets 100", max_weight_per_second=200)
-    with open_streams(cluster, list_stream_names(100, "depth", "trade")) as socket:
+    with open_streams(
+        cluster, list_stream_names(100, "depth", "trade"), ping_interval_s=20
+    ) as socket:
         assert json.loads(socket.recv(120)) == {"id": 0, "result": None}
 
 

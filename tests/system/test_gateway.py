@@ -105,7 +105,14 @@ def test_is_not_healthy_while_it_rebuilds_its_index(start_cluster):
     time.sleep(20)  # Both chains catch up meanwhile, so that only the index is missing.
 
     health_status = cluster.call_metrics_server(GATEWAY, "/health")[0]
-    assert health_status != 200 or cluster.read_gateway("/status")["is_ready"]
+    is_ready = cluster.read_gateway("/status")["is_ready"]
+    assert health_status == 503 or (health_status == 200 and is_ready)
+
+
+def test_lists_the_largest_number_of_assets(start_cluster):
+    cluster = start_cluster("--markets 65534")
+    cluster.wait_for_gateway()
+    assert len(cluster.read_gateway("/assets")) == 65_535
 
 
 def throttle_process(pid, stop_signal, is_behind):
@@ -137,6 +144,7 @@ def test_reports_that_it_lacks_the_processor_time_to_follow(start_cluster):
 
     def is_reported():
         health = cluster.get_health(GATEWAY)
+        print(f"{time.monotonic():.1f} s: {health}")
         if cause not in health.get("unready_causes", []) or health["is_ready"]:
             return False
         metrics = cluster.call_metrics_server(GATEWAY, "/metrics")[1]

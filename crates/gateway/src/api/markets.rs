@@ -35,7 +35,7 @@ pub async fn list_assets(
 ) -> JsonResult<Vec<Asset>> {
     state.check_ledger_current()?;
     let ledger = state.get_ledger().await?;
-    let assets = list.select_page((0..).zip(&ledger.assets))?;
+    let assets = list.select_page((0..u16::MAX).zip(&ledger.assets))?;
     let keys = read_ledger_settings(&state, IdRange::ALL, ledger.height).await?.encryption_keys;
     Ok(Json(
         assets.map(|(asset, view)| Asset::new(asset, view, keys[usize::from(asset)])).collect(),
@@ -54,7 +54,7 @@ pub async fn list_markets(
     state.check_ledger_current()?;
     let ledger = state.get_ledger().await?;
     let create_market = |(market, listing)| Market::new(market, listing, &ledger);
-    Ok(Json(list.select_page((0..).zip(&ledger.markets))?.map(create_market).collect()))
+    Ok(Json(list.select_page((0..u16::MAX).zip(&ledger.markets))?.map(create_market).collect()))
 }
 
 #[derive(Deserialize, IntoParams)]
