@@ -46,6 +46,14 @@ two steps no longer sufficed at that depth. Level 0 filled, the halt prevented t
 
 The default 64 MiB tables need a fifth as many steps. They are back, with four threads in place of two, so four steps per flush cover about one that five levels need. A run of 25 million fills could not show this.
 
+One run of that version (e995dd20), which I ended before the hour's 180 million fills:
+
+| Million fills | 18 | 36 | 54 | 72 | 90 | 108 | 126 |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Writer, µs per fill | 3.5 | 3.3 | 3.6 | 3.5 | 3.6 | 3.6 | 3.6 |
+| Compaction, µs per fill | 1.5 | 3.3 | 4.4 | 5.1 | 5.6 | 2.8 | 4.8 |
+| Memory, MiB | 467 | 402 | 561 | 520 | 576 | 531 | 496 |
+
 ## The other costs per market
 
 | Cost | Change |

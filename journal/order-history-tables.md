@@ -53,6 +53,8 @@ the [index](index-at-10000-markets.md) and in the matchers.
 `peak` had 10,000 markets and 2 million accounts, and offered 150,000 actions a second for 30 s and 300,000 for 60 s, on a RAM disk. The matchers, without AVX-512 IFMA, had 3.6 million misses among those 22.5 million actions, so the
 gateway got less than the full peak. The writer took about 1.5 µs per action, so by extrapolation 300,000 a second take under half of its thread. The disk's effect on 12 matchers was not measured again.
 
+A table has 33 bytes per order, so 16 GiB hold about 90 minutes of `peak`. A gateway that was killed twice at 20,000 actions a second had no gap, and five accounts' orders and fills equalled a second gateway's.
+
 A busy account's reads were slow because they decoded all its orders in memory, and sorted the open ones. They now compare IDs first and keep only a page, which is not timed yet.
 The rest of the gap to the floor is spread over the shard's cache misses, two encodings of each record, and the merges of runs.
 
