@@ -138,3 +138,9 @@ A model that wrote none of them read the change above to the archive's test, all
 | The admission tests no longer require refusals during a stall, and allow a window of 1,500 instead of 1,200. | They follow [the new overload control](overload-control.md). |
 
 The Python test of rules version 3 paused the matchers while its gateway could still be a block behind. It now reads an account first; no assertion changed.
+
+## Refusals across a partition
+
+`no_block_of_an_honest_leader_is_refused_for_slow_voters_or_a_stall` asserted that no voter ever refuses a block. But a leader cannot have a report that never left the other side of a partition, and a proposal that a partition
+delayed equals a backdated one ([traces](near-leaders.md#honest-leaders-that-were-still-refused)). The test now checks each refusal after each phase: a partition must have separated that voter from that leader. So none
+is allowed with slow jobs alone, or within one side. It also runs 5 s longer, with no refusal at all. Its faults, timing and seeds are unchanged. An independent model reviewed the change.

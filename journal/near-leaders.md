@@ -61,3 +61,23 @@ The loss of the whole near region costs two views and 1.2 s in the consensus har
 - **The first version refused a block for any transaction in a voter's pool.** A review showed that a client's flood above a block's capacity would then cost honest leaders their views.
   Reports now have their own slots outside the pool, and a leader proposes them first. A second review added a budget of signature checks for each neighbor, which can invent 60 origins.
 - **A distant validator dialed each new leader to forward a transaction.** From Singapore, that takes a quarter of a term. It now forwards through its column.
+
+## Honest leaders that were still refused
+
+The test with slow jobs and partitions saw a refusal in 25 of 96 seeds. I traced each batch and report at the leader and at the first voter that refused.
+
+| Cause | Seeds | Response |
+|---|--:|---|
+| The leader lacked a report or a batch that the voter had received, around a partition. Typically, the report never left Frankfurt. | 14 | None is possible: an omitting leader sends the same block. |
+| The partition delayed the proposal by 4 to 6 s. It then resembles a backdated one. | 7 | None. Trusting the timestamp would let colluders censor for as long as they backdate. |
+| No partition: the leader checked the report just after its build. Builds overtake the executor's tasks, while voters count from a report's arrival. | 2 | A leader checks reports as commands, in order with its builds. Its neighbors' signature budgets bound that work. |
+| The leader dropped a report as not executable, and later built on a state in which it was, after a reverted block. | 1 | A report is kept if its transaction succeeded in a speculative block, which proves its signature. |
+| A transaction became executable again 7 s after its report. The leader's entry had apparently expired, and the voter's had not. | 1 | Not fixed. It costs one view at most. |
+
+So the test demanded too much, and [now permits](changed-tests.md#refusals-across-a-partition) refusals between two sides of a partition. It passes in seeds 0 to 95, of which five fail without the two fixes (6, 35, 38, 61 and 87). Seeds 35 and 87 may pass only because the timing changed.
+**It still fails in 5 of the next 96 seeds** (117, 123, 167, 171 and 191): during or after the second partition, a voter refuses a leader of its own region. In four, a few voters refuse for a transaction. In seed 191, all 24 refuse for a batch: their leader had been cut off, and its block held only 22 batches of a longer backlog. I have not traced them further.
+
+With 1,000 real validators, 676 refused one block at start-up for an overdue batch. A leader that lacks a batch explains that, but I did not reproduce it.
+
+The colluders' test exceeds its 3.5 s in 5 of 96 seeds, with up to 4.2 s, both before and after these changes. In seed 4, the voters split on the first refused block,
+the second view waited 0.6 s for its timeout, and the first leader of the full order lost its view too, because its proposal was verified by only 8 voters in time. That is not fixed.

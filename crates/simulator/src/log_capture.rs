@@ -7,16 +7,19 @@ use std::{
 
 use tracing::{Event, Level, Metadata, Subscriber, field::Field, span};
 
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub(crate) struct LogCapture {
     lines: Arc<Mutex<Vec<(Level, String)>>>,
     /// No check reads a line of that level, and formatting them is slow.
     skips_trace_level: bool,
+    /// Each with the node that logged it.
+    #[cfg(test)]
+    pub warnings: Vec<(usize, String)>,
 }
 
 impl LogCapture {
     pub fn new(verbosity: u8) -> Self {
-        Self { lines: Arc::default(), skips_trace_level: verbosity == 0 }
+        Self { skips_trace_level: verbosity == 0, ..Self::default() }
     }
 
     pub fn take_lines(&self) -> Vec<(Level, String)> {

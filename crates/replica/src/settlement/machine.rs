@@ -30,6 +30,8 @@ pub(crate) enum LedgerCommand {
     /// Makes these descendants of the finalized block the speculative blocks. It reverts the others.
     Execute(Vec<CompleteBlock<ReceiptBatch>>),
     Build(Box<BuildInput>),
+    /// `LedgerMachine::add_report`, ahead of every later `Build`.
+    AddReport(MonotonicTime, ReportSource, Vec<Transaction>),
     /// Finalizes the first speculative block if it is this one, and otherwise reverts them all.
     Finalize(Arc<SettlementBlock>, CommitSource),
     DiscardAccounts,
@@ -227,6 +229,7 @@ impl LedgerMachine {
         LedgerOutcome::ReportChecked(self.reported_transactions.insert_report(
             now,
             state,
+            self.speculative.iter().map(|(block, _)| block),
             source,
             transactions,
         ))
@@ -433,6 +436,9 @@ impl StateMachine for LedgerMachine {
             LedgerCommand::Build(input) => {
                 let key = (input.header.view, input.header.parent_digest);
                 LedgerOutcome::Built { key, result: self.build_block(*input) }
+            }
+            LedgerCommand::AddReport(now, source, transactions) => {
+                self.add_report(now, source, transactions)
             }
             LedgerCommand::Finalize(finalized, source) => {
                 let effects = self.finalize_block(&finalized, source);

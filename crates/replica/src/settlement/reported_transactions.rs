@@ -58,6 +58,10 @@ fn iter_answered(block: &Block) -> impl Iterator<Item = Digest> {
     answered.map(|it| it.transaction.compute_digest())
 }
 
+fn has_succeeded_in(block: &Block, transaction: &Transaction) -> bool {
+    block.get_transactions().iter().any(|it| it.outcome.is_ok() && it.transaction == *transaction)
+}
+
 /// Returns the first `max_count` of `transactions`, as far as they fit in `max_bytes`.
 fn take_within_limits(
     transactions: impl IntoIterator<Item = Transaction>,
@@ -84,10 +88,11 @@ impl ReportedTransactions {
     }
 
     /// Replaces the last report of `source`. `transactions` are within the limits.
-    pub fn insert_report(
+    pub fn insert_report<'a>(
         &mut self,
         now: MonotonicTime,
         (ledger, verifier): (&Ledger, &mut SignatureVerifier),
+        speculative: impl Iterator<Item = &'a Block> + Clone,
         source: ReportSource,
         transactions: Vec<Transaction>,
     ) -> CheckedReport {
@@ -103,6 +108,9 @@ impl ReportedTransactions {
                 if has_invalid_signature {
                     break;
                 }
+                entries.push(Entry { transaction, digest, reported_at: now });
+            } else if speculative.clone().any(|block| has_succeeded_in(block, &transaction)) {
+                // Its signature is verified. If the block is reverted, voters that lacked it expect it.
                 entries.push(Entry { transaction, digest, reported_at: now });
             }
         }
@@ -204,7 +212,7 @@ mod tests {
         let (mut reported, sender) = (ReportedTransactions::default(), NodeKey::ZERO);
         let (state, source) =
             ((&chain.ledger, &mut verifier), ReportSource { sender, origin: sender });
-        reported.insert_report(MonotonicTime(0), state, source, vec![deposit.clone()]);
+        reported.insert_report(MonotonicTime(0), state, [].iter(), source, vec![deposit.clone()]);
         let omitted = reported.find_oldest(&chain.ledger, [].iter());
         assert_eq!(omitted, Some((&deposit, MonotonicTime(0))));
         (chain, reported, deposit)
@@ -218,6 +226,22 @@ mod tests {
         let selected =
             reported.prepend_to(&chain.ledger, [].iter(), vec![other; MAX_TRANSACTIONS_PER_BLOCK]);
         assert_eq!((selected.len(), &selected[0]), (MAX_TRANSACTIONS_PER_BLOCK, &deposit));
+    }
+
+    #[test]
+    fn a_report_that_arrives_during_a_speculative_block_outlasts_its_reversion() {
+        let (mut chain, _, deposit) = report_deposit();
+        let reverted_ledger = chain.ledger.clone();
+        let block = chain.commit_block(1, std::slice::from_ref(&deposit), &[]).unwrap().block;
+        let genesis = &chain.genesis;
+        let mut verifier = SignatureVerifier::new(genesis.crypto.clone(), genesis.chain_id);
+        let (mut reported, sender) = (ReportedTransactions::default(), NodeKey::ZERO);
+        let (state, source) =
+            ((&chain.ledger, &mut verifier), ReportSource { sender, origin: sender });
+        let (now, speculative) = (MonotonicTime(0), [block]);
+        reported.insert_report(now, state, speculative.iter(), source, vec![deposit.clone()]);
+        assert_eq!(reported.find_oldest(&chain.ledger, speculative.iter()), None);
+        assert_eq!(reported.prepend_to(&reverted_ledger, [].iter(), Vec::new()), [deposit]);
     }
 
     #[test]

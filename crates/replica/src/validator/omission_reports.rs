@@ -14,8 +14,10 @@ use crate::{
     budget::Budget,
     chain::Application,
     context::Context,
+    executor::Command,
     settlement::{
-        CheckedReport, ReportSource, SettlementApplication, SettlementChain, limit_report,
+        CheckedReport, LedgerCommand, ReportSource, SettlementApplication, SettlementChain,
+        limit_report,
     },
 };
 
@@ -111,9 +113,15 @@ impl OmissionReporter {
             && !transactions.is_empty()
             && self.budgets.admit_report(now, source, &transactions)
         {
-            ledger
-                .get_executor()
-                .submit_task(context, move |it| it.add_report(now, source, transactions));
+            // Builds overtake tasks, and voters count a report's age from its arrival.
+            if chain.is_leader() {
+                let command = LedgerCommand::AddReport(now, source, transactions);
+                ledger.get_executor().submit_commands(context, [Command::Run(command)]);
+            } else {
+                ledger
+                    .get_executor()
+                    .submit_task(context, move |it| it.add_report(now, source, transactions));
+            }
         }
     }
 

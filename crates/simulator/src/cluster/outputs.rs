@@ -39,6 +39,8 @@ impl Simulation {
             );
             let path = LOGGED_PATHS.iter().find(|(prefix, _)| line.starts_with(prefix));
             path.inspect(|(_, path)| self.coverage.record_path(path));
+            #[cfg(test)]
+            self.logs.warnings.extend((level == Level::WARN).then_some((node, line)));
         }
         outputs.into_iter().try_for_each(|output| self.apply_output(node, output))
     }

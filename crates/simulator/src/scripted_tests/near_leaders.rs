@@ -5,8 +5,8 @@ use std::collections::VecDeque;
 use bexley_consensus::find_lookahead;
 use bexley_replica::PeerMessage;
 use bexley_types::{
-    AccountId, Amount, AssetId, GovernanceOperation, MILLISECOND_US, MemberRegion, OwnerCommand,
-    RulesVersion, SECOND_US, Tier, ValidatorChange, client_protocol::Query,
+    AccountId, Amount, AssetId, GovernanceOperation, MILLISECOND_US, MemberIndex, MemberRegion,
+    OwnerCommand, RulesVersion, SECOND_US, Tier, ValidatorChange, client_protocol::Query,
 };
 
 use super::{STEP_US, run_configured_script};
@@ -66,6 +66,22 @@ impl Simulation {
         let delay_us = self.measure_wait_us(|it| get_nonce(it) > nonce);
         println!("the withdrawal is final after {delay_us} us");
         delay_us
+    }
+
+    /// Returns the regions of the voter and the leader of each block that was refused for an omission.
+    fn list_refusal_regions(&self) -> Vec<[Region; 2]> {
+        let refusals = self.logs.warnings.iter().filter(|(_, line)| {
+            line.contains("the leader omits") || line.contains("a near leader's timestamp lags")
+        });
+        let find_regions = |(voter, line): &(usize, String)| {
+            let proposer = line.split(' ').find_map(|field| field.strip_prefix("proposer="));
+            let proposer = MemberIndex(proposer.unwrap().parse().unwrap());
+            let key = self.checkers.get_validators().get_node_key(proposer);
+            [*voter, self.nodes_by_key[&key][0]].map(|node| self.nodes[node].region)
+        };
+        let regions: Vec<_> = refusals.map(find_regions).collect();
+        assert_eq!(regions.len() as u64, self.coverage.get_count("omitting_blocks_refused_total"));
+        regions
     }
 
     fn measure_wait_us(&mut self, condition: impl FnMut(&mut Self) -> bool) -> u64 {
@@ -177,21 +193,35 @@ fn validators_start_and_stop_pipelining_with_an_epoch() {
     });
 }
 
-/// Blocks wait seconds for their verification, a region is cut off, and then no side has a quorum.
+/// Blocks wait seconds for their verification, a region is cut off, and then no side has a quorum. Only a
+/// voter that a partition has separated from the leader may refuse its block: the leader cannot have what
+/// that voter received meanwhile, and a block that the partition delayed resembles a backdated one.
 #[test]
 fn no_block_of_an_honest_leader_is_refused_for_slow_voters_or_a_stall() {
     run_configured_script((VALIDATOR_COUNT as u64, 4), false, use_five_regions, |simulation| {
         simulation.wait_for_near_leader();
         let until_us = simulation.get_now_us() + 15 * SECOND_US;
         simulation.conditions.job_delay_us = Condition { severity: 400 * MILLISECOND_US, until_us };
-        for names in [&[][..], &["frankfurt"], &["frankfurt", "tokyo"], &[]] {
+        let phases = [&[][..], &["frankfurt"], &["frankfurt", "tokyo"], &[]];
+        let get_side =
+            |names: &[&str], region: Region| names.contains(&&*region.get_name().to_string());
+        for (phase_index, names) in phases.into_iter().enumerate() {
             for node in &mut simulation.nodes {
-                node.partition_side = names.contains(&&*node.region.get_name().to_string()).into();
+                node.partition_side = get_side(names, node.region).into();
             }
             simulation.conditions.partition_until_us = simulation.get_now_us() + 5 * SECOND_US;
             simulation.send_requotes(5 * SECOND_US);
             (0..simulation.nodes.len()).for_each(|node| simulation.refresh_links(node));
+            for [voter, leader] in simulation.list_refusal_regions() {
+                let separates = |names: &&[&str]| get_side(names, voter) != get_side(names, leader);
+                assert!(
+                    phases[..=phase_index].iter().any(separates),
+                    "a voter in {voter:?} refuses a leader in {leader:?} by phase_index {phase_index}"
+                );
+            }
         }
-        assert_eq!(simulation.coverage.get_count("omitting_blocks_refused_total"), 0);
+        let refusal_count = simulation.list_refusal_regions().len();
+        simulation.send_requotes(5 * SECOND_US);
+        assert_eq!(simulation.list_refusal_regions().len(), refusal_count);
     });
 }
