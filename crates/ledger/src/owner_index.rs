@@ -39,25 +39,36 @@ impl Default for OwnerIndex {
 pub(crate) struct OwnerIndexBuilder {
     index: OwnerIndex,
     shards: Vec<Vec<Entry>>,
+    declared_count: u32,
 }
 
 impl OwnerIndexBuilder {
-    /// `account_count` only sizes the first allocations.
-    pub fn new(account_count: u32) -> Self {
-        let capacity = account_count.min(1 << 24) as usize / SHARD_COUNT * 17 / 16;
-        let shards = (0..SHARD_COUNT).map(|_| Vec::with_capacity(capacity)).collect();
-        Self { index: OwnerIndex::default(), shards }
+    /// `declared_count` is untrusted. It sizes the shards once a sixteenth of that many accounts
+    /// have been added, so the memory is proportional to the input.
+    pub fn new(declared_count: u32) -> Self {
+        Self { index: OwnerIndex::default(), shards: vec![Vec::new(); SHARD_COUNT], declared_count }
+    }
+
+    #[cold]
+    fn reserve_declared_count(&mut self) {
+        let capacity = self.declared_count as usize / SHARD_COUNT * 17 / 16;
+        for shard in &mut self.shards {
+            shard.reserve_exact(capacity.saturating_sub(shard.len()));
+        }
     }
 
     #[inline]
     pub fn add_account(&mut self, account: AccountId, owner_key: &Ed25519PublicKey) {
+        if account.0 == self.declared_count / 16 {
+            self.reserve_declared_count();
+        }
         let (shard_index, tag) = self.index.hash_key(owner_key);
         reserve_entry(&mut self.shards[shard_index]).push(Entry { tag, account });
     }
 
     /// Fails with the lowest account that has the owner key of an earlier one.
     pub fn build(self, keys: &KeyTable) -> Result<OwnerIndex, AccountId> {
-        let Self { mut index, shards } = self;
+        let Self { mut index, shards, .. } = self;
         let get_key = |entry: &Entry| keys.get_owner_key(entry.account).expect("it is indexed");
         let (mut duplicates, mut prefixes) = (Vec::new(), Vec::new());
         for (shard, mut entries) in
@@ -127,5 +138,17 @@ impl OwnerIndex {
     pub fn remove(&mut self, owner_key: &Ed25519PublicKey, account: AccountId) {
         let (shard_index, _) = self.hash_key(owner_key);
         Arc::make_mut(&mut self.shards[shard_index]).retain(|entry| { entry.account } != account);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_false_account_count_reserves_no_memory() {
+        let mut builder = OwnerIndexBuilder::new(u32::MAX);
+        builder.add_account(AccountId(0), &Ed25519PublicKey([1; 32]));
+        assert_eq!(builder.shards.iter().map(Vec::capacity).sum::<usize>(), 1);
     }
 }
