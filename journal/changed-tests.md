@@ -134,8 +134,9 @@ A model that wrote none of them read the change above to the archive's test, all
 | The test of a gateway without its index passed if the gateway did not answer. | Repaired |
 | The test of 100 subscribed markets sent no pings, and that of the overloaded gateway printed no polls. | Repaired |
 | The harness allows a command 400 s instead of 150 to 300, a wait 120 s instead of 60 or 90, and a poll 5 s instead of 2. | Open |
-| Since finalize sums go only toward the matchers, the test of regional roots allows Tokyo 248 ms instead of 191, and Singapore 282 instead of 225. | It follows [that trade](regional-roots.md). |
-| The admission tests no longer require refusals during a stall, and allow a window of 1,500 instead of 1,200. | They follow [the new overload control](overload-control.md). |
+| Since finalize sums go only toward the matchers, the test of regional roots allows Tokyo 248 ms instead of 191, and Singapore 282 instead of 225. | It follows [that trade](regional-roots.md). `047c8167` applies the 175 ms limit to every block after the first 12 of a term. |
+| The admission tests no longer require refusals during a stall, and allow a window of 1,500 instead of 1,200. | They follow [the new overload control](overload-control.md). `047c8167` derives the bounds from the delay target, and asserts the window's reset and cap again. |
+| The simulator's tests of a stale ledger and of a partitioned region had lost assertions. | `047c8167` asserts that no order executes on a stale ledger, and bounds the recovery from a 6 s partition by 7 s. |
 
 The Python test of rules version 3 paused the matchers while its gateway could still be a block behind. It now reads an account first; no assertion changed.
 

@@ -136,6 +136,20 @@ they fell so far behind that they checked few or no signatures. With `quote-heav
 
 **A second question for these machines.** Do the fixes for that account's cancels hold with twelve matchers, and what rate passes?
 
+They hold only in part. These are single runs of a build of about `10342021`, on machines with AVX-512 IFMA whose hosts took 12% to 13% of their time. Each audit passed, without `--rematch`.
+
+| | `peak`: 180 s, with 40 s at 300,000/s | `fill-heavy`, 300,000/s offered | `quote-heavy`, 450,000/s |
+|---|--:|--:|--:|
+| Acked each second | **All** | 294,000 | 366,000 |
+| Refused | **0** | 46,047 | 4.64 million, with no timeout |
+| Final p50 / p99, ms | 104 / 414 | 261 / 2,089 | 25 orders missed |
+| Cancel ack p50 / p99, ms | 62 / 251; 70 to 430 by second at the top | | 173 / 1,311 |
+| Execution thread, % of a core | 71 | 74 | 62 |
+| Machines idle, % | | 33 | 34 |
+
+With 10 million accounts and 10,000 markets, a matcher had 5.6 GiB, and the validators, which were archives, 1,120 to 1,137 MiB. No run had transactions. `quote-heavy` was refused while a third of the cores were idle and
+no thread was saturated, so its limit is probably the admission window or a stall, and not CPU. The runs do not find the highest passing rate.
+
 ## With a pacer that backs off, and fewer frames at the roots
 
 **Question for the cluster.** Do the fixes for the last runs hold with 1,000 validators: no loss from pipelining, no stall while Frankfurt is cut off, and what is the figure without trace logging?

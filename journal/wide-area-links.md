@@ -70,3 +70,5 @@ A region with one row is sent two copies for that purpose. The older pulls, whic
 
 A matcher passed over a relay whose link was down, and only a send redials a link. So after a partition of over 5 s, no matcher sent to that row again, until a member of it led and dialed the matchers.
 The row pulled every block instead. The link to such a member is now persistent.
+
+**That account may be wrong.** A later reader found that links to members were persistent already, so this redial is redundant, and could not make a test fail without it.
