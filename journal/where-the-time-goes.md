@@ -174,3 +174,39 @@ at 12 blocks a second, each block waited 132 ms longer for cores, to save 23 ms 
 ## With the pacer's final constant
 
 **Question for the cluster.** The pacer now backs off sooner. Does the default reach what the fixed interval did, in alternating runs against the release, and is one site no worse?
+
+It does not, and one site may be worse. These runs of `31e799b4` and the release followed each other on one set of machines with IFMA, whose hosts took 10% to 12%. No order was refused, and every audit passed.
+
+| ms | One site | Five regions | Five regions, `58cf1de` | Five regions again |
+|---|--:|--:|--:|--:|
+| **Order to final, p50 / p99** | **189 / 803** | **463 / 864** | 991 / 1,393 | **459 / 733** |
+| Ack, p50 / p99 | 41 / 126 | 35 / 101 | 31 / 71 | 32 / 64 |
+| Means: disseminate; wait for a proposal; finalize; deliver | 13; 51; 77; 9 | 57; 55; 363; 12 | 106; 192; 653; 42 | 62; 54; 365; 14 |
+| Blocks a second | 12.2 | 10.4 | 2.8 | 10.4 |
+| A validator's cores; MiB | 0.12; 314 | 0.11; 332 | 0.07; 448 | 0.11; 332 |
+| Apply lag p99 at the median validator; the slowest | 250; 2,500 | 800; 8,000 | 1,250; 2,000 | 800; not reported |
+
+Two runs against one are short of a full comparison. The release did not run in one site on these machines; elsewhere it had 137 / 264. The p99 in one site comes from one gap of 1.1 s, in a run with one skipped view.
+The median second's p99 was about 280 ms.
+
+**What stands in the way.** With 100 validators on idle cores, finalizing takes 177 ms, which is near the 152 ms of propagation. With 1,000 it takes 365. A validator's execution thread runs for 4.7% of the time and waits for
+a core for 31%, since eight validators share two cores and all receive a block at once. So the next gains are in CPU per block, and in pacing by the committee's load, which a leader's own checks do not show. The slowest
+validators now lag more than in the release, and that is not diagnosed.
+
+## Before and after, in the emulation
+
+`scripts/wide-area-benchmark` ran `c16e4370` and `4a4ea389` alternately on one idle 32-core machine without IFMA. No order was refused, and every audit passed.
+
+| ms | `c16e4370` | `4a4ea389` |
+|---|--:|--:|
+| Order to final, p50 / p99 | 840 / 1,262; 848 / 2,064; 877 / 1,262 | **255 / 332; 257 / 354; 274 / 2,179** |
+| Ack p99 | 206; 1,229; 134 | 75; 88; 1,835 |
+| Means in the first run: disseminate; wait for a proposal; finalize; deliver | 107; 160; 565; 41 | 43; 34; 177; 5 |
+| Blocks a second | 3.1 to 3.3 | 14.4 to 15.4 |
+| A validator's cores | 0.10 to 0.11 | 0.16 |
+| With 0.1% packet loss, one run | | 274 / 627 |
+| Longest gap in five leader faults | | 606 |
+| Frankfurt cut off: the worst second's p99 | | 1,499 |
+
+Each build had one run whose tail was already in the ack. The host made the machine wait far longer during the newer build's third run and its cut-off, which may be the cause; that is not shown. During the cut-off, each second's p99
+was 344 to 387 ms. The tail came after the region returned, and had not ended with the run. One tester also saw `mix_faults` stop finality for 11 to 22 s in this emulation. Neither is diagnosed.
