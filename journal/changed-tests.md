@@ -145,3 +145,9 @@ The Python test of rules version 3 paused the matchers while its gateway could s
 `no_block_of_an_honest_leader_is_refused_for_slow_voters_or_a_stall` asserted that no voter ever refuses a block. But a leader cannot have a report that never left the other side of a partition, and a proposal that a partition
 delayed equals a backdated one ([traces](near-leaders.md#honest-leaders-that-were-still-refused)). The test now checks each refusal after each phase: a partition must have separated that voter from that leader. So none
 is allowed with slow jobs alone, or within one side. It also runs 5 s longer, with no refusal at all. Its faults, timing and seeds are unchanged. An independent model reviewed the change.
+
+## A switch that fired in CI
+
+`cancel_on_disconnect_keeps_orders_only_while_it_is_held` found its order cancelled in two of three CI runs, and passed in 12 of 12 parallel runs without the other suites' start. A delay of 3 s in a renewal fires its switch by design.
+The last failure began as the build ended and the system tests started at a higher priority. So CI now runs those two suites one after the other, and syncs the build first. The test is unchanged. The cause is inferred:
+no log shows the delay. A renewal that overtakes the disarming was the other candidate, but the client keeps schedules in order, and the engine supersedes a late one.

@@ -210,3 +210,8 @@ validators now lag more than in the release, and that is not diagnosed.
 
 Each build had one run whose tail was already in the ack. The host made the machine wait far longer during the newer build's third run and its cut-off, which may be the cause; that is not shown. During the cut-off, each second's p99
 was 344 to 387 ms. The tail came after the region returned, and had not ended with the run. One tester also saw `mix_faults` stop finality for 11 to 22 s in this emulation. Neither is diagnosed.
+
+## One machine, against the release
+
+`scripts/benchmark fill-heavy` ran alternately for 25 s each, which is too short to be sure of a checkpoint. Order to final at p50 / p99 was 86 / 121, 86 / 121 and 86 / 122 ms for `25513d7f`, and 113 / 161, 106 / 152 and
+104 / 147 for `58cf1de`. The validators' CPU and bandwidth were equal. A matcher's bandwidth rose by 13% to 15%.
