@@ -57,6 +57,8 @@ struct PendingBatch {
     work: PipelineWork,
     /// Whether it enters the log after this matcher's earlier such batches.
     is_chained: bool,
+    /// These two are of its first request.
+    received_at: MonotonicTime,
     released_at: MonotonicTime,
     created_at: MonotonicTime,
 }
@@ -355,6 +357,7 @@ impl Ingress {
             callers,
             work,
             is_chained,
+            received_at,
             released_at,
             created_at,
         });
@@ -445,6 +448,16 @@ impl Ingress {
             let latency_us = context.now.get_us_since(pending.created_at);
             context.record_duration("stage_order_log_seconds", latency_us);
             let pipeline_us = context.now.get_us_since(pending.released_at);
+            tracing::trace!(
+                requests = pending.callers.len(),
+                cancels = (pending.batch.get_requests().iter())
+                    .filter(|signed| signed.request.is_cancel_only())
+                    .count(),
+                queue_us = pending.released_at.get_us_since(pending.received_at),
+                batching_us = pipeline_us - latency_us,
+                log_us = latency_us,
+                "batch acked"
+            );
             self.admission.record_batch(context.now, pipeline_us, pending.work);
             self.finish_work(context, pending.work);
             let results = results.to_vec();

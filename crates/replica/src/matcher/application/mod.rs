@@ -269,7 +269,7 @@ impl Application for OrderLogApplication {
 
     fn apply_outcome(&mut self, context: &mut Context<'_>, outcome: EngineOutcome) {
         match outcome {
-            EngineOutcome::Speculated => {}
+            EngineOutcome::Speculated => tracing::trace!("block speculated"),
             EngineOutcome::RequestsExecuted {
                 block,
                 committed_at,
@@ -278,6 +278,11 @@ impl Application for OrderLogApplication {
                 closed_batches,
                 book_events,
             } => {
+                tracing::trace!(
+                    view = block.get_header().view.0,
+                    requests = usage.iter().map(|it| it.charges.len()).sum::<usize>(),
+                    "block executed"
+                );
                 self.events.push_back(OrderLogEvent::UsageReported(block.clone(), usage));
                 for (&digest, results) in block.get_header().payload_digests.iter().zip(results) {
                     self.events.push_back(OrderLogEvent::RequestsExecuted { digest, results });
