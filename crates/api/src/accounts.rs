@@ -133,6 +133,7 @@ json_types! {
         CancelScheduled,
         UnlockIssued { receipt_sequence: Uint64 },
         KeySuspended,
+        MoveIssued { receipt_sequence: Uint64 },
         /// The action changed nothing. `reason` is stable, such as `insufficient_funds`.
         Error {
             reason: String,
@@ -146,7 +147,7 @@ json_types! {
     pub struct TransactionResult {
         /// The final block that holds the transaction.
         pub height: Uint64,
-        /// Set for a deposit.
+        /// Set for a deposit, and for the creation of a sub-account.
         pub account: Option<u32>,
         /// Set for a listing of an asset.
         pub asset: Option<u16>,
@@ -283,6 +284,9 @@ impl From<types::RequestAck> for RequestAck {
                 ActionResult::UnlockIssued { receipt_sequence: Uint64(receipt_sequence) }
             }
             Ok(ActionEffect::KeySuspended) => ActionResult::KeySuspended,
+            Ok(ActionEffect::MoveIssued { receipt_sequence }) => {
+                ActionResult::MoveIssued { receipt_sequence: Uint64(receipt_sequence) }
+            }
             Err(error) => ActionResult::Error {
                 reason: get_variant_name(&error),
                 message: error.to_string(),
@@ -304,7 +308,10 @@ impl From<FinalTransaction> for TransactionResult {
         };
         match effect {
             TransactionEffect::Applied => result,
-            TransactionEffect::Deposited { account } => Self { account: Some(account.0), ..result },
+            TransactionEffect::Deposited { account }
+            | TransactionEffect::SubaccountCreated { account } => {
+                Self { account: Some(account.0), ..result }
+            }
             TransactionEffect::AssetListed { asset } => Self { asset: Some(asset.0), ..result },
             TransactionEffect::MarketListed { market } => Self { market: Some(market.0), ..result },
             TransactionEffect::Withdrawn { payout_sequence } => {

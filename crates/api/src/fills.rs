@@ -117,10 +117,19 @@ json_types! {
         pub certificate: Certificate,
         pub fills: Vec<Fill>,
         pub unlock: Option<Unlock>,
+        pub locked_move: Option<LockedMove>,
     }
 
     pub struct Unlock {
         pub account: u32,
+        pub asset: u16,
+        pub amount: Uint64,
+    }
+
+    /// A move of locked funds within a family.
+    pub struct LockedMove {
+        pub account: u32,
+        pub recipient: u32,
         pub asset: u16,
         pub amount: Uint64,
     }

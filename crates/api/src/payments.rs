@@ -28,5 +28,16 @@ super::json_types! {
         pub height: Uint64,
         /// After a forced closure, the account starts with a scheduled cancel-all this far ahead.
         pub cancel_after_closure_us: Option<Uint64>,
+        /// Whether incoming payments arrive locked, and the lock's deadline renews by itself.
+        pub has_automatic_lock: bool,
+        /// Set for a sub-account.
+        pub parent: Option<u32>,
+        /// Those of the account's family, ascending. A sub-account finds its own name here.
+        pub subaccounts: Vec<Subaccount>,
+    }
+
+    pub struct Subaccount {
+        pub account: u32,
+        pub name: String,
     }
 }

@@ -237,7 +237,9 @@ impl Bookkeeper {
             OwnerOperation::AddTradingKey(_)
             | OwnerOperation::RevokeTradingKey { .. }
             | OwnerOperation::SetOwnerKey { .. }
-            | OwnerOperation::SetCancelAfterClosure { .. } => Ok(()),
+            | OwnerOperation::SetCancelAfterClosure { .. }
+            | OwnerOperation::EnableAutomaticLock
+            | OwnerOperation::CreateSubaccount { .. } => Ok(()),
         }
     }
 
@@ -260,6 +262,12 @@ impl Bookkeeper {
                     (account, Funds::Available(asset)),
                     atoms.into(),
                 )
+            }
+            ReceiptBody::Move { account, recipient, asset, atoms } => {
+                self.require_lock(account, deadline)?;
+                self.require_lock(recipient, deadline)?;
+                let funds = Funds::Locked(asset);
+                self.move_funds((account, funds), (recipient, funds), atoms.into())
             }
             ReceiptBody::Fills { fee_rates, .. } => {
                 let market = *self.markets.get(usize::from(receipt.market.0)).ok_or_else(|| {

@@ -319,7 +319,7 @@ impl Ledger {
         let globals = self.get_finalized_globals();
         let cancel_after_closure_us = globals.closure_cancels.get(&account).copied();
         (account.0 < globals.account_count)
-            .then_some(AccountSettingsView { cancel_after_closure_us })
+            .then_some(AccountSettingsView { cancel_after_closure_us, ..Default::default() })
     }
 
     /// `None` shows that no command with the key and a `retain_until` of at least

@@ -86,7 +86,7 @@ pub fn change_amount(batch: &ReceiptBatch) -> ReceiptBatch {
     let mut receipt = Receipt::decode(&receipts[0]).expect("matchers encode valid receipts");
     match &mut receipt.body {
         ReceiptBody::Fills { fills, .. } => fills[0].price_ticks ^= 1,
-        ReceiptBody::Unlock { atoms, .. } => *atoms ^= 1,
+        ReceiptBody::Unlock { atoms, .. } | ReceiptBody::Move { atoms, .. } => *atoms ^= 1,
     }
     receipts[0] = receipt.encode();
     build_batch(*batch.get_header(), receipts)

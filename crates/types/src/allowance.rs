@@ -14,13 +14,13 @@ pub const MAX_ALLOWANCE_DEFICIT_US: u64 = 600 * SECOND_US;
 pub const MAX_ALLOWANCE_MULTIPLIER: u32 = 1_000_000;
 /// The limit on accounts that have a multiplier of their own.
 pub const MAX_ALLOWANCE_GRANT_COUNT: usize = 65_536;
-/// Every validator executes an unlock's receipt, and archives keep it, as they do a transaction.
+/// Every validator executes the receipt of an unlock or a move, and archives keep it, as they do a transaction.
 const UNLOCK_WORK: u32 = (ALLOWED_WORK_PER_SECOND / ALLOWED_TRANSACTIONS_PER_SECOND) as u32;
 
 impl Action {
     /// Returns the work that is known before execution.
     pub fn estimate_work(&self) -> u32 {
-        if matches!(self, Self::Unlock { .. }) { UNLOCK_WORK } else { 1 }
+        if matches!(self, Self::Unlock { .. } | Self::MoveLocked { .. }) { UNLOCK_WORK } else { 1 }
     }
 }
 

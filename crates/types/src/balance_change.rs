@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AccountId, Amount, AssetId, ExecutedTransaction, FeeRates, Fill, FillFees, FillId,
-    IssuerOperation, Market, OwnerOperation, Side, Transaction, TransactionEffect,
+    IssuerOperation, Market, OwnerOperation, ReceiptBody, Side, Transaction, TransactionEffect,
     client_protocol::AccountView,
 };
 
@@ -120,6 +120,19 @@ impl ExecutedTransaction {
         }
         changes.retain(|change| change.atoms != 0);
         changes
+    }
+}
+
+impl ReceiptBody {
+    /// Returns the debit and the credit of a move that has settled, which count as a transfer.
+    pub fn to_move_changes(&self) -> Option<[BalanceChange; 2]> {
+        let Self::Move { account, recipient, asset, atoms } = *self else { return None };
+        Some(BalanceChange::for_payment(
+            ChangeKind::Transfer,
+            (account, recipient),
+            asset,
+            Amount(atoms),
+        ))
     }
 }
 

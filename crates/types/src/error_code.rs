@@ -4,11 +4,13 @@
 
 use crate::{
     MAX_ALLOWANCE_GRANT_COUNT, MAX_ALLOWANCE_MULTIPLIER, MAX_ARCHIVE_COUNT, MAX_ASSET_COUNT,
-    MAX_CIPHERTEXT_BYTES, MAX_CLOSURE_CANCEL_COUNT, MAX_DECIMALS_WITHOUT_TERMS, MAX_LIMITS_PER_KEY,
-    MAX_LISTING_CHANGE_COUNT, MAX_LOCK_DURATION_YEARS, MAX_MARKET_COUNT, MAX_REFERENCE_BYTES,
-    MAX_RESOLVED_RUN_COUNT, MAX_SYMBOL_BYTES, MAX_TIERED_ACCOUNT_COUNT,
-    MAX_TRADING_KEYS_PER_ACCOUNT, MAX_VALIDATOR_COUNT, MAX_WITHDRAWAL_DESTINATION_BYTES,
-    MIN_CIPHERTEXT_BYTES, MIN_COMMITTEE_SIZE, framing::framed_enum,
+    MAX_AUTOMATIC_LOCK_ASSET_COUNT, MAX_CIPHERTEXT_BYTES, MAX_CLOSURE_CANCEL_COUNT,
+    MAX_DECIMALS_WITHOUT_TERMS, MAX_LIMITS_PER_KEY, MAX_LISTING_CHANGE_COUNT,
+    MAX_LOCK_DURATION_YEARS, MAX_MARKET_COUNT, MAX_REFERENCE_BYTES, MAX_RESOLVED_RUN_COUNT,
+    MAX_SUBACCOUNT_NAME_BYTES, MAX_SUBACCOUNTS_PER_ACCOUNT, MAX_SYMBOL_BYTES,
+    MAX_TIERED_ACCOUNT_COUNT, MAX_TRADING_KEYS_PER_ACCOUNT, MAX_VALIDATOR_COUNT,
+    MAX_WITHDRAWAL_DESTINATION_BYTES, MIN_CIPHERTEXT_BYTES, MIN_COMMITTEE_SIZE,
+    framing::framed_enum,
 };
 
 framed_enum! {
@@ -164,5 +166,19 @@ framed_enum! {
         InvalidRegions,
         #[error("changes does not have 1 to {MAX_LISTING_CHANGE_COUNT} elements")]
         InvalidListingChangeCount,
+        #[error(
+            "the account has available funds in over {MAX_AUTOMATIC_LOCK_ASSET_COUNT} assets; lock \
+             some of them first"
+        )]
+        TooManyAvailableAssets,
+        #[error("name is not 1 to {MAX_SUBACCOUNT_NAME_BYTES} of the characters a-z, 0-9, - and _")]
+        InvalidSubaccountName,
+        #[error(
+            "the account already has {MAX_SUBACCOUNTS_PER_ACCOUNT} sub-accounts, or its share of the \
+             ledger's limit"
+        )]
+        SubaccountLimitReached,
+        #[error("the account is a sub-account; the operation applies only to its parent")]
+        ParentAccountRequired,
     }
 }

@@ -83,7 +83,9 @@ impl KeyedOperation {
                 | AddTradingKey(_)
                 | RevokeTradingKey { .. }
                 | SetOwnerKey { .. }
-                | SetCancelAfterClosure { .. } => true,
+                | SetCancelAfterClosure { .. }
+                | EnableAutomaticLock
+                | CreateSubaccount { .. } => true,
             },
             Self::Issuer { operation, .. } => {
                 matches!(operation, IssuerOperation::SetEncryptionKey { .. })
@@ -120,7 +122,9 @@ impl KeyedCommand {
                 Withdraw { .. }
                 | Transfer { .. }
                 | RevokeTradingKey { .. }
-                | SetCancelAfterClosure { .. } => {}
+                | SetCancelAfterClosure { .. }
+                | EnableAutomaticLock
+                | CreateSubaccount { .. } => {}
             }
         }
         let digest = hash_value(HashDomain::Intent, &(intent, self.detail_digest));

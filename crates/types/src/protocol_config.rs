@@ -68,6 +68,10 @@ define_protocol_config! {
     full_account_chunk_bytes: usize = MAX_SNAPSHOT_CHUNK_BYTES, 4 => 256 << 10;
     /// Members can declare regions, which the validators' topology follows.
     has_regions: bool = false, 4 => true;
+    /// An owner can have its lock renewed by the receipt batches.
+    has_automatic_locks: bool = false, 4 => true;
+    /// An account can open sub-accounts, between which a receipt can move locked funds.
+    has_subaccounts: bool = false, 4 => true;
 
     // Requests and orders
 

@@ -10,7 +10,7 @@ use crate::{
 /// A fill takes at most 51 bytes, so a receipt's length fits its `u16` prefix.
 pub const MAX_FILLS_PER_RECEIPT: usize = 512;
 
-/// One market's consecutive fills, or one unlock. Its batch header binds the chain, the epoch and
+/// One market's consecutive fills, or one unlock or move. Its batch header binds the chain, the epoch and
 /// the deadline, and its ID is `(epoch, market, sequence)`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Receipt {
@@ -31,6 +31,13 @@ pub enum ReceiptBody {
     /// Only in the market `MarketId::UNLOCK`.
     Unlock {
         account: AccountId,
+        asset: AssetId,
+        atoms: u64,
+    },
+    /// Moves locked funds within a family. Only in the market `MarketId::UNLOCK`.
+    Move {
+        account: AccountId,
+        recipient: AccountId,
         asset: AssetId,
         atoms: u64,
     },
@@ -119,7 +126,7 @@ impl Receipt {
             ReceiptBody::Fills { first_fill_sequence, fills, .. } => {
                 (*first_fill_sequence, fills.as_slice())
             }
-            ReceiptBody::Unlock { .. } => (0, [].as_slice()),
+            ReceiptBody::Unlock { .. } | ReceiptBody::Move { .. } => (0, [].as_slice()),
         };
         (first_fill_sequence..=u64::MAX).zip(fills)
     }

@@ -40,6 +40,12 @@ impl<'a> ReceiptDecoder<'a> {
                 asset: AssetId(self.read_varint()?),
                 atoms: self.read_varint()?,
             },
+            2 => ReceiptBody::Move {
+                account: AccountId(self.read_varint()?),
+                recipient: AccountId(self.read_varint()?),
+                asset: AssetId(self.read_varint()?),
+                atoms: self.read_varint()?,
+            },
             _ => return None,
         };
         (self.offset == self.bytes.len()).then_some(Receipt { market, sequence, body })

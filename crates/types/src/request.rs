@@ -116,6 +116,9 @@ framed_enum! {
         /// Refuses a trading key's requests until a transaction with a nonce of at least
         /// `next_nonce` adds the key again. It needs the owner's key.
         SuspendKey { public_key: Ed25519PublicKey, next_nonce: u64 },
+        /// Moves unreserved locked funds to another account of the same family, through a receipt.
+        /// It needs the owner's key.
+        MoveLocked { recipient: AccountId, asset: AssetId, amount: Amount },
     }
 }
 
@@ -174,7 +177,8 @@ impl Action {
             Self::Session(_)
             | Self::ScheduleSessionCancel { .. }
             | Self::FenceAccount
-            | Self::SuspendKey { .. } => RulesVersion::V4,
+            | Self::SuspendKey { .. }
+            | Self::MoveLocked { .. } => RulesVersion::V4,
         }
     }
 }

@@ -50,6 +50,8 @@ framed_enum! {
         /// `receipt_sequence` is in the market `MarketId::UNLOCK`.
         UnlockIssued { receipt_sequence: u64 },
         KeySuspended,
+        /// `receipt_sequence` is in the market `MarketId::UNLOCK`.
+        MoveIssued { receipt_sequence: u64 },
     }
 }
 
@@ -70,7 +72,7 @@ framed_enum! {
         InvalidAmount,
         #[error("{required} atoms of asset {asset} are required, but {spendable} are spendable")]
         InsufficientFunds { asset: AssetId, required: Amount, spendable: Amount },
-        #[error("the account's lock_deadline is before the receipt deadline; lock funds, or extend it")]
+        #[error("the account's lock_deadline is before the receipt deadline; enable the automatic lock, lock funds, or extend it")]
         LockDeadlineTooNear,
         #[error("client_order_id {client_order_id} is in use")]
         DuplicateClientOrderId { client_order_id: ClientOrderId },
@@ -84,7 +86,7 @@ framed_enum! {
         TimeInPast,
         #[error("the account has reached its limit of {limit} open orders")]
         TooManyOpenOrders { limit: u32 },
-        #[error("an unlock or a key suspension must be signed with the owner key")]
+        #[error("an unlock, a move or a key suspension must be signed with the owner key")]
         OwnerKeyRequired,
         #[error("settlement is behind; send the action again in a new request")]
         SettlementBacklog,
@@ -108,6 +110,10 @@ framed_enum! {
         TooManySuspendedKeys { limit: u32 },
         #[error("public_key is the account's owner key, which cannot be suspended")]
         OwnerKeyNotSuspendable,
+        #[error("account {recipient} is not another account of the sender's family")]
+        RecipientNotInFamily { recipient: AccountId },
+        #[error("the recipient's lock_deadline is before the receipt deadline; extend it")]
+        RecipientLockDeadlineTooNear,
     }
 }
 

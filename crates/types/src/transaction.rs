@@ -10,7 +10,7 @@ use crate::{
     Ed25519PublicKey, Ed25519Signature, EncryptedDestination, EpochSeal, ErrorCode,
     GovernanceProposal, HandoverProof, HashDomain, IssuerCommand, KeyedCommand, KeyedOperation,
     LedgerTime, MarketId, ReadinessReport, RulesVersion, SECOND_US, Sender, SigningDomain,
-    SigningMessage, Timestamp, TradingKey,
+    SigningMessage, Timestamp, TradingKey, check_subaccount_name,
     expiry::{deserialize_expiring, serialize_expiring},
     framing::framed_enum,
     hash_value, wire_types,
@@ -20,6 +20,12 @@ pub const MAX_WITHDRAWAL_DESTINATION_BYTES: usize = 128;
 /// Well below the 57 years that a Unix time means on the ledger clock.
 pub const MAX_LOCK_DURATION_YEARS: u64 = 20;
 pub const MAX_LOCK_DURATION_US: u64 = MAX_LOCK_DURATION_YEARS * 365 * 86_400 * SECOND_US;
+
+/// An automatic lock lasts this many times `receipt_ttl_us` after the last receipt batch, which is 24
+/// hours by default.
+pub const AUTOMATIC_LOCK_TTL_COUNT: u64 = 144;
+/// The limit on the available amounts that one `EnableAutomaticLock` locks.
+pub const MAX_AUTOMATIC_LOCK_ASSET_COUNT: usize = 1_024;
 
 /// The limit on accounts that have a `SetCancelAfterClosure`.
 pub const MAX_CLOSURE_CANCEL_COUNT: usize = 65_536;
@@ -75,7 +81,7 @@ framed_enum! {
         /// Moves `amount` to `locked`, and raises the account's deadline to at least
         /// `lock_deadline` and `clock + receipt_ttl`.
         Lock { asset: AssetId, amount: Amount, lock_deadline: LedgerTime },
-        /// The value is clamped up to `clock + receipt_ttl`.
+        /// The value is clamped up to `clock + receipt_ttl`. It ends an automatic lock.
         SetLockDeadline { lock_deadline: LedgerTime },
         AddTradingKey(TradingKey),
         RevokeTradingKey { public_key: Ed25519PublicKey },
@@ -87,10 +93,16 @@ framed_enum! {
         /// The books that start after a forced closure schedule a cancel of the account's orders,
         /// `timeout_us` ahead. `None` removes the setting.
         SetCancelAfterClosure { timeout_us: Option<u64> },
+        /// Locks all available funds. From then on, incoming payments arrive locked, and each
+        /// receipt batch renews the deadline.
+        EnableAutomaticLock,
+        /// Opens a sub-account with an automatic lock, or reports the one that already has `name`.
+        CreateSubaccount { name: String },
     }
 }
 
-wire_types! {
+framed_enum! {
+    first_framed = SubaccountCreated;
     #[derive(Copy)]
     pub enum TransactionEffect {
         Applied,
@@ -99,6 +111,7 @@ wire_types! {
         MarketListed { market: MarketId },
         /// A withdrawal under rules version 1 has the effect `Applied`.
         Withdrawn { payout_sequence: u64 },
+        SubaccountCreated { account: AccountId },
     }
 }
 
@@ -325,9 +338,12 @@ pub fn create_owner_key_message(
 }
 
 impl OwnerOperation {
-    fn get_required_rules_version(&self) -> RulesVersion {
+    pub fn get_required_rules_version(&self) -> RulesVersion {
         match self {
-            Self::WithdrawEncrypted { .. } | Self::SetCancelAfterClosure { .. } => RulesVersion::V4,
+            Self::WithdrawEncrypted { .. }
+            | Self::SetCancelAfterClosure { .. }
+            | Self::EnableAutomaticLock
+            | Self::CreateSubaccount { .. } => RulesVersion::V4,
             Self::SetOwnerKey { .. } => RulesVersion::V2,
             Self::AddTradingKey(key) if !key.limits.is_empty() => RulesVersion::V2,
             Self::Withdraw { .. }
@@ -366,6 +382,7 @@ impl OwnerOperation {
                 Err(ErrorCode::LockDeadlineTooLate)
             }
             Self::AddTradingKey(key) => key.check_limits(),
+            Self::CreateSubaccount { name } => check_subaccount_name(name),
             _ => Ok(()),
         }
     }

@@ -262,8 +262,9 @@ pub fn convert_action(action: Action, market_count: u16) -> (Vec<Action>, bool) 
         Action::AmendTotal { .. }
         | Action::ScheduleCancelAll { .. }
         | Action::ScheduleSessionCancel { .. } => (Vec::new(), false),
-        Action::Unlock { .. } | Action::Session(_) | Action::SuspendKey { .. } => {
-            (Vec::new(), true)
-        }
+        Action::Unlock { .. }
+        | Action::MoveLocked { .. }
+        | Action::Session(_)
+        | Action::SuspendKey { .. } => (Vec::new(), true),
     }
 }

@@ -33,6 +33,9 @@ pub fn format_transaction(FinalTransaction { height, effect }: &FinalTransaction
     let description = match effect {
         TransactionEffect::Applied => "Applied".into(),
         TransactionEffect::Deposited { account } => format!("Deposited to account {account}"),
+        TransactionEffect::SubaccountCreated { account } => {
+            format!("Created sub-account {account}")
+        }
         TransactionEffect::AssetListed { asset } => format!("Listed asset {asset}"),
         TransactionEffect::MarketListed { market } => format!("Listed market {market}"),
         TransactionEffect::Withdrawn { payout_sequence } => {

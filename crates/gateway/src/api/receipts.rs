@@ -5,7 +5,8 @@ use axum::{
     extract::{Path, State},
 };
 use bexley_api::{
-    ApiError, ApiResult, Encoded, ErrorCode, Fill, FillId, FillStatus, Receipt, Uint64, Unlock,
+    ApiError, ApiResult, Encoded, ErrorCode, Fill, FillId, FillStatus, LockedMove, Receipt, Uint64,
+    Unlock,
 };
 use bexley_types::{
     self as types, BatchExtract, BatchRun, BlockExtract, FillProof, MarketId, PROOF_FORMAT_VERSION,
@@ -75,11 +76,17 @@ fn describe_receipt(
     let (status, rejection_reason) = FillStatus::describe_outcome(entry.outcome);
     let mut records = BlockEntries::new(block).fills;
     records.retain(|record| (record.id.market, record.receipt_sequence) == (market, sequence));
-    let unlock = match types::Receipt::decode(entry.bytes).map(|receipt| receipt.body) {
+    let (unlock, locked_move) = match types::Receipt::decode(entry.bytes)
+        .map(|receipt| receipt.body)
+    {
         Ok(ReceiptBody::Unlock { account, asset, atoms }) => {
-            Some(Unlock { account: account.0, asset: asset.0, amount: Uint64(atoms) })
+            (Some(Unlock { account: account.0, asset: asset.0, amount: Uint64(atoms) }), None)
         }
-        _ => None,
+        Ok(ReceiptBody::Move { account, recipient, asset, atoms }) => {
+            let (account, recipient) = (account.0, recipient.0);
+            (None, Some(LockedMove { account, recipient, asset: asset.0, amount: Uint64(atoms) }))
+        }
+        _ => (None, None),
     };
     Ok(Receipt {
         market: market.0,
@@ -96,6 +103,7 @@ fn describe_receipt(
         certificate: (&entry.run.certificate).into(),
         fills: records.iter().map(Fill::from).collect(),
         unlock,
+        locked_move,
     })
 }
 

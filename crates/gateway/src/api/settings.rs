@@ -4,7 +4,7 @@ use axum::{
     Json,
     extract::{Path, State},
 };
-use bexley_api::{AccountSettings, ApiResult, Rules, Uint64};
+use bexley_api::{AccountSettings, ApiResult, Rules, Subaccount, Uint64};
 use bexley_types::{
     AccountId, BlockHeight,
     client_protocol::{IdRange, LedgerSettingsView, Query, Response},
@@ -49,5 +49,10 @@ pub async fn get_account_settings(
     Ok(Json(AccountSettings {
         height: Uint64(height.0),
         cancel_after_closure_us: settings.cancel_after_closure_us.map(Uint64),
+        has_automatic_lock: settings.has_automatic_lock,
+        parent: settings.parent.map(|parent| parent.0),
+        subaccounts: (settings.subaccounts.into_iter())
+            .map(|it| Subaccount { account: it.account.0, name: it.name })
+            .collect(),
     }))
 }

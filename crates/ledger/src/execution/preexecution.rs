@@ -197,7 +197,9 @@ impl Ledger {
                     }
                     OwnerOperation::AddTradingKey(_)
                     | OwnerOperation::RevokeTradingKey { .. }
-                    | OwnerOperation::SetCancelAfterClosure { .. } => {}
+                    | OwnerOperation::SetCancelAfterClosure { .. }
+                    | OwnerOperation::EnableAutomaticLock
+                    | OwnerOperation::CreateSubaccount { .. } => {}
                 }
                 continue;
             }

@@ -237,6 +237,7 @@ impl Settlement<'_> {
             ReceiptBody::Fills { fee_rates, .. } => {
                 self.settle_fills(market, fee_rates, fills, deadline)?;
             }
+            ReceiptBody::Move { .. } => return Err(RejectionReason::Malformed),
             ReceiptBody::Unlock { account, asset, atoms } => {
                 self.has_order_dependent_unlock |=
                     atoms == 0 || account == self.parameters.fee_account;
@@ -281,6 +282,7 @@ fn is_well_formed(receipt: &Receipt, fills: &[Fill], listings: &Listings) -> boo
                 && (1..=MAX_FILLS_PER_RECEIPT).contains(&fills.len())
                 && fills.iter().all(|fill| fill.price_ticks > 0 && fill.quantity_lots > 0)
         }
+        ReceiptBody::Move { .. } => false,
         ReceiptBody::Unlock { asset, .. } => {
             receipt.market == MarketId::UNLOCK && listings.get_asset(*asset).is_ok()
         }

@@ -323,6 +323,9 @@ impl Executor<'_> {
                 }
                 cancels.set(account, timeout_us);
             }
+            OwnerOperation::EnableAutomaticLock | OwnerOperation::CreateSubaccount { .. } => {
+                return Err(ErrorCode::RulesNotActive.into());
+            }
             OwnerOperation::Transfer { recipient, asset, amount } => {
                 self.get_lock(recipient)?;
                 self.debit_available(account, asset, amount)?;

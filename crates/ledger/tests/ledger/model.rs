@@ -167,7 +167,9 @@ impl Model {
             OwnerOperation::AddTradingKey(_)
             | OwnerOperation::RevokeTradingKey { .. }
             | OwnerOperation::SetOwnerKey { .. }
-            | OwnerOperation::SetCancelAfterClosure { .. } => {}
+            | OwnerOperation::SetCancelAfterClosure { .. }
+            | OwnerOperation::EnableAutomaticLock
+            | OwnerOperation::CreateSubaccount { .. } => {}
         }
     }
 
@@ -178,6 +180,10 @@ impl Model {
         );
         let (rates, fills) = match &receipt.body {
             ReceiptBody::Fills { fee_rates, fills, .. } => (fee_rates, fills),
+            &ReceiptBody::Move { account, recipient, asset, atoms } => {
+                self.add_locked(account, asset, -i128::from(atoms), deadline);
+                return self.add_locked(recipient, asset, atoms.into(), deadline);
+            }
             &ReceiptBody::Unlock { account, asset, atoms } => {
                 self.add_locked(account, asset, -i128::from(atoms), deadline);
                 return self.add_available(account, asset, atoms.into());

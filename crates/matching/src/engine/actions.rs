@@ -61,10 +61,15 @@ impl MatchingEngine {
                 self.risk.timers.set_trigger(account, trigger_at);
                 Ok(ActionEffect::CancelScheduled)
             }
-            Action::Unlock { .. } | Action::SuspendKey { .. } if key.role != KeyRole::Owner => {
+            Action::Unlock { .. } | Action::MoveLocked { .. } | Action::SuspendKey { .. }
+                if key.role != KeyRole::Owner =>
+            {
                 Err(ActionError::OwnerKeyRequired)
             }
             Action::Unlock { asset, amount } => self.issue_unlock(account, asset, amount),
+            Action::MoveLocked { recipient, .. } => {
+                Err(ActionError::RecipientNotInFamily { recipient })
+            }
             Action::SuspendKey { public_key, next_nonce } => {
                 let PreTradeRisk { ledger, sessions, template, .. } = &mut self.risk;
                 let key = (account, public_key);

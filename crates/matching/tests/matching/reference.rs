@@ -269,6 +269,9 @@ impl Reference {
                 self.debits.push(Debit { source, account, asset, atoms: amount.0 });
                 Ok(ActionEffect::UnlockIssued { receipt_sequence })
             }
+            Action::MoveLocked { recipient, .. } => {
+                Err(ActionError::RecipientNotInFamily { recipient })
+            }
             Action::SuspendKey { public_key, .. } if self.is_owner_key(account, public_key) => {
                 Err(ActionError::OwnerKeyNotSuspendable)
             }

@@ -289,6 +289,9 @@ impl BalanceModel {
             }
             OwnerOperation::SetCancelAfterClosure { .. } => "ledger.cancel_after_closure",
             OwnerOperation::SetOwnerKey { .. } => unreachable!("no client changes its owner key"),
+            OwnerOperation::EnableAutomaticLock | OwnerOperation::CreateSubaccount { .. } => {
+                unreachable!("no client sends it")
+            }
         })
     }
 
@@ -312,6 +315,11 @@ impl BalanceModel {
             ReceiptBody::Unlock { account, asset, atoms } => {
                 coverage.record_path("ledger.unlock");
                 self.accounts[account.0 as usize].available[usize::from(asset.0)] += atoms;
+                self.debit_locked(account, asset, atoms)
+            }
+            ReceiptBody::Move { account, recipient, asset, atoms } => {
+                coverage.record_path("ledger.move");
+                self.accounts[recipient.0 as usize].locked[usize::from(asset.0)] += atoms;
                 self.debit_locked(account, asset, atoms)
             }
             ReceiptBody::Fills { fee_rates, ref fills, .. } => {

@@ -4,7 +4,8 @@ use crate::{
     AccountId, Amount, ArchiveNode, Asset, AssetId, AssetTerms, BlockHeight, BookGeneration,
     ChainParameters, ClientOrderId, Digest, Ed25519PublicKey, Epoch, FeeTier, GovernanceKeys,
     LedgerTime, Market, MarketId, MarketLimits, MatcherSet, MemberRegions, NewOrder, OrderSession,
-    RulesActivation, RulesVersion, SECOND_US, SessionId, Timestamp, TradingKey, View, wire_types,
+    RulesActivation, RulesVersion, SECOND_US, SessionId, Subaccount, Timestamp, TradingKey, View,
+    wire_types,
 };
 pub use crate::{EpochRecord as EpochView, EpochStart};
 
@@ -118,9 +119,14 @@ wire_types! {
     }
 
     /// The settings of an account that rules version 4 added.
-    #[derive(Copy)]
+    #[derive(Default)]
     pub struct AccountSettingsView {
         pub cancel_after_closure_us: Option<u64>,
+        pub has_automatic_lock: bool,
+        /// Set for a sub-account.
+        pub parent: Option<AccountId>,
+        /// Those of the account's family, ascending. A sub-account finds its own name here.
+        pub subaccounts: Vec<Subaccount>,
     }
 
     /// An account as of a block. If `lock_deadline` has passed, it shows the refund.

@@ -129,7 +129,10 @@ pub fn list_receipt_debits<'a>(
     for bytes in encoded_receipts {
         let receipt = Receipt::decode_into(bytes, &mut fills)?;
         match receipt.body {
-            ReceiptBody::Unlock { account, asset, atoms } => debits.push(((account, asset), atoms)),
+            ReceiptBody::Unlock { account, asset, atoms }
+            | ReceiptBody::Move { account, asset, atoms, .. } => {
+                debits.push(((account, asset), atoms))
+            }
             ReceiptBody::Fills { .. } => {
                 let market = markets.get(usize::from(receipt.market.0))?;
                 for fill in fills.drain(..) {

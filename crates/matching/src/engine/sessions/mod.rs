@@ -188,7 +188,7 @@ impl Sessions {
             Action::Place(_) | Action::Amend { .. } | Action::AmendTotal { .. } => {
                 is_below_floor || self.is_order_covered(session, action, log_time)
             }
-            Action::Unlock { .. } => is_below_floor,
+            Action::Unlock { .. } | Action::MoveLocked { .. } => is_below_floor,
             _ => false,
         }
     }
