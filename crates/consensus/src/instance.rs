@@ -127,9 +127,10 @@ impl Consensus {
         self.simplex.get_leader()
     }
 
-    /// Returns when the proposal `digest` arrived, while it is stored.
-    pub fn find_arrival_time(&self, digest: &Digest) -> Option<MonotonicTime> {
-        self.simplex.get_proposals().find_proposal(digest).map(|stored| stored.received_at)
+    /// Returns the header of the proposal `digest` and its arrival time, while it is stored.
+    pub fn find_proposal(&self, digest: &Digest) -> Option<(&BlockHeader, MonotonicTime)> {
+        let stored = self.simplex.get_proposals().find_proposal(digest)?;
+        Some((stored.block.get_header(), stored.received_at))
     }
 
     pub fn get_matcher_region(&self) -> Option<RegionIndex> {

@@ -98,9 +98,8 @@ impl<A: Application> Chain<A> {
                 self.pacer
                     .record_block(header.timestamp.get_us_since(self.state.get_header().timestamp));
             }
-            let round_us =
-                self.voter.is_wide_area().then(|| self.voter.find_grid_round_us().unwrap_or(0));
-            self.state.pace = self.pacer.compute_pace(&self.state.config, round_us);
+            self.state.pace =
+                self.pacer.compute_pace(&self.state.config, self.voter.is_wide_area());
         } else {
             self.history.discard_deferred_blocks();
         }

@@ -1,6 +1,6 @@
 //! Passes a chain's messages, completions and polls to its components, and acts on their events.
 
-use bexley_types::{FinalizedBlock, NodeKey};
+use bexley_types::{FinalizedBlock, NodeKey, Vote};
 
 use super::{
     Application, Chain, ChainCompletion,
@@ -114,6 +114,13 @@ impl<A: Application> Chain<A> {
             } => {
                 if is_valid {
                     self.pacer.record_certificate(&certificate.vote, requested_at);
+                }
+                if is_valid
+                    && let Vote::Finalize(block) = &certificate.vote
+                    && let Some((header, arrived_at)) = self.voter.find_proposal(&block.digest)
+                    && !header.payload_digests.is_empty()
+                {
+                    self.pacer.record_latency(requested_at.get_us_since(arrived_at));
                 }
                 if is_valid && is_urgent {
                     self.pacer.record_check(context.now.get_us_since(requested_at));

@@ -145,7 +145,7 @@ impl<A: Application> Chain<A> {
             is_halted: false,
             startup: None,
             state: ChainState {
-                pace: Pacer::default().compute_pace(&config, None),
+                pace: Pacer::default().compute_pace(&config, false),
                 config,
                 committed: Block::from_header(committed),
                 committed_at: context.now,

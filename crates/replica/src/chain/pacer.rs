@@ -2,11 +2,12 @@
 //!
 //! Each block costs every member the same few checks. A check's elapsed time includes its wait for
 //! a core, so it grows with the members per core but, unlike a round, not with their distance.
-//! See `journal/pacing.md`.
+//! Across regions, the quorum's slowest machines set the latency, and a leader's checks do not show
+//! their load. The interval then follows the blocks' queueing delay. See `journal/pacing.md`.
 
 use std::collections::VecDeque;
 
-use bexley_types::{MonotonicTime, View, Vote};
+use bexley_types::{MILLISECOND_US, MonotonicTime, View, Vote};
 
 use crate::ChainConfig;
 
@@ -19,28 +20,63 @@ const NOTARIZATION_COUNT: usize = 4;
 const CHECKS_PER_INTERVAL: u64 = 20;
 /// Across regions, the members' work for a block overlaps the propagation of others.
 const WIDE_AREA_CHECKS_PER_INTERVAL: u64 = 10;
-/// Pipelining gains only while the cores have time to spare, so up to one round, the interval is the square
-/// of a check's time over this: 32 ms at 2 ms, and 128 at 4. See `journal/pipelined-blocks.md`.
-const CONTENTION_UNIT_US: u64 = 125;
+/// The sum of half an interval and the queueing delay is least near this ratio of the two.
+const QUEUEING_DELAYS_PER_INTERVAL: u64 = 3;
+/// Several terms, so that the base latency does not depend on one leader.
+const LATENCY_SAMPLE_COUNT: usize = 256;
+/// Above 0, because a paused node receives proposals and their finalizations together.
+const BASE_LATENCY_PERCENTILE: usize = 5;
+/// Each block moves the interval by this fraction of its distance from the target.
+const SMOOTHING_DIVISOR: u64 = 32;
 /// A leader on a slow machine exceeds the chain's recent intervals by at most this fraction.
 const MAX_EXCESS_DIVISOR: u64 = 10;
 
-/// The median of the newest `SAMPLE_COUNT` samples, or 0 without any.
+/// A percentile of the newest `SAMPLE_COUNT` samples, or 0 without any.
 #[derive(Default)]
-struct MovingMedian<const SAMPLE_COUNT: usize> {
+struct MovingPercentile<const SAMPLE_COUNT: usize, const PERCENTILE: usize> {
     /// Oldest first.
     samples_us: VecDeque<u64>,
-    median_us: u64,
+    value_us: u64,
 }
 
-impl<const SAMPLE_COUNT: usize> MovingMedian<SAMPLE_COUNT> {
+type MovingMedian<const SAMPLE_COUNT: usize> = MovingPercentile<SAMPLE_COUNT, 50>;
+
+impl<const SAMPLE_COUNT: usize, const PERCENTILE: usize>
+    MovingPercentile<SAMPLE_COUNT, PERCENTILE>
+{
     fn record_sample(&mut self, sample_us: u64) {
         if self.samples_us.len() == SAMPLE_COUNT {
             self.samples_us.pop_front();
         }
         self.samples_us.push_back(sample_us);
         let mut samples_us = Vec::from(self.samples_us.clone());
-        self.median_us = *samples_us.select_nth_unstable(self.samples_us.len() / 2).1;
+        let index = samples_us.len() * PERCENTILE / 100;
+        self.value_us = *samples_us.select_nth_unstable(index).1;
+    }
+}
+
+/// Derives an interval from the time between each proposal and its finalization. The excess over the
+/// fastest recent blocks is the queueing delay of the whole committee, which every member observes.
+///
+/// Faulty members can delay blocks, but the interval never exceeds the base latency, so they can
+/// at most turn pipelining off.
+#[derive(Default)]
+struct DelayController {
+    base_latency: MovingPercentile<LATENCY_SAMPLE_COUNT, BASE_LATENCY_PERCENTILE>,
+    interval_us: Option<u64>,
+}
+
+impl DelayController {
+    fn record_latency(&mut self, latency_us: u64) {
+        self.base_latency.record_sample(latency_us);
+        let base_us = self.base_latency.value_us;
+        // The first blocks are one round apart, so that they measure the base latency.
+        let interval_us = self.interval_us.unwrap_or(base_us / 2).max(MILLISECOND_US);
+        let target_us = (QUEUEING_DELAYS_PER_INTERVAL * latency_us.saturating_sub(base_us))
+            .clamp(interval_us / 2, 2 * interval_us)
+            .min(base_us);
+        self.interval_us =
+            Some((interval_us * (SMOOTHING_DIVISOR - 1) + target_us) / SMOOTHING_DIVISOR);
     }
 }
 
@@ -59,6 +95,7 @@ pub(super) struct Pacer {
     finalize_rounds: MovingMedian<CHECK_SAMPLE_COUNT>,
     /// The last notarized views, oldest first, and when their certificates arrived.
     notarizations: VecDeque<(View, MonotonicTime)>,
+    delays: DelayController,
 }
 
 impl Pacer {
@@ -80,28 +117,30 @@ impl Pacer {
         }
     }
 
+    /// `latency_us` separates the arrivals of a proposal with payloads and of its finalization.
+    pub fn record_latency(&mut self, latency_us: u64) {
+        self.delays.record_latency(latency_us);
+    }
+
     /// `interval_us` separates the timestamps of a final block with payloads and its parent.
     pub fn record_block(&mut self, interval_us: u64) {
         self.intervals.record_sample(interval_us);
     }
 
-    /// A mesh has no samples, so it keeps the values of `config`. `wide_area_round_us` is `None` in one site.
-    pub fn compute_pace(&self, config: &ChainConfig, wide_area_round_us: Option<u64>) -> Pace {
-        let (recent_us, check_us) = (self.intervals.median_us, self.checks.median_us);
-        let is_wide_area = wide_area_round_us.is_some();
-        let own_us = match wide_area_round_us {
-            Some(round_us) => (check_us.saturating_mul(check_us) / CONTENTION_UNIT_US)
-                .min(round_us)
-                .max(WIDE_AREA_CHECKS_PER_INTERVAL * check_us),
-            None => CHECKS_PER_INTERVAL * check_us,
-        };
-        let own_us = own_us.max(config.min_block_interval_us);
+    /// A mesh has no samples, so it keeps the values of `config`.
+    pub fn compute_pace(&self, config: &ChainConfig, is_wide_area: bool) -> Pace {
+        let (recent_us, check_us) = (self.intervals.value_us, self.checks.value_us);
+        if is_wide_area {
+            let block_interval_us = (self.delays.interval_us.unwrap_or(0))
+                .max(WIDE_AREA_CHECKS_PER_INTERVAL * check_us)
+                .max(config.min_block_interval_us);
+            return Pace { block_interval_us, finality_wait_us: 0 };
+        }
+        let own_us = (CHECKS_PER_INTERVAL * check_us).max(config.min_block_interval_us);
         let limit_us = recent_us.saturating_add(recent_us / MAX_EXCESS_DIVISOR);
-        // Nothing else paces the first pipelined blocks.
-        let limit_us = if is_wide_area && recent_us == 0 { own_us } else { limit_us };
         let block_interval_us = own_us.min(limit_us).max(config.min_block_interval_us);
         // Such a round waits for the network, so the cores are free for the next block.
-        let overlaps_rounds = is_wide_area || self.finalize_rounds.median_us > own_us;
+        let overlaps_rounds = self.finalize_rounds.value_us > own_us;
         let finality_wait_us = if overlaps_rounds { 0 } else { config.max_finality_wait_us };
         Pace { block_interval_us, finality_wait_us }
     }
@@ -131,20 +170,60 @@ mod tests {
                 pacer.record_check(check_us);
                 pacer.record_block(chain_interval_us);
             }
-            let Pace { block_interval_us, finality_wait_us } = pacer.compute_pace(&config, None);
+            let Pace { block_interval_us, finality_wait_us } = pacer.compute_pace(&config, false);
             assert_eq!([block_interval_us, finality_wait_us], expected_us, "{name}");
         }
     }
 
-    #[test]
-    fn a_wide_area_leader_pipelines_only_while_checks_are_fast() {
-        for (check_us, expected_us) in
-            [(1_500, 25_000), (4_000, 128_000), (8_000, 170_000), (30_000, 300_000)]
-        {
-            let mut pacer = Pacer::default();
-            pacer.record_check(check_us);
-            let pace = pacer.compute_pace(&ChainConfig::for_settlement(), Some(170_000));
-            assert_eq!([pace.block_interval_us, pace.finality_wait_us], [expected_us, 0]);
+    /// Feeds the pacer the latency of each block, from its index and the interval five blocks before.
+    /// Returns the range of the intervals in the second half, in ms.
+    fn run_wide_area_blocks(compute_latency_us: impl Fn(u64, u64) -> u64) -> [u64; 2] {
+        let (mut pacer, config) = (Pacer::default(), ChainConfig::for_settlement());
+        pacer.record_check(1_500);
+        let mut intervals_us = vec![100_000; 5];
+        for index in 0..2_000 {
+            pacer.record_latency(compute_latency_us(index, intervals_us[index as usize]));
+            intervals_us.push(pacer.compute_pace(&config, true).block_interval_us);
         }
+        let steady_us = intervals_us.split_off(1_000).into_iter();
+        [steady_us.clone().min(), steady_us.max()].map(|us| us.unwrap() / MILLISECOND_US)
+    }
+
+    /// The mean queueing delay is that of one server that needs `service_us` for a block.
+    fn compute_loaded_latency_us(index: u64, interval_us: u64, service_us: u64) -> u64 {
+        let mean_delay_us = service_us.pow(2) / interval_us.saturating_sub(service_us).max(5_000);
+        170_000 + mean_delay_us * (index * 7 % 11) / 5
+    }
+
+    #[test]
+    fn the_wide_area_interval_follows_the_committees_load_and_not_the_leaders() {
+        // The least mean latency is at 2.4 times `service_us`.
+        for (service_us, expected_ms) in [(5_000, 25..=25), (20_000, 40..=56), (60_000, 120..=165)]
+        {
+            let range_ms = run_wide_area_blocks(|index, interval_us| {
+                compute_loaded_latency_us(index, interval_us, service_us)
+            });
+            assert!(
+                range_ms.iter().all(|it| expected_ms.contains(it)),
+                "{service_us} {range_ms:?}"
+            );
+        }
+    }
+
+    #[test]
+    fn outliers_hardly_move_the_wide_area_interval() {
+        let range_ms = run_wide_area_blocks(|index, _| match index % 50 {
+            0 => 0,
+            1..=5 => 5_000_000,
+            _ => 170_000,
+        });
+        assert_eq!(range_ms, [25, 25]);
+    }
+
+    #[test]
+    fn delayed_blocks_lengthen_the_interval_to_at_most_the_base_latency() {
+        let range_ms =
+            run_wide_area_blocks(|index, _| if index % 10 == 0 { 170_000 } else { 5_000_000 });
+        assert!(range_ms[0] > 150 && range_ms[1] <= 170, "{range_ms:?}");
     }
 }

@@ -221,6 +221,8 @@ impl Validator {
         }
         let duration_us = context.wall_time.get_us_since(delivery.sent_at);
         context.record_duration("stage_disseminate_seconds", duration_us);
+        let sequence = batch.get_header().batch_sequence;
+        tracing::trace!(delivery.should_relay, duration_us, "batch {sequence}");
         let source = BatchSource { is_indirect: !self.matchers.contains(&sender), sender, origin };
         self.add_batch(context, source, delivery.certified, false);
     }

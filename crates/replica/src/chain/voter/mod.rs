@@ -11,8 +11,8 @@ use std::{collections::VecDeque, marker::PhantomData, sync::Arc};
 use bexley_consensus::{ConsensusConfig, Input, Message, Topology, VoteRecord};
 use bexley_crypto::Committee;
 use bexley_types::{
-    Block, BlockReference, Epoch, FinalizedBlock, MemberIndex, MonotonicTime, NodeKey, RegionName,
-    View, VoteCertificate,
+    Block, BlockHeader, BlockReference, Digest, Epoch, FinalizedBlock, MemberIndex, MonotonicTime,
+    NodeKey, RegionName, View, VoteCertificate,
 };
 use rand::Rng;
 
@@ -111,6 +111,11 @@ impl<A: Application> Voter<A> {
         self.session.as_ref()?.find_grid_round_us()
     }
 
+    /// See `Consensus::find_proposal`.
+    pub fn find_proposal(&self, digest: &Digest) -> Option<(&BlockHeader, MonotonicTime)> {
+        self.session.as_ref()?.consensus.find_proposal(digest)
+    }
+
     pub fn get_view(&self) -> Option<View> {
         self.session.as_ref().map(|session| session.consensus.get_view())
     }
@@ -181,6 +186,7 @@ impl<A: Application> Voter<A> {
         };
         let epoch = committee.get_epoch();
         tracing::info!(tier = ?A::TIER, %epoch, key.has_complete_vote_log, "joining consensus");
+        tracing::trace!("member {member_index} row {}", topology.grid.get_row_index(member_index));
         let (mut restart_survivor_count, restart_epoch) =
             (state.config.restart_survivor_count, state.config.restart_epoch);
         if restart_survivor_count.take_if(|_| epoch != restart_epoch).is_some() {

@@ -223,8 +223,8 @@ impl Session {
             }
             Output::BlockReceived(block) => Some(VoterEvent::BlockReceived(block)),
             Output::VerifyBlock(block) => {
-                let arrived_at =
-                    self.consensus.find_arrival_time(&block.get_digest()).unwrap_or(context.now);
+                let proposal = self.consensus.find_proposal(&block.get_digest());
+                let arrived_at = proposal.map_or(context.now, |(_, arrived_at)| arrived_at);
                 Some(VoterEvent::VerificationRequested { block, arrived_at })
             }
             Output::Finalized(certificate) => Some(VoterEvent::Finalized(certificate)),

@@ -38,7 +38,9 @@ fn describe_message(message: &Message) -> String {
 
 pub(super) fn describe_input(input: &Input) -> String {
     match input {
-        Input::MessageReceived { message, .. } => format!("received {}", describe_message(message)),
+        Input::MessageReceived { sender, message } => {
+            format!("received {} from {sender}", describe_message(message))
+        }
         Input::LinkChanged { member, is_connected } => format!("link {member} {is_connected}"),
         Input::BlockBuilt(block) => {
             let header = block.get_header();
