@@ -82,6 +82,8 @@ pub fn run_in_directory(
         .status()
         .unwrap();
     let log = fs::read(directory.join("example.log")).unwrap();
+    // The cause comes first, so that a shortened report still has it.
+    println!("The output ends with:\n{}\nAll of it:", get_last_lines(&log));
     println!("{}", String::from_utf8_lossy(&log));
     assert!(status.success(), "{}\nthe script ended with {status}", get_last_lines(&log));
 }
