@@ -48,3 +48,16 @@ Kills, pauses, a rotation and an activation under load with unique IDs gave none
 
 Closing every unproven order as unknown would be exact too, but would report a resting order without a session as closed. Returning the earlier order with a flag would
 leave every client that ignores the flag with a wrong answer. The price of the fix is that a lookup answers "unknown" for orders before a gap even if their IDs are unique.
+
+## A cursor that passes a gap
+
+A tester followed `updated_after` across two gateways while it killed them, and ended with 261 of 1,626 records outdated. Each page was right, and listed its gateway's gaps. But the cursor is a height, so a page from one gateway moved it past
+blocks that only the other had, and nobody sent those changes again.
+
+| Option | Verdict |
+|---|---|
+| Tell clients to compare each page's `gaps` with their cursor | That was the state. The tester had read the manual and still missed it. |
+| End a page where the gap starts, and refuse only a cursor inside it | Wrong. After a gap, a gateway checks each open order and stores it at a new height. A page that ends before the gap omits that order, and the next gateway has it below the cursor. |
+| **Refuse any cursor below the end of the last gap**, with `history_gap` | Chosen. It is the rule of the `orders:` stream. A client asks another gateway, or lists again. |
+
+The adapter passes `skip_gaps=true`, because it looks up each of its open orders after a gap anyway.

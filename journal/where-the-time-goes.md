@@ -215,3 +215,8 @@ was 344 to 387 ms. The tail came after the region returned, and had not ended wi
 
 `scripts/benchmark fill-heavy` ran alternately for 25 s each, which is too short to be sure of a checkpoint. Order to final at p50 / p99 was 86 / 121, 86 / 121 and 86 / 122 ms for `25513d7f`, and 113 / 161, 106 / 152 and
 104 / 147 for `58cf1de`. The validators' CPU and bandwidth were equal. A matcher's bandwidth rose by 13% to 15%.
+
+## Which limit refuses orders while the matchers have idle cores
+
+**Question for the cluster.** Twelve matchers at 450,000 actions a second need about 54 cores, so one machine cannot show which of four limits refuses them: the block's size, an origin's share of it, the number of concurrent signature checks, or the
+admission window. And in which queue does a cancel wait there? It takes 12 machines, one for the validators and two for the load.

@@ -12,6 +12,8 @@ use bexley_types::{RequestError, SECOND_US, TransactionError, client_protocol::C
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+const DEFAULT_RETRY_DELAY_MS: u32 = 1_000;
+
 /// Stable across releases, unlike the message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -23,6 +25,7 @@ pub enum ErrorCode {
     UnknownCursor,
     FillVoid,
     FillPruned,
+    HistoryGap,
     RequestRejected,
     TransactionFailed,
     RateLimited,
@@ -39,7 +42,7 @@ impl ErrorCode {
         match self {
             Self::InvalidArgument | Self::UnknownCursor => StatusCode::BAD_REQUEST,
             Self::NotFound => StatusCode::NOT_FOUND,
-            Self::FillVoid | Self::FillPruned => StatusCode::GONE,
+            Self::FillVoid | Self::FillPruned | Self::HistoryGap => StatusCode::GONE,
             Self::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
             Self::BodyTooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             Self::RequestRejected | Self::TransactionFailed => StatusCode::UNPROCESSABLE_ENTITY,
@@ -65,7 +68,7 @@ pub struct ApiError {
     /// The fields of the error that `reason` names.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub details: BTreeMap<String, String>,
-    /// With the reason `allowance_exceeded`, `overloaded` or `disk_space_low`, the time to wait before a retry.
+    /// The time to wait before a retry, if the gateway knows it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub retry_after_ms: Option<u32>,
 }
@@ -147,8 +150,12 @@ pub(crate) fn list_variant_fields(value: &impl Serialize) -> BTreeMap<String, St
 
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
-        let retry_after =
-            self.retry_after_ms.map(|delay_ms| (RETRY_AFTER, delay_ms.div_ceil(1_000)));
+        let is_temporary = matches!(
+            self.code,
+            ErrorCode::RateLimited | ErrorCode::Syncing | ErrorCode::Unavailable
+        );
+        let delay_ms = self.retry_after_ms.or(is_temporary.then_some(DEFAULT_RETRY_DELAY_MS));
+        let retry_after = delay_ms.map(|delay_ms| (RETRY_AFTER, delay_ms.div_ceil(1_000)));
         (self.code.get_status(), AppendHeaders(retry_after), Json(self)).into_response()
     }
 }

@@ -8,6 +8,7 @@ mod api;
 mod backend;
 mod backfill;
 mod balance_checkpoints;
+mod client_gate;
 mod error;
 mod feeds;
 pub mod index;

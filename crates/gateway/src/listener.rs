@@ -1,15 +1,8 @@
 //! Accepts HTTP connections, and closes those that stop reading.
 
-use std::{
-    io,
-    net::{IpAddr, SocketAddr},
-    sync::Arc,
-    time::Duration,
-};
+use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 
 use axum::{Extension, Router};
-use bexley_network::get_source;
-use bexley_node::{ConnectionLimit, ConnectionPermit, GatewaySettings};
 use hyper::server::conn::http1;
 use hyper_util::{
     rt::{TokioIo, TokioTimer},
@@ -18,11 +11,11 @@ use hyper_util::{
 use rustix::net::sockopt::set_tcp_user_timeout;
 use tokio::{
     net::{TcpListener, TcpSocket, TcpStream},
-    sync::{Notify, Semaphore},
+    sync::Semaphore,
 };
 use tower_layer::Layer;
 
-use crate::{limits::AddressLimits, state::SharedState};
+use crate::{client_gate::AdmittedRequest, limits::AddressLimits, state::SharedState};
 
 const LISTEN_BACKLOG: u32 = 4_096;
 /// Fixed, so that clients that stop reading cannot grow the kernel's buffers.
@@ -38,9 +31,7 @@ pub const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 /// What a handler knows of its connection. A WebSocket keeps it after the upgrade.
 pub struct ClientConnection {
     pub limits: Arc<AddressLimits>,
-    /// Closes the connection, unless it is upgraded.
-    pub close_signal: Notify,
-    _address_permit: ConnectionPermit,
+    pub admission: AdmittedRequest,
 }
 
 pub fn bind_listener(address: SocketAddr) -> io::Result<(TcpListener, SocketAddr)> {
@@ -62,11 +53,10 @@ pub fn create_http_builder() -> http1::Builder {
     builder
 }
 
-/// Also returns the source that limits count.
-pub async fn accept_stream(listener: &TcpListener) -> (TcpStream, IpAddr) {
+pub async fn accept_stream(listener: &TcpListener) -> (TcpStream, SocketAddr) {
     loop {
         match listener.accept().await {
-            Ok((stream, address)) => return (stream, get_source(address)),
+            Ok(connection) => return connection,
             Err(error) => tracing::warn!(%error, "cannot accept an HTTP connection"),
         }
         tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
@@ -78,25 +68,20 @@ pub async fn accept_connections(
     state: SharedState,
     listener: TcpListener,
     router: Router,
-    settings: GatewaySettings,
+    max_http_connections: u32,
 ) {
-    let permits = Arc::new(Semaphore::new(settings.max_http_connections as usize));
-    let address_limit =
-        ConnectionLimit::new(usize::MAX, settings.max_connections_per_address as usize);
+    let permits = Arc::new(Semaphore::new(max_http_connections as usize));
     let builder = create_http_builder();
     loop {
-        let (stream, source) = accept_stream(&listener).await;
-        let Some(_address_permit) = address_limit.acquire_permit(source) else { continue };
+        let (stream, address) = accept_stream(&listener).await;
+        let Some(socket) = state.client_gate.admit_socket(address) else { continue };
         let Ok(permit) = permits.clone().try_acquire_owned() else { continue };
-        let limits = state.limits.get_address_limits(source);
-        let client =
-            Arc::new(ClientConnection { limits, close_signal: Notify::new(), _address_permit });
-        let service = TowerToHyperService::new(Extension(client.clone()).layer(router.clone()));
+        let service = TowerToHyperService::new(Extension(socket.clone()).layer(router.clone()));
         let connection = builder.serve_connection(TokioIo::new(stream), service).with_upgrades();
         tokio::spawn(async move {
             tokio::select! {
                 _ = connection => {}
-                () = client.close_signal.notified() => {}
+                () = socket.close_signal.notified() => {}
             }
             drop(permit);
         });

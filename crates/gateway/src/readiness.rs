@@ -107,6 +107,12 @@ pub struct LagFlags {
 }
 
 impl GatewayState {
+    pub fn is_ready(&self) -> bool {
+        self.backend.get_status().is_ready
+            && self.list_unready_causes().is_empty()
+            && !self.backend.get_staleness().is_any_stale()
+    }
+
     /// Returns the causes that the follower's own status lacks.
     pub fn list_unready_causes(&self) -> Vec<&'static str> {
         let flags = *self.feeds.lag_flags.lock();

@@ -19,7 +19,9 @@ use std::{
 };
 
 use bexley_api::DemoKey;
-use bexley_node::{GatewaySettings, NodeHandle, keys::read_seed_file, restore_time_slice};
+use bexley_node::{
+    ConnectionLimit, GatewaySettings, NodeHandle, keys::read_seed_file, restore_time_slice,
+};
 use bexley_replica::Event;
 use futures_util::TryFutureExt;
 use rustix::process::{getpid, getpriority_process, setpriority_process};
@@ -34,6 +36,7 @@ use crate::{
     backend::NodeBackend,
     backfill::index_earlier_transactions,
     balance_checkpoints::store_balances_repeatedly,
+    client_gate::ClientGate,
     feeds::{FeedThreads, Feeds, end_stale_subscriptions},
     index::{Index, IndexError},
     limits::Limits,
@@ -141,8 +144,9 @@ impl Gateway {
         runtime.spawn(end_stale_subscriptions(state.clone()));
         read_runtime.spawn(index_earlier_transactions(state.clone()));
         read_runtime.spawn(store_balances_repeatedly(state.clone()));
-        let router = create_router(state.clone());
-        runtime.spawn(accept_connections(state.clone(), listener, router, settings.clone()));
+        let router = create_router(state.clone(), &settings.allowed_origins);
+        let max_count = settings.max_http_connections;
+        runtime.spawn(accept_connections(state.clone(), listener, router, max_count));
         let mut _feed_threads = FeedThreads::spawn(state.clone(), feed_events, on_failure.clone())?;
         _feed_threads.spawn_task("gateway-history", write_blocks.unwrap_or_else(on_failure))?;
         tracing::info!(%address, "the gateway is listening");
@@ -200,6 +204,11 @@ fn create_state(
         index: Index::open(index_directory, settings.fill_retention_hours)?,
         order_history,
         feeds: Feeds::default(),
+        client_gate: ClientGate::new(
+            &settings.trusted_proxies,
+            ConnectionLimit::new(usize::MAX, usize::MAX),
+            settings.max_connections_per_address as usize,
+        ),
         limits: Limits::new(
             settings.max_weight_per_second,
             &settings.relay_addresses,

@@ -21,6 +21,7 @@ use tokio::{
 use crate::{
     Backend,
     api::MemberProbes,
+    client_gate::ClientGate,
     feeds::Feeds,
     index::{Index, IndexError},
     limits::Limits,
@@ -41,6 +42,7 @@ pub struct GatewayState {
     pub index: Index,
     pub order_history: OrderHistory,
     pub feeds: Feeds,
+    pub client_gate: ClientGate,
     pub limits: Limits,
     pub connection_runtime: Handle,
     pub websocket_permits: Arc<Semaphore>,

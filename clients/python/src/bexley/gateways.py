@@ -31,6 +31,7 @@ _FAILOVER_ERROR_CODES = frozenset(
     {
         "chain_mismatch",
         "connection_failed",
+        "history_gap",
         "internal",
         "outcome_unknown",
         "syncing",
@@ -44,6 +45,7 @@ _ERROR_CODES = (
     "body_too_large",
     "fill_pruned",
     "fill_void",
+    "history_gap",
     "internal",
     "invalid_argument",
     "method_not_allowed",

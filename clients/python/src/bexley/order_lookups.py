@@ -20,8 +20,9 @@ from .unresolved import OrderAttempts, can_execute
 
 class OrderLookupClient(TradingClient):
     def get_order_history(self, account: int, **parameters: int | str) -> views.OrderHistoryPage:
-        """`parameters` are the gateway's: `after`, `before`, `updated_after`, `client_order_id`
-        and `limit`. An order that is missing in one of the page's `gaps` is unknown, not absent."""
+        """`parameters` are the gateway's: `after`, `before`, `updated_after`, `skip_gaps`,
+        `client_order_id` and `limit`. An order that is missing in one of the page's `gaps` is
+        unknown, not absent. After the error `history_gap`, the next call asks the next gateway."""
         body = self._read(f"/accounts/{account}/order-history", **parameters)
         return decode_json(views.OrderHistoryPage, body)
 

@@ -29,9 +29,7 @@ pub async fn get_status(State(state): State<SharedState>) -> Json<Status> {
         chain_id: state.chain_id.to_string(),
         protocol_version: GENESIS_FORMAT_VERSION,
         server_time_us: Uint64(now.0),
-        is_ready: status.is_ready
-            && state.list_unready_causes().is_empty()
-            && !staleness.is_any_stale(),
+        is_ready: state.is_ready(),
         is_log_stale: staleness.is_log_stale,
         is_settlement_stale: staleness.is_settlement_stale,
         log_time_us: Uint64(status.log_position.map_or(0, |position| position.log_time.0)),

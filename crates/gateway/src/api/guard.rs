@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use axum::{
     Extension,
     body::{Body, Bytes, HttpBody, to_bytes},
-    extract::{MatchedPath, Request},
+    extract::{MatchedPath, Request, State},
     http::Method,
     middleware::Next,
     response::Response,
@@ -16,8 +16,10 @@ use tokio::{task::AbortHandle, time::timeout};
 
 use super::{MAX_BODY_BYTES, rejections::convert_rejection};
 use crate::{
+    client_gate::AdmittedSocket,
     limits::{ByteReservation, MAX_UNCOUNTED_BYTES},
     listener::{ClientConnection, WRITE_TIMEOUT},
+    state::SharedState,
 };
 
 /// Above a request's longest lifetime, so it normally ends only a body that never arrives.
@@ -50,10 +52,15 @@ pub fn get_submission_weight(byte_count: usize) -> u32 {
 }
 
 pub async fn guard_request(
-    Extension(client): Extension<Arc<ClientConnection>>,
-    request: Request,
+    State(state): State<SharedState>,
+    Extension(socket): Extension<Arc<AdmittedSocket>>,
+    mut request: Request,
     next: Next,
 ) -> ApiResult<Response> {
+    let admission = state.client_gate.admit_request(socket, request.headers())?;
+    let limits = state.limits.get_address_limits(admission.source);
+    let client = Arc::new(ClientConnection { limits, admission });
+    request.extensions_mut().insert(client.clone());
     let response = if request.method() == Method::POST {
         run_submission(&client, request, next).await?
     } else {
@@ -154,7 +161,7 @@ fn create_limited_body(client: Arc<ClientConnection>, content: Bytes) -> ApiResu
     let time_limit = WRITE_TIMEOUT + WRITE_TIME_PER_BYTE * content.len() as u32;
     let close_timer = tokio::spawn(async move {
         tokio::time::sleep(time_limit).await;
-        client.close_signal.notify_one();
+        client.admission.socket.close_signal.notify_one();
     });
     let close_timer = close_timer.abort_handle();
     Ok(Bytes::from_owner(UnwrittenBody { content, close_timer, _reservation }).into())

@@ -20,15 +20,20 @@ mod stream;
 mod transactions;
 mod withdrawals;
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use axum::{
     Json, Router,
     extract::DefaultBodyLimit,
-    middleware::{from_fn, from_fn_with_state},
+    http::{
+        Method,
+        header::{CONTENT_TYPE, RETRY_AFTER},
+    },
+    middleware::from_fn_with_state,
     routing::get,
 };
 use bexley_api::{ApiError, ApiResult, ClientMessage, FillId, ServerMessage, Uint64};
+use bexley_node::{AllowedOrigin, create_probe_router};
 use bexley_types::client_protocol::MAX_CLIENT_FRAME_BYTES;
 pub use fills::{START_CURSOR, resolve_fill_cursor};
 pub use guard::get_submission_weight;
@@ -36,6 +41,7 @@ pub use members::MemberProbes;
 pub use relay::SignedBytes;
 use serde_json::{Map, Value, json};
 pub use statements::read_current_state;
+use tower_http::cors::{AllowOrigin, CorsLayer};
 use utoipa::OpenApi;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
@@ -43,6 +49,8 @@ use crate::{state::SharedState, web::create_web_router};
 
 /// Hexadecimal doubles the largest frame that a node accepts.
 const MAX_BODY_BYTES: usize = 2 * MAX_CLIENT_FRAME_BYTES;
+/// The longest that Chromium caches the answer to a preflight request.
+const PREFLIGHT_MAX_AGE: Duration = Duration::from_secs(2 * 3_600);
 
 type JsonResult<T> = ApiResult<Json<T>>;
 
@@ -127,13 +135,29 @@ pub fn create_openapi_document() -> Value {
     document
 }
 
-pub fn create_router(state: SharedState) -> Router {
+/// The API takes no cookie, so a page of an allowed origin can do only what any program can.
+fn create_cors_layer(origins: Vec<AllowedOrigin>) -> CorsLayer {
+    let is_allowed = AllowOrigin::predicate(move |origin, _| {
+        origins.iter().any(|allowed| allowed.matches(origin.as_bytes()))
+    });
+    CorsLayer::new()
+        .allow_origin(is_allowed)
+        .allow_methods([Method::GET, Method::POST])
+        .allow_headers([CONTENT_TYPE])
+        .expose_headers([RETRY_AFTER])
+        .max_age(PREFLIGHT_MAX_AGE)
+}
+
+pub fn create_router(state: SharedState, allowed_origins: &[AllowedOrigin]) -> Router {
     let document = Json(create_openapi_document());
     let routes = Arc::new(rejections::list_routes_without_query(&document));
-    Router::from(create_api().with_state(state))
+    let api = Router::from(create_api().with_state(state.clone()))
         .route_layer(from_fn_with_state(routes, rejections::refuse_unexpected_query))
         .route("/openapi.json", get(async move || document))
         .merge(create_web_router())
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
-        .layer(from_fn(guard::guard_request))
+        .layer(from_fn_with_state(state.clone(), guard::guard_request))
+        .layer(create_cors_layer(allowed_origins.into()));
+    // The second router's fallback prevails.
+    create_probe_router(move || state.is_ready()).merge(api)
 }

@@ -46,8 +46,12 @@ pub struct HistoryParameters {
     #[param(value_type = Option<String>)]
     before: Option<OrderId>,
     /// Returns the orders whose last change is above this order log height, in the order of those
-    /// changes. Such a page holds whole blocks, so it can exceed `limit`.
+    /// changes. Such a page holds whole blocks, so it can exceed `limit`. It fails with `history_gap`
+    /// if the gateway lacks a block above this height.
     updated_after: Option<Uint64>,
+    /// Makes `updated_after` omit the changes in the gateway's gaps instead.
+    #[serde(default)]
+    skip_gaps: bool,
     /// Returns only the orders with this ID. It excludes `updated_after`.
     client_order_id: Option<Uint64>,
     /// 1 to 1000; the default is 100.
@@ -179,12 +183,18 @@ pub async fn list_order_history(
     let read_page = move |state: &GatewayState| {
         let reader = state.order_history.create_reader(account);
         let id = client_order_id.map(|id| ClientOrderId(id.0));
-        Ok::<_, IndexError>(match updated_after {
-            Some(Uint64(height)) => {
-                reader.describe_page(reader.list_changed_orders(BlockHeight(height), limit)?)
-            }
-            None => reader.describe_page(reader.list_orders(id, range, limit)?),
-        })
+        let Some(Uint64(height)) = updated_after else {
+            return Ok(reader.describe_page(reader.list_orders(id, range, limit)?));
+        };
+        let (gap_end, _) = reader.get_complete_position();
+        if height < gap_end.0 && !parameters.skip_gaps {
+            let message = format!(
+                "updated_after {height} is before the end of this gateway's last gap, {gap_end}; \
+                 ask another gateway, or list the orders again with after=start"
+            );
+            return Err(ApiError::new(ErrorCode::HistoryGap, message));
+        }
+        Ok(reader.describe_page(reader.list_changed_orders(BlockHeight(height), limit)?))
     };
     let page = state.run_blocking(read_page).await??;
     if page.orders.is_empty() {

@@ -35,7 +35,11 @@ impl RateLimit {
             let message = format!(
                 "this address exceeds max_weight_per_second {limit}; retry in {delay_ms} ms"
             );
-            return Err(ApiError::new(ErrorCode::RateLimited, message));
+            let retry_after_ms = Some(delay_ms.try_into().unwrap_or(u32::MAX));
+            return Err(ApiError {
+                retry_after_ms,
+                ..ApiError::new(ErrorCode::RateLimited, message)
+            });
         }
         self.add_weight(weight);
         Ok(())

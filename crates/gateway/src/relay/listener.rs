@@ -2,6 +2,7 @@
 
 use std::{
     net::IpAddr,
+    num::NonZeroU32,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
@@ -17,9 +18,10 @@ use axum::{
     routing::get,
 };
 use bexley_api::{ApiError, ApiResult, ErrorCode};
-use bexley_node::{ConnectionLimit, ConnectionPermit};
+use bexley_node::{ConnectionLimit, create_probe_router};
 use foldhash::HashMap;
 use hyper_util::{rt::TokioIo, service::TowerToHyperService};
+use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
 use serde_json::{Value, json};
 use tokio::{
@@ -32,6 +34,7 @@ use tower_layer::Layer;
 
 use super::{RelaySettings, channels::Channels, link::Link};
 use crate::{
+    client_gate::{AdmittedRequest, AdmittedSocket, ClientGate},
     limits::RateLimit,
     listener::{accept_stream, create_http_builder},
 };
@@ -43,9 +46,7 @@ const ADDRESS_CLEANUP_INTERVAL: Duration = Duration::from_secs(10);
 /// What a connection holds of its address's limits.
 pub struct Peer {
     pub rate_limit: Arc<RateLimit>,
-    _permit: ConnectionPermit,
-    /// Its count is that of the connections.
-    _token: Arc<()>,
+    _admission: AdmittedRequest,
 }
 
 pub struct UpgradedSocket {
@@ -57,8 +58,10 @@ pub struct UpgradedSocket {
 struct Listener {
     channels: Arc<Channels>,
     workers: Vec<UnboundedSender<UpgradedSocket>>,
+    gate: ClientGate,
+    rate_limits: Mutex<HashMap<IpAddr, Arc<RateLimit>>>,
+    max_weight_per_second: NonZeroU32,
     upgrade_count: AtomicUsize,
-    token: Arc<()>,
 }
 
 pub async fn accept_connections(
@@ -71,52 +74,62 @@ pub async fn accept_connections(
     let descriptor_count = descriptor_count - RESERVED_DESCRIPTOR_COUNT.min(descriptor_count / 2);
     let max_connections = descriptor_count.min(settings.max_connections as u64) as usize;
     tracing::info!(max_connections, "the lesser of --max-connections and the descriptors applies");
-    let limit = ConnectionLimit::without_descriptor_reserve(
-        max_connections,
-        settings.max_connections_per_address,
-    );
-    let state =
-        Arc::new(Listener { channels, workers, upgrade_count: 0.into(), token: Arc::new(()) });
+    let socket_limit = ConnectionLimit::without_descriptor_reserve(max_connections, usize::MAX);
+    let max_count = settings.max_connections_per_address;
+    let state = Arc::new(Listener {
+        channels: channels.clone(),
+        workers,
+        gate: ClientGate::new(&settings.trusted_proxies, socket_limit, max_count),
+        rate_limits: Mutex::default(),
+        max_weight_per_second: settings.max_weight_per_second,
+        upgrade_count: 0.into(),
+    });
+    let message = "a relay serves only /v1/stream, /v1/status and /ready";
     let router = Router::new()
         .route("/v1/stream", get(open_stream))
         .route("/v1/status", get(get_status))
-        .fallback(async || {
-            ApiError::new(ErrorCode::NotFound, "a relay serves only /v1/stream and /v1/status")
-        })
-        .with_state(state.clone());
+        .fallback(async move || ApiError::new(ErrorCode::NotFound, message))
+        .with_state(state.clone())
+        .merge(create_probe_router(move || is_ready(&channels)));
     let (builder, mut cleanup_timer) = (create_http_builder(), interval(ADDRESS_CLEANUP_INTERVAL));
-    let mut rate_limits = HashMap::<IpAddr, Arc<RateLimit>>::default();
     loop {
-        let (stream, source) = tokio::select! {
+        let (stream, address) = tokio::select! {
             connection = accept_stream(&listener) => connection,
             _ = cleanup_timer.tick() => {
-                rate_limits.retain(|_, limit| Arc::strong_count(limit) > 1 || !limit.is_idle());
+                let mut limits = state.rate_limits.lock();
+                limits.retain(|_, limit| Arc::strong_count(limit) > 1 || !limit.is_idle());
                 continue;
             }
         };
-        let Some(_permit) = limit.acquire_permit(source) else { continue };
-        let create_limit = || RateLimit::new(settings.max_weight_per_second).into();
-        let rate_limit = rate_limits.entry(source).or_insert_with(create_limit).clone();
-        let peer = Arc::new(Peer { rate_limit, _permit, _token: state.token.clone() });
-        let service = TowerToHyperService::new(Extension(peer).layer(router.clone()));
+        let Some(socket) = state.gate.admit_socket(address) else { continue };
+        let service = TowerToHyperService::new(Extension(socket).layer(router.clone()));
         tokio::spawn(builder.serve_connection(TokioIo::new(stream), service).with_upgrades());
     }
+}
+
+fn is_ready(channels: &Channels) -> bool {
+    channels.links.iter().all(Link::is_connected)
 }
 
 async fn get_status(State(state): State<Arc<Listener>>) -> Json<Value> {
     Json(json!({
         "chain_id": state.channels.pages.chain_id.get(),
-        "is_ready": state.channels.links.iter().all(Link::is_connected),
-        "connection_count": Arc::strong_count(&state.token) - 1,
+        "is_ready": is_ready(&state.channels),
+        "connection_count": state.gate.count_sockets(),
         "topic_count": state.channels.count_topics(),
     }))
 }
 
 async fn open_stream(
     State(state): State<Arc<Listener>>,
-    Extension(peer): Extension<Arc<Peer>>,
+    Extension(socket): Extension<Arc<AdmittedSocket>>,
     request: Request,
 ) -> ApiResult<Response> {
+    let admission = state.gate.admit_request(socket, request.headers())?;
+    let create_limit = || RateLimit::new(state.max_weight_per_second).into();
+    let rate_limit =
+        state.rate_limits.lock().entry(admission.source).or_insert_with(create_limit).clone();
+    let peer = Arc::new(Peer { rate_limit, _admission: admission });
     let response =
         create_response_with_body(&request, Body::empty).map_err(ApiError::for_argument)?;
     tokio::spawn(async move {

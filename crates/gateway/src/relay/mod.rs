@@ -24,6 +24,7 @@ use std::{
 };
 
 use axum::http::{Uri, uri::Authority};
+use bexley_node::AddressRange;
 use clap::Args;
 use tokio::runtime::{self, Runtime};
 
@@ -51,6 +52,9 @@ pub struct RelaySettings {
     /// The rate limit of one address. A message weighs 1, and a gateway's read for it 4
     #[arg(long, default_value = "2000")]
     pub max_weight_per_second: NonZeroU32,
+    /// A proxy's IP address or network. Limits count its requests for the client in X-Forwarded-For
+    #[arg(long = "trusted-proxy", value_name = "ADDRESS", value_delimiter = ',')]
+    pub trusted_proxies: Vec<AddressRange>,
 }
 
 fn parse_gateway_url(text: &str) -> Result<Authority, String> {

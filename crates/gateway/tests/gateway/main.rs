@@ -12,6 +12,7 @@ mod index;
 mod limits;
 mod orders;
 mod payments;
+mod public_access;
 mod relay;
 mod reposts;
 mod schema;

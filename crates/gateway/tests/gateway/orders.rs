@@ -268,10 +268,22 @@ fn an_order_from_a_gap_precedes_its_replacement_in_one_block() {
     let create_place = |price_ticks| Action::Place(create_ask(&gateway, 1, price_ticks, 4));
     miss_blocks(&gateway, || gateway.execute_actions(SELLER, [create_place(100)]));
     gateway.execute_actions(SELLER, [create_cancel(1), create_place(101)]);
-    for query in ["", "updated_after=0"] {
+    for query in ["", "updated_after=0&skip_gaps=true"] {
         let orders = describe_orders(&read_history(&gateway, SELLER, query));
         assert_eq!(orders, ["1 cancelled user_cancel 0", "1 resting null 0"]);
     }
+}
+
+#[test]
+fn a_cursor_does_not_pass_a_gap_unnoticed() {
+    let gateway = TestGateway::start();
+    gateway.execute_actions(SELLER, [Action::Place(create_ask(&gateway, 1, 100, 4))]);
+    let get_cursor = || read_history(&gateway, SELLER, "")["sequence"].as_str().unwrap().to_owned();
+    let path = format!("/v1/accounts/1/order-history?updated_after={}", get_cursor());
+    gateway.get_json(&path);
+    miss_blocks(&gateway, || gateway.execute_actions(SELLER, [create_cancel(1)]));
+    assert_eq!(gateway.call(&path, None, 410)["code"], "history_gap");
+    read_history(&gateway, SELLER, &format!("updated_after={}", get_cursor()));
 }
 
 #[test]

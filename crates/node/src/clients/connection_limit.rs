@@ -50,6 +50,10 @@ impl ConnectionLimit {
         Self { reserves_descriptors: false, ..Self::new(max_total_count, max_source_count) }
     }
 
+    pub fn count_connections(&self) -> usize {
+        self.counts.lock().total
+    }
+
     pub fn acquire_permit(&self, source: IpAddr) -> Option<ConnectionPermit> {
         let mut counts = self.counts.lock();
         let source_count = counts.by_source.get(&source).copied().unwrap_or(0);

@@ -1,6 +1,7 @@
 //! The node's TOML file. No setting affects safety, and an unknown key is an error.
 
 mod chain;
+mod public_access;
 mod render;
 
 use std::{
@@ -14,6 +15,7 @@ use bexley_history::HistorySettings;
 use bexley_replica::{OwnAddress, ReplicaConfig, Role};
 use bexley_types::{Epoch, MAX_ADDRESS_BYTES};
 pub use chain::{ChainSettings, PeerEndpoint};
+pub use public_access::{AddressRange, AllowedOrigin};
 use serde::{Deserialize, Serialize};
 
 use crate::NodeError;
@@ -148,6 +150,12 @@ pub struct GatewaySettings {
     /// Their reads have no rate limit, and their connections no limit on topics.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub relay_addresses: Vec<IpAddr>,
+    /// Limits count their requests for the client in `X-Forwarded-For`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub trusted_proxies: Vec<AddressRange>,
+    /// The origins whose pages may call the REST API.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub allowed_origins: Vec<AllowedOrigin>,
     /// 0 retains every fill.
     #[serde(default)]
     pub fill_retention_hours: u32,
@@ -166,6 +174,8 @@ impl GatewaySettings {
             max_websocket_connections: get_default_max_connections(),
             max_connections_per_address: get_default_max_connections_per_address(),
             relay_addresses: Vec::new(),
+            trusted_proxies: Vec::new(),
+            allowed_origins: Vec::new(),
             fill_retention_hours: 0,
             max_order_history_bytes: get_default_max_order_history_bytes(),
             demo_key_file: None,

@@ -1,7 +1,7 @@
-//! The HTTP endpoints `/metrics` and `/health`.
+//! The HTTP endpoints `/metrics`, `/health` and `/ready`.
 //!
-//! A client that is not on loopback needs the bearer token. Connections are limited in count and
-//! duration, so they cannot take the descriptors that storage and peers need.
+//! A client that is not on loopback needs the bearer token, except for `/ready`. Connections are
+//! limited in count and duration, so they cannot take the descriptors that storage and peers need.
 
 use std::{hint::black_box, net::IpAddr, sync::Arc, time::Duration};
 
@@ -42,7 +42,9 @@ pub(crate) async fn serve_metrics(
 ) {
     let router =
         Router::new().route("/metrics", get(get_metrics)).route("/health", get(get_health));
-    let (router, token) = (router.with_state(context), token.map(|token| token.0));
+    let (router, token) = (router.with_state(context.clone()), token.map(|token| token.0));
+    let is_ready = move || context.status.list_unready_causes().is_empty();
+    let probe_router = create_probe_router(is_ready);
     let permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
     loop {
         let Ok((stream, address)) = listener.accept().await else {
@@ -57,11 +59,21 @@ pub(crate) async fn serve_metrics(
             let message = "expected the token of metrics_token_file in an Authorization header\n";
             Err((StatusCode::UNAUTHORIZED, [(WWW_AUTHENTICATE, "Bearer")], message))
         };
-        let service = TowerToHyperService::new(router.clone().layer(from_fn(authorize_request)));
+        let router = router.clone().route_layer(from_fn(authorize_request));
+        let service = TowerToHyperService::new(router.merge(probe_router.clone()));
         let connection =
             http1::Builder::new().keep_alive(false).serve_connection(TokioIo::new(stream), service);
         tokio::spawn(async move { drop((timeout(CONNECTION_TIMEOUT, connection).await, permit)) });
     }
+}
+
+/// Serves `/ready`, which reveals nothing else, for load balancers and container probes.
+pub fn create_probe_router(is_ready: impl Fn() -> bool + Clone + Send + Sync + 'static) -> Router {
+    let answer_probe = async move || match is_ready() {
+        true => (StatusCode::OK, "ready\n"),
+        false => (StatusCode::SERVICE_UNAVAILABLE, "not ready\n"),
+    };
+    Router::new().route("/ready", get(answer_probe))
 }
 
 pub(super) fn is_authorized(client: IpAddr, headers: &HeaderMap, token: Option<[u8; 32]>) -> bool {

@@ -50,6 +50,11 @@ fn errors_name_the_invalid_key() {
             "history.s3.endpoint",
         ),
         ("[gateway]\nhttp_address = \"127.0.0.1:1\"", "[gateway]"),
+        ("[gateway]\nallowed_origins = [\"app.example.com\"]", "an origin such as"),
+        ("[gateway]\nallowed_origins = [\"https://example.com/app\"]", "an origin such as"),
+        ("[gateway]\nallowed_origins = [\"https://*.example.com\"]", "an origin such as"),
+        ("[gateway]\ntrusted_proxies = [\"proxy\"]", "an IP address or a network"),
+        ("[gateway]\ntrusted_proxies = [\"0.0.0.0/0\"]", "choose its own address"),
     ] {
         let message = load_text(&format!("{MINIMAL_CONFIG}{addition}")).unwrap_err().to_string();
         assert!(message.contains(expected), "{message}");
@@ -60,7 +65,11 @@ fn errors_name_the_invalid_key() {
 fn rendered_file_comments_each_key_and_loads_unchanged() {
     let mut config = load_text(MINIMAL_CONFIG).unwrap();
     config.role = NodeRole::Gateway;
-    config.gateway = Some(GatewaySettings::new(config.peer_listen_address));
+    config.gateway = Some(GatewaySettings {
+        trusted_proxies: vec!["10.0.0.1".parse().unwrap()],
+        allowed_origins: vec!["*".to_owned().try_into().unwrap()],
+        ..GatewaySettings::new(config.peer_listen_address)
+    });
     config.metrics_address = Some("0.0.0.0:7002".parse().unwrap());
     assert!(config.validate().unwrap_err().to_string().contains("requires metrics_token_file"));
     config.metrics_token_file = Some("/metrics.key".into());

@@ -63,10 +63,12 @@ async fn answers_syncing_during_the_replay() {
         matches!(client.receive_response(3).await, Response::Status(status) if !status.is_ready)
     );
     assert!(node.fetch_page("/health").await.starts_with("HTTP/1.0 503"));
+    assert!(node.fetch_page("/ready").await.starts_with("HTTP/1.0 503"));
 
     replay_sender.send(()).unwrap();
     node.wait_until_ready().await;
     assert!(node.fetch_page("/health").await.starts_with("HTTP/1.0 200"));
+    assert!(node.fetch_page("/ready").await.starts_with("HTTP/1.0 200"));
 }
 
 #[tokio::test]

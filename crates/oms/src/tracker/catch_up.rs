@@ -44,7 +44,7 @@ impl HistoryReader<'_> {
             None => self.read_all_orders().await?,
         };
         loop {
-            let page = self.apply_page(&format!("updated_after={cursor}")).await?;
+            let page = self.apply_page(&format!("updated_after={cursor}&skip_gaps=true")).await?;
             let next_cursor = page.next_cursor.and_then(|text| text.parse().ok());
             cursor = cursor.max(next_cursor.unwrap_or(page.sequence.0));
             self.manager.orders.set_order_cursor(cursor);
