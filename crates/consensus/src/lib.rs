@@ -31,4 +31,4 @@ pub use simplex::{
     LeaderSchedule, MemberState, VoteKind, VotingRules, compute_proposal_limit, count_failed_views,
     find_lookahead, find_retained_region, is_continued_term, release_region,
 };
-pub use topology::Topology;
+pub use topology::{Topology, WIDE_AREA_LOOKAHEAD};

@@ -3,13 +3,14 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use bexley_crypto::Committee;
-use bexley_types::{EpochRegions, MemberIndex};
+use bexley_types::{EpochRegions, MemberIndex, RulesVersion};
 
 use crate::{Grid, LeaderSchedule, Regions};
 
-/// Five blocks in flight span a round of 125 ms at the least block interval. See `journal/pipelined-blocks.md`.
-/// It is a voting rule of rules version 4, so another value needs a new version, from a new epoch on.
-pub(crate) const WIDE_AREA_LOOKAHEAD: u64 = 4;
+/// Safety needs one value for a whole epoch, and a rules version can start within an epoch. So a version with
+/// another value must first store it with the epoch's regions.
+pub const WIDE_AREA_LOOKAHEAD: u64 = RulesVersion::V4.get_config().wide_area_lookahead;
+const _: () = assert!(RulesVersion::NEWEST.get_config().wide_area_lookahead == WIDE_AREA_LOOKAHEAD);
 
 /// Who links to whom, and who leads. Consensus, block fetching and batch dissemination all route by
 /// it, so it depends only on the committee and on the regions that the ledger fixed for its epoch,

@@ -73,6 +73,12 @@ define_protocol_config! {
     /// An account can open sub-accounts, between which a receipt can move locked funds.
     has_subaccounts: bool = false, 4 => true;
 
+    // Consensus
+
+    /// The views above its current one in which a validator of a wide-area epoch may notarize. Five blocks in
+    /// flight span a round of 125 ms at the least block interval. See `journal/pipelined-blocks.md`.
+    wide_area_lookahead: u64 = 0, 4 => 4;
+
     // Requests and orders
 
     /// Markets have price bands and a minimum notional, and trading keys have limits.
@@ -140,7 +146,8 @@ impl RulesVersion {
     /// A version that this build lacks gets the nearest one's rules. Only a client can see such a
     /// version, because a node stops before it would execute one.
     #[inline]
-    pub fn get_config(self) -> &'static ProtocolConfig {
-        &CONFIGS[usize::from(self.0.saturating_sub(1)).min(CONFIGS.len() - 1)]
+    pub const fn get_config(self) -> &'static ProtocolConfig {
+        let index = self.0.saturating_sub(1) as usize;
+        &CONFIGS[if index < CONFIGS.len() { index } else { CONFIGS.len() - 1 }]
     }
 }

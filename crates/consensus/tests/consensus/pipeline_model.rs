@@ -10,12 +10,13 @@
 //! that block. Each initial state selects that view, and only there do leaders propose two children of one
 //! parent. By symmetry, members 0 and 1 finalize it, so a state in which they cannot is not explored.
 
-use bexley_consensus::{VoteKind, VotingRules};
+use bexley_consensus::{VoteKind, VotingRules, WIDE_AREA_LOOKAHEAD};
 use bexley_types::View;
 use stateright::{Checker, Model, Property};
 
 const HONEST_COUNT: usize = 3;
-const MAX_VIEW_COUNT: usize = 5;
+/// The views that one nullification covers, and one for the block that follows it.
+const MAX_VIEW_COUNT: usize = WIDE_AREA_LOOKAHEAD as usize + 2;
 const NO_FORK: &str = "each later notarized block descends from the finalized one";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -254,6 +255,7 @@ fn check_model(lookahead: usize, view_count: usize) {
 
 #[test]
 fn pipelined_votes_certify_no_fork() {
+    check_model(WIDE_AREA_LOOKAHEAD as usize, MAX_VIEW_COUNT);
     check_model(3, 5);
     check_model(2, 4);
     check_model(1, 4);

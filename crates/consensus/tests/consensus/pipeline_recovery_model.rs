@@ -10,7 +10,7 @@
 //! other members notarize all that they can when they enter a view, which covers as many views as a
 //! nullify vote, and only adds certificates.
 
-use bexley_consensus::{MemberState, VoteKind, VotingRules};
+use bexley_consensus::{MemberState, VoteKind, VotingRules, WIDE_AREA_LOOKAHEAD};
 use bexley_types::View;
 use stateright::{Checker, Model, Property};
 
@@ -356,6 +356,13 @@ fn no_restart_causes_conflicting_pipelined_votes() {
 fn neither_two_restarts_nor_a_longer_lookahead_cause_conflicting_votes() {
     check_models(1, &[(Fault::DiskLoss, [2, 0, 0]), (Fault::DiskLoss, [1, 1, 0])]);
     check_models(2, &SINGLE_FAULTS);
+}
+
+#[test]
+#[ignore = "it takes minutes"]
+fn no_restart_causes_conflicting_votes_with_the_production_lookahead() {
+    let [disk_loss, _, operator_restart] = SINGLE_FAULTS;
+    check_models(WIDE_AREA_LOOKAHEAD, &[disk_loss, operator_restart]);
 }
 
 fn find_planted_bug(bug: PlantedBug, fault: Fault, restart_counts: [u8; HONEST_COUNT]) {

@@ -22,6 +22,7 @@ fn rules_version_1_is_unchanged() {
         "max_market_count": 4_096,
         "full_account_chunk_bytes": 5_242_880,
         "full_batch_bytes": 262_144,
+        "wide_area_lookahead": 0,
     });
     assert_eq!(list_changes(1), expected);
 }
