@@ -557,10 +557,9 @@ impl Ledger {
         self.accounts.unshare_rows();
     }
 
-    /// Starts loading what `authorize_key` and `get_lock` read. It accepts any ID and never stalls.
+    /// Starts loading what `get_lock` reads. It accepts any ID and never stalls.
     #[inline]
-    pub fn prefetch_account(&self, account: AccountId) {
-        self.accounts.get_keys().prefetch_account(account);
+    pub fn prefetch_lock(&self, account: AccountId) {
         self.accounts.prefetch_row(account);
     }
 
@@ -571,7 +570,7 @@ impl Ledger {
     }
 
     /// Starts loading what `get_locked` reads for the assets of `market`. Call it some time after
-    /// `prefetch_account`.
+    /// `prefetch_lock`.
     #[inline]
     pub fn prefetch_locked_amounts(&self, account: AccountId, market: MarketId) {
         if let Some(market) = self.get_markets().get(usize::from(market.0)) {

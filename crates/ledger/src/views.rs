@@ -149,6 +149,7 @@ pub struct KeyChanges {
 
 impl KeyDirectory {
     /// See [`Ledger::authorize_key`].
+    #[inline]
     pub fn authorize_key(
         &self,
         account: AccountId,
@@ -164,6 +165,7 @@ impl KeyDirectory {
     }
 
     /// Starts loading what `authorize_key` reads. It accepts any ID and never stalls.
+    #[inline]
     pub fn prefetch_account(&self, account: AccountId) {
         self.table.prefetch_account(account);
     }

@@ -80,7 +80,10 @@ impl MatchingEngine {
                     1
                 }
                 DueWork::DueSwitch(key) => {
-                    self.risk.sessions.fire_switch(key, self.risk.template.log_time);
+                    // Among a block's requests, a switch is due only if the budget is used up.
+                    let sequencer = self.sequencer.as_mut().expect("no request is in progress");
+                    let PreTradeRisk { sessions, template, .. } = &mut self.risk;
+                    sequencer.sessions.fire_switch(&mut sessions.switches, key, template.log_time);
                     self.remove_session_orders(key, budget)
                 }
                 DueWork::FiredSwitch(key) => self.remove_session_orders(key, budget),
@@ -116,7 +119,6 @@ impl MatchingEngine {
 
     /// Precedes the account's request, which could otherwise revive its due orders.
     pub(super) fn close_all_due_orders(&mut self, account: AccountId) {
-        self.risk.sessions.fire_due_switches(account, self.risk.template.log_time);
         if let Some(reason) = self.risk.find_account_close_reason(account) {
             self.close_all_orders((account, None), reason);
             self.clear_due_timers(account);

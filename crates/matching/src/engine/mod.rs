@@ -1,7 +1,7 @@
 //! Executes order log blocks against the books and the embedded ledger.
 //!
-//! An action passes three stages: `PreTradeRisk`, its market's book in `OrderBooks`, and `PostTrade`,
-//! which reads only the ordered stream of `MatchEvent`s.
+//! An action passes four stages: the `Sequencer`, `PreTradeRisk`, its market's book in `OrderBooks`, and
+//! `PostTrade`, which reads only the ordered stream of `MatchEvent`s.
 //!
 //! The ledger is exactly at the last block's `settlement_height`, and never speculates. Every
 //! expiry uses log time or the ledger clock.
@@ -23,6 +23,7 @@ mod requests;
 mod restore;
 mod results;
 mod risk;
+mod sequencer;
 mod session_orders;
 mod sessions;
 mod snapshot;
@@ -38,18 +39,19 @@ use ledger_age::LedgerAge;
 use ledger_lease::LedgerLease;
 pub use post_trade::PayloadUsage;
 use post_trade::{EventContext, Feed, PostTrade};
-use prefetch::Prefetcher;
 pub use requests::AdmissionRule;
 pub use restore::{EngineRestorer, RestoreError};
 pub use results::PayloadResults;
 use risk::PreTradeRisk;
-use sessions::{RequestSession, Sessions};
+use sequencer::{Sequencer, SequencerContext};
+use sessions::RequestSession;
 use speculation::Savepoint;
 
 use crate::{
     BookEvent,
     book::{MatchEvent, OrderBooks, Placement},
     collections::RetentionLog,
+    parallel::WorkerThread,
 };
 
 /// Between blocks, the event buffer keeps at most this capacity, which one large sweep can exceed.
@@ -90,8 +92,9 @@ pub struct MatchingEngine {
     request_session: Option<RequestSession>,
     /// That of the executing `Place` action, or of the block's next one.
     placement: Placement,
-    /// The retry record, by account and request ID.
-    retained_results: RetentionLog,
+    /// `None` while a block's `Pipeline` has it.
+    sequencer: Option<Box<Sequencer>>,
+    worker: WorkerThread,
     log_height: BlockHeight,
     /// The halted markets that had an order after the last settlement block, in ascending order.
     halted_markets: Vec<MarketId>,
@@ -129,7 +132,8 @@ impl MatchingEngine {
         };
         let mut engine = Self {
             books: OrderBooks::default(),
-            retained_results: RetentionLog::default(),
+            sequencer: Some(Box::default()),
+            worker: WorkerThread::new("sequencer"),
             log_height,
             halted_markets: Vec::new(),
             ledger_age: None,
@@ -169,7 +173,7 @@ impl MatchingEngine {
         // The previous block's time is final, even if this block is speculative.
         let final_time = self.risk.get_log_time();
         self.list_retention_logs().into_iter().for_each(|it| it.free_expired_segments(final_time));
-        self.risk.sessions.marks.free_expired_entries(final_time);
+        self.get_sequencer_mut().sessions.marks.free_expired_entries(final_time);
 
         let header = block.get_header();
         let is_first_block = self.log_height == self.log_height.round_down_to_anchor();
@@ -190,22 +194,10 @@ impl MatchingEngine {
         }
         self.placement = Placement { log_height: header.height, index: 0 };
 
-        let mut results = Vec::with_capacity(payloads.len());
-        let mut usage = Vec::with_capacity(payloads.len());
         self.expiry_budget = expiry::MAX_EXPIRIES_PER_BLOCK;
         self.close_due_orders();
         self.report_elapsed_timers(final_time..log_time);
-        let requests: Vec<_> =
-            payloads.iter().flat_map(LogPayload::get_requests).map(|s| &s.request).collect();
-        let (mut end_index, mut prefetcher) = (0, Prefetcher::default());
-        for payload in payloads {
-            let start_index = end_index;
-            end_index += payload.get_requests().len();
-            self.post_trade.usage = PayloadUsage::with_capacity(end_index - start_index);
-            results.push(self.execute_requests(&requests, start_index..end_index, &mut prefetcher));
-            usage.push(std::mem::take(&mut self.post_trade.usage));
-            self.close_due_orders();
-        }
+        let (results, usage) = self.execute_payloads(payloads);
         self.remove_deferred_orders();
         let closes_batch = header.ends_epoch() || payloads.iter().any(LogPayload::is_settlement);
         self.finish_block(closes_batch, results, usage)
@@ -228,9 +220,22 @@ impl MatchingEngine {
         Ok(self.finish_events())
     }
 
+    fn get_sequencer(&self) -> &Sequencer {
+        self.sequencer.as_ref().expect("no action reads the sequencer")
+    }
+
+    fn get_sequencer_mut(&mut self) -> &mut Sequencer {
+        self.sequencer.as_mut().expect("no action changes the sequencer")
+    }
+
+    fn create_sequencer_context(&self) -> SequencerContext {
+        SequencerContext::new(&self.risk, self.log_height)
+    }
+
     fn list_retention_logs(&mut self) -> [&mut RetentionLog; 3] {
-        let Sessions { tombstones, suspensions, .. } = &mut self.risk.sessions;
-        [&mut self.retained_results, &mut tombstones.records, &mut suspensions.additions]
+        let Sequencer { results, sessions } =
+            self.sequencer.as_deref_mut().expect("no block is in progress");
+        [results, &mut sessions.tombstones.records, &mut self.risk.sessions.suspensions.additions]
     }
 
     /// Passes the pending events to both consumers. It precedes each read of the funds or the

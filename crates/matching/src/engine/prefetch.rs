@@ -19,8 +19,6 @@ pub(super) struct Prefetcher {
     end_index: usize,
     /// The group's actions that name an order.
     actions: Vec<(AccountId, Action)>,
-    /// The index of each request in the group, and of its session's marks.
-    mark_indexes: Vec<(usize, u32)>,
     books: BookPrefetcher,
 }
 
@@ -32,10 +30,8 @@ impl MatchingEngine {
             let keys = cancels.filter_map(Action::get_order_key).take(GROUP_ACTION_COUNT);
             keys.map(|(id, market)| ((request.account, id), market))
         });
-        for request in requests {
-            self.risk.ledger.prefetch_account(request.account);
-            self.retained_results.prefetch_key((request.account, request.request_id));
-        }
+        let context = self.create_sequencer_context();
+        requests.for_each(|request| self.get_sequencer().prefetch_admission(&context, request));
         cancelled_orders.clone().for_each(|(key, market)| self.books.prefetch_keys(key, market));
         cancelled_orders.for_each(|(key, _)| _ = self.books.prefetch_named_order(key));
     }
@@ -63,18 +59,18 @@ impl MatchingEngine {
             previous_count < GROUP_ACTION_COUNT
         };
         let (group, later) = requests.split_at(requests.iter().take_while(is_in_group).count());
-        let (ledger, sessions) = (&self.risk.ledger, &self.risk.sessions);
-        let Prefetcher { actions, mark_indexes, books, .. } = prefetcher;
+        let ledger = &self.risk.ledger;
+        let Prefetcher { actions, books, .. } = prefetcher;
         actions.clear();
         for request in group {
             let account = request.account;
-            ledger.prefetch_account(account);
-            self.retained_results.prefetch_key((account, request.request_id));
-            sessions.prefetch_request(request);
             for action in request.get_actions() {
                 if let Some((id, market)) = action.get_order_key() {
                     self.books.prefetch_keys((account, id), market);
                     self.risk.prefetch_market(market);
+                    if !action.is_cancel() {
+                        ledger.prefetch_lock(account);
+                    }
                     actions.push((account, *action));
                 }
             }
@@ -88,14 +84,8 @@ impl MatchingEngine {
             prefetch_value(request.actions.as_ptr().wrapping_add(1));
         }
         actions.iter().for_each(|(account, action)| self.prefetch_action(books, *account, action));
-        mark_indexes.clear();
-        mark_indexes.extend(group.iter().enumerate().filter_map(|(index, request)| {
-            let key = (request.account, request.get_session()?.session_id);
-            Some((index, sessions.marks.prefetch_entry(key)?))
-        }));
         self.books
             .finish_prefetching(books, |order, order_use| self.prefetch_order(order, order_use));
-        mark_indexes.iter().for_each(|(_, index)| sessions.marks.prefetch_overlay_entry(*index));
         for (account, action) in &*actions {
             if let Action::Place(NewOrder { market, .. })
             | Action::Amend { market, .. }
@@ -103,9 +93,6 @@ impl MatchingEngine {
             {
                 ledger.prefetch_locked_amounts(*account, *market);
             }
-        }
-        for (index, mark_index) in &*mark_indexes {
-            sessions.prefetch_late_orders(group[*index], *mark_index);
         }
         group.len()
     }

@@ -1,38 +1,24 @@
-//! Request admission, backpressure and the retry record.
-//!
-//! A request executes only while `log_time <= expires_at`, and its result is retained past that,
-//! so it executes at most once. A `RequestError` records nothing.
+//! Executes the requests that the `Sequencer` admits, and applies settlement's backpressure to them.
 
 use std::{cmp::Ordering, ops::Range};
 
 use bexley_ledger::{KeyDirectory, KeyRole};
 use bexley_types::{
-    Action, ActionError, ActionResult, BlockHeight, BookGeneration, MAX_ACTIONS_PER_REQUEST,
+    Action, ActionError, BlockHeight, BookGeneration, LogPayload, MAX_ACTIONS_PER_REQUEST,
     MAX_REQUEST_LIFETIME_US, Request, RequestAck, RequestError, RequestIdentity, RequestStatus,
     RulesVersion, SECOND_US, Timestamp, client_protocol::LogPosition,
 };
 
 use super::{
-    MatchingEngine, PayloadResults,
+    MatchingEngine, PayloadResults, PayloadUsage,
     prefetch::Prefetcher,
-    records::{KeyPrefix, append_results, decode_results},
     risk::order_limits::RequestKey,
+    sequencer::{Admission, Pipeline, RequestGroup},
+    sessions::{RequestSession, SessionPosition},
 };
-use crate::collections::{RecordHeader, RecordKey};
 
 /// Admission allows for a matcher's clock that is this far ahead of the next block's timestamp.
 const MAX_CLOCK_LEAD_US: u64 = 5 * SECOND_US;
-
-enum Admission {
-    Retry(RequestAck),
-    /// A retry with a later `expires_at`. Unless the log extends the result's retention, it could
-    /// execute after that retention ends.
-    LaterRetry(KeyPrefix, RequestAck),
-    New {
-        key_role: KeyRole,
-        is_backlogged: bool,
-    },
-}
 
 /// What [`MatchingEngine::check_request`] needs to pass an ordinary request, apart from a ledger.
 #[derive(Clone, Copy)]
@@ -85,11 +71,13 @@ impl MatchingEngine {
     /// earlier timestamp than `now` may still become final.
     pub fn check_request(&self, request: &Request, now: Timestamp) -> Result<(), RequestError> {
         let log_time = self.risk.get_log_time();
-        match self.admit_request(request, now.max(log_time))? {
+        match self.admit_request(request, now.max(log_time)) {
+            Admission::Refused(error) => Err(error),
             // Only the log can end a superseded request for a client that has an unanswered attempt.
-            Admission::New { is_backlogged: true, .. }
-                if !has_cancel(request)
-                    && !self.risk.sessions.is_request_superseded(request, log_time) =>
+            Admission::New { .. }
+                if Some(now.max(log_time)) > self.get_backlog_time()
+                    && !has_cancel(request)
+                    && !self.get_sequencer().sessions.is_request_superseded(request, log_time) =>
             {
                 Err(RequestError::SettlementBacklog)
             }
@@ -103,7 +91,7 @@ impl MatchingEngine {
     /// Returns the ack that `request` would get from the log as a retry, unless the log must record it.
     pub fn find_retained_ack(&self, request: &Request) -> Option<RequestAck> {
         match self.admit_request(request, self.risk.get_log_time()) {
-            Ok(Admission::Retry(ack)) => Some(ack),
+            Admission::Retry(ack) => Some(*ack),
             _ => None,
         }
     }
@@ -111,7 +99,8 @@ impl MatchingEngine {
     pub fn get_request_status(&self, request: &RequestIdentity) -> RequestStatus {
         let LogPosition { log_time, book_generation, .. } = self.get_position();
         let retention_us = self.risk.ledger.get_parameters().result_retention_us;
-        let result = self.find_result((request.account, request.request_id), log_time);
+        let result =
+            self.get_sequencer().find_result((request.account, request.request_id), log_time);
         match (request.book_generation.cmp(&book_generation), result) {
             (Ordering::Less, _) => RequestStatus::Unknown,
             (Ordering::Greater, _) => RequestStatus::Pending,
@@ -122,51 +111,101 @@ impl MatchingEngine {
         }
     }
 
-    /// `requests` are the whole block's, so that prefetching continues across its small batches.
-    pub(super) fn execute_requests(
+    fn admit_request(&self, request: &Request, now: Timestamp) -> Admission {
+        self.get_sequencer().admit_request(&self.create_sequencer_context(), request, now)
+    }
+
+    /// Returns the results and the usage of each payload.
+    pub(super) fn execute_payloads(
         &mut self,
-        requests: &[&Request],
-        indexes: Range<usize>,
+        payloads: &[LogPayload],
+    ) -> (Vec<PayloadResults>, Vec<PayloadUsage>) {
+        let batches = payloads.iter().filter_map(|payload| match payload {
+            LogPayload::Requests(batch) => Some(batch.clone()),
+            LogPayload::Settlement(_) => None,
+        });
+        let sequencer = self.sequencer.take().expect("no block is in progress");
+        let mut pipeline = Pipeline::new(sequencer, self.create_sequencer_context(), batches);
+        let requests: Vec<_> =
+            payloads.iter().flat_map(LogPayload::get_requests).map(|s| &s.request).collect();
+        let (mut index, mut prefetcher) = (0, Prefetcher::default());
+        let execute_payload = |payload: &LogPayload| {
+            let request_count = payload.get_requests().len();
+            let (mut results, end_index) =
+                (PayloadResults::with_capacity(request_count), index + request_count);
+            self.post_trade.usage = PayloadUsage::with_capacity(request_count);
+            while index < end_index {
+                let mut group = pipeline.take_group(&mut self.risk.sessions, &mut self.worker);
+                let indexes = index..index + group.admissions.len();
+                index = indexes.end;
+                self.execute_group((&requests, indexes), &mut group, &mut prefetcher, &mut results);
+                pipeline.submit_group(group);
+            }
+            let usage = std::mem::take(&mut self.post_trade.usage);
+            self.close_due_orders();
+            (results, usage)
+        };
+        let outputs = payloads.iter().map(execute_payload).unzip();
+        self.sequencer = Some(pipeline.finish_block());
+        outputs
+    }
+
+    /// `requests` are the whole block's, so that prefetching continues across its small batches.
+    fn execute_group(
+        &mut self,
+        (requests, indexes): (&[&Request], Range<usize>),
+        group: &mut RequestGroup,
         prefetcher: &mut Prefetcher,
-    ) -> PayloadResults {
-        let mut results = PayloadResults::with_capacity(indexes.len());
-        for index in indexes {
+        results: &mut PayloadResults,
+    ) {
+        let first_result_index = results.get_action_results().len();
+        let mut superseded_flags = group.superseded_flags.iter().copied();
+        for (index, admission) in indexes.zip(&mut group.admissions) {
             self.prefetch_requests(requests, index, prefetcher);
             let request = requests[index];
-            match self.admit_request(request, self.risk.get_log_time()) {
-                Ok(Admission::New { key_role, is_backlogged }) => {
-                    self.execute_request(request, key_role, is_backlogged, &mut results);
+            let is_backlogged = Some(self.risk.get_log_time()) > self.get_backlog_time();
+            // From version 2, a request in the log is recorded with failed actions instead. Otherwise
+            // another copy could execute after its account's later requests.
+            if is_backlogged
+                && !self.risk.ledger.get_protocol_config().records_backlogged_requests
+                && matches!(admission, Admission::New { .. })
+                && !has_cancel(request)
+            {
+                *admission = Admission::Refused(RequestError::SettlementBacklog);
+            }
+            match admission {
+                Admission::New { key_role, position } => {
+                    let session = (*position, &mut superseded_flags);
+                    self.execute_request(request, *key_role, session, is_backlogged, results);
                     continue;
                 }
-                Ok(Admission::Retry(ack)) => _ = results.push_ack(ack.log_height, ack.results),
-                Ok(Admission::LaterRetry(key_prefix, ack)) => {
-                    self.retain_result(request, key_prefix, ack.log_height, &ack.results);
-                    results.push_ack(ack.log_height, ack.results);
+                Admission::Retry(ack) | Admission::LaterRetry(_, ack) => {
+                    results.push_ack(ack.log_height, ack.results.iter().copied());
                 }
-                Err(error) => results.push_error(error),
+                Admission::Refused(error) => results.push_error(*error),
             }
             self.post_trade.usage.unexecuted_action_count += request.get_actions().len();
         }
-        results
+        group.results = results.get_action_results()[first_result_index..].to_vec();
     }
 
+    #[inline]
     fn execute_request(
         &mut self,
         request: &Request,
         key_role: KeyRole,
+        (position, superseded_flags): (SessionPosition, &mut impl Iterator<Item = bool>),
         is_backlogged: bool,
         payload_results: &mut PayloadResults,
     ) {
         let log_height = self.log_height;
         self.close_all_due_orders(request.account);
         self.request_expires_at = request.expires_at;
-        let log_time = self.risk.get_log_time();
-        self.request_session = (request.get_session())
-            .map(|header| self.risk.sessions.start_request(request.account, *header, log_time));
+        self.request_session = RequestSession::new(request, position);
         let key = RequestKey { role: key_role, public_key: &request.public_key };
         let execute_action = |action: &Action| {
             self.risk.fill_capacity = self.post_trade.batcher.compute_fill_capacity();
-            let result = match self.admit_action(action, is_backlogged) {
+            let result = match self.admit_action(action, superseded_flags, is_backlogged) {
                 Ok(()) => self.execute_action(request.account, key, action),
                 Err(error) => {
                     self.record_rejection(request.account, action, error);
@@ -181,110 +220,24 @@ impl MatchingEngine {
             payload_results.push_ack(log_height, request.get_actions().iter().map(execute_action));
         self.post_trade.usage.record_request(request, results);
         (self.request_expires_at, self.request_session) = (Timestamp(0), None);
-        self.retain_result(request, get_key_prefix(request), log_height, results);
-    }
-
-    #[inline]
-    fn find_result(&self, key: RecordKey, now: Timestamp) -> Option<(KeyPrefix, RequestAck)> {
-        decode_results(self.retained_results.find_record(key, now)?)
-    }
-
-    fn retain_result(
-        &mut self,
-        request: &Request,
-        key_prefix: KeyPrefix,
-        log_height: BlockHeight,
-        results: &[ActionResult],
-    ) {
-        let key = (request.account, request.request_id);
-        let header =
-            RecordHeader { key, retain_until: self.compute_retention_end(request), log_height };
-        self.retained_results.insert_record(header, |it| append_results(it, key_prefix, results));
     }
 
     /// `Superseded` comes first, because a client may repeat an action after `SettlementBacklog`.
-    fn admit_action(&mut self, action: &Action, is_backlogged: bool) -> Result<(), ActionError> {
-        if let Some(session) = &self.request_session {
-            self.risk.sessions.sequence_action(session, action, self.risk.template.log_time)?;
+    #[inline]
+    fn admit_action(
+        &self,
+        action: &Action,
+        superseded_flags: &mut impl Iterator<Item = bool>,
+        is_backlogged: bool,
+    ) -> Result<(), ActionError> {
+        if let Some(session) = &self.request_session
+            && superseded_flags.next().expect("each action of a session has a flag")
+        {
+            return Err(ActionError::Superseded { floor: session.floor });
         }
         match (is_backlogged || self.risk.fill_capacity == 0) && !action.is_cancel() {
             true => Err(ActionError::SettlementBacklog),
             false => Ok(()),
-        }
-    }
-
-    fn compute_retention_end(&self, request: &Request) -> Timestamp {
-        let ledger = &self.risk.ledger;
-        let end = request.expires_at.add_us(ledger.get_parameters().result_retention_us);
-        match ledger.get_protocol_config().retains_results_for_late_copies {
-            true => end.add_us(MAX_REQUEST_LIFETIME_US),
-            false => end,
-        }
-    }
-
-    fn admit_request(&self, request: &Request, now: Timestamp) -> Result<Admission, RequestError> {
-        self.check_envelope(request)?;
-        let (account, ledger) = (request.account, &self.risk.ledger);
-        let log_time = self.risk.get_log_time();
-        let key_role =
-            ledger.authorize_key(account, &request.public_key, log_time).filter(|role| {
-                *role == KeyRole::Owner
-                    || !self.risk.sessions.suspensions.is_suspended((account, request.public_key))
-            });
-        let find_result = |time| self.find_result((account, request.request_id), time);
-        let is_expiry_too_far = request.expires_at > now.add_us(MAX_REQUEST_LIFETIME_US);
-        if let Some((key_prefix, ack)) = find_result(log_time)
-            && (key_role.is_some() || key_prefix == get_key_prefix(request))
-        {
-            if !ledger.get_protocol_config().refuses_extended_retries
-                || key_role.is_none()
-                || find_result(request.expires_at).is_some()
-            {
-                return Ok(Admission::Retry(ack));
-            }
-            if !is_expiry_too_far {
-                return Ok(Admission::LaterRetry(key_prefix, ack));
-            }
-        }
-        if request.expires_at < log_time {
-            return Err(RequestError::Expired { log_time });
-        }
-        if is_expiry_too_far {
-            return Err(RequestError::ExpiryTooFar { log_time: now });
-        }
-        let key_role = key_role.ok_or(RequestError::UnauthorizedKey { account })?;
-        let is_backlogged = Some(now) > self.get_backlog_time();
-        // From version 2, a request in the log is recorded with failed actions instead. Otherwise
-        // another copy could execute after its account's later requests.
-        if is_backlogged
-            && !has_cancel(request)
-            && !ledger.get_protocol_config().records_backlogged_requests
-        {
-            return Err(RequestError::SettlementBacklog);
-        }
-        Ok(Admission::New { key_role, is_backlogged })
-    }
-
-    fn check_envelope(&self, request: &Request) -> Result<(), RequestError> {
-        if !(1..=MAX_ACTIONS_PER_REQUEST).contains(&request.get_actions().len()) {
-            let action_count = u32::try_from(request.get_actions().len()).unwrap_or(u32::MAX);
-            return Err(RequestError::InvalidActionCount { action_count });
-        }
-        let required_version = request.get_required_rules_version();
-        if required_version > self.risk.ledger.get_rules_version() {
-            return Err(RequestError::UnsupportedAction { required_version });
-        }
-        if !request.has_valid_session() {
-            return Err(RequestError::InvalidSession);
-        }
-        let book_generation = self.risk.template.book_generation;
-        match request.book_generation.cmp(&book_generation) {
-            Ordering::Less => Err(RequestError::OutcomeUnknown { book_generation }),
-            Ordering::Greater => Err(RequestError::FutureGeneration { book_generation }),
-            Ordering::Equal if request.account.0 >= self.risk.ledger.get_account_count() => {
-                Err(RequestError::UnknownAccount { account: request.account })
-            }
-            Ordering::Equal => Ok(()),
         }
     }
 
@@ -311,8 +264,4 @@ impl MatchingEngine {
 
 fn has_cancel(request: &Request) -> bool {
     request.actions.iter().any(Action::is_cancel)
-}
-
-fn get_key_prefix(request: &Request) -> KeyPrefix {
-    std::array::from_fn(|index| request.public_key.0[index])
 }

@@ -42,6 +42,10 @@ impl PayloadResults {
         results
     }
 
+    pub(super) fn get_action_results(&self) -> &[ActionResult] {
+        &self.actions
+    }
+
     /// Returns one result per request.
     pub fn to_vec(&self) -> Vec<RequestResult> {
         let mut actions = self.actions.iter().copied();

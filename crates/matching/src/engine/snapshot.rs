@@ -18,7 +18,8 @@ use super::{
     legacy_snapshot,
     post_trade::batcher::BatcherCursors,
     records::{decode_closed_order, decode_results},
-    sessions::Sessions,
+    sequencer::Sequencer,
+    sessions::{SessionSequences, Sessions},
 };
 use crate::{book::SlotCursor, collections::RetentionLog};
 
@@ -88,11 +89,12 @@ pub struct Summary {
 impl MatchingEngine {
     /// Returns about the total length of `capture_snapshot`, without timers and batches.
     pub fn estimate_snapshot_bytes(&self) -> u64 {
+        let Sequencer { results, sessions } = self.get_sequencer();
         self.risk.ledger.estimate_snapshot_bytes()
             + self.books.slots.estimate_snapshot_bytes()
-            + self.risk.sessions.tombstones.records.estimate_snapshot_bytes()
-            + self.risk.sessions.marks.estimate_snapshot_bytes()
-            + self.retained_results.estimate_snapshot_bytes()
+            + sessions.tombstones.records.estimate_snapshot_bytes()
+            + sessions.marks.estimate_snapshot_bytes()
+            + results.estimate_snapshot_bytes()
             + self.post_trade.closed_orders.read_log(RetentionLog::estimate_snapshot_bytes)
     }
 
@@ -120,8 +122,9 @@ impl MatchingEngine {
             open_receipts,
         };
         let reference_prices = Some(risk.reference_prices.clone()).filter(|it| !it.is_empty());
-        let Sessions { marks, tombstones, switches, suspensions, .. } = &risk.sessions;
-        let results = &self.retained_results;
+        let Sessions { switches, suspensions } = &risk.sessions;
+        let Sequencer { results, sessions: SessionSequences { marks, tombstones, .. } } =
+            self.get_sequencer();
         let (legacy_orders, orders) = post_trade.closed_orders.read_log(|log| {
             (capture_records(log, log_time, decode_closed_order), log.capture_segments(log_time))
         });

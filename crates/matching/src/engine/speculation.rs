@@ -39,8 +39,10 @@ impl MatchingEngine {
             books,
             risk,
             post_trade,
-            retained_results,
+            sequencer,
             log_height,
+            // It holds no state.
+            worker: _,
             // Only settlement changes these.
             halted_markets: _,
             ledger_age: _,
@@ -90,7 +92,7 @@ impl MatchingEngine {
         timers.start_speculation();
         sessions.start_speculation();
         closed_orders.start_speculation();
-        retained_results.start_speculation();
+        sequencer.iter_mut().for_each(|sequencer| sequencer.start_speculation());
         books.start_speculation();
         let result = self.execute_block_requests(block, payloads);
         self.savepoint = Some(savepoint);
@@ -126,7 +128,7 @@ impl MatchingEngine {
         self.risk.sessions.finish_speculation(reverts);
         self.post_trade.batcher.finish_speculation(reverts);
         self.post_trade.closed_orders.finish_speculation(reverts);
-        self.retained_results.finish_speculation(reverts);
+        self.get_sequencer_mut().finish_speculation(reverts);
         self.books.finish_speculation(reverts);
         self.savepoint.take().expect("speculate_block_requests precedes this call")
     }

@@ -29,18 +29,26 @@ struct Comparison {
 
 impl Comparison {
     fn run_seed(seed: u64, mutation: Option<Mutation>) -> Result<BTreeSet<String>, String> {
-        let traffic = RandomTraffic::new(seed);
+        let result = Self::run_traffic(RandomTraffic::new(seed), BLOCK_COUNT, mutation);
+        result.map_err(|error| format!("seed {seed}, {error}"))
+    }
+
+    fn run_traffic(
+        traffic: RandomTraffic,
+        block_count: usize,
+        mutation: Option<Mutation>,
+    ) -> Result<BTreeSet<String>, String> {
         let reference = Reference::new(traffic.exchange.chain.ledger.clone(), mutation);
         let (feed_levels, observed_results) = Default::default();
         let mut comparison = Self { traffic, reference, feed_levels, observed_results };
-        for index in 0..BLOCK_COUNT {
+        for index in 0..block_count {
             comparison.traffic.execute_block();
             (comparison.compare_results())
                 .and_then(|()| comparison.compare_books())
                 .and_then(|()| comparison.compare_accounts())
-                .map_err(|error| format!("seed {seed}, block {index}: {error}"))?;
+                .map_err(|error| format!("block {index}: {error}"))?;
         }
-        comparison.compare_receipts().map_err(|error| format!("seed {seed}: {error}"))?;
+        comparison.compare_receipts()?;
         Ok(comparison.observed_results)
     }
 
@@ -49,6 +57,7 @@ impl Comparison {
         self.reference.advance_time(block.get_header().timestamp);
         let mut steps: Vec<_> = payloads.iter().zip(result.list_results()).collect();
         steps.sort_by_key(|(payload, _)| payload.is_settlement());
+        let mut acks = BTreeMap::new();
         for (payload, results) in steps {
             let requests = match payload {
                 LogPayload::Requests(batch) => batch.get_requests(),
@@ -58,6 +67,12 @@ impl Comparison {
                 }
             };
             for (SignedRequest { request, .. }, result) in requests.iter().zip(results) {
+                let key = (request.account, request.request_id);
+                if let Some(first_result) = acks.get(&key) {
+                    compare_values("a copy's result", &result, first_result)?;
+                    continue;
+                }
+                acks.extend(result.is_ok().then(|| (key, result.clone())));
                 // The reference has no backpressure; `requests.rs` tests it.
                 let actual = match result.map(|ack| ack.results[0]) {
                     Ok(Err(ActionError::Superseded { .. })) => {
@@ -135,6 +150,16 @@ impl Comparison {
             }
         }
         compare_values("fills", &fills_by_market, &self.reference.fills)
+    }
+}
+
+/// The sequencer's thread runs ahead of the books in these blocks.
+#[test]
+fn large_blocks_equal_the_reference() {
+    for seed in 0..4 {
+        let mut traffic = RandomTraffic::new(seed);
+        traffic.has_large_blocks = true;
+        assert_eq!(Comparison::run_traffic(traffic, 4, None).err(), None, "seed {seed}");
     }
 }
 

@@ -12,6 +12,8 @@ pub const MARKET_COUNT: u16 = 2;
 
 pub struct RandomTraffic {
     pub exchange: Exchange,
+    /// Whether a block has thousands of requests in several batches, with copies among them.
+    pub has_large_blocks: bool,
     rng: ChaCha8Rng,
 }
 
@@ -26,7 +28,7 @@ impl RandomTraffic {
             config.parameters.max_open_orders_per_account = 8;
             config.parameters.result_retention_us = SECOND_US;
         });
-        Self { exchange, rng: ChaCha8Rng::seed_from_u64(seed) }
+        Self { exchange, has_large_blocks: false, rng: ChaCha8Rng::seed_from_u64(seed) }
     }
 
     /// Executes one block of single-action requests, often after a settlement block.
@@ -45,7 +47,8 @@ impl RandomTraffic {
             payloads.push(LogPayload::Settlement(block));
         }
         let log_time = self.exchange.get_log_time().add_us(elapsed_us);
-        let requests = (0..self.rng.random_range(0..16)).map(|_| {
+        let max_request_count = if self.has_large_blocks { 4_000 } else { 16 };
+        let requests = (0..self.rng.random_range(0..max_request_count)).map(|_| {
             let (account, action) = match self.choose_account() {
                 account if self.rng.random_bool(0.01) => (account, self.create_suspension(account)),
                 account => (account, self.create_action(log_time)),
@@ -63,7 +66,18 @@ impl RandomTraffic {
             }
             request
         });
-        payloads.push(create_payload(requests.collect()));
+        let mut requests: Vec<_> = requests.collect();
+        for index in 0..if self.has_large_blocks { requests.len() } else { 0 } {
+            if self.rng.random_bool(0.005) {
+                let distance = self.choose_value(&[1, 100, 1_000]);
+                requests[index] = requests[index.saturating_sub(distance)].clone();
+            }
+        }
+        while requests.len() > 16 {
+            let request_count = self.rng.random_range(0..requests.len().min(400));
+            payloads.push(create_payload(requests.drain(..request_count).collect()));
+        }
+        payloads.push(create_payload(requests));
         self.exchange.execute_block(elapsed_us, payloads);
     }
 

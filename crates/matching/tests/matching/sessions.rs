@@ -182,6 +182,24 @@ fn a_switch_closes_only_its_sessions_orders_at_once_and_no_renewal_revives_them(
 }
 
 #[test]
+fn a_renewal_revives_no_order_while_other_expiries_delay_the_due_switch() {
+    let mut exchange = Exchange::new();
+    let (now, expires_at) = (exchange.get_log_time(), exchange.get_log_time().add_us(SECOND_US));
+    exchange.submit_in_session(create_header(1, now.0), create_bids(0..1));
+    exchange.submit_in_session(create_header(1, now.0 + 1), [create_schedule(expires_at)]);
+    let time_in_force = TimeInForce::GoodTillTime { expires_at };
+    exchange
+        .submit_actions(BOB, create_bids(0..3_000).map(|it| set_time_in_force(time_in_force, it)));
+
+    let mut requests: Vec<_> =
+        (0..2_000).map(|_| exchange.create_request(BOB, vec![create_cancel(9_999)])).collect();
+    let renewal = create_schedule(now.add_us(50 * SECOND_US));
+    requests.push(exchange.sign_in_session(create_header(1, now.0 + 2), &[renewal]));
+    exchange.execute_block(SECOND_US + 1, vec![create_payload(requests)]);
+    assert_eq!(exchange.count_open_orders(), 0);
+}
+
+#[test]
 fn a_switch_outlives_its_sessions_sequence_numbers() {
     let mut exchange = Exchange::new();
     let now = exchange.get_log_time();
@@ -351,6 +369,22 @@ fn a_suspension_lasts_from_its_ack_until_the_key_is_added_again_or_revoked() {
     test.suspend_key(2).unwrap();
     assert!(!test.can_trade() && test.count_suspensions() == 0);
     assert_reverts_change_nothing(initial_engine, &test.exchange, 4);
+}
+
+#[test]
+fn a_suspension_refuses_the_next_request_of_its_block() {
+    let mut test = KeyTest::new();
+    test.add_key();
+    let KeyTest { mut exchange, public_key } = test;
+    let mut requests: Vec<_> = (0..2_000)
+        .map(|_| Request { public_key, ..exchange.create_request(ALICE, vec![create_cancel(1)]) })
+        .collect();
+    let suspension = Action::SuspendKey { public_key, next_nonce: 1 };
+    requests[1_000] = exchange.create_request(ALICE, vec![suspension]);
+    let results = exchange.submit_requests(requests);
+    let refusal = Err(RequestError::UnauthorizedKey { account: ALICE });
+    assert!(results[..=1_000].iter().all(Result::is_ok));
+    assert!(results[1_001..].iter().all(|result| *result == refusal));
 }
 
 #[test]

@@ -79,6 +79,15 @@ fn reverted_blocks_change_no_later_result() {
     }
 }
 
+#[test]
+fn large_random_blocks_revert() {
+    let mut traffic = RandomTraffic::new(0);
+    traffic.has_large_blocks = true;
+    let engine = traffic.exchange.engine.clone();
+    (0..10).for_each(|_| traffic.execute_block());
+    assert_reverts_change_nothing(engine, &traffic.exchange, 3);
+}
+
 /// The blocks fill retention segments and receipt batches, and their timestamps expire segments.
 #[test]
 fn large_blocks_revert() {

@@ -6,8 +6,7 @@
 
 use std::{
     collections::VecDeque,
-    sync::{Arc, Mutex, MutexGuard, mpsc},
-    thread,
+    sync::{Arc, Mutex, MutexGuard},
 };
 
 use bexley_types::{
@@ -18,6 +17,7 @@ use bexley_types::{
 use crate::{
     collections::{RecordHeader, RecordKey, RetentionLog},
     engine::records::{append_closed_order, decode_closed_order},
+    parallel::{WorkerThread, lock_mutex},
 };
 
 /// A shorter list takes under 50 µs, which is not worth waking the thread.
@@ -73,10 +73,6 @@ struct SharedLog {
     queue: Mutex<VecDeque<OrderList>>,
 }
 
-fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().expect("recording a closed order does not panic")
-}
-
 impl SharedLog {
     /// Returns the log with every queued list.
     fn lock_current_log(&self) -> MutexGuard<'_, RetentionLog> {
@@ -93,7 +89,6 @@ impl SharedLog {
     }
 }
 
-#[derive(Default)]
 pub struct ClosedOrders {
     /// It replaces `shared` for an engine with a feed, whose events need each outcome at once.
     synchronous_log: Option<RetentionLog>,
@@ -102,8 +97,13 @@ pub struct ClosedOrders {
     list: OrderList,
     is_speculative: bool,
     is_replicated: bool,
-    /// Wakes the thread, which starts with the first long list and ends with this sender.
-    wake_sender: Option<mpsc::SyncSender<()>>,
+    worker: WorkerThread,
+}
+
+impl Default for ClosedOrders {
+    fn default() -> Self {
+        Self::from_log(RetentionLog::default(), false)
+    }
 }
 
 impl Clone for ClosedOrders {
@@ -113,7 +113,7 @@ impl Clone for ClosedOrders {
             synchronous_log: self.synchronous_log.clone(),
             shared: Arc::new(SharedLog { log, queue: Mutex::default() }),
             list: self.list.clone(),
-            wake_sender: None,
+            worker: self.worker.clone(),
             ..*self
         }
     }
@@ -123,7 +123,14 @@ impl ClosedOrders {
     /// `log` has been through `finish_restore(is_replicated)`.
     pub fn from_log(log: RetentionLog, is_replicated: bool) -> Self {
         let shared = Arc::new(SharedLog { log: Mutex::new(log), queue: Mutex::default() });
-        Self { shared, is_replicated, ..Self::default() }
+        Self {
+            synchronous_log: None,
+            shared,
+            list: OrderList::default(),
+            is_speculative: false,
+            is_replicated,
+            worker: WorkerThread::new("closed-orders"),
+        }
     }
 
     /// No block is in progress.
@@ -190,8 +197,8 @@ impl ClosedOrders {
         if list_count > MAX_QUEUED_LIST_COUNT || (is_short && self.shared.log.try_lock().is_ok()) {
             drop(self.shared.lock_current_log());
         } else {
-            // A full channel means that the thread will look at the queue again.
-            let _ = self.wake_sender.get_or_insert_with(|| start_thread(&self.shared)).try_send(());
+            let shared = self.shared.clone();
+            self.worker.submit_job(move || drop(shared.lock_current_log()));
         }
     }
 
@@ -216,12 +223,4 @@ impl ClosedOrders {
         self.synchronous_log.iter_mut().for_each(|log| log.finish_speculation(reverts));
         if reverts { self.list.orders.clear() } else { self.submit_orders() }
     }
-}
-
-fn start_thread(shared: &Arc<SharedLog>) -> mpsc::SyncSender<()> {
-    let (shared, (sender, wake_ups)) = (shared.clone(), mpsc::sync_channel(1));
-    let record_lists = move || wake_ups.iter().for_each(|()| drop(shared.lock_current_log()));
-    let thread = thread::Builder::new().name("closed-orders".to_owned()).spawn(record_lists);
-    thread.expect("the closed-orders thread starts");
-    sender
 }

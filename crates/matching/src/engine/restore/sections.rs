@@ -15,7 +15,8 @@ use crate::{
         legacy_records::{restore_closed_orders, restore_results},
         post_trade,
         risk::{PreTradeRisk, check_market_limits, funds::list_receipt_debits},
-        sessions::Sessions,
+        sequencer::Sequencer,
+        sessions::{SessionSequences, Sessions},
         snapshot::{Section, Summary},
         timers::AccountTimers,
     },
@@ -119,17 +120,21 @@ pub fn restore_engine(
         },
     );
     let mut engine = engine?;
-    engine.risk.sessions = sessions?;
-    engine.retained_results = results?;
+    let (sessions, sequences) = sessions?;
+    engine.risk.sessions = sessions;
+    *engine.get_sequencer_mut() = Sequencer { results: results?, sessions: sequences };
     engine.post_trade.closed_orders =
         post_trade::ClosedOrders::from_log(closed_orders?, has_sections);
     Ok(engine)
 }
 
-fn restore_sessions(mut bodies: SectionBodies, has_sections: bool) -> io::Result<Sessions> {
-    let mut sessions = Sessions::default();
-    sessions.restore_marks(&bodies.take_items(Section::SessionMarks)?);
-    bodies.restore_log(Section::Tombstones, &mut sessions.tombstones.records, has_sections)?;
+fn restore_sessions(
+    mut bodies: SectionBodies,
+    has_sections: bool,
+) -> io::Result<(Sessions, SessionSequences)> {
+    let (mut sessions, mut sequences) = (Sessions::default(), SessionSequences::default());
+    sequences.restore_marks(&bodies.take_items(Section::SessionMarks)?);
+    bodies.restore_log(Section::Tombstones, &mut sequences.tombstones.records, has_sections)?;
     bodies.restore_log(Section::KeyAdditions, &mut sessions.suspensions.additions, has_sections)?;
     for (key, trigger_at) in bodies.take_items(Section::SessionTriggers)? {
         sessions.switches.set_trigger(key, Some(trigger_at));
@@ -140,7 +145,7 @@ fn restore_sessions(mut bodies: SectionBodies, has_sections: bool) -> io::Result
     for (key, next_nonce) in bodies.take_items(Section::KeySuspensions)? {
         sessions.suspensions.set_suspension(key, Some(next_nonce));
     }
-    Ok(sessions)
+    Ok((sessions, sequences))
 }
 
 /// Returns an engine without sessions and retained records.

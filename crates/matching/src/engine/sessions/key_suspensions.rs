@@ -3,7 +3,7 @@
 //! The embedded ledger may lack a transaction that added the key before its suspension. So only an
 //! addition with a nonce of at least the suspension's `next_nonce` ends it.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use bexley_ledger::{KeyRole, Ledger};
 use bexley_types::{
@@ -17,11 +17,12 @@ use crate::{
 };
 
 pub type SuspendedKey = (AccountId, Ed25519PublicKey);
+/// With each suspension's `next_nonce`. A change copies it only while a block's sequencer has a clone.
+pub type SuspendedKeys = Arc<BTreeMap<SuspendedKey, u64>>;
 
 #[derive(Clone, Default)]
 pub struct KeySuspensions {
-    /// With each suspension's `next_nonce`.
-    suspended: BTreeMap<SuspendedKey, u64>,
+    suspended: SuspendedKeys,
     /// The key and the nonce of each addition that a delayed suspension could still follow.
     pub additions: RetentionLog,
     undo_log: UndoLog<(SuspendedKey, Option<u64>)>,
@@ -44,9 +45,8 @@ fn is_suspension_needed(
 }
 
 impl KeySuspensions {
-    #[inline]
-    pub fn is_suspended(&self, key: SuspendedKey) -> bool {
-        self.suspended.contains_key(&key)
+    pub fn get_suspended_keys(&self) -> SuspendedKeys {
+        self.suspended.clone()
     }
 
     pub fn iter_keys_of(&self, account: AccountId) -> impl Iterator<Item = (SuspendedKey, u64)> {
@@ -104,7 +104,7 @@ impl KeySuspensions {
     }
 
     pub fn set_suspension(&mut self, key: SuspendedKey, next_nonce: Option<u64>) {
-        let previous = super::replace_value(&mut self.suspended, key, next_nonce);
+        let previous = super::replace_value(Arc::make_mut(&mut self.suspended), key, next_nonce);
         self.undo_log.record_change(|| (key, previous));
     }
 
@@ -120,6 +120,6 @@ impl KeySuspensions {
     }
 
     pub fn capture_suspensions(&self) -> BTreeMap<SuspendedKey, u64> {
-        self.suspended.clone()
+        BTreeMap::clone(&self.suspended)
     }
 }

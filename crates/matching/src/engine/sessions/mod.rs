@@ -11,16 +11,16 @@ mod tombstones;
 use std::collections::BTreeMap;
 
 use bexley_types::{
-    AccountId, Action, ActionError, ClientOrderId, MAX_REQUEST_LIFETIME_US, MarketId, OrderSession,
-    Request, SessionHeader, SessionId, Timestamp,
+    AccountId, Action, ClientOrderId, MAX_REQUEST_LIFETIME_US, MarketId, OrderSession, Request,
+    SessionHeader, SessionId, Timestamp,
 };
 
 use self::{
     key_suspensions::KeySuspensions,
     marks::{MarkTable, SessionMarks},
-    switches::Switches,
     tombstones::{CancelTarget, Tombstones},
 };
+pub use self::{key_suspensions::SuspendedKeys, switches::Switches};
 
 pub type SessionKey = (AccountId, SessionId);
 
@@ -47,17 +47,33 @@ fn replace_value<K: Ord, V>(map: &mut BTreeMap<K, V>, key: K, value: Option<V>) 
     }
 }
 
+/// The part of a `RequestSession` that earlier requests determine.
+#[derive(Clone, Copy, Default)]
+pub struct SessionPosition {
+    floor: u64,
+    is_late: bool,
+}
+
 /// What the actions of one request need to know about its session.
 #[derive(Clone, Copy)]
 pub struct RequestSession {
     pub key: SessionKey,
     pub header: SessionHeader,
-    floor: u64,
+    pub floor: u64,
     /// Whether a request of the session with a higher sequence has executed.
     pub is_late: bool,
 }
 
 impl RequestSession {
+    #[inline(always)]
+    pub fn new(
+        request: &Request,
+        SessionPosition { floor, is_late }: SessionPosition,
+    ) -> Option<Self> {
+        let header = *request.get_session()?;
+        Some(Self { key: (request.account, header.session_id), header, floor, is_late })
+    }
+
     pub fn to_order_session(self) -> OrderSession {
         OrderSession { session_id: self.header.session_id, sequence: self.header.sequence }
     }
@@ -70,69 +86,100 @@ impl RequestSession {
     }
 }
 
+/// The state that actions change.
 #[derive(Clone, Default)]
 pub struct Sessions {
-    pub marks: MarkTable,
-    pub tombstones: Tombstones,
     pub switches: Switches,
     pub suspensions: KeySuspensions,
+}
+
+impl Sessions {
+    pub fn start_speculation(&mut self) {
+        let Self { switches, suspensions } = self;
+        switches.start_speculation();
+        suspensions.start_speculation();
+    }
+
+    pub fn finish_speculation(&mut self, reverts: bool) {
+        self.switches.finish_speculation(reverts);
+        self.suspensions.finish_speculation(reverts);
+    }
+}
+
+/// The state that no action's result affects, which belongs to the `Sequencer`.
+#[derive(Clone, Default)]
+pub struct SessionSequences {
+    pub marks: MarkTable,
+    pub tombstones: Tombstones,
     /// No account's fence is higher, so most orders need no lookup. It is not consensus state.
     fence_bound: u64,
 }
 
-impl Sessions {
+impl SessionSequences {
+    /// Loads what `sequence_request` reads for a few dozen requests, one link of the chain at a time.
     #[inline(always)]
-    pub fn prefetch_request(&self, request: &Request) {
-        let Some(header) = request.get_session() else { return };
-        let key = (request.account, header.session_id);
-        self.marks.prefetch_index(key);
-        for action in request.get_actions().iter().filter(|_| header.floor < header.sequence) {
-            if let Action::Cancel { client_order_id, market } = *action {
-                self.tombstones.prefetch_target(key, CancelTarget::Order(client_order_id, market));
+    pub fn prefetch_requests<'a>(&self, requests: impl Iterator<Item = &'a Request> + Clone) {
+        let requests = requests.filter_map(|request| {
+            let header = request.get_session()?;
+            Some(((request.account, header.session_id), header, request.get_actions()))
+        });
+        for (key, header, actions) in requests.clone() {
+            self.marks.prefetch_index(key);
+            for action in actions.iter().filter(|_| header.floor < header.sequence) {
+                if let Action::Cancel { client_order_id, market } = *action {
+                    self.tombstones
+                        .prefetch_target(key, CancelTarget::Order(client_order_id, market));
+                }
+            }
+        }
+        let indexes: Vec<_> =
+            requests.clone().map(|(key, ..)| self.marks.prefetch_entry(key)).collect();
+        indexes.iter().flatten().for_each(|index| self.marks.prefetch_overlay_entry(*index));
+        for ((key, header, actions), index) in requests.zip(indexes) {
+            if index.is_some_and(|index| header.sequence < self.marks.get_max_sequence(index)) {
+                let orders = actions.iter().filter(|action| !action.is_cancel());
+                let targets =
+                    orders.filter_map(Action::get_order_key).flat_map(list_covering_targets);
+                targets.for_each(|target| self.tombstones.prefetch_target(key, target));
             }
         }
     }
 
-    /// Starts loading the tombstones that a late request's orders look up. `mark_index` is the result
-    /// of `MarkTable::prefetch_entry`.
-    #[inline(always)]
-    pub fn prefetch_late_orders(&self, request: &Request, mark_index: u32) {
-        let max_sequence = self.marks.get_max_sequence(mark_index);
-        let Some(header) = request.get_session().filter(|it| it.sequence < max_sequence) else {
-            return;
-        };
-        let orders = request.get_actions().iter().filter(|action| !action.is_cancel());
-        for target in orders.filter_map(Action::get_order_key).flat_map(list_covering_targets) {
-            self.tombstones.prefetch_target((request.account, header.session_id), target);
-        }
-    }
-
-    /// Records the header of a request that is about to execute.
-    pub fn start_request(
+    /// Records the header of a request that will execute, and appends a flag for each of its actions.
+    /// It does nothing for a request without a session.
+    #[inline]
+    pub fn sequence_request(
         &mut self,
-        account: AccountId,
-        header: SessionHeader,
+        request: &Request,
         log_time: Timestamp,
-    ) -> RequestSession {
-        let key = (account, header.session_id);
-        let marks = self.marks.update_marks(key, log_time, |marks| {
-            marks.floor = marks.floor.max(header.floor);
-            marks.max_sequence = marks.max_sequence.max(header.sequence);
-        });
-        let is_late = header.sequence < marks.max_sequence;
-        RequestSession { key, header, floor: marks.floor, is_late }
+        superseded_flags: &mut Vec<bool>,
+    ) -> SessionPosition {
+        let Some(&header) = request.get_session() else { return SessionPosition::default() };
+        let key = (request.account, header.session_id);
+        let SessionMarks { floor, max_sequence, .. } =
+            self.marks.update_marks(key, log_time, |marks| {
+                marks.floor = marks.floor.max(header.floor);
+                marks.max_sequence = marks.max_sequence.max(header.sequence);
+            });
+        let is_late = header.sequence < max_sequence;
+        let session = RequestSession { key, header, floor, is_late };
+        for action in request.get_actions() {
+            superseded_flags.push(self.sequence_action(&session, action, log_time));
+        }
+        SessionPosition { floor, is_late }
     }
 
-    /// Precedes each action. It fails if a later request supersedes the action, and otherwise
-    /// records what the action supersedes, whether or not a cancel then finds an order.
-    pub fn sequence_action(
+    /// Returns whether a later request supersedes the action. Otherwise it records what the action
+    /// supersedes, whether or not a cancel then finds an order.
+    #[inline]
+    fn sequence_action(
         &mut self,
         session: &RequestSession,
         action: &Action,
         log_time: Timestamp,
-    ) -> Result<(), ActionError> {
-        let RequestSession { key, header: SessionHeader { sequence, .. }, floor, .. } = *session;
-        let is_superseded = match *action {
+    ) -> bool {
+        let RequestSession { key, header: SessionHeader { sequence, .. }, .. } = *session;
+        match *action {
             Action::Cancel { client_order_id, market } => {
                 self.add_tombstone(session, CancelTarget::Order(client_order_id, market), log_time);
                 false
@@ -159,8 +206,7 @@ impl Sessions {
                 sequence < marks.schedule_sequences[index]
             }
             _ => self.is_superseded(session, action, log_time),
-        };
-        if is_superseded { Err(ActionError::Superseded { floor }) } else { Ok(()) }
+        }
     }
 
     /// Returns whether the request holds only orders that are already superseded. It changes nothing.
@@ -227,20 +273,13 @@ impl Sessions {
     }
 
     /// Closes the session's resting orders, and supersedes those that it signed before its newest request.
-    pub fn fire_switch(&mut self, key: SessionKey, log_time: Timestamp) {
+    pub fn fire_switch(&mut self, switches: &mut Switches, key: SessionKey, log_time: Timestamp) {
         // If the marks have expired, every resting order has a sequence that can no longer execute.
         let min_sequence = log_time.0.saturating_sub(MAX_REQUEST_LIFETIME_US);
         let marks = self.marks.update_marks(key, log_time, |marks| {
             marks.floor = marks.max_sequence.saturating_add(1).max(min_sequence);
         });
-        self.switches.fire_switch(key, marks.floor);
-    }
-
-    /// Precedes the account's request, which could otherwise revive the orders of a due switch.
-    pub fn fire_due_switches(&mut self, account: AccountId, log_time: Timestamp) {
-        while let Some(key) = self.switches.find_due_switch_of(account, log_time) {
-            self.fire_switch(key, log_time);
-        }
+        switches.fire_switch(key, marks.floor);
     }
 
     /// Adds items of `MarkTable::capture_marks`.
@@ -251,17 +290,13 @@ impl Sessions {
     }
 
     pub fn start_speculation(&mut self) {
-        let Self { marks, tombstones, switches, suspensions, fence_bound: _ } = self;
+        let Self { marks, tombstones, fence_bound: _ } = self;
         marks.start_speculation();
         tombstones.records.start_speculation();
-        switches.start_speculation();
-        suspensions.start_speculation();
     }
 
     pub fn finish_speculation(&mut self, reverts: bool) {
         self.marks.finish_speculation(reverts);
         self.tombstones.records.finish_speculation(reverts);
-        self.switches.finish_speculation(reverts);
-        self.suspensions.finish_speculation(reverts);
     }
 }

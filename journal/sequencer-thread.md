@@ -1,0 +1,46 @@
+# The sequencer on a thread of its own
+
+## Problem
+
+On 12 eight-core matchers, the execution thread was 74 to 88% busy at 300,000 actions a second. [The last entry](engine-pipeline.md) bounded the gain of moving the retry record at 10%, and left it.
+
+## Where the time went
+
+`engine_replay` at `936f8dee`, sampled with `perf record --call-graph dwarf`, and each sample expanded to its inlined frames. Without that, a prefetch's stall cannot be charged to the structure that it loads.
+
+| % of the thread | `fill-heavy` | `quote-heavy` |
+|---|--:|--:|
+| Retry record: prefetch, lookup and insertion | 9 | 13 |
+| Session marks and tombstones | 6 | 9 |
+| Key and envelope checks | 5 | 7 |
+| Receipts, with their Merkle trees | 13 | Under 1 |
+| Settlement | 16 | 1 |
+| Risk checks, books and closed orders | 51 | 69 |
+
+The first three rows read no book and no balance. So the unit to move is that whole stage, and not the retry record.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A Bloom filter of request IDs, set by the signature jobs | Not built. Batches execute in another order than they are checked, so the promise of at most one execution would depend on a second mechanism. |
+| Record results after the block, as for closed orders | Not built. The next block's lookups would wait for those insertions exactly when the thread is saturated. |
+| **A pipeline inside each block** | Built. The state is back in the engine when the block ends, so reads, snapshots and reverts did not change. |
+
+The earlier entry rejected a fork and a join in each block, for the scheduler's delay. That does not apply if the engine's thread takes every step that the worker has not begun: it then waits at most for one group of 256 requests.
+A small block takes the same path without a thread, so the simulator and every test run the code that a busy matcher runs.
+
+Three things flow back from execution, and admission waits for each: an earlier request of the block with the same ID, a `SuspendKey`, and a due switch. A client can therefore force the sequential speed, and nothing worse.
+A test fails for each of the three if its wait is removed.
+
+## Result
+
+A 32-core Zen 5 virtual machine at a load average of 60, without link-time optimization; the builds ran at the same time, once. In ns of the execution thread per action, with equal digests of all results:
+
+| | Before | After | Gain |
+|---|--:|--:|--:|
+| `fill-heavy` | 1,775 | 1,503 | 15% |
+| `quote-heavy` | 1,138 | 853 | 25% |
+| `peak`, 4 million accounts | 1,749 | 1,486 | 15% |
+
+The worker takes about 310 ns per action, so the sum for `quote-heavy` is about unchanged. In blocks of 3,000 to 4,500 requests, the execution thread still spends 6 to 9% on the first and the last groups, and on waking the worker.
