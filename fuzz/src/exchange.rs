@@ -47,7 +47,14 @@ pub fn create_order_request(index: u64, now: Timestamp) -> Request {
     let (session_id, sequence) = (SessionId(1), now.0 + index % 2);
     let header =
         SessionHeader { session_id, sequence, floor: now.0, requires_switch: index % 7 == 6 };
-    let mut actions = vec![Action::Place(order), other_actions[index as usize % 8]];
+    let options = OrderOptions {
+        trigger: (index % 5 == 1)
+            .then_some(Trigger { direction: TriggerDirection::Below, price_ticks: 990 }),
+        oco_with: (index % 25 == 6).then(|| ClientOrderId(index - 6)),
+        ..OrderOptions::default()
+    };
+    let mut actions =
+        vec![Action::create_placement(order, options), other_actions[index as usize % 8]];
     actions.extend((!index.is_multiple_of(4)).then_some(Action::Session(header)));
     Request {
         book_generation: BookGeneration(0),

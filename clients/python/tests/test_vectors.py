@@ -146,6 +146,16 @@ def test_session_request_signature(vectors):
     assert decode_borsh(Request, encode_borsh(request)) == request
 
 
+def test_request_with_order_options(vectors):
+    vector, expires_at = vectors["options_request"], 1_800_000_010_000_000
+    terms = (7, 0, Side.SELL, bexley.GoodTillTime(expires_at), SelfTradeMode.CANCEL_BOTH)
+    trigger = bexley.Trigger(bexley.TriggerDirection.BELOW, 95_000)
+    order = bexley.PlaceWithOptions(*terms, 100_000, 25, trigger, oco_with=5, max_quote_atoms=100)
+    request = Request(0, 1, bytes.fromhex(vector["public_key"]), 9, expires_at, [order])
+    sign_and_compare(vectors, vector, SigningDomain.REQUEST, request)
+    assert decode_borsh(Request, encode_borsh(request)) == request
+
+
 def test_keyed_commands_decode_with_their_outcomes(vectors):
     keyed, refusals = vectors["keyed_commands"], []
     for vector in keyed["commands"]:

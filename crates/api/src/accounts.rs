@@ -9,7 +9,8 @@ use bexley_types::{
 };
 
 use super::{
-    CloseReason, LedgerTime, OrderStatus, SelfTradeMode, Side, TimeInForce, Uint64, json_types,
+    CloseReason, LedgerTime, OrderStatus, SelfTradeMode, Side, TimeInForce, TriggerDirection,
+    Uint64, json_types,
 };
 use crate::error::{get_variant_name, list_variant_fields};
 
@@ -89,6 +90,18 @@ json_types! {
         /// Set only in an `orders_update`, for an order that has closed.
         #[serde(default)]
         pub close_reason: Option<CloseReason>,
+        /// Present while the order is `untriggered`.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub trigger: Option<Trigger>,
+        /// The other order of its one-cancels-other pair. Only an `untriggered` order shows it.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub oco_with: Option<Uint64>,
+    }
+
+    #[derive(Copy)]
+    pub struct Trigger {
+        pub direction: TriggerDirection,
+        pub price_ticks: Uint64,
     }
 
     /// Orders of one account, as of an order log block.
@@ -128,6 +141,13 @@ json_types! {
             resting_lots: Uint64,
             first_fill_sequence: Uint64,
             fill_count: u32,
+            /// The value of the fills in atoms of the quote asset, before fees. Present for an order
+            /// with options.
+            #[serde(default, skip_serializing_if = "Option::is_none")]
+            filled_quote: Option<Uint64>,
+            /// What the order in `replaces` had filled, or 0. Present for an order with options.
+            #[serde(default, skip_serializing_if = "Option::is_none")]
+            replaced_filled_lots: Option<Uint64>,
         },
         Cancelled { order_count: u32 },
         CancelScheduled,
@@ -250,6 +270,32 @@ impl From<OrderView> for Order {
             resting_lots: Uint64(view.resting_lots),
             status: view.status.into(),
             close_reason: None,
+            trigger: view.status.get_trigger().map(Trigger::from),
+            oco_with: match view.status {
+                types::client_protocol::OrderStatus::Untriggered { oco_with, .. } => {
+                    oco_with.map(|id| Uint64(id.0))
+                }
+                _ => None,
+            },
+        }
+    }
+}
+
+impl From<types::Trigger> for Trigger {
+    fn from(trigger: types::Trigger) -> Self {
+        Self { direction: trigger.direction.into(), price_ticks: Uint64(trigger.price_ticks) }
+    }
+}
+
+impl ActionResult {
+    fn from_order(effect: types::OrderEffect, options: Option<types::OptionsEffect>) -> Self {
+        Self::Order {
+            filled_lots: Uint64(effect.filled_lots),
+            resting_lots: Uint64(effect.resting_lots),
+            first_fill_sequence: Uint64(effect.first_fill_sequence),
+            fill_count: effect.fill_count,
+            filled_quote: options.map(|it| Uint64(it.filled_quote.0)),
+            replaced_filled_lots: options.map(|it| Uint64(it.replaced_filled_lots)),
         }
     }
 }
@@ -272,12 +318,10 @@ impl OrderList {
 impl From<types::RequestAck> for RequestAck {
     fn from(ack: types::RequestAck) -> Self {
         let results = ack.results.into_iter().map(|result| match result {
-            Ok(ActionEffect::Order(effect)) => ActionResult::Order {
-                filled_lots: Uint64(effect.filled_lots),
-                resting_lots: Uint64(effect.resting_lots),
-                first_fill_sequence: Uint64(effect.first_fill_sequence),
-                fill_count: effect.fill_count,
-            },
+            Ok(ActionEffect::Order(effect)) => ActionResult::from_order(effect, None),
+            Ok(ActionEffect::OrderWithOptions(effect)) => {
+                ActionResult::from_order(effect.order, Some(effect))
+            }
             Ok(ActionEffect::Cancelled { order_count }) => ActionResult::Cancelled { order_count },
             Ok(ActionEffect::CancelScheduled) => ActionResult::CancelScheduled,
             Ok(ActionEffect::UnlockIssued { receipt_sequence }) => {

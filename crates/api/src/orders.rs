@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde_with::{DeserializeFromStr, SerializeDisplay};
 
 use super::{
-    Int128, OrderStatus, RequestAck, SelfTradeMode, Side, TimeInForce, Uint64, json_types,
+    Int128, OrderStatus, RequestAck, SelfTradeMode, Side, TimeInForce, Trigger, Uint64, json_types,
 };
 
 /// `LOG_HEIGHT-INDEX`: the order log block that executed the order, and the number of that block's
@@ -70,6 +70,8 @@ json_types! {
         Rejected,
         ForcedClosure,
         Unknown,
+        Replaced,
+        OcoCancel,
     }
 
     pub struct OrderRecord {
@@ -109,6 +111,12 @@ json_types! {
         pub rejection_reason: Option<String>,
         /// It was rejected because another order had its `client_order_id`.
         pub is_repeat: bool,
+        /// Present if the gateway saw the order while it was `untriggered`.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub trigger: Option<Trigger>,
+        /// The other order of its one-cancels-other pair. Only an `untriggered` order shows it.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub oco_with: Option<Uint64>,
     }
 
     /// The order log blocks above `after_sequence`, up to `to_sequence`, which the history lacks.

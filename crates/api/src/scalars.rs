@@ -111,7 +111,8 @@ mirror_enums! {
     Side(types::Side) { Buy, Sell }
     TimeInForce(types::TimeInForce) { Gtc, GoodTillTime, Ioc, Fok, PostOnly }
     SelfTradeMode(types::SelfTradeMode) { CancelMaker, CancelTaker, CancelBoth }
-    OrderStatus(types::client_protocol::OrderStatus) { Resting, Filled, Cancelled, Expired, Rejected }
+    OrderStatus(types::client_protocol::OrderStatus) { Resting, Filled, Cancelled, Expired, Rejected, Untriggered, Triggered }
+    TriggerDirection(types::TriggerDirection) { Above, Below }
     MarketStatus(types::MarketStatus) { Open, CancelOnly, Halted }
     WithdrawalStatus(types::WithdrawalStatus) { Pending, Paid, Refunded, MismatchedRefund, Untracked }
     ChangeKind(types::ChangeKind) { Deposit, Withdrawal, Refund, Transfer, Fill, Fee, Rebate }

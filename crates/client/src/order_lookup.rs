@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use bexley_types::{
-    AccountId, Action, ActionEffect, ActionResult, BlockHeight, BookGeneration, ClientOrderId,
+    AccountId, Action, ActionResult, BlockHeight, BookGeneration, ClientOrderId,
     MAX_REQUEST_LIFETIME_US, Request, RequestIdentity, RequestStatus, Tier, Timestamp,
     client_protocol::{LogPosition, OrderStatus, OrderView, Query, Response},
 };
@@ -53,10 +53,8 @@ enum Execution {
 
 /// Returns whether a `Place` with `result` may have left the closed order `view`.
 fn may_have_placed(result: &ActionResult, view: &OrderView) -> bool {
-    match result {
-        Ok(ActionEffect::Order(effect)) => {
-            effect.resting_lots > 0 || effect.filled_lots == view.filled_lots
-        }
+    match result.ok().and_then(|effect| effect.get_order_effect()) {
+        Some(effect) => effect.resting_lots > 0 || effect.filled_lots == view.filled_lots,
         _ => view.status == OrderStatus::Rejected,
     }
 }
@@ -150,7 +148,7 @@ impl Client {
                 let (position, order) = self.get_order(account, client_order_id).await?;
                 let is_final = position.log_time >= min_time;
                 let lookups = &self.directory.order_lookups;
-                let has_live_cancel_all = (order.filter(|it| it.status == OrderStatus::Resting))
+                let has_live_cancel_all = (order.filter(|it| it.status.is_open()))
                     .and_then(|it| lookups.find_cancel_all_expiry(account, it.order.market))
                     .is_some_and(|(generation, expires_at)| {
                         generation == position.book_generation && position.log_time <= expires_at
@@ -218,7 +216,7 @@ impl Client {
         view: &OrderView,
         attempts: &[RequestValidity],
     ) -> Result<bool, ClientError> {
-        if view.status == OrderStatus::Resting {
+        if view.status.is_open() {
             return Ok(false);
         }
         let reason = "its request executed, but the matchers show another order with its ID";

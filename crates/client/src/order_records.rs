@@ -3,13 +3,13 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     hash::BuildHasher,
+    iter::repeat,
     ops::RangeInclusive,
 };
 
 use bexley_types::{
-    AccountId, Action, ActionEffect, ActionResult, BookGeneration, ClientOrderId, Ed25519PublicKey,
-    MarketId, Request, RequestAck, Timestamp,
-    client_protocol::{OrderStatus, OrderView},
+    AccountId, Action, ActionResult, BookGeneration, ClientOrderId, Ed25519PublicKey, MarketId,
+    Request, RequestAck, Timestamp, client_protocol::OrderView,
 };
 use parking_lot::Mutex;
 
@@ -31,7 +31,7 @@ pub(crate) struct RequestValidity {
     pub public_key: Ed25519PublicKey,
     pub book_generation: BookGeneration,
     pub expires_at: Timestamp,
-    /// The index of the order among the request's actions, or `None` if it only amends or cancels it.
+    /// The index of the order among the request's actions, or `None` if it only amends, cancels or replaces it.
     pub action_index: Option<usize>,
     /// The result of a later request for the order, in which it neither filled nor rested.
     pub retry_result: Option<ActionResult>,
@@ -77,7 +77,12 @@ fn get_attempt_range(account: AccountId, id: ClientOrderId) -> RangeInclusive<At
 
 /// Returns whether the order has filled or rested.
 pub(crate) fn has_effect(result: &ActionResult) -> bool {
-    matches!(result, Ok(ActionEffect::Order(it)) if it.filled_lots > 0 || it.resting_lots > 0)
+    let effect = result.ok().and_then(|effect| effect.get_order_effect());
+    effect.is_some_and(|it| it.filled_lots > 0 || it.resting_lots > 0)
+}
+
+fn places_order(action: &Action, id: ClientOrderId) -> bool {
+    action.get_new_order().is_some_and(|order| order.client_order_id == id)
 }
 
 impl OrderLookups {
@@ -99,25 +104,27 @@ impl OrderLookups {
                 let last_expiry = cancel_alls.entry((account, market)).or_insert(expiry);
                 *last_expiry = expiry.max(*last_expiry);
             }
-            let Some((id, _)) = action.get_order_key() else { continue };
-            let validity =
-                attempts.entry((account, id, expires_at, request_id)).or_insert(RequestValidity {
-                    request_id,
-                    public_key,
-                    book_generation,
-                    expires_at,
-                    action_index: None,
-                    retry_result: None,
-                });
-            if let Action::Place(_) = action {
-                validity.action_index = Some(index);
+            for id in action.iter_order_ids() {
+                let validity = attempts.entry((account, id, expires_at, request_id)).or_insert(
+                    RequestValidity {
+                        request_id,
+                        public_key,
+                        book_generation,
+                        expires_at,
+                        action_index: None,
+                        retry_result: None,
+                    },
+                );
+                if places_order(action, id) {
+                    validity.action_index = Some(index);
+                }
             }
         }
     }
 
     pub fn record_view(&self, key: (AccountId, ClientOrderId), view: &OrderView) {
         let mut executed = self.executed.lock();
-        if view.filled_lots > 0 || view.status == OrderStatus::Resting {
+        if view.filled_lots > 0 || view.status.is_open() {
             return executed.insert_order(key);
         }
         if executed.unfilled_orders.len() >= MAX_UNRESOLVED_ORDER_COUNT {
@@ -143,10 +150,12 @@ impl OrderLookups {
         if attempts.is_empty() && earlier_orders.is_empty() {
             return;
         }
-        for (action, result) in request.get_actions().iter().zip(&ack.results) {
-            let Some((id, _)) = action.get_order_key() else { continue };
+        let pairs = request.get_actions().iter().zip(&ack.results);
+        for (id, (action, result)) in
+            pairs.flat_map(|pair| pair.0.iter_order_ids().zip(repeat(pair)))
+        {
             let range = get_attempt_range(request.account, id);
-            if !matches!(action, Action::Place(_)) {
+            if !places_order(action, id) {
                 let is_acked =
                     |_: &_, it: &mut RequestValidity| it.request_id == request.request_id;
                 attempts.extract_if(range, is_acked).for_each(drop);

@@ -5,8 +5,8 @@ use std::{sync::Arc, time::Duration};
 use bexley_crypto::Ed25519Signer;
 use bexley_types::{
     AccountId, Action, ActionEffect, Amount, AssetId, ClientOrderId, MarketId, NewOrder,
-    OrderEffect, Request, RequestAck, RequestIdentity, SelfTradeMode, Side, SignedRequest,
-    TimeInForce, Timestamp, client_protocol::OrderView,
+    OptionsEffect, OrderEffect, OrderOptions, Request, RequestAck, RequestIdentity, SelfTradeMode,
+    Side, SignedRequest, TimeInForce, Timestamp, client_protocol::OrderView,
 };
 use tokio::sync::{Mutex, oneshot};
 
@@ -136,6 +136,17 @@ impl Trader {
         order: NewOrder,
     ) -> impl Future<Output = Result<OrderEffect, ClientError>> + use<> {
         self.submit_order_action(Action::Place(order))
+    }
+
+    /// Places a stop order, one of a one-cancels-other pair, a replacement, or an order for a quote
+    /// amount. It needs rules version 4.
+    pub fn place_order_with_options(
+        &self,
+        order: NewOrder,
+        options: OrderOptions,
+    ) -> impl Future<Output = Result<OptionsEffect, ClientError>> + use<> {
+        let effect = self.submit_action(Action::PlaceWithOptions { order, options });
+        async { match_response!(effect.await?, ActionEffect::OrderWithOptions(effect) => effect) }
     }
 
     /// Fills at `price_cap_ticks` or better, and drops the remainder.

@@ -65,8 +65,11 @@ pub enum OrderEventKind {
     Placed { order_id: OrderId },
     /// With `is_repeat`, `get_order` still returns an earlier order with the same `client_order_id`.
     Rejected { order_id: OrderId, error: ActionError, is_repeat: bool },
-    /// The order got a new price or quantity, and was matched if it lost its priority.
+    /// The order got a new price or quantity, and was matched if it lost its priority. Or it is
+    /// untriggered, and its `oco_with` changed.
     Amended,
+    /// A held order fired, and was matched.
+    Triggered,
     /// The order was the maker of one fill.
     Filled,
     /// The resting order closed without a fill.
@@ -91,6 +94,10 @@ pub enum CloseReason {
     /// It reached the limit on one block's fills or removals, and lost its remainder.
     SweepLimit,
     Rejected,
+    /// An order named it in `replaces`.
+    Replaced,
+    /// The other order of its one-cancels-other pair filled or fired.
+    OcoCancel,
 }
 
 impl OrderEvent {
@@ -113,6 +120,8 @@ impl CloseReason {
             Self::IocRemainder => "ioc_remainder",
             Self::SweepLimit => "sweep_limit",
             Self::Rejected => "rejected",
+            Self::Replaced => "replaced",
+            Self::OcoCancel => "oco_cancel",
         }
     }
 
@@ -126,7 +135,9 @@ impl CloseReason {
             | Self::ScheduledCancel
             | Self::Halted
             | Self::IocRemainder
-            | Self::SweepLimit => OrderStatus::Cancelled,
+            | Self::SweepLimit
+            | Self::Replaced
+            | Self::OcoCancel => OrderStatus::Cancelled,
         }
     }
 }

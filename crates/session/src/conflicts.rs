@@ -66,13 +66,13 @@ struct RequestCounts {
     sessionless_count: u32,
 }
 
-/// Counts the requests in the set that place or amend each order.
+/// Counts the requests in the set that place, amend, replace or pair with each order.
 #[derive(Default)]
 pub struct ConflictIndex(HashMap<OrderKey, RequestCounts>);
 
 fn iter_order_keys(request: &Request) -> impl Iterator<Item = OrderKey> {
     let changes = request.get_actions().iter().filter(|action| !action.is_cancel());
-    let ids = changes.filter_map(Action::get_order_key).map(|(id, _)| Some(id));
+    let ids = changes.flat_map(Action::iter_order_ids).map(Some);
     ids.chain([None]).map(|id| (request.account, id))
 }
 

@@ -2,8 +2,8 @@
 
 use crate::{
     AccountId, Amount, AssetId, BookGeneration, ChainId, ClientOrderId, Ed25519PublicKey,
-    Ed25519Signature, MarketId, RulesVersion, SECOND_US, SessionHeader, SigningDomain,
-    SigningMessage, Timestamp, framing::framed_enum, wire_types,
+    Ed25519Signature, MarketId, OrderOptions, RulesVersion, SECOND_US, SessionHeader,
+    SigningDomain, SigningMessage, Timestamp, framing::framed_enum, wire_types,
 };
 
 /// A session header does not count.
@@ -119,6 +119,8 @@ framed_enum! {
         /// Moves unreserved locked funds to another account of the same family, through a receipt.
         /// It needs the owner's key.
         MoveLocked { recipient: AccountId, asset: AssetId, amount: Amount },
+        /// A stop order, one of a one-cancels-other pair, a replacement, or an order for a quote amount.
+        PlaceWithOptions { order: NewOrder, options: OrderOptions },
     }
 }
 
@@ -138,11 +140,38 @@ impl Action {
     /// queue position. It gets `InvalidQuantity` unless it lowers the total.
     pub const KEEP_PRICE_TICKS: u64 = 0;
 
+    /// Returns a `Place` unless `options` has one.
+    pub fn create_placement(order: NewOrder, options: OrderOptions) -> Self {
+        match options == OrderOptions::default() {
+            true => Self::Place(order),
+            false => Self::PlaceWithOptions { order, options },
+        }
+    }
+
+    #[inline]
+    pub fn get_new_order(&self) -> Option<&NewOrder> {
+        match self {
+            Self::Place(order) | Self::PlaceWithOptions { order, .. } => Some(order),
+            _ => None,
+        }
+    }
+
+    /// Yields the order of `get_order_key`, and those that a new order replaces or pairs with.
+    #[inline]
+    pub fn iter_order_ids(&self) -> impl Iterator<Item = ClientOrderId> + use<> {
+        let [replaced_id, sibling_id] = match self {
+            Self::PlaceWithOptions { options, .. } => [options.replaces, options.oco_with],
+            _ => [None; 2],
+        };
+        [self.get_order_key().map(|(id, _)| id), replaced_id, sibling_id].into_iter().flatten()
+    }
+
     /// Returns the one order that the action places, amends or cancels, and its market.
     #[inline]
     pub fn get_order_key(&self) -> Option<(ClientOrderId, MarketId)> {
         match *self {
             Self::Place(NewOrder { client_order_id, market, .. })
+            | Self::PlaceWithOptions { order: NewOrder { client_order_id, market, .. }, .. }
             | Self::Amend { client_order_id, market, .. }
             | Self::AmendTotal { client_order_id, market, .. }
             | Self::Cancel { client_order_id, market } => Some((client_order_id, market)),
@@ -178,7 +207,8 @@ impl Action {
             | Self::ScheduleSessionCancel { .. }
             | Self::FenceAccount
             | Self::SuspendKey { .. }
-            | Self::MoveLocked { .. } => RulesVersion::V4,
+            | Self::MoveLocked { .. }
+            | Self::PlaceWithOptions { .. } => RulesVersion::V4,
         }
     }
 }

@@ -1,8 +1,8 @@
 //! What the matchers answer to a request.
 
 use crate::{
-    AccountId, Amount, AssetId, BlockHeight, BookGeneration, ClientOrderId, MarketId, RulesVersion,
-    Timestamp, framing::framed_enum, wire_types,
+    AccountId, Amount, AssetId, BlockHeight, BookGeneration, ClientOrderId, MarketId,
+    OptionsEffect, RulesVersion, Timestamp, framing::framed_enum, wire_types,
 };
 
 pub type RequestResult = Result<RequestAck, RequestError>;
@@ -52,6 +52,18 @@ framed_enum! {
         KeySuspended,
         /// `receipt_sequence` is in the market `MarketId::UNLOCK`.
         MoveIssued { receipt_sequence: u64 },
+        OrderWithOptions(OptionsEffect),
+    }
+}
+
+impl ActionEffect {
+    /// Returns what a place, with options or without, or an amend did.
+    #[inline]
+    pub fn get_order_effect(&self) -> Option<OrderEffect> {
+        match *self {
+            Self::Order(order) | Self::OrderWithOptions(OptionsEffect { order, .. }) => Some(order),
+            _ => None,
+        }
     }
 }
 
@@ -114,6 +126,21 @@ framed_enum! {
         RecipientNotInFamily { recipient: AccountId },
         #[error("the recipient's lock_deadline is before the receipt deadline; extend it")]
         RecipientLockDeadlineTooNear,
+        #[error(
+            "a trigger excludes fok and post_only, max_quote_atoms needs an ioc without a trigger or \
+             oco_with, and oco_with needs an order that can stay open"
+        )]
+        InvalidOrderOptions,
+        #[error("the market's price, {price_ticks} ticks, has already reached the trigger")]
+        TriggerAlreadyReached { price_ticks: u64 },
+        #[error("order {client_order_id}, in replaces or oco_with, is on the other side")]
+        SideMismatch { client_order_id: ClientOrderId },
+        #[error("order {client_order_id} is already paired, replaced or triggered, or neither order has a trigger")]
+        InvalidOcoOrder { client_order_id: ClientOrderId },
+        #[error("order {client_order_id} has a trigger or is paired, so it cannot be amended; replace it")]
+        OrderNotAmendable { client_order_id: ClientOrderId },
+        #[error("max_quote_atoms is less than the value of one lot, {lot_quote_atoms} quote atoms")]
+        MaxQuoteTooSmall { lot_quote_atoms: Amount },
     }
 }
 

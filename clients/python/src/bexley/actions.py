@@ -179,6 +179,31 @@ class SuspendKey(Framed):
     next_nonce: U64
 
 
+class TriggerDirection(IntEnum):
+    ABOVE = 0
+    BELOW = 1
+
+
+@dataclass(frozen=True)
+class Trigger:
+    """A sell's stop-loss is `BELOW`, and its take-profit `ABOVE`. Both include `price_ticks`."""
+
+    direction: TriggerDirection
+    price_ticks: U64
+
+
+@dataclass(frozen=True)
+class PlaceWithOptions(Place, Framed):
+    """It needs rules version 4. `oco_with` and `replaces` name an open order of the same market and
+    side. `max_quote_atoms` needs an `Ioc`, whose `quantity_lots` may then be `2**64 - 1`."""
+
+    VARIANT_INDEX: ClassVar[int] = 12
+    trigger: Trigger | None = None
+    oco_with: U64 | None = None
+    replaces: U64 | None = None
+    max_quote_atoms: U64 | None = None
+
+
 Action = (
     Place
     | Amend
@@ -191,6 +216,7 @@ Action = (
     | ScheduleSessionCancel
     | FenceAccount
     | SuspendKey
+    | PlaceWithOptions
 )
 
 

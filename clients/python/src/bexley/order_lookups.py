@@ -62,12 +62,12 @@ class OrderLookupClient(TradingClient):
             if not lookup.order:
                 self._check_absence(account, client_order_id, lookup, placed_after_us)
             resolved = self._resolve_lookup(attempts, lookup) if attempts else lookup
-            is_resting = lookup.order and lookup.order.status == "resting"
+            is_open = lookup.order and lookup.order.is_open
             excluded = lookup if resolved and lookup.order and not resolved.order else None
             has_live_change = any(can_execute(it.request, lookup) for it in changes)
-            may_change = has_live_change and (is_resting or excluded)
+            may_change = has_live_change and (is_open or excluded)
             cancels = lookup.order and unresolved.list_cancel_alls(account, lookup.order.market)
-            may_cancel = is_resting and any(can_execute(it.request, lookup) for it in cancels or [])
+            may_cancel = is_open and any(can_execute(it.request, lookup) for it in cancels or [])
             if resolved and not (may_change or may_cancel):
                 if attempts or changes or cancels:
                     # It replaces their acks, so later reads must include it.
@@ -131,7 +131,7 @@ class OrderLookupClient(TradingClient):
         first = min(requests, key=lambda request: request.book_generation)
         if not order:
             self._check_retention(first, lookup)
-        elif order.status == "resting":
+        elif order.is_open:
             if attempts.retry_results or self._describe_forgotten_request(first, lookup):
                 return lookup
         elif not is_pending and self._is_earlier_order(order, attempts, lookup):

@@ -12,7 +12,9 @@ from .actions import (
     AmendTotal,
     FenceAccount,
     Gtc,
+    Ioc,
     Place,
+    PlaceWithOptions,
     Request,
     ScheduleSessionCancel,
     SelfTradeMode,
@@ -20,6 +22,7 @@ from .actions import (
     SignedRequest,
     SuspendKey,
     TimeInForce,
+    Trigger,
 )
 from .client import Client
 from .destinations import KeySalt, NonceSalt, Salt, encrypt_withdrawal
@@ -79,6 +82,9 @@ class PlacedOrder:
     resting_lots: int
     filled_lots: int
     fill_ids: list[FillId]
+    # Only an order with options has these: the fills' quote atoms, and what `replaces` had filled.
+    filled_quote: int | None = None
+    replaced_filled_lots: int | None = None
 
 
 class Trader:
@@ -105,7 +111,9 @@ class Trader:
         client, session = self._client, self._client.session
         if not session.is_active:
             for action in actions:
-                if isinstance(action, (ScheduleSessionCancel, FenceAccount, SuspendKey)):
+                if isinstance(
+                    action, (ScheduleSessionCancel, FenceAccount, SuspendKey, PlaceWithOptions)
+                ):
                     feature = type(action).__name__
                     client.require_rules_version(FIRST_RULES_VERSION_WITH_SESSIONS, feature)
         request = Request(
@@ -149,16 +157,26 @@ class Trader:
         side: Side,
         *,
         price_ticks: int,
-        quantity_lots: int,
-        time_in_force: TimeInForce = Gtc(),  # noqa: B008 (immutable)
+        quantity_lots: int | None = None,
+        time_in_force: TimeInForce | None = None,
         self_trade_mode: SelfTradeMode = SelfTradeMode.CANCEL_MAKER,
         client_order_id: int | None = None,
+        trigger: Trigger | None = None,
+        oco_with: int | None = None,
+        replaces: int | None = None,
+        max_quote_atoms: int | None = None,
     ) -> PlacedOrder:
-        """`client_order_id` defaults to a random value."""
+        """`client_order_id` defaults to a random value, and `time_in_force` to `Gtc`. With
+        `max_quote_atoms`, that default is `Ioc`, and `quantity_lots` is an optional upper bound."""
+        if quantity_lots is None and max_quote_atoms is None:
+            raise TypeError("place_order needs quantity_lots or max_quote_atoms")
         order_id = secrets.randbits(63) if client_order_id is None else client_order_id
-        order = Place(
-            order_id, market, side, time_in_force, self_trade_mode, price_ticks, quantity_lots
-        )
+        time_in_force = time_in_force or (Gtc() if max_quote_atoms is None else Ioc())
+        lots = 2**64 - 1 if quantity_lots is None else quantity_lots
+        terms = (order_id, market, side, time_in_force, self_trade_mode, price_ticks, lots)
+        options = (trigger, oco_with, replaces, max_quote_atoms)
+        has_options = any(option is not None for option in options)
+        order = PlaceWithOptions(*terms, *options) if has_options else Place(*terms)
         try:
             return self._submit_order_action(order)
         finally:
@@ -179,7 +197,14 @@ class Trader:
         sequences = range(first_sequence, first_sequence + (result.fill_count or 0))
         fill_ids = [FillId(generation, action.market, sequence) for sequence in sequences]
         resting_lots, filled_lots = result.resting_lots or 0, result.filled_lots or 0
-        return PlacedOrder(action.client_order_id, resting_lots, filled_lots, fill_ids)
+        return PlacedOrder(
+            action.client_order_id,
+            resting_lots,
+            filled_lots,
+            fill_ids,
+            result.filled_quote,
+            result.replaced_filled_lots,
+        )
 
     def execute_operation(
         self,

@@ -5,7 +5,15 @@ from collections import OrderedDict
 from dataclasses import dataclass, field, replace
 from typing import TypeVar
 
-from .actions import Action, CancelAll, FenceAccount, Place, Request, SignedRequest
+from .actions import (
+    Action,
+    CancelAll,
+    FenceAccount,
+    Place,
+    PlaceWithOptions,
+    Request,
+    SignedRequest,
+)
 from .views import ActionResult, Order, OrderLookup, RequestAck
 
 _MAX_ENTRY_COUNT = 1 << 16
@@ -67,6 +75,12 @@ def _list_order_keys(request: Request) -> list[_Key]:
     return [(request.account, order.client_order_id) for order in orders]
 
 
+def _list_related_ids(request: Request) -> list[int]:
+    """Returns the orders that the request's new orders may cancel."""
+    orders = (action for action in request.actions if isinstance(action, PlaceWithOptions))
+    return [it for order in orders for it in (order.replaces, order.oco_with) if it is not None]
+
+
 def _store_entry(entries: OrderedDict[_Key, _Value], key: _Key, value: _Value) -> None:
     entries[key] = value
     entries.move_to_end(key)
@@ -99,7 +113,8 @@ class UnresolvedRequests:
             actions: list[Action] = [
                 it for it in signed.request.actions if not isinstance(it, Place)
             ]
-            for order_id in replace(signed.request, actions=actions).list_client_order_ids():
+            order_ids = replace(signed.request, actions=actions).list_client_order_ids()
+            for order_id in order_ids + _list_related_ids(signed.request):
                 key = (signed.request.account, order_id)
                 changes = self._order_changes.get(key, OrderAttempts())
                 _store_entry(self._order_changes, key, changes.add_request(signed))

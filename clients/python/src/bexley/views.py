@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass, field
 
-from .actions import SelfTradeMode, Side
+from .actions import SelfTradeMode, Side, Trigger
 from .codec import LedgerTime64, UnixTime64
 
 # The bits of a log height above these are its book generation.
@@ -128,6 +128,13 @@ class Order:
     filled_lots: int
     resting_lots: int
     status: str
+    # Only an `untriggered` order has these.
+    trigger: Trigger | None = None
+    oco_with: int | None = None
+
+    @property
+    def is_open(self) -> bool:
+        return self.status in ("resting", "untriggered", "triggered")
 
 
 @dataclass(frozen=True)
@@ -165,6 +172,8 @@ class ActionResult:
     reason: str | None
     message: str | None
     details: dict[str, str] = field(default_factory=dict, hash=False)
+    filled_quote: int | None = None
+    replaced_filled_lots: int | None = None
 
 
 @dataclass(frozen=True)
@@ -207,6 +216,8 @@ class OrderRecord:
     close_reason: str | None
     rejection_reason: str | None
     is_repeat: bool
+    trigger: Trigger | None = None
+    oco_with: int | None = None
 
 
 @dataclass(frozen=True)

@@ -12,8 +12,8 @@ use bexley_ledger::Ledger;
 use bexley_matching::MatchingEngine;
 use bexley_types::{
     AccountId, Action, ActionEffect, ActionError, ActionResult, BlockHeight, BookGeneration,
-    ClientOrderId, LogPayload, MarketId, NewOrder, Request, RequestResult, SelfTradeMode,
-    SessionId, TimeInForce,
+    ClientOrderId, LogPayload, MarketId, NewOrder, OrderOptions, Request, RequestResult,
+    SelfTradeMode, SessionId, TimeInForce,
 };
 use bexley_workload::trace::{TraceRow, TraceWriter};
 
@@ -131,9 +131,9 @@ pub fn export_actions(cluster: &Cluster, path: &Path) -> Result<u64> {
     inexact_count += late_requests.cancel_all_count;
     if inexact_count > 0 {
         eprintln!(
-            "warning: {inexact_count} actions have an expiry, a self-trade mode, a scheduled \
-             cancel or a late cancel-all, which a trace cannot express; replaying it may give other \
-             fills"
+            "warning: {inexact_count} actions have an expiry, a self-trade mode, a trigger, a \
+             one-cancels-other pair, a scheduled cancel or a late cancel-all, which a trace cannot \
+             express; replaying it may give other fills"
         );
     }
     writer.finish()
@@ -183,14 +183,33 @@ pub fn list_executed_actions(
                     Err(ActionError::OrderNotResting { .. }) if is_late => false,
                     _ => has_reached_book(result),
                 });
-                actions.extend(reached.map(|(action, result)| {
-                    let action = resolve_total_quantity(*action, result);
+                let resolved = reached.flat_map(|(action, result)| {
+                    resolve_options(*action, result).into_iter().map(move |action| (action, result))
+                });
+                actions.extend(resolved.map(|(action, result)| {
+                    let action = resolve_total_quantity(action, result);
                     (request.account, resolve_price(&mut prices, request.account, action, result))
                 }));
             }
         }
     }
     actions
+}
+
+/// Returns the plain actions that `replaces` and `max_quote_atoms` amounted to.
+fn resolve_options(action: Action, result: &ActionResult) -> Vec<Action> {
+    let Action::PlaceWithOptions { mut order, options } = action else { return vec![action] };
+    let Ok(ActionEffect::OrderWithOptions(effect)) = result else { return Vec::new() };
+    if options.max_quote_atoms.is_some() {
+        order.quantity_lots = effect.order.filled_lots;
+    }
+    let remaining_options = OrderOptions { replaces: None, max_quote_atoms: None, ..options };
+    (options.replaces.into_iter())
+        .map(|client_order_id| Action::Cancel { client_order_id, market: order.market })
+        .chain(
+            (order.quantity_lots > 0).then(|| Action::create_placement(order, remaining_options)),
+        )
+        .collect()
 }
 
 /// Returns the action on the remaining quantity that an `AmendTotal` amounted to.
@@ -218,8 +237,9 @@ fn resolve_price(
     result: &ActionResult,
 ) -> Action {
     let Some((client_order_id, market)) = action.get_order_key() else { return action };
-    if let Action::Place(NewOrder { price_ticks, .. }) | Action::Amend { price_ticks, .. } =
-        &mut action
+    if let Action::Place(NewOrder { price_ticks, .. })
+    | Action::PlaceWithOptions { order: NewOrder { price_ticks, .. }, .. }
+    | Action::Amend { price_ticks, .. } = &mut action
     {
         match (*price_ticks, result) {
             (Action::KEEP_PRICE_TICKS, Ok(_)) => *price_ticks = prices[&(account, client_order_id)],
@@ -252,6 +272,9 @@ pub fn convert_action(action: Action, market_count: u16) -> (Vec<Action>, bool) 
                 NewOrder { time_in_force, self_trade_mode: SelfTradeMode::default(), ..order };
             (vec![Action::Place(converted)], converted == order)
         }
+        Action::PlaceWithOptions { order, options } if options.trigger.is_none() => {
+            (convert_action(Action::Place(order), market_count).0, false)
+        }
         Action::CancelAll { market: None } | Action::FenceAccount => {
             let markets = (0..market_count).map(|index| Some(MarketId(index)));
             (markets.map(|market| Action::CancelAll { market }).collect(), true)
@@ -260,6 +283,7 @@ pub fn convert_action(action: Action, market_count: u16) -> (Vec<Action>, bool) 
             (vec![action], true)
         }
         Action::AmendTotal { .. }
+        | Action::PlaceWithOptions { .. }
         | Action::ScheduleCancelAll { .. }
         | Action::ScheduleSessionCancel { .. } => (Vec::new(), false),
         Action::Unlock { .. }

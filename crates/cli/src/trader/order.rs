@@ -6,10 +6,10 @@ use anyhow::{Context, Result, bail, ensure};
 use bexley_client::{Client, ClientOptions, OrderLookup, Trader};
 use bexley_terminal::output::Output;
 use bexley_types::{
-    Action, ActionEffect, ClientOrderId, MarketId, NewOrder, OrderEffect, SECOND_US, SelfTradeMode,
-    SessionId, Side, TimeInForce, Timestamp,
+    Action, ActionEffect, Amount, ClientOrderId, MarketId, NewOrder, OrderEffect, OrderOptions,
+    SECOND_US, SelfTradeMode, SessionId, Side, TimeInForce, Timestamp, Trigger, TriggerDirection,
 };
-use clap::{Args, Subcommand, ValueEnum};
+use clap::{Args, Subcommand, ValueEnum, builder::ArgPredicate};
 use serde::Serialize;
 use serde_json::json;
 
@@ -107,11 +107,30 @@ struct PlaceOptions {
     /// The limit price
     #[arg(long)]
     price_ticks: u64,
-    /// The quantity
-    #[arg(long)]
-    quantity_lots: u64,
+    /// The quantity. With --max-quote-atoms, it is an optional upper bound
+    #[arg(long, required_unless_present = "max_quote_atoms")]
+    quantity_lots: Option<u64>,
+    /// The most quote atoms that the order trades, before fees. It makes the order an ioc
+    #[arg(long, conflicts_with_all = ["trigger", "oco_with"])]
+    max_quote_atoms: Option<u64>,
+    /// Hold the order until the market reaches this price
+    #[arg(long, requires = "trigger")]
+    trigger_price_ticks: Option<u64>,
+    /// The direction in which the market must reach it. A sell's stop-loss is below
+    #[arg(long, requires = "trigger_price_ticks")]
+    trigger: Option<TriggerOption>,
+    /// Share funds with this open order of the same side. A fill or a trigger of either cancels the other
+    #[arg(long, value_name = "CLIENT_ORDER_ID")]
+    oco_with: Option<ClientOrderId>,
+    /// Cancel this open order of the same side, exactly if the new one is accepted
+    #[arg(long, value_name = "CLIENT_ORDER_ID")]
+    replaces: Option<ClientOrderId>,
     /// What happens to the part that does not fill at once
-    #[arg(long, default_value = "gtc")]
+    #[arg(
+        long,
+        default_value = "gtc",
+        default_value_if("max_quote_atoms", ArgPredicate::IsPresent, "ioc")
+    )]
     time_in_force: TimeInForceOption,
     /// Cancel a gtc order after this time
     #[arg(long)]
@@ -131,6 +150,12 @@ struct PlaceOptions {
 enum SideOption {
     Buy,
     Sell,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum TriggerOption {
+    Above,
+    Below,
 }
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
@@ -157,6 +182,10 @@ struct OrderReport {
     client_order_id: ClientOrderId,
     #[serde(flatten)]
     effect: OrderEffect,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    filled_quote: Option<Amount>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    replaced_filled_lots: Option<u64>,
 }
 
 impl OrderCommand {
@@ -167,7 +196,7 @@ impl OrderCommand {
             OrderAction::Place(options) => {
                 let trader = trader.await?;
                 trader.set_requires_switch(options.require_switch);
-                let action = Action::Place(options.into_order(client.get_log_time())?);
+                let action = options.into_action(client.get_log_time())?;
                 return execute_and_print(client, &trader, action, output).await;
             }
             OrderAction::Amend {
@@ -253,10 +282,8 @@ async fn execute_and_print(
 ) -> Result<()> {
     let effect = execute_action(client, trader, action).await;
     if let Some((client_order_id, _)) = action.get_order_key().filter(|_| !action.is_cancel()) {
-        return match effect.with_context(|| format!("client_order_id {client_order_id}"))? {
-            ActionEffect::Order(effect) => print_effect(client_order_id, effect, output),
-            effect => bail!("order {client_order_id} has the unexpected result {effect:?}"),
-        };
+        let effect = effect.with_context(|| format!("client_order_id {client_order_id}"))?;
+        return print_effect(client_order_id, &action, effect, output);
     }
     let effect = effect?;
     let ActionEffect::Cancelled { order_count } = effect else {
@@ -269,6 +296,21 @@ async fn execute_and_print(
 }
 
 impl PlaceOptions {
+    fn into_action(self, now: Timestamp) -> Result<Action> {
+        let direction = self.trigger.map(|direction| match direction {
+            TriggerOption::Above => TriggerDirection::Above,
+            TriggerOption::Below => TriggerDirection::Below,
+        });
+        let options = OrderOptions {
+            trigger: (direction.zip(self.trigger_price_ticks))
+                .map(|(direction, price_ticks)| Trigger { direction, price_ticks }),
+            oco_with: self.oco_with,
+            replaces: self.replaces,
+            max_quote_atoms: self.max_quote_atoms.map(Amount),
+        };
+        Ok(Action::create_placement(self.into_order(now)?, options))
+    }
+
     fn into_order(self, now: Timestamp) -> Result<NewOrder> {
         let is_gtc = self.time_in_force == TimeInForceOption::Gtc;
         ensure!(is_gtc || self.lifetime_s.is_none(), "--lifetime-s needs --time-in-force gtc");
@@ -297,17 +339,38 @@ impl PlaceOptions {
                 SelfTradeOption::Both => SelfTradeMode::CancelBoth,
             },
             price_ticks: self.price_ticks,
-            quantity_lots: self.quantity_lots,
+            quantity_lots: self.quantity_lots.unwrap_or(u64::MAX),
         })
     }
 }
 
-fn print_effect(client_order_id: ClientOrderId, effect: OrderEffect, output: Output) -> Result<()> {
+fn print_effect(
+    client_order_id: ClientOrderId,
+    action: &Action,
+    effect: ActionEffect,
+    output: Output,
+) -> Result<()> {
+    let (effect, options, filled_quote, replaced_filled_lots) = match (effect, *action) {
+        (ActionEffect::Order(effect), _) => (effect, OrderOptions::default(), None, None),
+        (ActionEffect::OrderWithOptions(effect), Action::PlaceWithOptions { options, .. }) => {
+            let replaced_filled_lots = options.replaces.map(|_| effect.replaced_filled_lots);
+            (effect.order, options, Some(effect.filled_quote), replaced_filled_lots)
+        }
+        _ => bail!("order {client_order_id} has the unexpected result {effect:?}"),
+    };
     let OrderEffect { filled_lots, resting_lots, first_fill_sequence, fill_count } = effect;
+    let state = if options.trigger.is_some() { "untriggered" } else { "resting" };
     let mut text =
-        format!("Order {client_order_id}: {filled_lots} lots filled, {resting_lots} resting");
+        format!("Order {client_order_id}: {filled_lots} lots filled, {resting_lots} {state}");
     if fill_count > 0 {
         text += &format!("\nFills: {fill_count}, from fill_sequence {first_fill_sequence}");
+        text.extend(filled_quote.map(|atoms| format!(", for {atoms} quote atoms")));
     }
-    output.print_result(&OrderReport { client_order_id, effect }, text)
+    if let Some((id, lots)) = options.replaces.zip(replaced_filled_lots) {
+        text += &format!("\nReplaced order {id}, which had filled {lots} lots");
+    }
+    output.print_result(
+        &OrderReport { client_order_id, effect, filled_quote, replaced_filled_lots },
+        text,
+    )
 }

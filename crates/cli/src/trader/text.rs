@@ -7,8 +7,8 @@ use bexley_terminal::output::{format_table, list_cells};
 use bexley_types::{
     Ed25519PublicKey, FeeRates, FeeTier, Fill, FillId, SECOND_US, TransactionEffect,
     client_protocol::{
-        AccountView, LedgerView, MAX_BLOCK_AGE_US, OrderBookView, OrderView, RegionsView,
-        TradingAccountView,
+        AccountView, LedgerView, MAX_BLOCK_AGE_US, OrderBookView, OrderStatus, OrderView,
+        RegionsView, TradingAccountView,
     },
 };
 use serde::Serialize;
@@ -91,7 +91,18 @@ pub fn format_trading_account(account: &TradingAccountView) -> String {
 
 pub fn format_orders(orders: &[OrderView]) -> String {
     let rows = orders.iter().map(|OrderView { order, status, filled_lots, resting_lots }| {
-        let (side, status) = (format_name(&order.side), format_name(status));
+        let status = match status {
+            OrderStatus::Untriggered { trigger, oco_with } => {
+                let pair = oco_with.map(|id| format!(", oco with {id}")).unwrap_or_default();
+                format!(
+                    "untriggered ({} {}{pair})",
+                    format_name(&trigger.direction),
+                    trigger.price_ticks
+                )
+            }
+            status => format_name(status),
+        };
+        let side = format_name(&order.side);
         list_cells![
             order.client_order_id,
             order.market,

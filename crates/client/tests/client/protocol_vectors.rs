@@ -62,6 +62,19 @@ fn create_request(genesis: &TestGenesis) -> SignedRequest {
     sign_request(&*owner, &genesis.chain_id, request)
 }
 
+fn describe_options_request(chain_id: &ChainId, mut request: Request) -> Value {
+    let order = *request.actions.iter().find_map(Action::get_new_order).unwrap();
+    let options = OrderOptions {
+        trigger: Some(Trigger { direction: TriggerDirection::Below, price_ticks: 95_000 }),
+        oco_with: Some(ClientOrderId(5)),
+        replaces: None,
+        max_quote_atoms: Some(Amount(100)),
+    };
+    request.actions = vec![Action::PlaceWithOptions { order, options }];
+    let message = request.create_signing_message(chain_id);
+    describe_signature(derive_test_seed(0, ACCOUNT), &request, message)
+}
+
 fn describe_session_request(chain_id: &ChainId, mut request: Request) -> Value {
     let (public_key, trigger_at) = (request.public_key, Some(request.expires_at));
     request.actions.extend([
@@ -310,6 +323,7 @@ fn create_vectors() -> Value {
         "registration_id": compute_genesis_registration_id(&genesis.chain_name),
         "request": describe_signature(derive_test_seed(0, ACCOUNT), &signed.request, message),
         "session_request": describe_session_request(&chain_id, signed.request.clone()),
+        "options_request": describe_options_request(&chain_id, signed.request.clone()),
         "transactions": transactions.map(|entry| describe_transaction(&chain_id, &entry)),
         "keyed_commands": describe_keyed_commands(),
         "idempotency_keys": {

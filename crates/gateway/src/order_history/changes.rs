@@ -2,7 +2,7 @@
 
 use bexley_api::{CloseReason, OrderId};
 use bexley_matching::{OrderEvent, OrderEventKind};
-use bexley_types::client_protocol::{LogPosition, OrderStatus, OrderView};
+use bexley_types::client_protocol::{LogPosition, OrderView};
 
 use super::{
     codec::Codec,
@@ -87,6 +87,7 @@ impl<'a> Changes<'a> {
             close_reason: event.close_reason.map(convert_close_reason),
             rejection: None,
             is_repeat: false,
+            trigger: event.order.status.get_trigger(),
         };
         let record = match event.kind {
             OrderEventKind::Rejected { order_id, error, is_repeat } => OrderRecord {
@@ -99,7 +100,10 @@ impl<'a> Changes<'a> {
                 self.take_open_order(key, |_| true);
                 record
             }
-            OrderEventKind::Amended | OrderEventKind::Filled | OrderEventKind::Closed => {
+            OrderEventKind::Amended
+            | OrderEventKind::Triggered
+            | OrderEventKind::Filled
+            | OrderEventKind::Closed => {
                 let known_id = (event.order_id)
                     .map(|id| OrderId { log_height: id.log_height.0, index: id.index });
                 let mut previous =
@@ -121,6 +125,7 @@ impl<'a> Changes<'a> {
                 };
                 record.filled_quote = earlier_quote.map(|quote| quote + event.filled_quote);
                 record.created_at = previous.and_then(|previous| previous.created_at);
+                record.trigger = record.trigger.or(previous.and_then(|previous| previous.trigger));
                 match known_id.or(previous.map(|previous| previous.order_id)) {
                     Some(order_id) => record.order_id = order_id,
                     None => self.next_local_index += 1,
@@ -139,7 +144,7 @@ impl<'a> Changes<'a> {
             return;
         }
         // Nothing shows whether a closed order is this one, or a later one with its `client_order_id`.
-        let view = view.filter(|view| view.status == OrderStatus::Resting);
+        let view = view.filter(|view| view.status.is_open());
         let is_replaced =
             |it: &OrderRecord| view.is_none_or(|view| !it.is_continued_by(order_id, &view));
         let Some((mut record, view)) = self.take_open_order(key, is_replaced).zip(view) else {

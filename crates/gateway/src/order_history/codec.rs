@@ -16,6 +16,9 @@ const HAS_SESSION: u8 = 2;
 const HAS_FILLED_QUOTE: u8 = 4;
 const HAS_REJECTION: u8 = 8;
 const IS_REPEAT: u8 = 16;
+const HAS_TRIGGER: u8 = 32;
+/// In place of the index of an `OrderStatus` whose encoding has a body. That encoding follows.
+const FRAMED_STATUS: u8 = 15;
 
 /// The previous record's values. A sequence of records is decoded from the state that encoded it.
 #[derive(Default)]
@@ -59,6 +62,12 @@ fn decode_variant<T: BorshDeserialize>(index: u8) -> Option<T> {
     read_borsh(&mut &[index][..])
 }
 
+/// The inverse of `decode_variant`. Returns `None` for a variant with a body.
+fn find_variant_index(value: impl BorshSerialize) -> Option<u8> {
+    let mut index = [0];
+    value.serialize(&mut &mut index[..]).ok().map(|()| index[0])
+}
+
 impl Codec {
     pub fn encode_record(&mut self, record: &OrderRecord, output: &mut Vec<u8>) {
         let OrderView { order, status, filled_lots, resting_lots } = record.view;
@@ -68,10 +77,12 @@ impl Codec {
             (record.filled_quote.is_some(), HAS_FILLED_QUOTE),
             (record.rejection.is_some(), HAS_REJECTION),
             (record.is_repeat, IS_REPEAT),
+            (record.trigger.is_some(), HAS_TRIGGER),
         ];
+        let status_index = find_variant_index(status).unwrap_or(FRAMED_STATUS);
         output.extend([
             flags.iter().map(|&(is_set, flag)| u8::from(is_set) * flag).sum(),
-            (status as u8) << 4 | (order.self_trade_mode as u8) << 1 | order.side as u8,
+            status_index << 4 | (order.self_trade_mode as u8) << 1 | order.side as u8,
             record.close_reason.map_or(0, |reason| reason as u8 + 1),
         ]);
         write_difference(output, &mut self.account, record.account.0.into());
@@ -82,6 +93,9 @@ impl Codec {
         write_varint(output, (record.order_id.index, order.market.0));
         write_varint(output, (order.price_ticks, order.quantity_lots, filled_lots, resting_lots));
         write_borsh(output, order.time_in_force);
+        if status_index == FRAMED_STATUS {
+            write_borsh(output, status);
+        }
         let mut time_us = self.updated_at;
         if let Some(created_at) = record.created_at {
             write_difference(output, &mut time_us, created_at.0);
@@ -92,6 +106,7 @@ impl Codec {
         }
         record.filled_quote.inspect(|quote| write_varint(output, quote));
         record.rejection.inspect(|error| write_borsh(output, error));
+        record.trigger.inspect(|trigger| write_borsh(output, trigger));
     }
 
     /// Calls `visit_record` with each record of `input`, in order.
@@ -125,7 +140,10 @@ impl Codec {
             price_ticks,
             quantity_lots,
         };
-        let status = decode_variant(variants >> 4)?;
+        let status = match variants >> 4 {
+            FRAMED_STATUS => read_borsh(input)?,
+            index => decode_variant(index)?,
+        };
         let mut record = OrderRecord {
             account,
             order_id: OrderId { log_height, index },
@@ -138,6 +156,7 @@ impl Codec {
             close_reason: None,
             rejection: None,
             is_repeat: flags & IS_REPEAT != 0,
+            trigger: None,
         };
         if close_reason > 0 {
             record.close_reason = Some(decode_variant(close_reason - 1)?);
@@ -156,6 +175,9 @@ impl Codec {
         }
         if flags & HAS_REJECTION != 0 {
             record.rejection = Some(read_borsh(input)?);
+        }
+        if flags & HAS_TRIGGER != 0 {
+            record.trigger = Some(read_borsh(input)?);
         }
         Some(record)
     }

@@ -4,7 +4,7 @@ use bexley_api::{self as api, CloseReason, Int128, OrderId, Uint64, get_variant_
 use bexley_matching as matching;
 use bexley_types::{
     AccountId, ActionError, BlockHeight, BookGeneration, ClientOrderId, OrderSession, TimeInForce,
-    Timestamp,
+    Timestamp, Trigger,
     client_protocol::{OrderStatus, OrderView},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -21,7 +21,7 @@ pub type Position = (BlockHeight, Timestamp);
 pub struct OrderRecord {
     pub account: AccountId,
     pub order_id: OrderId,
-    /// Its `status` stays `Resting` if the order closed with an unknown outcome.
+    /// Its `status` stays open if the order closed with an unknown outcome.
     pub view: OrderView,
     pub session: Option<OrderSession>,
     /// `None` if the order filled in a gap.
@@ -34,6 +34,8 @@ pub struct OrderRecord {
     pub close_reason: Option<CloseReason>,
     pub rejection: Option<ActionError>,
     pub is_repeat: bool,
+    /// That of its last `Untriggered` view.
+    pub trigger: Option<Trigger>,
 }
 
 /// Which closed order answers a lookup of a reused `client_order_id`.
@@ -62,7 +64,9 @@ impl OrderRecord {
     pub fn get_rank(&self) -> Rank {
         match self.view {
             OrderView { status: OrderStatus::Rejected, .. } => Rank::Rejected,
-            OrderView { order, filled_lots: 0, .. } if order.time_in_force == TimeInForce::Ioc => {
+            OrderView { order, filled_lots: 0, .. }
+                if order.time_in_force == TimeInForce::Ioc && self.trigger.is_none() =>
+            {
                 Rank::UnfilledIoc
             }
             _ => Rank::Executed,
@@ -136,7 +140,7 @@ impl Checkpoint {
     pub fn get_known_view(&self, record: &OrderRecord) -> Option<OrderView> {
         let is_known = match record.close_reason {
             None => record.height > self.missed_height,
-            Some(_) => record.view.status != OrderStatus::Resting,
+            Some(_) => !record.view.status.is_open(),
         };
         is_known.then_some(record.view)
     }
@@ -164,6 +168,8 @@ impl Checkpoint {
             close_reason: record.close_reason,
             rejection_reason: record.rejection.as_ref().map(get_variant_name),
             is_repeat: record.is_repeat,
+            trigger: record.trigger.map(Into::into),
+            oco_with: order.oco_with,
         }
     }
 }
@@ -192,5 +198,7 @@ pub fn convert_close_reason(reason: matching::CloseReason) -> CloseReason {
         Source::IocRemainder => CloseReason::IocRemainder,
         Source::SweepLimit => CloseReason::SweepLimit,
         Source::Rejected => CloseReason::Rejected,
+        Source::Replaced => CloseReason::Replaced,
+        Source::OcoCancel => CloseReason::OcoCancel,
     }
 }

@@ -59,15 +59,16 @@ impl Model {
             quantity_lots: 1_000,
         };
         let session = OrderSession { session_id: SessionId(random.random()), sequence: 5 };
+        let trigger = Trigger { direction: TriggerDirection::Below, price_ticks: index.into() };
+        let statuses = [
+            OrderStatus::Resting,
+            OrderStatus::Untriggered { trigger, oco_with: Some(client_order_id) },
+        ];
+        let status = statuses[index as usize % 2];
         let mut record = OrderRecord {
             account,
             order_id: OrderId { log_height: log_height.0, index },
-            view: OrderView {
-                order,
-                status: OrderStatus::Resting,
-                filled_lots: 0,
-                resting_lots: 9,
-            },
+            view: OrderView { order, status, filled_lots: 0, resting_lots: 9 },
             session: random.random_bool(0.5).then_some(session),
             filled_quote: Some(0),
             created_at: Some(log_time),
@@ -76,6 +77,7 @@ impl Model {
             close_reason: None,
             rejection: None,
             is_repeat: false,
+            trigger: status.get_trigger(),
         };
         let order_id = bexley_matching::OrderId { log_height, index, ..Default::default() };
         let (mut kind, mut close_reason, mut filled_lots) =
@@ -84,7 +86,7 @@ impl Model {
         if random.random_bool(0.1) {
             let (error, is_repeat) =
                 (ActionError::TooManyOpenOrders { limit: 7 }, open_id.is_some());
-            (record.rejection, record.is_repeat) = (Some(error), is_repeat);
+            (record.rejection, record.is_repeat, record.trigger) = (Some(error), is_repeat, None);
             (record.view.status, close_reason) =
                 (OrderStatus::Rejected, Some(CloseReason::Rejected));
             kind = OrderEventKind::Rejected { order_id, error, is_repeat };
@@ -93,6 +95,7 @@ impl Model {
             record = OrderRecord { updated_at: log_time, height: log_height, ..previous };
             (kind, filled_lots) = (OrderEventKind::Filled, 1);
             record.view.filled_lots += 1;
+            record.view.status = OrderStatus::Triggered;
             record.filled_quote = Some(u128::from(record.view.filled_lots) << 70);
             if random.random_bool(0.7) {
                 (record.view.status, close_reason) =

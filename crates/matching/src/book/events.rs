@@ -3,14 +3,16 @@
 //! An order-level feed can follow it too. `Rested` appends an order to its level's queue, `Filled`
 //! and `Reduced` lower its quantity in place, and `Detached` and `Closed` remove it.
 
-use bexley_types::{AccountId, ActionError, AssetId, Fill};
+use bexley_types::{
+    AccountId, ActionError, AssetId, ClientOrderId, Fill, Trigger, client_protocol::OrderStatus,
+};
 
 use super::Order;
 use crate::CloseReason;
 
 /// Each `order` has its state after the event, but one that leaves the book keeps the
 /// `remaining_lots` that it had there. `level_lots` is the total of its price level afterwards, with
-/// the closed orders that await removal.
+/// the closed orders that await removal, or 0 for a held order, which is in no level.
 #[derive(Clone, Copy, Debug)]
 pub enum MatchEvent {
     /// With `is_duplicate`, a resting order has its key.
@@ -31,6 +33,20 @@ pub enum MatchEvent {
         is_amend: bool,
         level_lots: u128,
     },
+    /// An order waits for its trigger, or after its fills, for the price band.
+    Held {
+        order: Order,
+        status: OrderStatus,
+    },
+    /// An open order gained a sibling, whose own event follows, or lost one.
+    PairingChanged {
+        order: Order,
+        trigger: Option<Trigger>,
+        /// `None` if it lost it.
+        sibling_id: Option<ClientOrderId>,
+        sibling_price_ticks: u64,
+        sibling_lots: u64,
+    },
     /// Follows the fills of a placed or amended order that does not rest.
     Finished {
         order: Order,
@@ -43,7 +59,8 @@ pub enum MatchEvent {
         released_lots: u64,
         level_lots: u128,
     },
-    /// An amend took the order out of its level. `Rested` or `Finished` follows.
+    /// An amend took the order out of its level, or a held order fired. `Rested`, `Held` or
+    /// `Finished` follows.
     Detached {
         order: Order,
         level_lots: u128,

@@ -58,7 +58,7 @@ impl OrderBooks {
 
     /// A check that passes is paid for by the orders that then leave the book. One that fails
     /// changes nothing, so the policy limits it.
-    fn check_time_in_force(
+    pub(super) fn check_time_in_force(
         &self,
         taker: &Order,
         policy: &impl MatchPolicy,
@@ -123,22 +123,36 @@ impl OrderBooks {
         events: &mut Vec<MatchEvent>,
     ) -> OrderEffect {
         let mut effect = OrderEffect::default();
-        let reason = self.match_order(&mut order, &mut effect, policy, events);
-        match reason.or((!order.can_rest()).then_some(CloseReason::IocRemainder)) {
-            Some(reason) => events.push(MatchEvent::Finished { order, is_amend, reason }),
-            None => {
-                effect.resting_lots = order.remaining_lots;
-                let level_lots = self.insert_order(&mut order);
-                events.push(MatchEvent::Rested { order, is_amend, level_lots });
-            }
-        }
+        let reason = self.match_order(&mut order, None, &mut effect, policy, events);
+        effect.resting_lots = self.finish_order(order, reason, is_amend, events);
         effect
     }
 
-    /// Returns why matching closed `taker`, or `None` if its remainder crosses no order.
-    fn match_order(
+    /// Follows `match_order`, which returned `reason`. Returns the quantity that rests.
+    #[inline(always)]
+    pub(super) fn finish_order(
+        &mut self,
+        mut order: Order,
+        reason: Option<CloseReason>,
+        is_amend: bool,
+        events: &mut Vec<MatchEvent>,
+    ) -> u64 {
+        if let Some(reason) = reason.or((!order.can_rest()).then_some(CloseReason::IocRemainder)) {
+            events.push(MatchEvent::Finished { order, is_amend, reason });
+            return 0;
+        }
+        let level_lots = self.insert_order(&mut order);
+        events.push(MatchEvent::Rested { order, is_amend, level_lots });
+        order.remaining_lots
+    }
+
+    /// Returns why matching closed `taker`, or `None` if its remainder crosses no order. Once the rest
+    /// of `max_tick_lots` is less than the price, the order counts as filled.
+    #[inline(always)]
+    pub(super) fn match_order(
         &mut self,
         taker: &mut Order,
+        mut max_tick_lots: Option<u64>,
         effect: &mut OrderEffect,
         policy: &mut impl MatchPolicy,
         events: &mut Vec<MatchEvent>,
@@ -154,8 +168,23 @@ impl OrderBooks {
                 self.close_order(slot, reason, events);
                 sweep.removal_count += 1;
             } else if maker.account != taker.account {
-                effect.filled_lots += self.fill_order(slot, taker, events);
-                sweep.fill_count += 1;
+                let price_ticks = maker.terms.price_ticks;
+                let max_lots = max_tick_lots.map_or(u64::MAX, |tick_lots| tick_lots / price_ticks);
+                if max_lots > 0 {
+                    if maker.has_sibling {
+                        self.cancel_sibling(slot, policy, events);
+                    }
+                    let lots = self.fill_order(slot, taker, max_lots, events);
+                    max_tick_lots = max_tick_lots.map(|tick_lots| tick_lots - lots * price_ticks);
+                    effect.filled_lots += lots;
+                    sweep.fill_count += 1;
+                }
+                if max_tick_lots.is_some_and(|tick_lots| tick_lots < price_ticks) {
+                    if effect.filled_lots == 0 {
+                        break Some(CloseReason::IocRemainder);
+                    }
+                    *taker = taker.to_amended(taker.terms.price_ticks, 0);
+                }
                 if taker.remaining_lots == 0 {
                     break Some(CloseReason::Filled);
                 }
@@ -177,14 +206,16 @@ impl OrderBooks {
     }
 
     /// Returns the filled quantity.
+    #[inline(always)]
     fn fill_order(
         &mut self,
         maker_slot: OrderSlot,
         taker: &mut Order,
+        max_lots: u64,
         events: &mut Vec<MatchEvent>,
     ) -> u64 {
         let mut maker = *self.get_order(maker_slot);
-        let quantity_lots = maker.remaining_lots.min(taker.remaining_lots);
+        let quantity_lots = maker.remaining_lots.min(taker.remaining_lots).min(max_lots);
         maker.remaining_lots -= quantity_lots;
         taker.remaining_lots -= quantity_lots;
         let fill = Fill {
@@ -200,6 +231,9 @@ impl OrderBooks {
             0 => self.remove_order(maker_slot).1,
             _ => self.reduce_order(maker_slot, maker),
         };
+        if !self.held.is_empty() && !taker.is_held {
+            self.record_traded_volume(maker.terms.market, &fill);
+        }
         events.push(MatchEvent::Filled { order: maker, fill, level_lots });
         quantity_lots
     }

@@ -1,14 +1,16 @@
 //! The engine's second stage: an order book for each market, with price-time priority and no
 //! knowledge of funds. It reports each change as a [`MatchEvent`].
 //!
-//! A book is never crossed. Only `slots`, `deferred_cancels` and `earlier_statuses` are part of a snapshot;
-//! every index is derived from them.
+//! A book is never crossed. Only `slots`, `held`, `deferred_cancels` and `earlier_statuses` are part of a
+//! snapshot; every index is derived from them.
 
 mod account_index;
 mod deferred_cancels;
 mod events;
+mod held_orders;
 mod levels;
 mod matching;
+mod options;
 mod order;
 mod prefetch;
 mod restore;
@@ -25,7 +27,10 @@ use bexley_types::{
 pub(crate) use deferred_cancels::StatusKey;
 use deferred_cancels::{DeferredCancel, DeferredCancelKey};
 pub use events::MatchEvent;
+use held_orders::TriggerBounds;
+pub(crate) use held_orders::{FiringCause, HeldOrders, Hold, TradedVolume};
 use levels::PriceLevels;
+pub(crate) use options::CheckedOptions;
 pub(crate) use order::Placement;
 pub use order::{MatchPolicy, Order, Sweep};
 pub(crate) use prefetch::{BookPrefetcher, OrderUse};
@@ -55,7 +60,11 @@ pub struct OrderBooks {
     deferred_cancels: BTreeMap<DeferredCancelKey, DeferredCancel>,
     /// The status of a deferred cancel's orders below a priority, where the later ones have another.
     pub(crate) earlier_statuses: BTreeMap<StatusKey, OrderStatus>,
+    pub(crate) held: HeldOrders,
+    trigger_bounds: TriggerBounds,
     undo_log: UndoLog<BookChange>,
+    /// `held` before the speculative block.
+    held_savepoint: Option<HeldOrders>,
 }
 
 impl OrderBooks {
@@ -155,6 +164,9 @@ impl OrderBooks {
         let (mut order, level_lots) = self.remove_order(slot);
         order.request_expires_at = order.request_expires_at.max(expires_at);
         events.push(MatchEvent::Closed { order, reason, level_lots });
+        if order.has_sibling {
+            self.dissolve_pair(slot, &order, events);
+        }
     }
 
     /// Closes up to `max_count` orders in the order of `iter_account_slots`; returns their count.
@@ -183,7 +195,8 @@ impl OrderBooks {
     }
 
     pub(crate) fn create_deferral(&self, slot: OrderSlot, reason: CloseReason) -> MatchEvent {
-        let (order, level_lots) = (*self.get_order(slot), self.levels.get_level_lots(slot));
+        let order = *self.get_order(slot);
+        let level_lots = if order.is_held { 0 } else { self.levels.get_level_lots(slot) };
         MatchEvent::RemovalDeferred { order, reason, level_lots }
     }
 
@@ -193,16 +206,19 @@ impl OrderBooks {
         self.levels.find_best_price(market, side)
     }
 
+    /// It includes held orders.
     #[inline]
     pub(crate) fn has_orders(&self, market: MarketId) -> bool {
         self.find_best_price(market, Side::Buy)
             .or(self.find_best_price(market, Side::Sell))
             .is_some()
+            || (!self.held.is_empty() && self.held.iter_market_slots(market).next().is_some())
     }
 
-    /// Yields the bids and then the asks, each in match order.
+    /// Yields the bids and then the asks, each in match order, and then the held orders.
     pub(crate) fn iter_market_slots(&self, market: MarketId) -> impl Iterator<Item = OrderSlot> {
-        [Side::Buy, Side::Sell].into_iter().flat_map(move |side| self.iter_slots(market, side))
+        ([Side::Buy, Side::Sell].into_iter().flat_map(move |side| self.iter_slots(market, side)))
+            .chain(self.held.iter_market_slots(market))
     }
 
     pub(crate) fn get_first_expiry(&self) -> Option<(Timestamp, OrderSlot)> {
@@ -220,13 +236,20 @@ impl OrderBooks {
     /// Gives `order` a priority and appends it to its price level, whose total it returns. It must
     /// not cross the book, and its key must not be in use.
     fn insert_order(&mut self, order: &mut Order) -> u128 {
+        let slot = self.store_order(order);
+        self.levels.insert_slot(slot, order, None)
+    }
+
+    /// Gives `order` a priority and a slot, and adds it to every index but the price levels.
+    #[inline(always)]
+    fn store_order(&mut self, order: &mut Order) -> OrderSlot {
         let is_new_slot = !self.slots.has_vacant_slot();
         let slot = self.slots.insert_order(order);
         self.prefetch_slot(self.slots.get_vacant_slot());
         self.undo_log.record_change(|| BookChange::Inserted { slot, is_new_slot });
         self.index_keys(slot, order);
         self.accounts.insert_slot(slot, order.account, order.terms.market, NO_SLOT);
-        self.levels.insert_slot(slot, order, None)
+        slot
     }
 
     #[inline]
@@ -245,7 +268,7 @@ impl OrderBooks {
         if let Some(expires_at) = order.get_expiry() {
             self.expiries.remove(&(expires_at, order.priority));
         }
-        self.levels.remove_slot(slot, order)
+        if order.is_held { 0 } else { self.levels.remove_slot(slot, order) }
     }
 
     /// Returns the order and its level's new total.
@@ -254,9 +277,16 @@ impl OrderBooks {
         self.undo_log.record_change(|| BookChange::Removed {
             slot,
             order,
-            previous_in_level: self.levels.get_previous_slot(slot),
+            previous_in_level: if order.is_held {
+                NO_SLOT
+            } else {
+                self.levels.get_previous_slot(slot)
+            },
             newer_in_account: self.accounts.get_newer_slot(slot),
         });
+        if order.is_held {
+            self.held.remove_hold(&order);
+        }
         let level_lots = self.unindex_order(slot, &order);
         (order, level_lots)
     }

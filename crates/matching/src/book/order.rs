@@ -25,6 +25,12 @@ pub struct Order {
     /// The height is 0 if the rules did not store it. `SlotEntry` encodes it.
     #[borsh(skip)]
     pub(crate) placement: Placement,
+    /// Whether it is in `HeldOrders` instead of a price level. A snapshot has that list.
+    #[borsh(skip)]
+    pub(crate) is_held: bool,
+    /// Whether it is one of a one-cancels-other pair. A snapshot has their list.
+    #[borsh(skip)]
+    pub(crate) has_sibling: bool,
 }
 
 /// The position of a `Place` action in its generation's order log. It is packed, so that it and the
@@ -52,6 +58,8 @@ impl Order {
             priority: 0,
             session: OrderSession::default(),
             placement: Placement::default(),
+            is_held: false,
+            has_sibling: false,
         }
     }
 
@@ -83,12 +91,13 @@ impl Order {
         }
     }
 
+    /// Returns whether the order can stay open after the action that places it.
     pub fn can_rest(&self) -> bool {
-        !matches!(self.terms.time_in_force, TimeInForce::Ioc | TimeInForce::Fok)
+        self.is_held || !matches!(self.terms.time_in_force, TimeInForce::Ioc | TimeInForce::Fok)
     }
 
     pub fn to_view(&self, status: OrderStatus) -> OrderView {
-        let resting_lots = if status == OrderStatus::Resting { self.remaining_lots } else { 0 };
+        let resting_lots = if status.is_open() { self.remaining_lots } else { 0 };
         OrderView { order: self.terms, status, filled_lots: self.get_filled_lots(), resting_lots }
     }
 
@@ -96,7 +105,7 @@ impl Order {
         self.terms.quantity_lots - self.remaining_lots
     }
 
-    pub(super) fn accepts_price(&self, maker_price_ticks: u64) -> bool {
+    pub(crate) fn accepts_price(&self, maker_price_ticks: u64) -> bool {
         match self.terms.side {
             Side::Buy => maker_price_ticks <= self.terms.price_ticks,
             Side::Sell => maker_price_ticks >= self.terms.price_ticks,

@@ -244,15 +244,15 @@ impl OrderBooks {
         for (slot, order_use) in orders.drain(..) {
             let order = self.get_order(slot);
             let NewOrder { market, side, price_ticks, .. } = order.terms;
-            let QueueLink { previous, next, level_index } = levels.links[slot];
             self.accounts.prefetch_neighbors(slot);
             lists.push((order.account, market));
             visit_order(order, order_use);
-            if order_use == OrderUse::Fill {
+            if order_use == OrderUse::Fill || order.is_held {
                 self.accounts.prefetch_summary(order.account);
                 self.prefetch_id(order.get_key());
                 continue;
             }
+            let QueueLink { previous, next, level_index } = levels.links[slot];
             levels.links.prefetch_element(previous);
             levels.links.prefetch_element(next);
             levels.levels.prefetch_value(level_index);

@@ -34,7 +34,7 @@ impl OrderSlots {
         };
         let sort_by_level = || {
             sort_items(
-                self.iter_orders()
+                (self.iter_orders().filter(|(_, it)| !it.is_held))
                     .map(|(slot, it)| (it.terms.market, it.terms.price_ticks, it.priority, slot)),
             )
         };
@@ -53,7 +53,7 @@ impl OrderBooks {
         account_count: u32,
     ) -> Result<(), String> {
         if by_account.last().is_some_and(|(account, ..)| account.0 >= account_count)
-            || by_level.last().is_some_and(|(market, ..)| usize::from(market.0) >= market_count)
+            || by_account.iter().any(|(_, market, ..)| usize::from(market.0) >= market_count)
         {
             return Err("an order's account or market does not exist".to_owned());
         }

@@ -97,6 +97,13 @@ impl OrderSlots {
         self.entries[slot as usize].get_order()
     }
 
+    pub(super) fn find_order(&self, slot: OrderSlot) -> Option<&Order> {
+        match self.entries.get(slot as usize)? {
+            SlotEntry::Resting(order) => Some(order),
+            SlotEntry::Vacant { .. } => None,
+        }
+    }
+
     #[inline]
     pub fn prefetch_order(&self, slot: OrderSlot) {
         self.entries.prefetch_element(slot as usize);

@@ -20,6 +20,7 @@ pub(super) enum BookChange {
         previous_in_level: OrderSlot,
         newer_in_account: OrderSlot,
     },
+    /// Its quantity fell, or `has_sibling` changed.
     Reduced {
         slot: OrderSlot,
         previous: Order,
@@ -37,10 +38,14 @@ pub(super) enum BookChange {
 impl OrderBooks {
     pub(crate) fn start_speculation(&mut self) {
         self.undo_log.start_recording();
+        self.held_savepoint = Some(self.held.clone());
     }
 
     pub(crate) fn finish_speculation(&mut self, reverts: bool) {
         self.undo_log.finish_recording(reverts).for_each(|change| self.undo_change(change));
+        if let Some(held) = self.held_savepoint.take().filter(|_| reverts) {
+            (self.held, self.trigger_bounds) = (held, Default::default());
+        }
     }
 
     fn undo_change(&mut self, change: BookChange) {
@@ -54,11 +59,15 @@ impl OrderBooks {
                 self.slots.undo_removal(slot, order);
                 self.index_keys(slot, &order);
                 self.accounts.insert_slot(slot, account, market, newer_in_account);
-                self.levels.insert_slot(slot, &order, Some(previous_in_level));
+                if !order.is_held {
+                    self.levels.insert_slot(slot, &order, Some(previous_in_level));
+                }
             }
             BookChange::Reduced { slot, previous } => {
                 let remaining_lots = self.slots.replace_order(slot, previous).remaining_lots;
-                self.levels.add_lots(slot, previous.remaining_lots - remaining_lots);
+                if !previous.is_held {
+                    self.levels.add_lots(slot, previous.remaining_lots - remaining_lots);
+                }
             }
             BookChange::DeferredCancelChanged { key, previous } => {
                 self.set_deferred_cancel(key, previous)

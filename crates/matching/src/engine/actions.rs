@@ -1,7 +1,7 @@
 //! Takes one action through pre-trade risk to its book. An action that returns `Err` has changed no
 //! live order and no balance.
 
-use bexley_ledger::KeyRole;
+use bexley_ledger::{KeyRole, LockStatus};
 use bexley_types::{
     AccountId, Action, ActionEffect, ActionError, ActionResult, Amount, AssetId, ClientOrderId,
     MarketId, NewOrder, OrderEffect,
@@ -27,6 +27,10 @@ impl MatchingEngine {
         match *action {
             Action::Place(terms) => (self.place_order(account, key, terms))
                 .inspect_err(|error| self.record_rejection(account, action, *error)),
+            Action::PlaceWithOptions { order, ref options } => {
+                (self.place_order_with_options((account, key), order, options))
+                    .inspect_err(|error| self.record_rejection(account, action, *error))
+            }
             Action::Amend { client_order_id, market, price_ticks, quantity_lots } => {
                 self.risk.check_amend_terms(market, price_ticks, quantity_lots)?;
                 let slot = self.find_slot_in_market((account, client_order_id), market)?;
@@ -96,14 +100,14 @@ impl MatchingEngine {
         action: &Action,
         error: ActionError,
     ) {
-        if let Action::Place(terms) = action {
+        if let Some(terms) = action.get_new_order() {
             let order = self.create_order(account, *terms);
             let is_duplicate = self.books.find_slot(account, terms.client_order_id).is_some();
             self.events.push(MatchEvent::Rejected { order, error, is_duplicate });
         }
     }
 
-    fn create_order(&self, account: AccountId, terms: NewOrder) -> Order {
+    pub(super) fn create_order(&self, account: AccountId, terms: NewOrder) -> Order {
         let session = self.request_session.map(RequestSession::to_order_session);
         let stores_id = self.risk.ledger.get_protocol_config().stores_order_ids;
         Order {
@@ -119,9 +123,27 @@ impl MatchingEngine {
         key: RequestKey<'_>,
         terms: NewOrder,
     ) -> ActionResult {
-        let NewOrder { client_order_id, market, price_ticks, quantity_lots, .. } = terms;
+        let NewOrder { market, price_ticks, quantity_lots, .. } = terms;
         self.risk.check_terms(market, price_ticks, quantity_lots)?;
         let order = self.create_order(account, terms);
+        let lock = self.check_placement(&order, 0)?;
+        self.risk.check_order_limits(key, &order)?;
+        self.check_order_funds(&order, 0)?;
+        let effect = self.books.place_order(order, &mut self.risk, &mut self.events)?;
+        if effect.resting_lots > 0 {
+            self.risk.timers.set_lock(account, Some((lock.deadline, lock.generation)));
+        }
+        Ok(ActionEffect::Order(self.complete_effect(market, effect)))
+    }
+
+    /// Checks that the account can have `order` in place of `replaced_count` others, and returns its lock.
+    #[inline(always)]
+    pub(super) fn check_placement(
+        &mut self,
+        order: &Order,
+        replaced_count: u32,
+    ) -> Result<LockStatus, ActionError> {
+        let ((account, client_order_id), market) = (order.get_key(), order.terms.market);
         if let Some(session) = self.request_session
             && session.header.requires_switch
             && order.can_rest()
@@ -135,19 +157,14 @@ impl MatchingEngine {
         }
         let limit = self.risk.ledger.get_parameters().max_open_orders_per_account;
         self.check_without_closed_orders((account, Some(market)), |engine| {
-            match order.can_rest() && engine.books.count_account_orders(account) >= limit {
+            match order.can_rest()
+                && engine.books.count_account_orders(account) - replaced_count >= limit
+            {
                 true => Err(ActionError::TooManyOpenOrders { limit }),
                 false => Ok(()),
             }
         })?;
-        let lock = self.risk.check_lock(account)?;
-        self.risk.check_order_limits(key, &order)?;
-        self.check_order_funds(&order, 0)?;
-        let effect = self.books.place_order(order, &mut self.risk, &mut self.events)?;
-        if effect.resting_lots > 0 {
-            self.risk.timers.set_lock(account, Some((lock.deadline, lock.generation)));
-        }
-        Ok(self.complete_effect(market, effect))
+        self.risk.check_lock(account)
     }
 
     /// A live order's account is eligible, so an amend needs no lock check.
@@ -158,6 +175,11 @@ impl MatchingEngine {
         price_ticks: u64,
         remaining_lots: u64,
     ) -> ActionResult {
+        if let Order { is_held: true, .. } | Order { has_sibling: true, .. } =
+            self.books.get_order(slot)
+        {
+            self.check_amendable(slot)?;
+        }
         let current = self.books.get_order(slot);
         let mut amended = current.to_amended(price_ticks, remaining_lots);
         amended.request_expires_at = current.request_expires_at.max(self.request_expires_at);
@@ -171,7 +193,7 @@ impl MatchingEngine {
         let (_, released_atoms) = self.risk.compute_reservation(current, current.remaining_lots);
         self.check_order_funds(&amended, released_atoms)?;
         let effect = self.books.amend_order(slot, amended, &mut self.risk, &mut self.events)?;
-        Ok(self.complete_effect(amended.terms.market, effect))
+        Ok(ActionEffect::Order(self.complete_effect(amended.terms.market, effect)))
     }
 
     fn cancel_all_orders(&mut self, account: AccountId, market: Option<MarketId>) -> ActionResult {
@@ -195,15 +217,18 @@ impl MatchingEngine {
     }
 
     /// Precedes the processing of the action's fills.
-    fn complete_effect(&self, market: MarketId, mut effect: OrderEffect) -> ActionEffect {
+    pub(super) fn complete_effect(&self, market: MarketId, mut effect: OrderEffect) -> OrderEffect {
         if effect.fill_count > 0 {
             effect.first_fill_sequence = self.post_trade.batcher.get_next_fill_sequence(market);
         }
-        ActionEffect::Order(effect)
+        effect
     }
 
     /// Finds a resting order, and closes it instead if it is due to close.
-    fn find_live_slot(&mut self, (account, id): (AccountId, ClientOrderId)) -> Option<OrderSlot> {
+    pub(super) fn find_live_slot(
+        &mut self,
+        (account, id): (AccountId, ClientOrderId),
+    ) -> Option<OrderSlot> {
         let slot = self.books.find_slot(account, id)?;
         let Some(reason) = self.books.find_close_reason(self.books.get_order(slot), &self.risk)
         else {
@@ -213,7 +238,7 @@ impl MatchingEngine {
         None
     }
 
-    fn find_slot_in_market(
+    pub(super) fn find_slot_in_market(
         &mut self,
         key: (AccountId, ClientOrderId),
         market: MarketId,

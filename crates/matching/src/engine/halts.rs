@@ -111,7 +111,8 @@ impl MatchingEngine {
     pub(super) fn advance_halt_cancel(&mut self, market: MarketId) {
         let cancel = self.risk.halt_cancels.get_mut(&market).expect("the market has one");
         let slot = self.books.find_lowest_slot(market, cancel.min_price_ticks);
-        if let Some(slot) = slot.filter(|slot| cancel.contains_order(self.books.get_order(*slot))) {
+        let mut slots = slot.into_iter().chain(self.books.held.iter_market_slots(market).next());
+        if let Some(slot) = slots.find(|slot| cancel.contains_order(self.books.get_order(*slot))) {
             return self.books.close_order(slot, CloseReason::Halted, &mut self.events);
         }
         match slot.and_then(|slot| self.books.get_order(slot).terms.price_ticks.checked_add(1)) {

@@ -14,6 +14,7 @@ mod ledger_age;
 mod ledger_lease;
 mod legacy_records;
 mod legacy_snapshot;
+mod order_options;
 mod post_trade;
 mod prefetch;
 mod queries;
@@ -29,6 +30,7 @@ mod sessions;
 mod snapshot;
 mod speculation;
 mod timers;
+mod triggers;
 
 use bexley_ledger::{BlockError, Ledger};
 use bexley_types::{
@@ -190,14 +192,19 @@ impl MatchingEngine {
         }
         if final_time.0 / SECOND_US != log_time.0 / SECOND_US {
             let has_closed_orders = self.has_deferred_work();
+            self.record_triggered_sides();
             self.risk.advance_reference_prices(&self.books, has_closed_orders);
+            self.schedule_trigger_checks();
         }
         self.placement = Placement { log_height: header.height, index: 0 };
 
         self.expiry_budget = expiry::MAX_EXPIRIES_PER_BLOCK;
         self.close_due_orders();
         self.report_elapsed_timers(final_time..log_time);
-        let (results, usage) = self.execute_payloads(payloads);
+        let (results, mut usage) = self.execute_payloads(payloads);
+        self.fire_due_orders();
+        let credits = std::mem::take(&mut self.post_trade.usage).credits;
+        usage.last_mut().into_iter().for_each(|last| last.credits.extend(&credits));
         self.remove_deferred_orders();
         let closes_batch = header.ends_epoch() || payloads.iter().any(LogPayload::is_settlement);
         self.finish_block(closes_batch, results, usage)

@@ -6,13 +6,16 @@ use bexley_ledger::{Ledger, ReplayPosition};
 use bexley_types::{
     AccountId, Action, Amount, ClientOrderId, MarketId, ReceiptBatch, Side,
     client_protocol::{
-        AccountSelector, BalanceView, LogPosition, OrderBookView, OrderStatus, OrderView,
-        TradingAccountView, TradingFundsView,
+        AccountSelector, BalanceView, LogPosition, OrderBookView, OrderView, TradingAccountView,
+        TradingFundsView,
     },
 };
 
 use super::MatchingEngine;
-use crate::{CloseReason, book::OrderSlot};
+use crate::{
+    CloseReason,
+    book::{OrderBooks, OrderSlot},
+};
 
 impl MatchingEngine {
     pub fn get_position(&self) -> LogPosition {
@@ -46,15 +49,16 @@ impl MatchingEngine {
     pub fn get_trading_account(&self, account: AccountId) -> Option<TradingAccountView> {
         let view = self.risk.ledger.get_account_view(AccountSelector::Id(account))?;
         let (mut reservations, mut open_orders) = (Vec::new(), Vec::new());
-        self.books.visit_account_orders(account, |_, order| {
-            let ((_, asset), atoms) = self.risk.compute_reservation(order, order.remaining_lots);
+        let OrderBooks { slots, held, .. } = &self.books;
+        self.books.visit_account_orders(account, |slot, order| {
+            let ((_, asset), atoms) = self.risk.compute_own_reservation((slots, held), slot);
             // A market's orders are consecutive, and pay in one of two assets.
             match reservations.iter_mut().rev().take(2).find(|(other, _)| *other == asset) {
                 Some((_, reserved_atoms)) => *reserved_atoms += atoms,
                 None => reservations.push((asset, atoms)),
             }
             if self.find_close_reason(order).is_none() {
-                open_orders.push(order.to_view(OrderStatus::Resting));
+                open_orders.push(order.to_view(self.books.get_open_status(slot)));
             }
         });
         let mut funds = Vec::with_capacity(view.balances.len());
@@ -92,11 +96,11 @@ impl MatchingEngine {
     /// Returns whether `action` is a cancel that would remove an order now.
     pub fn is_effective_cancel(&self, account: AccountId, action: &Action) -> bool {
         match *action {
-            Action::Cancel { client_order_id, market } => (self
-                .books
-                .find_slot(account, client_order_id))
-            .map(|slot| self.create_order_view(slot))
-            .is_some_and(|view| view.status == OrderStatus::Resting && view.order.market == market),
+            Action::Cancel { client_order_id, market } => {
+                (self.books.find_slot(account, client_order_id))
+                    .map(|slot| self.create_order_view(slot))
+                    .is_some_and(|view| view.status.is_open() && view.order.market == market)
+            }
             Action::CancelAll { market } => self.books.has_open_orders(account, market),
             Action::FenceAccount => self.books.has_open_orders(account, None),
             _ => false,
@@ -130,8 +134,7 @@ impl MatchingEngine {
     /// An order that awaits removal is closed, as it is in the depth and in the events.
     fn create_order_view(&self, slot: OrderSlot) -> OrderView {
         let order = self.books.get_order(slot);
-        order.to_view(
-            self.find_close_reason(order).map_or(OrderStatus::Resting, CloseReason::get_status),
-        )
+        let closed_status = self.find_close_reason(order).map(CloseReason::get_status);
+        order.to_view(closed_status.unwrap_or_else(|| self.books.get_open_status(slot)))
     }
 }

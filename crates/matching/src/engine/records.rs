@@ -70,7 +70,7 @@ pub fn decode_results(
     Some((key_prefix, RequestAck { log_height: header.log_height, results }))
 }
 
-/// The record's key has the `client_order_id`. `view.status` is not `Resting`.
+/// The record's key has the `client_order_id`. `view.status` is not open.
 #[inline]
 pub fn append_closed_order(output: &mut Vec<u8>, view: &OrderView) {
     let NewOrder { market, side, time_in_force, self_trade_mode, .. } = view.order;
@@ -81,7 +81,12 @@ pub fn append_closed_order(output: &mut Vec<u8>, view: &OrderView) {
         TimeInForce::PostOnly => 3,
         TimeInForce::GoodTillTime { .. } => 4,
     };
-    let status_bits = view.status as u8 % 4;
+    let status_bits = match view.status {
+        OrderStatus::Filled => 1,
+        OrderStatus::Cancelled => 2,
+        OrderStatus::Expired => 3,
+        _ => 0,
+    };
     output.push(
         side as u8 | (self_trade_mode as u8) << 1 | status_bits << 3 | time_in_force_index << 5,
     );

@@ -213,7 +213,7 @@ impl MatchingEngine {
                 }
             };
             self.process_events();
-            self.placement.index += u32::from(matches!(action, Action::Place(_)));
+            self.placement.index += u32::from(action.get_new_order().is_some());
             result
         };
         let results =
@@ -242,7 +242,7 @@ impl MatchingEngine {
     }
 
     /// Returns the time after which settlement counts as backlogged, or `None` if it already does.
-    fn get_backlog_time(&self) -> Option<Timestamp> {
+    pub(super) fn get_backlog_time(&self) -> Option<Timestamp> {
         let (batcher, ledger) = (&self.post_trade.batcher, &self.risk.ledger);
         let parameters = ledger.get_parameters();
         let half_ttl_us = parameters.receipt_ttl_us / 2;

@@ -52,6 +52,9 @@ pub enum Section {
     LedgerLease = 18,
     RetainedResults = 19,
     ClosedOrders = 20,
+    HeldOrders = 21,
+    OcoPairs = 22,
+    DueTriggers = 23,
 }
 
 impl Section {
@@ -150,6 +153,9 @@ impl MatchingEngine {
             (Section::LedgerLease, encode_items(self.ledger_lease)),
             (Section::RetainedResults, results.capture_segments(log_time)),
             (Section::ClosedOrders, orders),
+            (Section::HeldOrders, encode_items(self.books.held.capture_holds())),
+            (Section::OcoPairs, encode_items(self.books.held.capture_pairs())),
+            (Section::DueTriggers, encode_items(self.books.held.due_queues.clone())),
         ]
     }
 }

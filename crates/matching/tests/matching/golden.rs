@@ -1,13 +1,16 @@
 //! Pins the engine's output under rules versions 1 to 3, whose blocks must replay exactly.
 //!
-//! Release 0.3.3's engine produced every digest. Never change a digest or this file's traffic.
+//! Release 0.3.3's engine produced every digest. Never change a digest or those versions' traffic.
 
 use bexley_matching::{BookEvent, OrderEvent};
 use bexley_types::{client_protocol::OrderStatus, *};
 use rand::{RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::harness::*;
+use crate::{
+    harness::*,
+    random_traffic::{add_random_options, list_related_ids},
+};
 
 pub const ACCOUNT_COUNT: u64 = 4;
 pub const MARKET_COUNT: u64 = 2;
@@ -85,11 +88,30 @@ impl Traffic {
         }
         let account = AccountId(self.draw_below(ACCOUNT_COUNT) as u32);
         let actions = (0..=self.draw_below(2)).map(|_| self.create_action(log_time)).collect();
+        let actions = self.add_options(account, actions);
         let mut request = Request { expires_at, ..self.exchange.create_request(account, actions) };
         if self.draw_below(8) == 0 {
             request.public_key = self.exchange.chain.genesis.issuer.get_public_key();
         }
         self.previous_request.insert(request).clone()
+    }
+
+    /// Under the released versions, it changes nothing and draws nothing.
+    fn add_options(&mut self, account: AccountId, actions: Vec<Action>) -> Vec<Action> {
+        let has_options = self.exchange.chain.ledger.get_rules_version() >= RulesVersion::V4;
+        let mut related_ids = Vec::new();
+        let convert_action = |action: Action| match action.get_new_order().filter(|_| has_options) {
+            Some(order) if related_ids.is_empty() => {
+                related_ids = list_related_ids(&self.exchange, account, order);
+                add_random_options(&mut self.rng, *order, 45..56, &related_ids)
+            }
+            Some(order) => {
+                let id = order.client_order_id.0;
+                add_random_options(&mut self.rng, *order, 45..56, &[id.saturating_sub(2)])
+            }
+            None => action,
+        };
+        actions.into_iter().map(convert_action).collect()
     }
 
     /// Returns 5,000 orders of one account that do not cross each other.
@@ -112,6 +134,7 @@ impl Traffic {
             Action::Place(NewOrder { market, time_in_force, ..order })
         };
         let actions: Vec<_> = (first_id..first_id + 5_000).map(create_quote).collect();
+        let actions = self.add_options(account, actions);
         let create_request = |actions: &[Action]| Request {
             expires_at,
             ..self.exchange.create_request(account, actions.to_vec())

@@ -96,7 +96,9 @@ impl Subscriber {
             }
         }
         let mut order_totals = BTreeMap::new();
-        for OrderView { order, resting_lots, .. } in orders.values() {
+        for OrderView { order, resting_lots, .. } in
+            orders.values().filter(|view| view.status == OrderStatus::Resting)
+        {
             *order_totals.entry((order.market, order.side, order.price_ticks)).or_default() +=
                 resting_lots;
         }
@@ -134,13 +136,13 @@ fn follow_traffic(profile: Profile, seeds: std::ops::Range<u64>) -> BTreeSet<Clo
 fn events_equal_queries_after_restores_and_reverts() {
     let close_reasons = follow_traffic(Profile::Shallow, 0..40);
     // All but `SweepLimit`.
-    assert_eq!(close_reasons.len(), 9, "{close_reasons:?}");
+    assert_eq!(close_reasons.len(), 11, "{close_reasons:?}");
 }
 
 #[test]
 fn events_equal_queries_while_removals_are_deferred() {
     let close_reasons = follow_traffic(Profile::Deep, 0..12);
-    assert_eq!(close_reasons.len(), 9, "{close_reasons:?}");
+    assert_eq!(close_reasons.len(), 11, "{close_reasons:?}");
 }
 
 /// Returns the reason and the time of each order that the last block closed.

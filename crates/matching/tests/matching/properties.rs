@@ -84,6 +84,10 @@ impl Comparison {
                 let expected = (self.reference.check_key(request))
                     .map(|()| self.reference.execute_request(request, is_backlogged));
                 compare_values(&format!("{request:?}"), &actual, &expected)?;
+                // Each block's last request shows whether settlement is behind.
+                if request.actions == [BACKLOG_PROBE] && !is_backlogged {
+                    self.reference.fire_orders();
+                }
                 let text = match expected {
                     Ok(result) => format!("{result:?}"),
                     refusal => format!("{refusal:?}"),
@@ -125,10 +129,15 @@ impl Comparison {
                 compare_values("claims", (funds.reserved.0, funds.pending.0), expected)?;
             }
             let actual: BTreeMap<_, _> = (view.open_orders.iter())
-                .map(|view| (view.order.client_order_id, view.resting_lots))
+                .map(|view| (view.order.client_order_id, (view.resting_lots, view.status)))
                 .collect();
             let expected = (self.reference.orders.iter().filter(|order| order.account == account))
-                .map(|order| (order.terms.client_order_id, order.terms.quantity_lots));
+                .map(|order| {
+                    (
+                        order.terms.client_order_id,
+                        (order.terms.quantity_lots, self.reference.get_status(order)),
+                    )
+                });
             compare_values("open orders", actual, expected.collect())?;
             let expected = self.reference.triggers.get(&account).copied();
             compare_values("trigger", view.cancel_all_trigger_at, expected)?;
@@ -138,7 +147,9 @@ impl Comparison {
 
     fn compare_receipts(&mut self) -> Result<(), String> {
         let exchange = &mut self.traffic.exchange;
-        exchange.execute_block(BLOCK_INTERVAL_US, Vec::new());
+        exchange.submit_action(ALICE, BACKLOG_PROBE).unwrap_err();
+        self.compare_results()?;
+        let exchange = &self.traffic.exchange;
         let mut fills_by_market: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for (_, _, result) in &exchange.history {
             for receipt in list_receipts(&result.closed_batches) {
@@ -168,8 +179,8 @@ fn engine_equals_reference_matcher() {
     let results: BTreeSet<_> = (0..SEED_COUNT)
         .flat_map(|seed| Comparison::run_seed(seed, None).unwrap_or_else(|error| panic!("{error}")))
         .collect();
-    // 5 effects, and 20 errors. The others need key limits, market limits, or many sessions or keys.
-    assert_eq!(results.len(), 5 + 20, "{results:?}");
+    // 6 effects, and 26 errors. The others need key limits, market limits, or many sessions or keys.
+    assert_eq!(results.len(), 6 + 26, "{results:?}");
 }
 
 #[test]
@@ -187,6 +198,12 @@ fn comparison_detects_each_mutation() {
         SwitchCancelsAll,
         SuspensionIsIgnored,
         SuspensionNeverEnds,
+        AnyFillTriggers,
+        StopsCascade,
+        QuotesNeverTrigger,
+        StopIgnoresBand,
+        SiblingSurvives,
+        PairReservesTwice,
     ] {
         let is_detected =
             (0..SEED_COUNT).any(|seed| Comparison::run_seed(seed, Some(mutation)).is_err());

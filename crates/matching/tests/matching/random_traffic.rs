@@ -1,6 +1,8 @@
 //! Seeded log blocks over few accounts, prices and order IDs, with scarce funds and short locks,
 //! so that every rule and most errors occur.
 
+use std::ops::Range;
+
 use bexley_types::*;
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
@@ -9,6 +11,46 @@ use crate::harness::*;
 
 pub const ACCOUNT_COUNT: u32 = 5;
 pub const MARKET_COUNT: u16 = 2;
+
+/// It fails with `SettlementBacklog` or `InvalidAmount`.
+pub const BACKLOG_PROBE: Action = Action::Unlock { asset: AssetId(u16::MAX), amount: Amount::ZERO };
+
+/// Gives a third of the orders options. Most of them have a trigger within `prices`, and any may name
+/// one of `related_ids`.
+pub fn add_random_options(
+    rng: &mut ChaCha8Rng,
+    mut order: NewOrder,
+    prices: Range<u64>,
+    related_ids: &[u64],
+) -> Action {
+    if rng.random_bool(0.65) {
+        return Action::Place(order);
+    }
+    let mut choose_id = |probability| {
+        related_ids.choose(rng).filter(|_| rng.random_bool(probability)).copied().map(ClientOrderId)
+    };
+    let mut options =
+        OrderOptions { oco_with: choose_id(0.5), replaces: choose_id(0.3), ..Default::default() };
+    let direction = *TriggerDirection::ALL.choose(rng).unwrap();
+    if rng.random_bool(0.65) {
+        options.trigger = Some(Trigger { direction, price_ticks: rng.random_range(prices) });
+    } else if order.time_in_force == TimeInForce::Ioc || rng.random_bool(0.05) {
+        options.max_quote_atoms = Some(Amount(rng.random_range(0..600)));
+        options.oco_with.take_if(|_| rng.random_bool(0.9));
+        order.quantity_lots = *[order.quantity_lots, u64::MAX].choose(rng).unwrap();
+    }
+    Action::PlaceWithOptions { order, options }
+}
+
+/// Returns the IDs of the account's open orders that `order` can replace, and its own.
+pub fn list_related_ids(exchange: &Exchange, account: AccountId, order: &NewOrder) -> Vec<u64> {
+    let views = exchange.engine.get_trading_account(account).unwrap().open_orders;
+    let orders = views
+        .iter()
+        .map(|view| &view.order)
+        .filter(|it| (it.market, it.side) == (order.market, order.side));
+    orders.chain([order]).map(|it| it.client_order_id.0).collect()
+}
 
 pub struct RandomTraffic {
     pub exchange: Exchange,
@@ -53,13 +95,18 @@ impl RandomTraffic {
                 account if self.rng.random_bool(0.01) => (account, self.create_suspension(account)),
                 account => (account, self.create_action(log_time)),
             };
+            let action = action.get_new_order().map_or(action, |order| {
+                let related_ids = list_related_ids(&self.exchange, account, order);
+                add_random_options(&mut self.rng, *order, 47..54, &related_ids)
+            });
+            let has_trigger = matches!(action, Action::PlaceWithOptions { options, .. } if options.trigger.is_some());
             let expires_at = log_time.add_us(self.rng.random_range(0..5) * SECOND_US);
             let header = self.rng.random_bool(0.6).then(|| self.create_header(expires_at));
             let actions = [action].into_iter().chain(header.map(Action::Session)).collect();
             let mut request =
                 Request { expires_at, ..self.exchange.create_request(account, actions) };
-            // The reference has no limits on the orders of a trading key, so those keys place none.
-            if (action.is_cancel() || matches!(action, Action::Unlock { .. }))
+            // The reference has no limits on the orders of a trading key, so those keys place only stops.
+            if (action.is_cancel() || has_trigger || matches!(action, Action::Unlock { .. }))
                 && self.rng.random_bool(0.25)
             {
                 request.public_key = self.choose_trading_key();
@@ -77,6 +124,10 @@ impl RandomTraffic {
             let request_count = self.rng.random_range(0..requests.len().min(400));
             payloads.push(create_payload(requests.drain(..request_count).collect()));
         }
+        requests.push(Request {
+            expires_at: log_time,
+            ..self.exchange.create_request(ALICE, vec![BACKLOG_PROBE])
+        });
         payloads.push(create_payload(requests));
         self.exchange.execute_block(elapsed_us, payloads);
     }
@@ -117,7 +168,7 @@ impl RandomTraffic {
     }
 
     /// Occasionally returns 0 or `u64::MAX`.
-    fn choose_integer(&mut self, range: std::ops::Range<u64>) -> u64 {
+    fn choose_integer(&mut self, range: Range<u64>) -> u64 {
         match self.rng.random_range(0..100) {
             0 => 0,
             1 => u64::MAX,

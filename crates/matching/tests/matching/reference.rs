@@ -7,6 +7,7 @@ use bexley_ledger::Ledger;
 use bexley_types::{client_protocol::*, *};
 
 use crate::reference_keys::ReferenceKeys;
+use crate::reference_options::{DueCauses, ReferenceHold};
 use crate::reference_prices::ReferencePrice;
 use crate::reference_sessions::ReferenceSessions;
 
@@ -24,6 +25,12 @@ pub enum Mutation {
     SwitchCancelsAll,
     SuspensionIsIgnored,
     SuspensionNeverEnds,
+    AnyFillTriggers,
+    StopsCascade,
+    QuotesNeverTrigger,
+    StopIgnoresBand,
+    SiblingSurvives,
+    PairReservesTwice,
 }
 
 #[derive(Clone)]
@@ -31,9 +38,14 @@ pub struct ReferenceOrder {
     pub account: AccountId,
     /// `quantity_lots` is the remaining quantity.
     pub terms: NewOrder,
-    filled_lots: u64,
-    lock_generation: u32,
-    header: Option<SessionHeader>,
+    pub filled_lots: u64,
+    pub lock_generation: u32,
+    pub header: Option<SessionHeader>,
+    pub hold: Option<ReferenceHold>,
+    /// Only the two orders of a pair share one.
+    pub pair_id: u64,
+    /// What remains of its `max_quote_atoms`.
+    pub quote_atoms: Option<u64>,
 }
 
 #[derive(Clone)]
@@ -47,9 +59,9 @@ struct Debit {
 
 #[derive(Clone)]
 pub struct Reference {
-    mutation: Option<Mutation>,
+    pub mutation: Option<Mutation>,
     pub ledger: Ledger,
-    log_time: Timestamp,
+    pub log_time: Timestamp,
     /// Oldest first.
     pub orders: Vec<ReferenceOrder>,
     pub fills: BTreeMap<MarketId, Vec<Fill>>,
@@ -61,6 +73,9 @@ pub struct Reference {
     keys: ReferenceKeys,
     /// That of the executing request.
     header: Option<SessionHeader>,
+    pub is_owner_request: bool,
+    pub due_causes: DueCauses,
+    order_count: u64,
 }
 
 impl Reference {
@@ -81,12 +96,20 @@ impl Reference {
             sessions,
             keys,
             header,
+            is_owner_request: false,
+            due_causes: DueCauses::new(),
+            order_count: 0,
         }
     }
 
     pub fn advance_time(&mut self, log_time: Timestamp) {
         let is_new_second = log_time.0 / SECOND_US != self.log_time.0 / SECOND_US;
         self.log_time = log_time;
+        let held = self.orders.iter().filter(|order| is_new_second && order.hold.is_some());
+        let held: Vec<_> = held.cloned().collect();
+        for order in held.iter().filter(|order| order.hold.unwrap().trigger.is_none()) {
+            self.prices[usize::from(order.terms.market.0)].unfilled_sides.push(order.terms.side);
+        }
         self.orders.retain(|order| match order.terms.time_in_force {
             TimeInForce::GoodTillTime { expires_at } => log_time <= expires_at,
             _ => true,
@@ -108,6 +131,7 @@ impl Reference {
             let limits = self.ledger.get_market_limits(market).unwrap();
             self.prices[index].advance_second(best_prices, limits, log_time);
         }
+        self.schedule_checks(&held);
     }
 
     pub fn apply_settlement(&mut self, block: &SettlementBlock) {
@@ -162,6 +186,7 @@ impl Reference {
     pub fn execute_request(&mut self, request: &Request, is_backlogged: bool) -> ActionResult {
         let (account, action) = (request.account, request.actions[0]);
         self.header = request.get_session().copied();
+        self.is_owner_request = self.is_owner_key(account, request.public_key);
         if let Some(header) = self.header
             && self.sessions.record_action(account, header, action, self.log_time)
             && self.mutation != Some(Mutation::NothingIsSuperseded)
@@ -192,7 +217,14 @@ impl Reference {
 
     fn apply_action(&mut self, account: AccountId, action: Action) -> ActionResult {
         match action {
-            Action::Place(terms) => self.place_order(account, terms),
+            Action::Place(terms) => {
+                self.check_terms(terms.market, terms.price_ticks, terms.quantity_lots, false)?;
+                let order = self.create_order(account, terms, false, false)?;
+                self.match_order(order)
+            }
+            Action::PlaceWithOptions { order, options } => {
+                self.place_with_options(account, order, options)
+            }
             Action::Amend { client_order_id, market, price_ticks, quantity_lots } => {
                 self.check_terms(market, price_ticks, quantity_lots, true)?;
                 let index = self.find_order(account, client_order_id, market)?;
@@ -282,10 +314,16 @@ impl Reference {
         }
     }
 
-    fn place_order(&mut self, account: AccountId, terms: NewOrder) -> ActionResult {
-        self.check_terms(terms.market, terms.price_ticks, terms.quantity_lots, false)?;
+    pub fn create_order(
+        &mut self,
+        account: AccountId,
+        terms: NewOrder,
+        has_trigger: bool,
+        is_replacement: bool,
+    ) -> Result<ReferenceOrder, ActionError> {
+        let stays_open = has_trigger || !is_immediate(&terms);
         if let Some(SessionHeader { session_id, requires_switch: true, .. }) = self.header
-            && !is_immediate(&terms)
+            && stays_open
             && !self.sessions.triggers.contains_key(&(account, session_id))
         {
             return Err(ActionError::SwitchNotArmed);
@@ -302,11 +340,15 @@ impl Reference {
             return Err(ActionError::DuplicateClientOrderId { client_order_id });
         }
         let limit = self.ledger.get_parameters().max_open_orders_per_account;
-        if own_orders.len() >= limit as usize && !is_immediate(&terms) {
+        if own_orders.len() >= limit as usize && stays_open && !is_replacement {
             return Err(ActionError::TooManyOpenOrders { limit });
         }
         let lock_generation = self.check_lock(account)?;
-        self.match_order(ReferenceOrder {
+        self.order_count += 1;
+        Ok(ReferenceOrder {
+            hold: None,
+            pair_id: self.order_count,
+            quote_atoms: None,
             account,
             terms,
             filled_lots: 0,
@@ -317,6 +359,11 @@ impl Reference {
 
     fn amend_order(&mut self, index: usize, price_ticks: u64, quantity_lots: u64) -> ActionResult {
         let mut order = self.orders.remove(index);
+        if order.hold.is_some() || self.find_sibling(&order).is_some() {
+            return Err(ActionError::OrderNotAmendable {
+                client_order_id: order.terms.client_order_id,
+            });
+        }
         let keeps_priority = price_ticks == order.terms.price_ticks
             && (quantity_lots < order.terms.quantity_lots
                 || self.mutation == Some(Mutation::AmendKeepsPriority));
@@ -330,8 +377,26 @@ impl Reference {
         Ok(ActionEffect::Order(OrderEffect { resting_lots: quantity_lots, ..Default::default() }))
     }
 
-    fn match_order(&mut self, mut taker: ReferenceOrder) -> ActionResult {
-        self.check_funds(taker.account, self.compute_payment(&taker.terms))?;
+    pub fn match_order(&mut self, mut taker: ReferenceOrder) -> ActionResult {
+        self.check_order_funds(&taker)?;
+        let (effect, is_open) = self.sweep_book(&mut taker)?;
+        Ok(ActionEffect::Order(if is_open { self.keep_remainder(taker, effect) } else { effect }))
+    }
+
+    /// `order` is not in `orders`, and may use its sibling's reservation.
+    pub fn check_order_funds(&self, order: &ReferenceOrder) -> Result<(), ActionError> {
+        let (asset, atoms) = self.compute_payment(&order.terms);
+        let max_atoms = order.quote_atoms.filter(|_| order.terms.side == Side::Buy);
+        let mut without_sibling = self.clone();
+        without_sibling.orders.retain(|other| other.pair_id != order.pair_id);
+        without_sibling.check_funds(order.account, (asset, atoms.min(max_atoms.unwrap_or(atoms))))
+    }
+
+    /// Also returns whether `taker` has a remainder that crosses no order.
+    pub fn sweep_book(
+        &mut self,
+        taker: &mut ReferenceOrder,
+    ) -> Result<(OrderEffect, bool), ActionError> {
         let mut effect = OrderEffect::default();
         let mut is_cancelled = false;
         while let Some(index) = self.find_maker(&taker.terms) {
@@ -340,7 +405,7 @@ impl Reference {
             } else if taker.terms.time_in_force == TimeInForce::PostOnly {
                 return Err(ActionError::PostOnlyWouldCross);
             } else if self.orders[index].account != taker.account {
-                self.fill_order(index, &mut taker, &mut effect);
+                self.fill_order(index, taker, &mut effect);
                 continue;
             }
             match taker.terms.self_trade_mode {
@@ -349,25 +414,34 @@ impl Reference {
                 SelfTradeMode::CancelBoth => (_, is_cancelled) = (self.orders.remove(index), true),
             }
         }
+        if effect.fill_count > 0 {
+            self.cancel_sibling(taker);
+        }
         if taker.terms.quantity_lots > 0 && taker.terms.time_in_force == TimeInForce::Fok {
             return Err(ActionError::FokNotFillable);
         }
-        if taker.terms.quantity_lots > 0 && !is_cancelled && !is_immediate(&taker.terms) {
-            effect.resting_lots = taker.terms.quantity_lots;
-            self.orders.push(taker);
-        } else if taker.terms.quantity_lots > 0
-            && !is_cancelled
-            && self.mutation != Some(Mutation::RemainderIsIgnored)
-        {
-            self.prices[usize::from(taker.terms.market.0)].record_remainder(&taker.terms);
-        }
-        Ok(ActionEffect::Order(effect))
+        Ok((effect, taker.terms.quantity_lots > 0 && !is_cancelled))
     }
 
-    fn find_maker(&self, taker: &NewOrder) -> Option<usize> {
+    pub fn keep_remainder(
+        &mut self,
+        taker: ReferenceOrder,
+        mut effect: OrderEffect,
+    ) -> OrderEffect {
+        if !is_immediate(&taker.terms) {
+            effect.resting_lots = taker.terms.quantity_lots;
+            self.orders.push(taker);
+        } else if self.mutation != Some(Mutation::RemainderIsIgnored) {
+            self.prices[usize::from(taker.terms.market.0)].record_remainder(&taker.terms);
+        }
+        effect
+    }
+
+    pub fn find_maker(&self, taker: &NewOrder) -> Option<usize> {
         let sign = if taker.side == Side::Buy { 1 } else { -1 };
         let age_sign = if self.mutation == Some(Mutation::NewestFirst) { -1 } else { 1 };
-        (self.orders.iter().map(|order| order.terms).enumerate())
+        (self.orders.iter().enumerate().filter(|(_, order)| order.hold.is_none()))
+            .map(|(index, order)| (index, order.terms))
             .filter(|(_, maker)| maker.market == taker.market && maker.side != taker.side)
             .filter(|(_, maker)| sign * maker.price_ticks as i64 <= sign * taker.price_ticks as i64)
             .min_by_key(|(index, maker)| {
@@ -378,7 +452,21 @@ impl Reference {
 
     fn fill_order(&mut self, index: usize, taker: &mut ReferenceOrder, effect: &mut OrderEffect) {
         let maker = self.orders[index].clone();
-        let quantity_lots = maker.terms.quantity_lots.min(taker.terms.quantity_lots);
+        let (_, lot_atoms) =
+            self.compute_payment(&NewOrder { side: Side::Buy, quantity_lots: 1, ..maker.terms });
+        let affordable_lots = taker.quote_atoms.map_or(u64::MAX, |atoms| atoms / lot_atoms);
+        let quantity_lots =
+            maker.terms.quantity_lots.min(taker.terms.quantity_lots).min(affordable_lots);
+        taker.quote_atoms = taker.quote_atoms.map(|atoms| atoms - quantity_lots * lot_atoms);
+        if taker.quote_atoms.is_some_and(|atoms| atoms < lot_atoms) {
+            taker.terms.quantity_lots = quantity_lots;
+        }
+        if quantity_lots == 0 {
+            if effect.fill_count == 0 {
+                self.prices[usize::from(taker.terms.market.0)].record_remainder(&taker.terms);
+            }
+            return;
+        }
         let is_mutated = self.mutation == Some(Mutation::FillAtTakerPrice);
         let price_ticks =
             if is_mutated { taker.terms.price_ticks } else { maker.terms.price_ticks };
@@ -409,9 +497,13 @@ impl Reference {
         self.orders[index].terms.quantity_lots -= quantity_lots;
         self.orders[index].filled_lots += quantity_lots;
         self.orders.retain(|order| order.terms.quantity_lots > 0);
+        self.cancel_sibling(&maker);
+        if taker.hold.is_none() || self.mutation == Some(Mutation::StopsCascade) {
+            self.record_fill(taker.terms.market, (price_ticks, quantity_lots));
+        }
     }
 
-    fn find_order(
+    pub fn find_order(
         &self,
         account: AccountId,
         client_order_id: ClientOrderId,
@@ -428,12 +520,12 @@ impl Reference {
             .ok_or(ActionError::OrderNotResting { client_order_id })
     }
 
-    fn find_market(&self, market: MarketId) -> Result<Market, ActionError> {
+    pub fn find_market(&self, market: MarketId) -> Result<Market, ActionError> {
         let listing = self.ledger.get_markets().get(usize::from(market.0));
         listing.copied().ok_or(ActionError::UnknownMarket { market })
     }
 
-    fn check_terms(
+    pub fn check_terms(
         &self,
         market: MarketId,
         price_ticks: u64,
@@ -475,8 +567,13 @@ impl Reference {
     /// Returns `(reserved, pending)`.
     pub fn compute_claims(&self, account: AccountId, asset: AssetId) -> (u64, u64) {
         let orders = self.orders.iter().filter(|order| order.account == account);
-        let payments = orders.map(|order| self.compute_payment(&order.terms));
-        let reserved = payments.filter(|payment| payment.0 == asset).map(|payment| payment.1).sum();
+        let (mut pair_atoms, mut reserved) = (BTreeMap::new(), 0);
+        for order in orders.filter(|order| self.compute_payment(&order.terms).0 == asset) {
+            let atoms = self.compute_payment(&order.terms).1;
+            let sibling_atoms = pair_atoms.insert(order.pair_id, atoms);
+            let is_shared = self.mutation != Some(Mutation::PairReservesTwice);
+            reserved += atoms.saturating_sub(sibling_atoms.filter(|_| is_shared).unwrap_or(0));
+        }
         let debits =
             self.debits.iter().filter(|debit| (debit.account, debit.asset) == (account, asset));
         (reserved, debits.map(|debit| debit.atoms).sum())
@@ -504,7 +601,9 @@ impl Reference {
     /// Best price first.
     pub fn list_levels(&self, market: MarketId, side: Side) -> Vec<PriceLevelView> {
         let mut totals = BTreeMap::new();
-        for terms in self.orders.iter().map(|order| order.terms) {
+        for terms in
+            self.orders.iter().filter(|order| order.hold.is_none()).map(|order| order.terms)
+        {
             if (terms.market, terms.side) == (market, side) {
                 *totals.entry(terms.price_ticks).or_default() += terms.quantity_lots;
             }

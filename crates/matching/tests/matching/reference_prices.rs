@@ -7,12 +7,16 @@ pub struct ReferencePrice {
     pub price_ticks: Option<u64>,
     provisional_until: Timestamp,
     /// Those of the current second's `ioc` orders that count as a pull.
-    unfilled_sides: Vec<Side>,
+    pub unfilled_sides: Vec<Side>,
 }
 
 impl ReferencePrice {
     pub fn set_stated_price(&mut self, price_ticks: u64) {
         (self.price_ticks, self.provisional_until) = (Some(price_ticks), Timestamp(0));
+    }
+
+    pub fn get_firm_price(&self, log_time: Timestamp) -> Option<u64> {
+        self.price_ticks.filter(|_| log_time >= self.provisional_until)
     }
 
     /// Does nothing if the market has a price.

@@ -32,6 +32,8 @@ impl HistoryView {
             resting_lots: entry.resting_lots,
             status: entry.status.unwrap_or(api::OrderStatus::Resting),
             close_reason: entry.close_reason,
+            trigger: entry.trigger,
+            oco_with: entry.oco_with,
         };
         let position = match entry.status {
             Some(_) => (entry.sequence.0, BLOCK_END_INDEX),

@@ -160,7 +160,9 @@ pub struct OrderRecord {
 impl From<api::OrderStatus> for BookState {
     fn from(status: api::OrderStatus) -> Self {
         match status {
-            api::OrderStatus::Resting => Self::Resting,
+            api::OrderStatus::Resting
+            | api::OrderStatus::Untriggered
+            | api::OrderStatus::Triggered => Self::Resting,
             api::OrderStatus::Cancelled => Self::Cancelled,
             api::OrderStatus::Filled | api::OrderStatus::Expired => Self::Ended,
             api::OrderStatus::Rejected => Self::Rejected,

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use bexley_types::{
-    AccountId, ActionEffect, BalanceProof, BlockHeight, ClientOrderId, FillId, Request, RequestAck,
-    RequestError, Tier, Transaction, TransactionOutcome,
+    AccountId, BalanceProof, BlockHeight, ClientOrderId, FillId, Request, RequestAck, RequestError,
+    Tier, Transaction, TransactionOutcome,
     client_protocol::{AccountSelector, Query, Response},
 };
 
@@ -42,7 +42,7 @@ impl CallChecker {
     pub(super) fn record_acked_fills(&mut self, request: &Request, ack: &RequestAck) {
         for (action, result) in request.actions.iter().zip(&ack.results) {
             let Some((client_order_id, market)) = action.get_order_key() else { continue };
-            let Ok(ActionEffect::Order(effect)) = result else { continue };
+            let Some(effect) = result.ok().and_then(|it| it.get_order_effect()) else { continue };
             for fill_sequence in (effect.first_fill_sequence..).take(effect.fill_count as usize) {
                 let id = FillId { book_generation: request.book_generation, market, fill_sequence };
                 self.unresolved_fills.insert(id, (request.account, client_order_id));

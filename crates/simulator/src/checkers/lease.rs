@@ -69,7 +69,12 @@ impl LeaseChecker {
         // A retry's ack has the height of its first execution.
         let acks = results.iter().flatten().flatten().filter(|it| it.log_height == header.height);
         let order = acks.flat_map(|ack| ack.results.iter().flatten()).find(|effect| {
-            matches!(effect, ActionEffect::Order(_) | ActionEffect::UnlockIssued { .. })
+            matches!(
+                effect,
+                ActionEffect::Order(_)
+                    | ActionEffect::OrderWithOptions(_)
+                    | ActionEffect::UnlockIssued { .. }
+            )
         });
         require!(
             order.is_none(),

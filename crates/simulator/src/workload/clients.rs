@@ -3,8 +3,9 @@
 use bexley_replica::{Caller, Input, Role};
 use bexley_types::{
     AccountId, Action, ActionError, Amount, AssetId, BlockHeight, ClientOrderId, Deposit, KeyLimit,
-    LedgerTime, MarketId, NewOrder, OwnerCommand, OwnerOperation, Request, RequestError,
-    SelfTradeMode, Side, SignedRequest, Tier, TimeInForce, TradingKey, Transaction,
+    LedgerTime, MarketId, NewOrder, OrderOptions, OwnerCommand, OwnerOperation, Request,
+    RequestError, RulesVersion, SelfTradeMode, Side, SignedRequest, Tier, TimeInForce, TradingKey,
+    Transaction, Trigger, TriggerDirection,
     client_protocol::{AccountSelector, Query, Response},
 };
 
@@ -252,9 +253,34 @@ impl Simulation {
                 ]);
                 let order = self.create_order(market, side, price_ticks);
                 let order = NewOrder { time_in_force, quantity_lots, ..order };
+                let options = self.draw_order_options(account, &order);
                 self.clients.orders.push((account, order));
-                Action::Place(order)
+                Action::create_placement(order, options)
             }
+        }
+    }
+
+    /// From rules version 4, a third of the orders have options.
+    fn draw_order_options(&mut self, account: AccountId, order: &NewOrder) -> OrderOptions {
+        if self.checkers.ledger.get_rules_version() < RulesVersion::V4 || !self.random.draw_bool(33)
+        {
+            return OrderOptions::default();
+        }
+        let related_id = (self.clients.orders.iter())
+            .rfind(|(owner, it)| {
+                (*owner, it.market, it.side) == (account, order.market, order.side)
+            })
+            .map(|(_, it)| it.client_order_id);
+        let direction = self.random.choose_item(&TriggerDirection::ALL);
+        let trigger =
+            Some(Trigger { direction, price_ticks: self.random.draw_integer(995..1_005) });
+        let max_quote_atoms = Some(Amount(self.random.draw_integer(500..200_000)));
+        let none = OrderOptions::default();
+        match (self.random.draw_index(4), order.time_in_force) {
+            (0, _) => OrderOptions { trigger, ..none },
+            (1, _) => OrderOptions { trigger, oco_with: related_id, ..none },
+            (_, TimeInForce::Ioc) => OrderOptions { max_quote_atoms, ..none },
+            _ => OrderOptions { replaces: related_id, ..none },
         }
     }
 

@@ -4,8 +4,8 @@ use crate::{
     AccountId, Amount, ArchiveNode, Asset, AssetId, AssetTerms, BlockHeight, BookGeneration,
     ChainParameters, ClientOrderId, Digest, Ed25519PublicKey, Epoch, FeeTier, GovernanceKeys,
     LedgerTime, Market, MarketId, MarketLimits, MatcherSet, MemberRegions, NewOrder, OrderSession,
-    RulesActivation, RulesVersion, SECOND_US, SessionId, Subaccount, Timestamp, TradingKey, View,
-    wire_types,
+    RulesActivation, RulesVersion, SECOND_US, SessionId, Subaccount, Timestamp, TradingKey,
+    Trigger, View, framing::framed_enum, wire_types,
 };
 pub use crate::{EpochRecord as EpochView, EpochStart};
 
@@ -210,17 +210,6 @@ wire_types! {
         pub resting_lots: u64,
     }
 
-    #[derive(Copy)]
-    pub enum OrderStatus {
-        Resting,
-        Filled,
-        /// Cancelled, or an `ioc` that dropped its remainder.
-        Cancelled,
-        /// Its `expires_at` or its account's lock passed.
-        Expired,
-        Rejected,
-    }
-
     pub struct OrderBookView {
         pub market: MarketId,
         /// Best price first.
@@ -235,6 +224,36 @@ wire_types! {
     pub struct PriceLevelView {
         pub price_ticks: u64,
         pub quantity_lots: u64,
+    }
+}
+
+framed_enum! {
+    first_framed = Untriggered;
+    #[derive(Copy)]
+    pub enum OrderStatus {
+        Resting,
+        Filled,
+        /// Cancelled, or an `ioc` that dropped its remainder.
+        Cancelled,
+        /// Its `expires_at` or its account's lock passed.
+        Expired,
+        Rejected,
+        /// It waits outside the book for its trigger. This variant and the next need rules version 4.
+        Untriggered { trigger: Trigger, oco_with: Option<ClientOrderId> },
+        /// It has fired, and its remainder waits outside the book until the price band admits it.
+        Triggered,
+    }
+}
+
+impl OrderStatus {
+    /// Returns whether the order can still fill.
+    #[inline]
+    pub fn is_open(self) -> bool {
+        matches!(self, Self::Resting | Self::Untriggered { .. } | Self::Triggered)
+    }
+
+    pub fn get_trigger(self) -> Option<Trigger> {
+        if let Self::Untriggered { trigger, .. } = self { Some(trigger) } else { None }
     }
 }
 

@@ -21,6 +21,8 @@ pub struct Feed {
     events: Vec<BookEvent>,
     /// The fills of the order that is being matched.
     taker_fills: FillTotal,
+    /// Whether that order was held.
+    is_taker_triggered: bool,
     /// The priorities of the orders that it reported as closed, and that await removal.
     closed_priorities: BTreeSet<u64>,
     /// Their lots, by market and price.
@@ -43,6 +45,7 @@ impl Feed {
     ) {
         let (no_fills, book_generation) = (FillTotal::default(), context.template.book_generation);
         let order_id = context.placement.to_order_id(book_generation);
+        let mut open_status = OrderStatus::Resting;
         let (order, kind, fills, close_reason) = match *event {
             MatchEvent::Rejected { order, error, .. } => {
                 let kind = OrderEventKind::Rejected { order_id, error, is_repeat };
@@ -67,6 +70,17 @@ impl Feed {
                 let (kind, fills) = self.finish_taker(is_amend, order_id);
                 (order, kind, fills, None)
             }
+            MatchEvent::Held { order, status } => {
+                open_status = status;
+                let (kind, fills) = self.finish_taker(false, order_id);
+                (order, kind, fills, None)
+            }
+            MatchEvent::PairingChanged { order, trigger, sibling_id, .. } => {
+                let is_open = !self.closed_priorities.contains(&order.priority);
+                let Some(trigger) = trigger.filter(|_| is_open) else { return };
+                open_status = OrderStatus::Untriggered { trigger, oco_with: sibling_id };
+                (order, OrderEventKind::Amended, no_fills, None)
+            }
             MatchEvent::Finished { order, is_amend, reason } => {
                 let (kind, fills) = self.finish_taker(is_amend, order_id);
                 (order, kind, fills, Some(reason))
@@ -76,6 +90,7 @@ impl Feed {
                 (order, OrderEventKind::Amended, no_fills, None)
             }
             MatchEvent::Detached { order, level_lots } => {
+                self.is_taker_triggered = order.is_held;
                 return self.report_level(&order, level_lots);
             }
             MatchEvent::RemovalDeferred { order, reason, level_lots } => {
@@ -96,8 +111,7 @@ impl Feed {
         };
         self.events.push(BookEvent::OrderChanged(OrderEvent {
             account: order.account,
-            order: order
-                .to_view(close_reason.map_or(OrderStatus::Resting, CloseReason::get_status)),
+            order: order.to_view(close_reason.map_or(open_status, CloseReason::get_status)),
             order_id: order.get_placement().map(|it| it.to_order_id(book_generation)),
             session: order.get_session(),
             log_time: context.template.log_time,
@@ -110,6 +124,7 @@ impl Feed {
 
     fn finish_taker(&mut self, is_amend: bool, order_id: OrderId) -> (OrderEventKind, FillTotal) {
         let kind = match is_amend {
+            _ if std::mem::take(&mut self.is_taker_triggered) => OrderEventKind::Triggered,
             true => OrderEventKind::Amended,
             false => OrderEventKind::Placed { order_id },
         };
@@ -117,6 +132,9 @@ impl Feed {
     }
 
     fn report_level(&mut self, order: &Order, level_lots: u128) {
+        if order.is_held {
+            return;
+        }
         let NewOrder { market, side, price_ticks, .. } = order.terms;
         let open_lots = level_lots - self.closed_lots.get(&(market, price_ticks)).unwrap_or(&0);
         let quantity_lots = u64::try_from(open_lots).unwrap_or(u64::MAX);
@@ -126,7 +144,7 @@ impl Feed {
     /// Treats a resting order as already reported closed. Returns `false` if it did so before.
     pub fn insert_closed_order(&mut self, order: &Order) -> bool {
         let is_new = self.closed_priorities.insert(order.priority);
-        if is_new {
+        if is_new && !order.is_held {
             let key = (order.terms.market, order.terms.price_ticks);
             *self.closed_lots.entry(key).or_default() += u128::from(order.remaining_lots);
         }
@@ -136,7 +154,7 @@ impl Feed {
     /// Returns whether the order was reported closed.
     fn remove_closed_order(&mut self, order: &Order) -> bool {
         let is_reported = self.closed_priorities.remove(&order.priority);
-        if is_reported {
+        if is_reported && !order.is_held {
             let key = (order.terms.market, order.terms.price_ticks);
             let lots = self.closed_lots.get_mut(&key).expect("insert_closed_order added its lots");
             *lots -= u128::from(order.remaining_lots);

@@ -78,6 +78,8 @@ impl PostTrade {
                 self.batcher.append_unlock(batch_rules, (account, asset), atoms);
             }
             MatchEvent::Rested { .. }
+            | MatchEvent::Held { .. }
+            | MatchEvent::PairingChanged { .. }
             | MatchEvent::Reduced { .. }
             | MatchEvent::Detached { .. }
             | MatchEvent::RemovalDeferred { .. } => {}

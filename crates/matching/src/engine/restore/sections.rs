@@ -8,7 +8,7 @@ use borsh::BorshDeserialize;
 
 use super::{RestoreError, create_error};
 use crate::{
-    book::{Order, OrderSlots, SlotEntry, StatusKey},
+    book::{FiringCause, HeldOrders, OrderSlots, SlotEntry, StatusKey, TradedVolume},
     collections::RetentionLog,
     engine::{
         MatchingEngine,
@@ -160,12 +160,16 @@ fn restore_books(
         slots.restore_entry(entry);
         Ok(())
     })?;
+    let (holds, pairs) =
+        (bodies.take_items(Section::HeldOrders)?, bodies.take_items(Section::OcoPairs)?);
+    let held = (slots.restore_held_orders(holds, pairs))
+        .ok_or_else(|| create_error("the held orders or their pairs are inconsistent"))?;
     let orders = (slots.sort_restored_orders())
         .ok_or_else(|| create_error("the vacant slots or the priorities are inconsistent"))?;
 
     let mut engine =
         MatchingEngine::create_empty(wait_for_ledger()?, summary.log_height, summary.log_time);
-    engine.books.slots = slots;
+    (engine.books.slots, engine.books.held) = (slots, held.clone());
     engine.restore_summary(summary)?;
     let MatchingEngine { risk, books, .. } = &mut engine;
     let (market_count, account_count) =
@@ -176,7 +180,7 @@ fn restore_books(
             bodies.visit_items(Section::Timers, |(account, timers)| {
                 risk.restore_timers(account, timers)
             })?;
-            risk.reserve_restored_funds(slots)
+            risk.reserve_restored_funds(&slots, &held)
         },
         || books.index_restored_orders(&orders, market_count, account_count).map_err(create_error),
     );
@@ -197,18 +201,18 @@ impl PreTradeRisk {
     }
 
     /// It also checks each order against the ledger.
-    fn reserve_restored_funds(&mut self, slots: OrderSlots) -> io::Result<()> {
-        let (mut orders, mut group) = (slots.iter_orders().peekable(), Vec::<&Order>::new());
+    fn reserve_restored_funds(&mut self, slots: &OrderSlots, held: &HeldOrders) -> io::Result<()> {
+        let (mut orders, mut group) = (slots.iter_orders().peekable(), Vec::new());
         while orders.peek().is_some() {
-            for (_, order) in orders.by_ref().take(64) {
+            for (slot, order) in orders.by_ref().take(64) {
                 let market = self.find_market(order.terms.market).map_err(create_error)?;
                 check_market_limits(market, order.terms.price_ticks, order.remaining_lots)
                     .map_err(create_error)?;
                 self.timers.prefetch_account(order.account);
                 self.prefetch_claim(order.account, &order.terms);
-                group.push(order);
+                group.push((slot, order));
             }
-            for order in group.drain(..) {
+            for (slot, order) in group.drain(..) {
                 let (account, id) = order.get_key();
                 if self.timers.get_account(account).lock.is_none()
                     || order.remaining_lots > order.terms.quantity_lots
@@ -217,7 +221,7 @@ impl PreTradeRisk {
                         "order {id} of account {account} is invalid"
                     )));
                 }
-                self.reserve_funds(order);
+                self.funds.add_claim(self.compute_own_reservation((slots, held), slot));
             }
         }
         Ok(())
@@ -250,6 +254,12 @@ impl MatchingEngine {
         for (market, cancel) in bodies.take_items(Section::HaltCancels)? {
             risk.find_market(market).map_err(create_error)?;
             risk.halt_cancels.insert(market, cancel);
+        }
+        for (market, cause, volume) in
+            bodies.take_items::<(_, FiringCause, TradedVolume)>(Section::DueTriggers)?
+        {
+            risk.find_market(market).map_err(create_error)?;
+            books.held.due_queues.insert((market, cause), volume);
         }
         books
             .earlier_statuses

@@ -19,7 +19,7 @@ use scan_budget::ScanBudget;
 use super::{halts::HaltCancels, removals::SweepBudget, sessions::Sessions, timers::Timers};
 use crate::{
     CloseReason,
-    book::{MatchEvent, MatchPolicy, Order, Sweep},
+    book::{HeldOrders, MatchEvent, MatchPolicy, Order, OrderSlot, OrderSlots, Sweep},
 };
 
 #[derive(Clone)]
@@ -113,8 +113,30 @@ impl PreTradeRisk {
         ((order.account, get_paid_asset(market, side)), atoms)
     }
 
+    /// Returns the smaller reservation of a one-cancels-other pair, which the pair does not need.
+    pub fn compute_shared_reservation(&self, order: &Order, sibling: &Order) -> (BalanceKey, u64) {
+        let [own, other] =
+            [order, sibling].map(|it| self.compute_reservation(it, it.remaining_lots));
+        own.min(other)
+    }
+
+    /// Returns what the order in `slot` reserves. A pair's shared part counts for its lower slot.
     #[inline]
-    pub fn reserve_funds(&mut self, order: &Order) {
+    pub fn compute_own_reservation(
+        &self,
+        (slots, held): (&OrderSlots, &HeldOrders),
+        slot: OrderSlot,
+    ) -> (BalanceKey, u64) {
+        let order = slots.get_order(slot);
+        let (key, atoms) = self.compute_reservation(order, order.remaining_lots);
+        let sibling = order.has_sibling.then(|| held.find_sibling(slot)).flatten();
+        let shared_atoms = (sibling.filter(|sibling| *sibling < slot))
+            .map_or(0, |it| self.compute_shared_reservation(order, slots.get_order(it)).1);
+        (key, atoms - shared_atoms)
+    }
+
+    #[inline]
+    fn reserve_funds(&mut self, order: &Order) {
         self.funds.add_claim(self.compute_reservation(order, order.remaining_lots));
     }
 
@@ -133,7 +155,23 @@ impl PreTradeRisk {
                 self.funds.add_claim(debit.expect("admission checked both orders"));
                 self.seed_reference_price(order.terms.market, fill.price_ticks);
             }
-            MatchEvent::Rested { order, .. } => self.reserve_funds(order),
+            MatchEvent::Rested { order, .. } | MatchEvent::Held { order, .. } => {
+                self.reserve_funds(order)
+            }
+            MatchEvent::PairingChanged {
+                order,
+                sibling_id,
+                sibling_price_ticks,
+                sibling_lots,
+                ..
+            } => {
+                let sibling = order.to_amended(*sibling_price_ticks, *sibling_lots);
+                let shared = self.compute_shared_reservation(order, &sibling);
+                match sibling_id {
+                    Some(_) => self.funds.release_claim(shared),
+                    None => self.funds.add_claim(shared),
+                }
+            }
             MatchEvent::Finished { order, reason: CloseReason::IocRemainder, .. } => {
                 self.record_unfilled_order(&order.terms);
             }

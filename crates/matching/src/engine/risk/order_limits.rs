@@ -87,6 +87,12 @@ impl PreTradeRisk {
         self.find_reference(market).map(|reference| reference.price_ticks)
     }
 
+    /// Returns the reference price, unless it is provisional.
+    pub fn get_firm_price(&self, market: MarketId) -> Option<u64> {
+        let reference = self.find_reference(market)?;
+        (reference.provisional_until <= self.get_log_time()).then_some(reference.price_ticks)
+    }
+
     /// The first fill gives a market its reference price, unless it has one.
     #[inline(always)]
     pub fn seed_reference_price(&mut self, market: MarketId, price_ticks: u64) {
@@ -155,7 +161,8 @@ impl PreTradeRisk {
                 limits.trading_key_band_ppm
             }
         };
-        if let Some(band_ppm) = band_ppm
+        // A held order meets the band when it fires.
+        if let Some(band_ppm) = band_ppm.filter(|_| !order.is_held)
             && let Some(reference_ticks) = self.get_reference_price(market)
         {
             let edge_ticks = compute_band_edge(reference_ticks, band_ppm, side);
@@ -166,8 +173,20 @@ impl PreTradeRisk {
         Ok(())
     }
 
+    /// Returns the price of `terms`, or the edge of the key's band if the price is outside it.
+    pub fn clamp_to_band(&self, terms: &NewOrder, is_owner_key: bool) -> u64 {
+        let NewOrder { market, side, price_ticks, .. } = *terms;
+        let band_ppm = self.ledger.get_market_limits(market).and_then(|limits| {
+            if is_owner_key { limits.owner_key_band_ppm } else { limits.trading_key_band_ppm }
+        });
+        (band_ppm.zip(self.get_reference_price(market)))
+            .map(|(band_ppm, reference_ticks)| compute_band_edge(reference_ticks, band_ppm, side))
+            .filter(|edge_ticks| is_past_price(side, price_ticks, *edge_ticks))
+            .unwrap_or(price_ticks)
+    }
+
     /// From rules version 3, it ignores the orders that await removal.
-    fn find_best_price(&self, books: &OrderBooks, market: MarketId, side: Side) -> Option<u64> {
+    pub fn find_best_price(&self, books: &OrderBooks, market: MarketId, side: Side) -> Option<u64> {
         let counts_closed_orders = !self.ledger.get_protocol_config().isolates_closed_orders;
         let is_halted = self.get_market(market).status == MarketStatus::Halted;
         let is_open = |order| !is_halted && books.find_close_reason(order, self).is_none();

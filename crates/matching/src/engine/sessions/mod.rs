@@ -231,7 +231,10 @@ impl SessionSequences {
     ) -> bool {
         let is_below_floor = session.header.sequence < session.floor;
         match action {
-            Action::Place(_) | Action::Amend { .. } | Action::AmendTotal { .. } => {
+            Action::Place(_)
+            | Action::PlaceWithOptions { .. }
+            | Action::Amend { .. }
+            | Action::AmendTotal { .. } => {
                 is_below_floor || self.is_order_covered(session, action, log_time)
             }
             Action::Unlock { .. } | Action::MoveLocked { .. } => is_below_floor,

@@ -42,7 +42,7 @@ pub(super) struct FairQueue {
 }
 
 fn iter_order_ids(request: &Request) -> impl Iterator<Item = ClientOrderId> {
-    request.actions.iter().filter_map(|action| action.get_order_key()).map(|(id, _)| id)
+    request.actions.iter().flat_map(|action| action.iter_order_ids())
 }
 
 impl FairQueue {

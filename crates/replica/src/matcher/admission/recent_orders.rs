@@ -21,7 +21,7 @@ pub(super) struct RecentOrders {
 impl RecentOrders {
     pub fn add_request(&mut self, now: MonotonicTime, waiting: &WaitingRequest) {
         for action in &waiting.signed.request.actions {
-            if let Action::Place(order) = action {
+            if let Some(order) = action.get_new_order() {
                 let key = (waiting.get_flow_key(), order.client_order_id);
                 self.release_times.insert(key, now);
                 self.releases.push_back((now, key));

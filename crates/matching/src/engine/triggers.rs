@@ -1,0 +1,148 @@
+//! Fires held orders at the end of a block's requests. See `journal/stop-orders.md`.
+//!
+//! Triggers are public, so no cheap event fires many. Fills count lot for lot toward the orders whose
+//! triggers they reach, and the fills of fired orders count for nothing. An order also fires once the
+//! reference price, which no fill moves, and the quotes have reached its trigger.
+
+use bexley_types::{ActionError, MarketId, MarketStatus, Side, Trigger, TriggerDirection};
+
+use super::MatchingEngine;
+use crate::book::{FiringCause, OrderSlot};
+
+/// A fired order costs 1, and 1 for each fill. It is a consensus rule.
+const MAX_FIRING_WORK_PER_BLOCK: usize = 1_024;
+
+/// Returns the side whose best price is the last to reach a trigger.
+fn get_trailing_side(direction: TriggerDirection) -> Side {
+    if direction == TriggerDirection::Above { Side::Buy } else { Side::Sell }
+}
+
+impl MatchingEngine {
+    pub(super) fn check_trigger(
+        &self,
+        market: MarketId,
+        trigger: Trigger,
+    ) -> Result<(), ActionError> {
+        let max_price_ticks = self.risk.get_market(market).max_price_ticks;
+        if !(1..=max_price_ticks).contains(&trigger.price_ticks) {
+            return Err(ActionError::InvalidPrice { max_price_ticks });
+        }
+        let is_reached = |price_ticks: &u64| trigger.is_reached_by(*price_ticks);
+        let is_quoted = |_: &u64| {
+            let find_best_price = |side| self.risk.find_best_price(&self.books, market, side);
+            [Side::Buy, Side::Sell]
+                .into_iter()
+                .filter_map(find_best_price)
+                .all(|it| is_reached(&it))
+        };
+        // Fills from before the order must not count toward it.
+        let volume =
+            self.books.held.due_queues.get(&(market, FiringCause::Fills(trigger.direction)));
+        (volume.map(|volume| volume.price_ticks).filter(is_reached))
+            .or_else(|| self.risk.get_reference_price(market).filter(is_reached).filter(is_quoted))
+            .map_or(Ok(()), |price_ticks| Err(ActionError::TriggerAlreadyReached { price_ticks }))
+    }
+
+    /// Precedes the reference prices' step. An order that the band holds pulls it like an unfilled `ioc`.
+    pub(super) fn record_triggered_sides(&mut self) {
+        self.risk.unfilled_sides.extend(self.books.held.iter_triggered_sides());
+    }
+
+    /// Follows the reference prices' step.
+    pub(super) fn schedule_trigger_checks(&mut self) {
+        if self.books.held.is_empty() {
+            return;
+        }
+        let sides = self.books.held.iter_triggered_sides();
+        let mut queues: Vec<_> =
+            sides.map(|(market, side)| (market, FiringCause::Band(side))).collect();
+        for market in (0..self.risk.ledger.get_markets().len() as u16).map(MarketId) {
+            let Some(reference_ticks) = self.risk.get_reference_price(market) else { continue };
+            for direction in TriggerDirection::ALL {
+                if self.books.reaches_trigger((market, direction), reference_ticks) {
+                    queues.push((market, FiringCause::Quotes(direction)));
+                }
+            }
+        }
+        self.books.held.due_queues.extend(queues.into_iter().map(|it| (it, Default::default())));
+    }
+
+    /// Like any order, a held one waits while settlement is behind.
+    #[inline]
+    pub(super) fn has_due_triggers(&self) -> bool {
+        !self.books.held.due_queues.is_empty()
+            && Some(self.risk.get_log_time()) <= self.get_backlog_time()
+    }
+
+    /// The due queues take turns, so that one market's cascade does not delay the others.
+    pub(super) fn fire_due_orders(&mut self) {
+        let mut budget = MAX_FIRING_WORK_PER_BLOCK;
+        while budget > 0 && self.has_due_triggers() {
+            let queues: Vec<_> = self.books.held.due_queues.keys().take(budget).copied().collect();
+            for queue in queues {
+                if budget == 0 || !self.has_due_triggers() {
+                    return;
+                }
+                let fill_count = self.advance_queue(queue);
+                if fill_count.is_none() {
+                    self.books.held.due_queues.remove(&queue);
+                }
+                self.process_events();
+                budget = budget.saturating_sub(1 + fill_count.unwrap_or(0));
+            }
+        }
+    }
+
+    /// Fires or removes the queue's first order, and returns its fill count, or `None` if none is due.
+    fn advance_queue(&mut self, queue @ (market, cause): (MarketId, FiringCause)) -> Option<usize> {
+        if self.risk.get_market(market).status != MarketStatus::Open {
+            return None;
+        }
+        let held = &self.books.held;
+        let slot = match cause {
+            FiringCause::Band(side) => held.find_triggered_slot(market, side)?,
+            FiringCause::Fills(direction) => {
+                held.find_reached_slot((market, direction), held.due_queues[&queue].price_ticks)?
+            }
+            FiringCause::Quotes(direction) => {
+                let side = get_trailing_side(direction);
+                held.find_reached_slot((market, direction), self.risk.get_firm_price(market)?)?;
+                let quoted_ticks = self.risk.find_best_price(&self.books, market, side)?;
+                held.find_reached_slot((market, direction), quoted_ticks)?
+            }
+        };
+        let order = *self.books.get_order(slot);
+        if let Some(reason) = self.books.find_close_reason(&order, &self.risk) {
+            self.books.close_order(slot, reason, &mut self.events);
+            return Some(0);
+        }
+        let limit_ticks = self.risk.clamp_to_band(&order.terms, held.get_hold(&order).is_owner_key);
+        let is_due = match cause {
+            FiringCause::Band(side) => {
+                let best_ticks =
+                    self.risk.find_best_price(&self.books, market, side.get_opposite());
+                let limited = order.to_amended(limit_ticks, order.remaining_lots);
+                limit_ticks == order.terms.price_ticks
+                    || best_ticks.is_some_and(|ticks| limited.accepts_price(ticks))
+            }
+            FiringCause::Fills(_) => self.count_traded_lots(queue, slot),
+            FiringCause::Quotes(_) => true,
+        };
+        self.risk.fill_capacity = self.post_trade.batcher.compute_fill_capacity();
+        is_due.then(|| self.books.fire_order(slot, limit_ticks, &mut self.risk, &mut self.events))
+    }
+
+    /// Counts the queue's volume toward the order in `slot`, and returns whether that reaches its quantity.
+    fn count_traded_lots(&mut self, queue: (MarketId, FiringCause), slot: OrderSlot) -> bool {
+        let order = *self.books.get_order(slot);
+        let held = &mut self.books.held;
+        let traded_lots = held.get_hold(&order).traded_lots;
+        let missing_lots = order.remaining_lots.saturating_sub(traded_lots);
+        let volume_lots = held.due_queues[&queue].lots;
+        match volume_lots.checked_sub(missing_lots) {
+            Some(lots) => held.due_queues[&queue].lots = lots,
+            None => held.set_traded_lots(&order, traded_lots + volume_lots),
+        }
+        volume_lots >= missing_lots
+    }
+}

@@ -1,0 +1,272 @@
+//! The reference matcher's stop orders, pairs, replacements and orders for a quote amount. It has no
+//! budget, which random traffic never reaches.
+
+use std::collections::BTreeMap;
+
+use bexley_types::{client_protocol::OrderStatus, *};
+
+use crate::reference::{Mutation, Reference, ReferenceOrder};
+
+#[derive(Clone, Copy)]
+pub struct ReferenceHold {
+    /// `None` after it has fired.
+    pub trigger: Option<Trigger>,
+    traded_lots: u64,
+    has_band: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Cause {
+    Band(Side),
+    Fills(TriggerDirection),
+    Quotes(TriggerDirection),
+}
+
+/// `Cause::Fills` has the price and the quantity of each fill.
+pub type DueCauses = BTreeMap<(MarketId, Cause), Vec<(u64, u64)>>;
+
+fn is_reached(trigger: Trigger, price_ticks: u64) -> bool {
+    match trigger.direction {
+        TriggerDirection::Above => trigger.price_ticks <= price_ticks,
+        TriggerDirection::Below => price_ticks <= trigger.price_ticks,
+    }
+}
+
+impl ReferenceOrder {
+    fn get_trigger(&self) -> Option<Trigger> {
+        self.hold?.trigger
+    }
+}
+
+impl Reference {
+    pub fn find_sibling(&self, order: &ReferenceOrder) -> Option<usize> {
+        self.orders.iter().position(|other| {
+            other.pair_id == order.pair_id
+                && other.terms.client_order_id != order.terms.client_order_id
+        })
+    }
+
+    pub fn cancel_sibling(&mut self, order: &ReferenceOrder) {
+        if let Some(index) = self.find_sibling(order)
+            && self.mutation != Some(Mutation::SiblingSurvives)
+        {
+            self.orders.remove(index);
+        }
+    }
+
+    pub fn get_status(&self, order: &ReferenceOrder) -> OrderStatus {
+        let oco_with = self.find_sibling(order).map(|it| self.orders[it].terms.client_order_id);
+        match order.hold.map(|hold| hold.trigger) {
+            None => OrderStatus::Resting,
+            Some(None) => OrderStatus::Triggered,
+            Some(Some(trigger)) => OrderStatus::Untriggered { trigger, oco_with },
+        }
+    }
+
+    fn find_best_price(&self, market: MarketId, side: Side) -> Option<u64> {
+        Some(self.list_levels(market, side).first()?.price_ticks)
+    }
+
+    pub fn place_with_options(
+        &mut self,
+        account: AccountId,
+        mut terms: NewOrder,
+        options: OrderOptions,
+    ) -> ActionResult {
+        use TimeInForce::*;
+        let OrderOptions { trigger, oco_with, replaces, max_quote_atoms } = options;
+        let NewOrder { market, side, time_in_force, price_ticks, .. } = terms;
+        if trigger.is_some() && matches!(time_in_force, Fok | PostOnly)
+            || max_quote_atoms.is_some() && (time_in_force != Ioc || trigger.is_some())
+            || oco_with.is_some() && trigger.is_none() && matches!(time_in_force, Ioc | Fok)
+        {
+            return Err(ActionError::InvalidOrderOptions);
+        }
+        if let Some(Amount(atoms)) = max_quote_atoms {
+            self.check_terms(market, price_ticks, 1, false)?;
+            let best_ticks = self.find_maker(&terms).map(|it| self.orders[it].terms.price_ticks);
+            let first_ticks = best_ticks.unwrap_or(price_ticks);
+            let get_value =
+                |ticks| ticks * self.find_market(market).unwrap().quote_atoms_per_tick_lot;
+            if atoms < get_value(first_ticks) {
+                return Err(ActionError::MaxQuoteTooSmall {
+                    lot_quote_atoms: Amount(get_value(first_ticks)),
+                });
+            }
+            let lowest_ticks = if side == Side::Buy { first_ticks } else { price_ticks };
+            terms.quantity_lots = terms.quantity_lots.min(atoms / get_value(lowest_ticks));
+        }
+        self.check_terms(market, price_ticks, terms.quantity_lots, false)?;
+        trigger.map(|trigger| self.check_trigger(market, trigger)).transpose()?;
+        let find_related = |client_order_id| {
+            let index = self.find_order(account, client_order_id, market)?;
+            let is_same_side = self.orders[index].terms.side == side;
+            is_same_side.then_some(index).ok_or(ActionError::SideMismatch { client_order_id })
+        };
+        let replaced = replaces.map(find_related).transpose()?;
+        let sibling = oco_with.map(find_related).transpose()?;
+        if let Some(other) = sibling.map(|index| &self.orders[index])
+            && (sibling == replaced
+                || self.find_sibling(other).is_some_and(|index| Some(index) != replaced)
+                || other.get_trigger().is_none() && (other.hold.is_some() || trigger.is_none()))
+        {
+            return Err(ActionError::InvalidOcoOrder {
+                client_order_id: other.terms.client_order_id,
+            });
+        }
+        let mut order = self.create_order(account, terms, trigger.is_some(), replaced.is_some())?;
+        order.pair_id = sibling.map_or(order.pair_id, |index| self.orders[index].pair_id);
+        order.quote_atoms = max_quote_atoms.map(|amount| amount.0);
+        let replaced_filled_lots =
+            replaced.map_or(0, |index| self.orders.remove(index).filled_lots);
+        let earlier_fill_count = self.fills.get(&market).map_or(0, Vec::len);
+        let effect = if trigger.is_some() {
+            self.check_order_funds(&order)?;
+            order.hold =
+                Some(ReferenceHold { trigger, traded_lots: 0, has_band: !self.is_owner_request });
+            self.orders.push(order);
+            OrderEffect { resting_lots: terms.quantity_lots, ..Default::default() }
+        } else {
+            self.match_order(order)?.get_order_effect().unwrap()
+        };
+        let fills = self.fills.get(&market).into_iter().flatten().skip(earlier_fill_count);
+        let tick_lots: u64 = fills.map(|fill| fill.price_ticks * fill.quantity_lots).sum();
+        Ok(ActionEffect::OrderWithOptions(OptionsEffect {
+            order: effect,
+            filled_quote: Amount(tick_lots * self.find_market(market)?.quote_atoms_per_tick_lot),
+            replaced_filled_lots,
+        }))
+    }
+
+    fn check_trigger(&self, market: MarketId, trigger: Trigger) -> Result<(), ActionError> {
+        self.check_terms(market, trigger.price_ticks, 1, false)?;
+        let quotes = [Side::Buy, Side::Sell].map(|side| self.find_best_price(market, side));
+        let reference = (self.prices[usize::from(market.0)].price_ticks)
+            .filter(|_| quotes.iter().flatten().all(|ticks| is_reached(trigger, *ticks)));
+        let prices = [self.find_furthest_fill(market, trigger.direction), reference];
+        match prices.into_iter().flatten().find(|ticks| is_reached(trigger, *ticks)) {
+            Some(price_ticks) => Err(ActionError::TriggerAlreadyReached { price_ticks }),
+            None => Ok(()),
+        }
+    }
+
+    fn find_furthest_fill(&self, market: MarketId, direction: TriggerDirection) -> Option<u64> {
+        let prices = self.due_causes.get(&(market, Cause::Fills(direction)))?.iter().map(|it| it.0);
+        if direction == TriggerDirection::Above { prices.max() } else { prices.min() }
+    }
+
+    /// Returns the index of the first untriggered order that `price_ticks` reaches.
+    fn find_reached(
+        &self,
+        market: MarketId,
+        direction: TriggerDirection,
+        price_ticks: u64,
+    ) -> Option<usize> {
+        (self.orders.iter().enumerate().filter(|(_, order)| order.terms.market == market))
+            .filter_map(|(index, order)| Some((index, order.get_trigger()?)))
+            .filter(|(_, it)| it.direction == direction && is_reached(*it, price_ticks))
+            .max_by_key(|(index, it)| (it.price_ticks.abs_diff(price_ticks), usize::MAX - index))
+            .map(|(index, _)| index)
+    }
+
+    pub fn record_fill(&mut self, market: MarketId, fill: (u64, u64)) {
+        for direction in TriggerDirection::ALL {
+            if self.find_reached(market, direction, fill.0).is_some() {
+                self.due_causes.entry((market, Cause::Fills(direction))).or_default().push(fill);
+            }
+        }
+    }
+
+    /// Follows the step of the reference prices. `held` are the held orders before this block.
+    pub fn schedule_checks(&mut self, held: &[ReferenceOrder]) {
+        for order in held {
+            let NewOrder { market, side, .. } = order.terms;
+            let reference = self.prices[usize::from(market.0)].price_ticks;
+            let cause = match order.get_trigger() {
+                None => Cause::Band(side),
+                Some(it) if reference.is_some_and(|ticks| is_reached(it, ticks)) => {
+                    Cause::Quotes(it.direction)
+                }
+                Some(_) => continue,
+            };
+            self.due_causes.insert((market, cause), Vec::new());
+        }
+    }
+
+    pub fn fire_orders(&mut self) {
+        while !self.due_causes.is_empty() {
+            for key in Vec::from_iter(self.due_causes.keys().copied()) {
+                match self.find_due_order(key) {
+                    Some(index) => self.fire_order(index),
+                    None => _ = self.due_causes.remove(&key),
+                }
+            }
+        }
+    }
+
+    fn find_due_order(&mut self, key @ (market, cause): (MarketId, Cause)) -> Option<usize> {
+        self.check_terms(market, 1, 1, false).ok()?;
+        match cause {
+            Cause::Band(side) => {
+                let sign = if side == Side::Buy { 1 } else { -1 };
+                let (index, order) = (self.orders.iter().enumerate())
+                    .filter(|(_, it)| it.hold.is_some() && it.get_trigger().is_none())
+                    .filter(|(_, it)| (it.terms.market, it.terms.side) == (market, side))
+                    .min_by_key(|(_, it)| sign * it.terms.price_ticks as i64)?;
+                let limited = self.limit_to_band(order);
+                (limited == order.terms || self.find_maker(&limited).is_some()).then_some(index)
+            }
+            Cause::Fills(direction) => {
+                let price_ticks = self.find_furthest_fill(market, direction)?;
+                let index = self.find_reached(market, direction, price_ticks)?;
+                let ReferenceOrder { terms, hold, .. } = &mut self.orders[index];
+                let hold = hold.as_mut().unwrap();
+                for (_, lots) in self.due_causes.get_mut(&key).unwrap() {
+                    let counted_lots = (terms.quantity_lots - hold.traded_lots).min(*lots);
+                    (*lots, hold.traded_lots) =
+                        (*lots - counted_lots, hold.traded_lots + counted_lots);
+                }
+                let is_mutated = self.mutation == Some(Mutation::AnyFillTriggers);
+                (hold.traded_lots == terms.quantity_lots || is_mutated).then_some(index)
+            }
+            Cause::Quotes(direction) => {
+                let side =
+                    if direction == TriggerDirection::Above { Side::Buy } else { Side::Sell };
+                let reference = self.prices[usize::from(market.0)].get_firm_price(self.log_time)?;
+                let index = self.find_reached(market, direction, reference)?;
+                let trigger = self.orders[index].get_trigger()?;
+                (is_reached(trigger, self.find_best_price(market, side)?)
+                    && self.mutation != Some(Mutation::QuotesNeverTrigger))
+                .then_some(index)
+            }
+        }
+    }
+
+    fn limit_to_band(&self, ReferenceOrder { terms, hold, .. }: &ReferenceOrder) -> NewOrder {
+        let has_band = hold.unwrap().has_band && self.mutation != Some(Mutation::StopIgnoresBand);
+        let band_ppm = self.ledger.get_market_limits(terms.market).unwrap().trading_key_band_ppm;
+        let reference = self.prices[usize::from(terms.market.0)].price_ticks.filter(|_| has_band);
+        let edge_ticks =
+            reference.map(|ticks| compute_band_edge(ticks, band_ppm.unwrap(), terms.side));
+        let price_ticks = match terms.side {
+            Side::Buy => terms.price_ticks.min(edge_ticks.unwrap_or(u64::MAX)),
+            Side::Sell => terms.price_ticks.max(edge_ticks.unwrap_or(0)),
+        };
+        NewOrder { price_ticks, ..*terms }
+    }
+
+    fn fire_order(&mut self, index: usize) {
+        let mut order = self.orders.remove(index);
+        self.cancel_sibling(&order);
+        let price_ticks = order.terms.price_ticks;
+        order.terms = self.limit_to_band(&order);
+        let (effect, is_open) = self.sweep_book(&mut order).unwrap();
+        if is_open && order.terms.price_ticks != price_ticks {
+            order.terms.price_ticks = price_ticks;
+            order.hold.as_mut().unwrap().trigger = None;
+            self.orders.push(order);
+        } else if is_open {
+            self.keep_remainder(ReferenceOrder { hold: None, ..order }, effect);
+        }
+    }
+}
