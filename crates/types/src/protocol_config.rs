@@ -78,6 +78,9 @@ define_protocol_config! {
     /// The views above its current one in which a validator of a wide-area epoch may notarize. Five blocks in
     /// flight span a round of 125 ms at the least block interval. See `journal/pipelined-blocks.md`.
     wide_area_lookahead: u64 = 0, 4 => 4;
+    /// An order log block's payloads, apart from the last one, stay below this size. A request takes 150
+    /// to 200 bytes, and a busy view 30 to 50 ms. See `journal/order-log-throughput.md`.
+    max_log_block_bytes: usize = 2 << 20, 4 => 6 << 20;
 
     // Requests and orders
 

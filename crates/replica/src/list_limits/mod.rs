@@ -7,13 +7,14 @@ mod tests;
 
 use std::io::{self, Read};
 
-use bexley_types::Payload;
+use bexley_types::{Payload, RulesVersion};
 use borsh::BorshDeserialize;
 
 /// Fits the payloads or the transactions of a block, and any response to a sync request.
 const MAX_ITEM_COUNT: u32 = 1_024;
 /// The limit on a list's payloads apart from the last one.
-pub(crate) const MAX_LEADING_PAYLOAD_BYTES: usize = 2 << 20;
+pub(crate) const MAX_LEADING_PAYLOAD_BYTES: usize =
+    RulesVersion::NEWEST.get_config().max_log_block_bytes;
 
 fn decode_item_count(reader: &mut impl Read) -> io::Result<u32> {
     match u32::deserialize_reader(reader)? {

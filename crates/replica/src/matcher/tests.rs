@@ -379,33 +379,50 @@ fn a_request_enters_a_batch_only_after_its_predecessors() {
     assert_eq!(submit_requests(&mut ingress, &[(4, &[3])]), [4]);
 }
 
+/// Returns the verdict on a block of `batches`, and how many of them this node proposes itself.
+fn verify_and_build(rules_version: RulesVersion, batches: &[RequestBatch]) -> (Verdict, usize) {
+    let mut fixture = Fixture::new();
+    let (crypto, config) =
+        (fixture.genesis.crypto.clone(), TestConfig { rules_version, ..TestConfig::default() });
+    fixture.genesis = TestGenesis::new(crypto.clone(), config);
+    let validators = Arc::new(ValidatorHistory::new(crypto, &fixture.genesis.header).unwrap());
+    let (anchor, engine) = (create_anchor(&fixture), create_engine(&fixture));
+    let context = &mut fixture.create_context();
+    let mut books = OrderLogApplication::new(context, &anchor, engine, validators);
+    for (batch, index) in batches.iter().zip(0..) {
+        let origin = Ed25519PublicKey([index; 32]);
+        books.get_request_pool().add_batch(START, origin, batch.clone(), None, CheckState::Valid);
+    }
+    let parent = Block::new(anchor.clone(), Vec::new());
+    let branch = Branch { ancestors: Vec::new(), parent: parent.clone() };
+    let payloads = batches.iter().cloned().map(LogPayload::Requests).collect();
+    let verdict = books.verify_block(context, &branch, &CompleteBlock { block: parent, payloads });
+    let Build::Finished(built) = books.build_block(context, &branch, anchor, true) else {
+        panic!("no block was built")
+    };
+    (verdict, built.payloads.len())
+}
+
 #[test]
 fn no_block_takes_an_action_of_rules_version_4_before_its_activation() {
-    for (rules_version, expected) in [(RulesVersion::V3, false), (RulesVersion::V4, true)] {
-        let mut fixture = Fixture::new();
-        let (crypto, config) =
-            (fixture.genesis.crypto.clone(), TestConfig { rules_version, ..TestConfig::default() });
-        fixture.genesis = TestGenesis::new(crypto.clone(), config);
-        let validators = Arc::new(ValidatorHistory::new(crypto, &fixture.genesis.header).unwrap());
-        let (anchor, engine) = (create_anchor(&fixture), create_engine(&fixture));
-        let batch = RequestBatch::new(0, vec![sign_request(&fixture, vec![Action::FenceAccount])]);
-        let context = &mut fixture.create_context();
-        let mut books = OrderLogApplication::new(context, &anchor, engine, validators);
-        books.get_request_pool().add_batch(
-            START,
-            BYZANTINE,
-            batch.clone(),
-            None,
-            CheckState::Valid,
-        );
-        let parent = Block::new(anchor.clone(), Vec::new());
-        let branch = Branch { ancestors: Vec::new(), parent: parent.clone() };
-        let proposal = CompleteBlock { block: parent, payloads: vec![LogPayload::Requests(batch)] };
-        let verdict = books.verify_block(context, &branch, &proposal);
-        assert_eq!(matches!(verdict, Verdict::Valid), expected, "{rules_version}");
-        let Build::Finished(built) = books.build_block(context, &branch, anchor, true) else {
-            panic!("no block was built")
-        };
-        assert_eq!(built.payloads == proposal.payloads, expected, "{rules_version}");
-    }
+    let signed = sign_request(&Fixture::new(), vec![Action::FenceAccount]);
+    let batches = [RequestBatch::new(0, vec![signed])];
+    assert!(matches!(verify_and_build(RulesVersion::V3, &batches), (Verdict::Pending, 0)));
+    assert!(matches!(verify_and_build(RulesVersion::V4, &batches), (Verdict::Valid, 1)));
+}
+
+#[test]
+fn a_block_exceeds_2_mib_only_from_rules_version_4() {
+    let requests = vec![sign_request(&Fixture::new(), vec![create_amend(0)]); 1_000];
+    let count_batches =
+        |mib: usize| (mib << 20).div_ceil(RequestBatch::new(0, requests.clone()).count_bytes());
+    // The limit on actions does not apply to these 32,000.
+    let batches: Vec<_> = (0..32).map(|nonce| RequestBatch::new(nonce, requests.clone())).collect();
+    let (verdict, proposed_count) = verify_and_build(RulesVersion::V3, &batches);
+    assert!(matches!(verdict, Verdict::Pending) && proposed_count == count_batches(2));
+    assert!(matches!(
+        verify_and_build(RulesVersion::V3, &batches[..proposed_count]).0,
+        Verdict::Valid
+    ));
+    assert!(matches!(verify_and_build(RulesVersion::V4, &batches), (Verdict::Valid, 32)));
 }

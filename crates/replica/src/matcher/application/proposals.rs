@@ -16,13 +16,12 @@ use super::{OrderLogApplication, OrderLogEvent};
 use crate::{
     chain::{Branch, CompleteBlock, Verdict},
     context::Context,
+    list_limits::MAX_LEADING_PAYLOAD_BYTES,
     matcher::request_pool::{CheckState, has_orders},
 };
 
-/// A block's payloads, apart from the last one, stay below this size.
-const MAX_LOG_BLOCK_BYTES: usize = 2 << 20;
-const _: () = assert!(MAX_LOG_BLOCK_BYTES <= crate::list_limits::MAX_LEADING_PAYLOAD_BYTES);
-/// The same for their actions, which can be as short as 2 bytes. Executing them takes about 50 ms.
+/// The actions of a block's payloads, apart from the last one, stay below this count. One can be as short
+/// as 2 bytes. Executing them takes about 50 ms.
 const MAX_LOG_BLOCK_ACTION_COUNT: usize = 32_768;
 /// With the limit on bytes, this keeps a block's frame under `PeerLimits::max_frame_bytes`.
 const MAX_SETTLEMENT_BLOCKS_PER_BLOCK: usize = 32;
@@ -64,6 +63,10 @@ impl OrderLogApplication {
         // Released voters accept every action up to version 3, whichever rules are active.
         let max_version = self.get_view().rules_version.max(RulesVersion::V3);
         batch.get_required_rules_version() > max_version
+    }
+
+    fn get_max_block_bytes(&self) -> usize {
+        self.get_view().rules_version.get_config().max_log_block_bytes
     }
 
     /// Returns whether the settlement block after `height` has been final for over `lag_factor` times
@@ -176,10 +179,11 @@ impl OrderLogApplication {
             .cloned()
             .map(LogPayload::Requests);
         let (mut byte_count, mut action_count) = (0, 0);
+        let max_byte_count = self.get_max_block_bytes();
         (settlement.chain(requests).take(MAX_PAYLOADS_PER_BLOCK))
             .take_while(|payload| {
                 let does_fit =
-                    byte_count < MAX_LOG_BLOCK_BYTES && action_count < MAX_LOG_BLOCK_ACTION_COUNT;
+                    byte_count < max_byte_count && action_count < MAX_LOG_BLOCK_ACTION_COUNT;
                 action_count += count_actions(payload);
                 byte_count += payload.count_bytes();
                 does_fit
@@ -204,7 +208,7 @@ impl OrderLogApplication {
         let leading_payloads = proposal.payloads.iter().rev().skip(1);
         let leading_bytes: usize = leading_payloads.clone().map(Payload::count_bytes).sum();
         if !proposal.block.get_transactions().is_empty()
-            || leading_bytes >= MAX_LOG_BLOCK_BYTES
+            || leading_bytes >= MAX_LEADING_PAYLOAD_BYTES
             || leading_payloads.map(count_actions).sum::<usize>() >= MAX_LOG_BLOCK_ACTION_COUNT
             || settlement_blocks.len() > MAX_SETTLEMENT_BLOCKS_PER_BLOCK
             || content.settlement_height.0 != parent_height.0 + settlement_blocks.len() as u64
@@ -225,7 +229,9 @@ impl OrderLogApplication {
         {
             return Verdict::Invalid("the parent's settlement_height lags this node's".into());
         }
-        let mut is_pending = content.ends_epoch && !self.may_end_epoch;
+        // The leader's engine may have activated a higher limit before this node's.
+        let mut is_pending = (content.ends_epoch && !self.may_end_epoch)
+            || leading_bytes >= self.get_max_block_bytes();
         let mut is_checking = false;
         for payload in &proposal.payloads[settlement_blocks.len()..] {
             let LogPayload::Requests(batch) = payload else {
