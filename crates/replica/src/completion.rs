@@ -5,6 +5,7 @@ use bexley_types::client_protocol::Response;
 use crate::{
     Caller,
     chain::{Application, ChainCompletion},
+    frame_decoder::FrameDecoded,
     matcher::{BatchesChecked, CertificateFormed, OrderLogApplication, RequestsChecked},
     settlement::{CertificateChecked, SettlementApplication, TrackerCompletion},
     validator::{SubmissionChecked, VerifiedTransactions},
@@ -14,6 +15,7 @@ pub(crate) enum Completion {
     Settlement(ChainCompletion<SettlementApplication>),
     OrderLog(ChainCompletion<OrderLogApplication>),
     Tracker(TrackerCompletion),
+    FrameDecoded(FrameDecoded),
     BalanceProofRead(Caller, Response),
     LedgerViewCreated(Caller, Response),
     Validator(ValidatorCompletion),

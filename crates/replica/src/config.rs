@@ -130,6 +130,8 @@ pub struct ReplicaConfig {
     /// The order log's payload bytes since the last snapshot, below which a matcher stores none
     /// between two checkpoints. The default takes about 1.5 s to replay.
     pub min_local_snapshot_bytes: u64,
+    /// A job decodes a request batch of at least this length. The default takes about 40 µs.
+    pub min_offloaded_frame_bytes: usize,
 }
 
 impl ReplicaConfig {
@@ -146,6 +148,7 @@ impl ReplicaConfig {
             max_seal_batch_count: MAX_BLOCK_TRANSACTION_BYTES / size_of::<Digest>() / 2,
             publishes_book_events: false,
             min_local_snapshot_bytes: 64 << 20,
+            min_offloaded_frame_bytes: 8 << 10,
         }
     }
 }

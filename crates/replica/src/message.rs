@@ -48,6 +48,11 @@ impl PeerMessage {
         matches!(frame, [6, ..])
     }
 
+    /// Returns whether `frame` starts with the tags of `MatcherMessage::Requests`.
+    pub fn is_request_batch_frame(frame: &[u8]) -> bool {
+        frame.starts_with(&[4, 0])
+    }
+
     /// Returns whether `frame` starts with the tags of a request, which is all that an unregistered
     /// peer may send. Decoding any other message can hash its payloads.
     pub fn is_request_frame(frame: &[u8]) -> bool {

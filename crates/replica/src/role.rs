@@ -175,7 +175,7 @@ impl Replica for RoleReplica {
         match input {
             Input::FrameReceived { .. } if self.role.is_starting() => {}
             Input::FrameReceived { sender, frame } => {
-                match self.decoder.decode_frame(context, sender, &frame) {
+                match self.decoder.decode_frame(context, sender, frame) {
                     Some(PeerMessage::Addresses(records)) => {
                         self.addresses.handle_records(context, sender, records);
                     }
@@ -238,6 +238,12 @@ impl Replica for RoleReplica {
                 Completion::BalanceProofRead(caller, response) => {
                     self.query_job_count -= 1;
                     context.send_response(caller, response);
+                }
+                Completion::FrameDecoded(decoded) => {
+                    self.decoder.finish_job(decoded);
+                    while let Some((sender, message)) = self.decoder.take_message(context) {
+                        self.role.handle_message(context, sender, message);
+                    }
                 }
                 completion => self.role.handle_completion(context, completion),
             },

@@ -176,6 +176,10 @@ impl Scenario {
         if options.seed.is_multiple_of(2) {
             scenario.replica.min_local_snapshot_bytes = 0;
         }
+        if options.seed % 7 < 2 {
+            // These request batches are short.
+            scenario.replica.min_offloaded_frame_bytes = 300;
+        }
         if options.seed % 3 == 1 {
             scenario.replica.settlement.snapshot_stride = 2;
             scenario.replica.order_log.snapshot_stride = 2;

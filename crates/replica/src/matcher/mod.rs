@@ -21,7 +21,7 @@ mod predecessors;
 mod queries;
 mod request_pool;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 mod unacked_attempts;
 
 use bexley_types::{

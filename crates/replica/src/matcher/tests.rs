@@ -56,7 +56,7 @@ pub(super) fn execute_requests(
     (header, engine.execute_block_requests(&block, &[LogPayload::Requests(batch)]))
 }
 
-pub(super) fn sign_request(fixture: &Fixture, actions: Vec<Action>) -> SignedRequest {
+pub(crate) fn sign_request(fixture: &Fixture, actions: Vec<Action>) -> SignedRequest {
     let owner = fixture.genesis.create_owner(AccountId(1));
     let request = Request {
         book_generation: BookGeneration(0),

@@ -227,6 +227,7 @@ impl Simulation {
             JobPriority::Critical
             | JobPriority::Execution
             | JobPriority::Following
+            | JobPriority::Decoding
             | JobPriority::Leading => self.random.draw_integer(50..4_000),
             JobPriority::Deferred => self.random.draw_integer(50..30_000),
             JobPriority::Read => self.draw_disk_delay(),
