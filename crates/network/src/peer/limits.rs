@@ -2,7 +2,20 @@
 
 use std::time::Duration;
 
+use bexley_types::{MAX_BLOCK_BATCH_BYTES, MAX_BLOCK_TRANSACTION_BYTES, RulesVersion};
+
 use crate::hello::HANDSHAKE_TIMEOUT;
+
+/// A send queue, and a record of the storage, hold twice as much.
+const DEFAULT_MAX_FRAME_BYTES: usize = 32 << 20;
+// An order log block's last payload can be a settlement block. The factor leaves space for its outcomes
+// and proof, and for the earlier blocks of a response.
+const _: () = assert!(
+    2 * (RulesVersion::NEWEST.get_config().max_log_block_bytes
+        + MAX_BLOCK_BATCH_BYTES
+        + MAX_BLOCK_TRANSACTION_BYTES)
+        <= DEFAULT_MAX_FRAME_BYTES
+);
 
 /// A peer is registered once `add_peer` has named it. Registered and unregistered peers have
 /// separate budgets, so the second kind cannot displace the first.
@@ -35,8 +48,8 @@ pub struct PeerLimits {
 impl Default for PeerLimits {
     fn default() -> Self {
         Self {
-            max_frame_bytes: 32 << 20,
-            max_send_queue_bytes: 64 << 20,
+            max_frame_bytes: DEFAULT_MAX_FRAME_BYTES,
+            max_send_queue_bytes: 2 * DEFAULT_MAX_FRAME_BYTES,
             max_registered_buffer_bytes: 512 << 20,
             max_unregistered_peer_count: 256,
             max_unregistered_frame_bytes: 1 << 20,
