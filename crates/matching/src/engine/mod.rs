@@ -285,6 +285,7 @@ impl MatchingEngine {
         results: Vec<PayloadResults>,
         usage: Vec<PayloadUsage>,
     ) -> LogBlockResult {
+        self.post_trade.batcher.finish_hashing();
         let log_time = self.risk.get_log_time();
         let is_close_due = self.get_batch_close_time().is_some_and(|time| time <= log_time);
         let is_renewal_due = self.get_renewal_time().is_some_and(|time| time <= log_time);

@@ -3,8 +3,13 @@
 //! The engine closes the open batch before the ledger advances, so all of a batch's receipts
 //! share the current deadline. A receipt has one pair of fee rates, so a fill at other rates
 //! starts its market's next receipt.
+//!
+//! A batch that becomes full is hashed on another thread, while its block goes on.
 
-use std::collections::VecDeque;
+use std::{
+    collections::VecDeque,
+    sync::{Arc, LazyLock},
+};
 
 use bexley_ledger::{Ledger, ReplayPosition};
 use bexley_types::{
@@ -15,7 +20,7 @@ use bexley_types::{
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::open_batch::{FillsHeader, OpenBatch, count_fill_bytes};
-use crate::{collections::UndoLog, engine::risk::funds::Debit};
+use crate::{collections::UndoLog, engine::risk::funds::Debit, parallel::WorkerThread};
 
 /// Bounds a receipt without its fills: the length prefix (2), `market` (3), `sequence` (10), the
 /// variant (1), and the larger variant's fields (10 + 5 + 5 + 2).
@@ -46,6 +51,9 @@ struct BatchCursor {
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct BatcherCursors(BatchCursor, Vec<MarketCursor>);
 
+/// The first thread that needs it computes it.
+type LazyBatch = Arc<LazyLock<ReceiptBatch, Box<dyn FnOnce() -> ReceiptBatch + Send>>>;
+
 #[derive(Clone)]
 pub struct Batcher {
     cursor: BatchCursor,
@@ -55,7 +63,10 @@ pub struct Batcher {
     open: OpenBatch,
     /// Closed batches that the embedded ledger has not consumed, oldest first.
     unresolved: VecDeque<ReceiptBatch>,
-    /// One list for each of `unresolved`.
+    /// The batches that follow `unresolved`, until `finish_hashing`. The three fields below include
+    /// them, and `cursor.last_header_digest` does not.
+    unhashed: Vec<LazyBatch>,
+    /// One list for each batch.
     unresolved_debits: VecDeque<Vec<Debit>>,
     unresolved_receipt_count: u64,
     /// The sum of `count_block_bytes` over `unresolved`.
@@ -65,6 +76,7 @@ pub struct Batcher {
     max_unresolved_byte_count: Option<usize>,
     /// The batches that the current block has closed.
     pub newly_closed: Vec<ReceiptBatch>,
+    worker: WorkerThread,
 }
 
 /// What executing requests can change, apart from the markets: it only appends to `unresolved`.
@@ -98,11 +110,17 @@ impl Batcher {
             unresolved_byte_count: 0,
             max_unresolved_byte_count: None,
             newly_closed: Vec::new(),
+            unhashed: Vec::new(),
+            worker: WorkerThread::new("receipts"),
         }
     }
 
     pub fn start_speculation(&mut self) -> BatcherSavepoint {
         self.market_undo_log.start_recording();
+        // Any other market's first change starts a receipt.
+        for market in self.open.iter_markets() {
+            self.market_undo_log.record_change(|| (market, self.markets[usize::from(market.0)]));
+        }
         BatcherSavepoint {
             cursor: self.cursor,
             open: self.open.clone(),
@@ -229,18 +247,18 @@ impl Batcher {
         self.close_batch_if_full((template, rules_version), fill_byte_count);
         self.cursor.open_byte_count += fill_byte_count as u32;
         let cursor = &mut self.markets[usize::from(market.0)];
-        self.market_undo_log.record_change(|| (market, *cursor));
         let (sequence, first_fill_sequence) =
             (cursor.next_receipt_sequence, cursor.next_fill_sequence);
-        cursor.next_fill_sequence += 1;
         let open_index =
             cursor.open_receipt_index.filter(|it| self.open.accepts_fill(*it, fee_rates));
         let index = open_index.unwrap_or_else(|| {
+            self.market_undo_log.record_change(|| (market, *cursor));
             cursor.next_receipt_sequence += 1;
             self.cursor.open_byte_count += MAX_RECEIPT_OVERHEAD_BYTES as u32;
             let header = FillsHeader { market, sequence, first_fill_sequence, fee_rates };
             *cursor.open_receipt_index.insert(self.open.push_receipt(Some(header)))
         });
+        cursor.next_fill_sequence += 1;
         self.open.push_fill(index, fill);
         self.open.debits.extend(debits);
         first_fill_sequence
@@ -268,8 +286,11 @@ impl Batcher {
     ) {
         let max_byte_count = rules_version.get_config().full_batch_bytes;
         let added_byte_count = MAX_RECEIPT_OVERHEAD_BYTES + fill_byte_count;
-        if self.cursor.open_byte_count as usize + added_byte_count > max_byte_count {
-            self.close_batch(template);
+        if self.cursor.open_byte_count as usize + added_byte_count > max_byte_count
+            && self.open.count_receipts() > 0
+        {
+            let batch = self.start_batch(template);
+            self.worker.submit_job(move || _ = LazyLock::force(&batch));
         }
     }
 
@@ -293,31 +314,52 @@ impl Batcher {
 
     /// Closes the open batch, even if it is empty.
     pub fn issue_batch(&mut self, template: &BatchHeader) {
-        let (cursor, mut body) = (&mut self.cursor, BatchBody::default());
+        self.start_batch(template);
+        self.finish_hashing();
+    }
+
+    /// Closes the open batch, and leaves its hashing to the first reader of the result.
+    fn start_batch(&mut self, template: &BatchHeader) -> LazyBatch {
+        let (cursor, mut body, mut byte_count) = (&mut self.cursor, BatchBody::default(), 0);
         self.open.encode_receipts(|bytes| {
             assert!(body.try_append(bytes), "open_byte_count bounds the batch body");
+            byte_count += size_of::<u16>() + bytes.len();
         });
         for market in self.open.iter_markets() {
-            let cursor = &mut self.markets[usize::from(market.0)];
-            self.market_undo_log.record_change(|| (market, *cursor));
-            cursor.open_receipt_index = None;
+            self.markets[usize::from(market.0)].open_receipt_index = None;
         }
         let (batch_sequence, parent_digest) =
             (cursor.next_batch_sequence, cursor.last_header_digest);
-        let batch =
-            ReceiptBatch::new(BatchHeader { batch_sequence, parent_digest, ..*template }, body);
+        let mut header = BatchHeader { batch_sequence, parent_digest, ..*template };
+        let parent = self.unhashed.last().cloned();
+        let batch: LazyBatch = Arc::new(LazyLock::new(Box::new(move || {
+            header.parent_digest = parent.map_or(parent_digest, |parent| parent.get_digest());
+            ReceiptBatch::new(header, body)
+        })));
         cursor.next_batch_sequence += 1;
-        cursor.last_header_digest = batch.get_digest();
         cursor.last_closed_at = template.log_time;
         cursor.open_byte_count = 0;
-        self.newly_closed.push(batch.clone());
-        let debits = self.open.clear();
-        self.push_unresolved_batch(batch, debits);
+        self.unresolved_receipt_count += self.open.count_receipts() as u64;
+        self.unresolved_byte_count += count_block_bytes(size_of::<BatchHeader>() + byte_count);
+        self.unresolved_debits.push_back(self.open.clear());
+        self.unhashed.push(batch.clone());
+        batch
+    }
+
+    /// Precedes each read of the closed batches. The backlog check needs none, because a batch of
+    /// the current block has its whole lifetime left.
+    pub fn finish_hashing(&mut self) {
+        for batch in self.unhashed.drain(..) {
+            let batch = ReceiptBatch::clone(&batch);
+            self.cursor.last_header_digest = batch.get_digest();
+            self.newly_closed.push(batch.clone());
+            self.unresolved.push_back(batch);
+        }
     }
 
     pub fn push_unresolved_batch(&mut self, batch: ReceiptBatch, debits: Vec<Debit>) {
         self.unresolved_receipt_count += u64::from(batch.get_header().receipt_count);
-        self.unresolved_byte_count += count_block_bytes(&batch);
+        self.unresolved_byte_count += count_block_bytes(batch.count_bytes());
         self.unresolved.push_back(batch);
         self.unresolved_debits.push_back(debits);
     }
@@ -330,12 +372,12 @@ impl Batcher {
         let batch = (self.unresolved)
             .pop_front_if(|batch| batch.get_header().batch_sequence < next_batch_sequence)?;
         self.unresolved_receipt_count -= u64::from(batch.get_header().receipt_count);
-        self.unresolved_byte_count -= count_block_bytes(&batch);
+        self.unresolved_byte_count -= count_block_bytes(batch.count_bytes());
         Some((batch, self.unresolved_debits.pop_front()?))
     }
 }
 
-/// Returns the part of a settlement block's capacity that `batch` takes, by its length or by count.
-fn count_block_bytes(batch: &ReceiptBatch) -> usize {
-    batch.count_bytes().max(MAX_BLOCK_BATCH_BYTES / MAX_PAYLOADS_PER_BLOCK)
+/// Returns the part of a settlement block's capacity that a batch takes, by its length or by count.
+fn count_block_bytes(batch_byte_count: usize) -> usize {
+    batch_byte_count.max(MAX_BLOCK_BATCH_BYTES / MAX_PAYLOADS_PER_BLOCK)
 }
