@@ -44,3 +44,15 @@ A 32-core Zen 5 virtual machine at a load average of 60, without link-time optim
 | `peak`, 4 million accounts | 1,749 | 1,486 | 15% |
 
 The worker takes about 310 ns per action, so the sum for `quote-heavy` is about unchanged. In blocks of 3,000 to 4,500 requests, the execution thread still spends 6 to 9% on the first and the last groups, and on waking the worker.
+
+## Smaller steps
+
+The execution threads of the compared builds shared one core, which raises the absolute times. One run, in ns per action. The later builds also have stop orders, which cost `quote-heavy` about 3%.
+
+| Each row includes those above it | `fill-heavy` | `peak` | `quote-heavy` |
+|---|--:|--:|--:|
+| The sequencer's thread | 1,860 | 1,891 | 971 |
+| A thread hashes each receipt batch that becomes full, and a market's cursor is logged once per receipt | 1,794 | 1,928 | 1,005 |
+| An insertion into a hash table reuses a dead slot of its bucket | 1,747 | 1,923 | 1,013 |
+
+Both gain only for `fill-heavy`, 4 and 3%. A block's last batch is still hashed at once, and a block of `peak` here has only that one. I expected the reuse to end the tables' resizes, which took 4%, but a bucket often has no dead slot, and a table of 1,000 live values still resized once in 700 insertions.

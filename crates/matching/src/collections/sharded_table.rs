@@ -116,7 +116,8 @@ impl<V: Copy + Default, const SHARD_COUNT: usize, const LENGTH: usize>
         }
     }
 
-    /// Inserts a value whose key is absent. A resize drops the values that fail `is_live`.
+    /// Inserts a value whose key is absent. It replaces a value of its first bucket that fails `is_live`,
+    /// and a resize drops the others.
     #[inline(always)]
     pub fn insert_value(
         &mut self,
@@ -126,6 +127,11 @@ impl<V: Copy + Default, const SHARD_COUNT: usize, const LENGTH: usize>
     ) -> &mut V {
         let shard_index = hash.shard_index as usize;
         let shard = &mut self.shards[shard_index];
+        if let Some((bucket_index, slot_index)) = shard.find_dead_position(hash.tag, &is_live) {
+            let bucket = &mut shard.buckets[bucket_index];
+            (bucket.tags[slot_index], bucket.values[slot_index]) = (hash.tag, value);
+            return &mut bucket.values[slot_index];
+        }
         if shard.spare_count == 0 {
             shard.resize(Self::get_capacity_percent(shard_index), 0, is_live);
         }
@@ -184,6 +190,16 @@ impl<V: Copy + Default, const LENGTH: usize> Shard<V, LENGTH> {
             }
             bucket_index = self.get_next_index(bucket_index);
         }
+    }
+
+    #[inline(always)]
+    fn find_dead_position(&self, tag: u32, is_live: impl Fn(&V) -> bool) -> Option<Position> {
+        let bucket_index = self.get_home_index(tag);
+        let bucket = self.buckets.get(bucket_index)?;
+        let dead_mask = (bucket.values.iter().rev())
+            .fold(0, |mask, value| mask << 1 | u32::from(!is_live(value)));
+        let mask = dead_mask & !bucket.match_tag(VACANT_TAG);
+        (mask != 0).then(|| (bucket_index, mask.trailing_zeros() as usize))
     }
 
     #[inline(always)]
@@ -296,5 +312,15 @@ mod tests {
                 assert!((0..key_count).filter(is_found).eq(expected.iter().copied()));
             }
         }
+    }
+
+    #[test]
+    fn an_insertion_replaces_only_a_dead_value() {
+        let mut table = ShardedTable::<u32, 1>::default();
+        let hash = |value: u32| KeyHash { shard_index: 0, tag: 2 * value + 1 };
+        (1..=3).for_each(|value| _ = table.insert_value(hash(value), value, |_| true));
+        table.insert_value(hash(4), 4, |value| *value % 2 == 1);
+        let is_found = |value: &u32| table.find_value(hash(*value), |it| it == value).is_some();
+        assert!((1..=4).filter(is_found).eq([1, 3, 4]));
     }
 }
