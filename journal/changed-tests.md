@@ -151,3 +151,8 @@ is allowed with slow jobs alone, or within one side. It also runs 5 s longer, wi
 `cancel_on_disconnect_keeps_orders_only_while_it_is_held` found its order cancelled in two of three CI runs, and passed in 12 of 12 parallel runs without the other suites' start. A delay of 3 s in a renewal fires its switch by design.
 The last failure began as the build ended and the system tests started at a higher priority. So CI now runs those two suites one after the other, and syncs the build first. The test is unchanged. The cause is inferred:
 no log shows the delay. A renewal that overtakes the disarming was the other candidate, but the client keeps schedules in order, and the engine supersedes a late one.
+
+## Automatic locks and sub-accounts in the checkers
+
+The simulator's balance model and `audit`'s bookkeeping now predict automatic locks, and refuse a move out of a family; the simulator also refuses a fill within one. A quarter of the simulator's seeds send these operations, and
+open accounts through them instead of through deposits. The other seeds, the scripted tests, and the earlier seeds of the ledger's and the engine's random tests have unchanged traffic. An independent model reviewed the change.

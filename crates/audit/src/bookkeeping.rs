@@ -8,10 +8,11 @@ use std::collections::BTreeMap;
 
 use bexley_ledger::Ledger;
 use bexley_types::{
-    AccountId, AssetId, ChainParameters, ExecutedTransaction, FeeRates, Fill, GovernanceOperation,
-    IssuerOperation, LedgerTime, Market, OwnerOperation, Receipt, ReceiptBody, ReceiptOutcome,
-    SettlementBlock, SettlementContent, Side, Transaction, TransactionEffect,
-    client_protocol::{AccountSelector, AccountView},
+    AUTOMATIC_LOCK_TTL_COUNT, AccountId, AssetId, ChainParameters, ExecutedTransaction, FeeRates,
+    Fill, GovernanceOperation, IssuerOperation, LedgerTime, Market, OwnerOperation, Receipt,
+    ReceiptBody, ReceiptOutcome, SettlementBlock, SettlementContent, Side, Transaction,
+    TransactionEffect,
+    client_protocol::{AccountSelector, AccountSettingsView, AccountView},
 };
 
 use super::{Check, Violation, chain::BlockChecker, report::require};
@@ -24,18 +25,23 @@ enum Funds {
 
 #[derive(Clone, Default)]
 struct Account {
+    /// An automatic lock's is `LedgerTime::MAX`.
     lock_deadline: LedgerTime,
+    has_automatic_lock: bool,
+    parent: Option<AccountId>,
     /// Ascending, and without zero balances.
     balances: Vec<(Funds, u64)>,
 }
 
 impl Account {
-    fn from_view(view: &AccountView) -> Self {
+    fn from_views(view: &AccountView, settings: &AccountSettingsView) -> Self {
+        let AccountSettingsView { has_automatic_lock, parent, .. } = *settings;
         let available =
             view.balances.iter().map(|row| (Funds::Available(row.asset), row.available.0));
         let locked = view.balances.iter().map(|row| (Funds::Locked(row.asset), row.locked.0));
         let balances = available.chain(locked).filter(|(_, atoms)| *atoms > 0).collect();
-        Self { lock_deadline: view.lock_deadline, balances }
+        let lock_deadline = if has_automatic_lock { LedgerTime::MAX } else { view.lock_deadline };
+        Self { lock_deadline, has_automatic_lock, parent, balances }
     }
 
     /// Returns `false`, changing nothing, if the balance would leave the range of a `u64`.
@@ -67,6 +73,8 @@ impl Account {
 pub struct Bookkeeper {
     parameters: ChainParameters,
     clock: LedgerTime,
+    /// That of every automatic lock.
+    automatic_deadline: Option<LedgerTime>,
     markets: Vec<Market>,
     /// Indexed by `AccountId`.
     accounts: Vec<Account>,
@@ -77,7 +85,9 @@ pub struct Bookkeeper {
 fn read_accounts(ledger: &Ledger) -> impl Iterator<Item = Account> {
     (0..ledger.get_account_count())
         .filter_map(|index| ledger.get_account_view(AccountSelector::Id(AccountId(index))))
-        .map(|view| Account::from_view(&view))
+        .filter_map(|view| {
+            Some(Account::from_views(&view, &ledger.get_account_settings(view.account)?))
+        })
 }
 
 fn read_supplies(ledger: &Ledger) -> BTreeMap<AssetId, i128> {
@@ -90,6 +100,7 @@ impl Bookkeeper {
         Self {
             parameters: *ledger.get_parameters(),
             clock: ledger.get_clock(),
+            automatic_deadline: ledger.get_automatic_lock_deadline(),
             markets: ledger.get_markets().to_vec(),
             accounts: read_accounts(ledger).collect(),
             supplies: read_supplies(ledger),
@@ -156,12 +167,66 @@ impl Bookkeeper {
         change: i128,
     ) -> Result<(), Violation> {
         *self.supplies.entry(asset).or_default() += change;
-        self.add_funds(id, Funds::Available(asset), change)
+        let funds = if change > 0 {
+            self.select_credited_funds(id, asset)?
+        } else {
+            Funds::Available(asset)
+        };
+        self.add_funds(id, funds, change)
+    }
+
+    fn select_credited_funds(&mut self, id: AccountId, asset: AssetId) -> Result<Funds, Violation> {
+        let is_automatic = self.get_account(id)?.has_automatic_lock;
+        Ok(if is_automatic { Funds::Locked(asset) } else { Funds::Available(asset) })
+    }
+
+    fn compute_renewed_deadline(&self) -> LedgerTime {
+        self.clock.add_us(self.parameters.receipt_ttl_us.saturating_mul(AUTOMATIC_LOCK_TTL_COUNT))
+    }
+
+    fn enable_automatic_lock(&mut self, id: AccountId) -> Result<(), Violation> {
+        self.automatic_deadline.get_or_insert(self.compute_renewed_deadline());
+        let account = self.get_account(id)?;
+        (account.lock_deadline, account.has_automatic_lock) = (LedgerTime::MAX, true);
+        for (funds, atoms) in account.balances.clone() {
+            if let Funds::Available(asset) = funds {
+                self.move_funds((id, funds), (id, Funds::Locked(asset)), atoms.into())?;
+            }
+        }
+        Ok(())
+    }
+
+    fn end_lapsed_locks(&mut self) {
+        let min_deadline = self.clock.add_us(self.parameters.receipt_ttl_us);
+        if let Some(deadline) = self.automatic_deadline.take_if(|it| *it < min_deadline) {
+            for account in self.accounts.iter_mut().filter(|it| it.has_automatic_lock) {
+                (account.lock_deadline, account.has_automatic_lock) = (deadline, false);
+            }
+        }
+    }
+
+    fn renew_automatic_locks(&mut self, block: &SettlementBlock) {
+        let (renewed, step_us) = (self.compute_renewed_deadline(), self.parameters.receipt_ttl_us);
+        if self.automatic_deadline.is_some_and(|deadline| deadline.add_us(step_us) <= renewed)
+            && block.payloads.iter().any(|batch| batch.get_header().deadline >= self.clock)
+        {
+            self.automatic_deadline = Some(renewed);
+        }
+    }
+
+    fn get_root(&mut self, id: AccountId) -> Result<AccountId, Violation> {
+        Ok(self.get_account(id)?.parent.unwrap_or(id))
     }
 
     fn apply_transaction(&mut self, executed: &ExecutedTransaction) -> Result<(), Violation> {
         let Ok(effect) = executed.outcome else { return Ok(()) };
         if let Some((account, operation)) = executed.transaction.get_owner_operation() {
+            if let TransactionEffect::SubaccountCreated { account: id } = effect
+                && id.0 as usize == self.accounts.len()
+            {
+                self.accounts.push(Account { parent: Some(account), ..Account::default() });
+                self.enable_automatic_lock(id)?;
+            }
             return self.apply_operation(account, operation);
         }
         if let Some((asset, operation, _)) = executed.transaction.get_issuer_operation() {
@@ -218,8 +283,8 @@ impl Bookkeeper {
                 self.change_supply(id, asset, -i128::from(amount.0))
             }
             OwnerOperation::Transfer { recipient, asset, amount } => {
-                let funds = Funds::Available(asset);
-                self.move_funds((id, funds), (recipient, funds), amount.0.into())
+                let target = (recipient, self.select_credited_funds(recipient, asset)?);
+                self.move_funds((id, Funds::Available(asset)), target, amount.0.into())
             }
             OwnerOperation::Lock { asset, amount, lock_deadline } => {
                 let account = self.get_account(id)?;
@@ -231,20 +296,26 @@ impl Bookkeeper {
                 )
             }
             OwnerOperation::SetLockDeadline { lock_deadline } => {
-                self.get_account(id)?.lock_deadline = lock_deadline.max(min_deadline);
+                let account = self.get_account(id)?;
+                (account.lock_deadline, account.has_automatic_lock) =
+                    (lock_deadline.max(min_deadline), false);
                 Ok(())
             }
+            OwnerOperation::EnableAutomaticLock => self.enable_automatic_lock(id),
             OwnerOperation::AddTradingKey(_)
             | OwnerOperation::RevokeTradingKey { .. }
             | OwnerOperation::SetOwnerKey { .. }
             | OwnerOperation::SetCancelAfterClosure { .. }
-            | OwnerOperation::EnableAutomaticLock
             | OwnerOperation::CreateSubaccount { .. } => Ok(()),
         }
     }
 
     fn require_lock(&mut self, id: AccountId, deadline: LedgerTime) -> Result<(), Violation> {
-        let (clock, lock_deadline) = (self.clock, self.get_account(id)?.lock_deadline);
+        let (clock, automatic_deadline) = (self.clock, self.automatic_deadline);
+        let account = self.get_account(id)?;
+        let lock_deadline = automatic_deadline
+            .filter(|_| account.has_automatic_lock)
+            .unwrap_or(account.lock_deadline);
         require!(
             clock <= deadline && deadline <= lock_deadline,
             Balances,
@@ -266,6 +337,12 @@ impl Bookkeeper {
             ReceiptBody::Move { account, recipient, asset, atoms } => {
                 self.require_lock(account, deadline)?;
                 self.require_lock(recipient, deadline)?;
+                let is_in_family = self.get_root(account)? == self.get_root(recipient)?;
+                require!(
+                    is_in_family,
+                    Balances,
+                    "a move from {account} to {recipient} leaves its family"
+                );
                 let funds = Funds::Locked(asset);
                 self.move_funds((account, funds), (recipient, funds), atoms.into())
             }
@@ -326,6 +403,7 @@ impl BlockChecker for Bookkeeper {
         content: &SettlementContent,
     ) -> Result<(), Violation> {
         self.clock = content.ledger_clock;
+        self.end_lapsed_locks();
         block
             .block
             .get_transactions()
@@ -343,6 +421,7 @@ impl BlockChecker for Bookkeeper {
                 ReceiptOutcome::Rejected(_) => {}
             }
         }
+        self.renew_automatic_locks(block);
         Ok(())
     }
 }

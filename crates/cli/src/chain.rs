@@ -162,6 +162,9 @@ pub struct AccountOptions {
     /// The account's ID [default: the account that --key owns]
     #[arg(long, global = true)]
     pub account: Option<AccountId>,
+    /// Select that account's sub-account with this name
+    #[arg(long, global = true, value_name = "NAME")]
+    pub subaccount: Option<String>,
     #[command(flatten)]
     pub chain: ChainOptions,
 }
@@ -169,17 +172,26 @@ pub struct AccountOptions {
 impl AccountOptions {
     /// It needs no key if `--account` is set.
     pub async fn read_account(&self, client: &Client) -> Result<AccountView> {
-        let (selector, description) = self.select_account()?;
+        let (selector, description) = self.select_account(client).await?;
         client.get_account(selector).await?.context(description)
     }
 
     async fn read_credentials(&self, client: &Client) -> Result<AccountCredentials> {
-        let (selector, description) = self.select_account()?;
+        let (selector, description) = self.select_account(client).await?;
         client.get_account_credentials(selector).await?.context(description)
     }
 
     /// Also returns the error message for an account that does not exist.
-    fn select_account(&self) -> Result<(AccountSelector, String)> {
+    async fn select_account(&self, client: &Client) -> Result<(AccountSelector, String)> {
+        let Some(name) = &self.subaccount else { return self.select_parent() };
+        let parent = resolve_selector(client, self.select_parent()?).await?;
+        let account = (client.find_subaccount(parent, name).await?)
+            .with_context(|| format!("account {parent} has no sub-account named {name:?}"))?;
+        Ok((AccountSelector::Id(account), format!("account {account} does not exist")))
+    }
+
+    /// Ignores `--subaccount`.
+    fn select_parent(&self) -> Result<(AccountSelector, String)> {
         Ok(match (self.account, &self.key) {
             (Some(account), _) => {
                 (AccountSelector::Id(account), format!("account {account} does not exist"))
@@ -204,12 +216,7 @@ impl AccountOptions {
     }
 
     pub async fn find_account_id(&self, client: &Client) -> Result<AccountId> {
-        match self.select_account()? {
-            (AccountSelector::Id(account), _) => Ok(account),
-            (AccountSelector::OwnerKey(key), description) => {
-                client.find_account_id(key).await?.context(description)
-            }
-        }
+        resolve_selector(client, self.select_account(client).await?).await
     }
 
     pub async fn create_trader(&self, client: &Client) -> Result<Trader> {
@@ -221,6 +228,8 @@ impl AccountOptions {
         Ok(match (&self.key, self.chain.select_paths().1) {
             (Some(path), _) => load_signer(path)?,
             (None, Some(directory)) => {
+                // With `--subaccount`, it is the parent, whose key the sub-account has.
+                let account = self.account.unwrap_or(account);
                 let manifest = Cluster::open(directory)?.manifest;
                 ensure!(
                     account.0 < manifest.account_count,
@@ -231,5 +240,15 @@ impl AccountOptions {
             }
             (None, None) => bail!("set --key"),
         })
+    }
+}
+
+async fn resolve_selector(
+    client: &Client,
+    (selector, description): (AccountSelector, String),
+) -> Result<AccountId> {
+    match selector {
+        AccountSelector::Id(account) => Ok(account),
+        AccountSelector::OwnerKey(key) => client.find_account_id(key).await?.context(description),
     }
 }

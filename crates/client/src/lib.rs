@@ -32,6 +32,7 @@ mod session_switch;
 mod settings;
 mod signing;
 mod streams;
+mod subaccounts;
 mod submission;
 mod trader;
 mod trading_views;

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use bexley_types::{
     AccountId, AssetId, Ed25519PublicKey, ProtocolConfig, RulesVersion,
-    client_protocol::{IdRange, LedgerSettingsView, Query, RegionsView, Response},
+    client_protocol::{
+        AccountSettingsView, IdRange, LedgerSettingsView, Query, RegionsView, Response,
+    },
 };
 
 use crate::{Client, ClientError, error::match_response, ledger_pages::PageRead};
@@ -47,20 +49,28 @@ impl Client {
         self.read_from_validators(Query::GetRegions { min_height }, parse).await
     }
 
+    /// Returns what f + 1 validators report, or the defaults before rules version 4.
+    pub async fn get_account_settings(
+        &self,
+        account: AccountId,
+    ) -> Result<AccountSettingsView, ClientError> {
+        if !self.read_protocol_config(true).await?.has_idempotency_keys {
+            return Ok(AccountSettingsView::default());
+        }
+        let min_height = self.directory.settlement_height.get();
+        let parse = |response| match_response!(response, Response::AccountSettings { height, settings } => (height, settings));
+        (self
+            .read_from_validators(Query::GetAccountSettings { account, min_height }, parse)
+            .await?)
+            .ok_or_else(|| ClientError::NotFound(format!("account {account}")))
+    }
+
     /// Returns what f + 1 validators report. It is `None` for an account without that setting.
     pub async fn get_cancel_after_closure(
         &self,
         account: AccountId,
     ) -> Result<Option<Duration>, ClientError> {
-        if !self.read_protocol_config(true).await?.has_idempotency_keys {
-            return Ok(None);
-        }
-        let min_height = self.directory.settlement_height.get();
-        let parse = |response| match_response!(response, Response::AccountSettings { height, settings } => (height, settings));
-        let settings = (self
-            .read_from_validators(Query::GetAccountSettings { account, min_height }, parse)
-            .await?)
-            .ok_or_else(|| ClientError::NotFound(format!("account {account}")))?;
+        let settings = self.get_account_settings(account).await?;
         Ok(settings.cancel_after_closure_us.map(Duration::from_micros))
     }
 

@@ -115,7 +115,7 @@ impl Trader {
         async { receiver.await.unwrap_or(Err(SubmitError::Timeout)) }
     }
 
-    fn submit_action(
+    pub(crate) fn submit_action(
         &self,
         action: Action,
     ) -> impl Future<Output = Result<ActionEffect, ClientError>> + use<> {

@@ -28,13 +28,17 @@ pub struct LockStatus {
 }
 
 impl LockStatus {
+    /// Each expiry takes a transaction and `receipt_ttl_us`, so no chain has reached it.
+    pub(crate) const MAX_GENERATION: u32 = u32::MAX >> 1;
+
     pub fn is_expired(self, clock: LedgerTime) -> bool {
         clock > self.deadline
     }
 
     /// Converts a stored status to the one that holds at `clock`.
     pub(crate) fn apply_expiry(self, clock: LedgerTime) -> Self {
-        Self { generation: self.generation.wrapping_add(self.is_expired(clock).into()), ..self }
+        let generation = self.generation.wrapping_add(self.is_expired(clock).into());
+        Self { generation: generation & Self::MAX_GENERATION, ..self }
     }
 }
 
@@ -136,6 +140,7 @@ impl AccountRecord {
         self.entries.is_sorted_by(|left, right| left.0 < right.0)
             && (self.entries.iter())
                 .all(|(key, amount)| amount.0 != 0 && usize::from(key.get_asset().0) < asset_count)
+            && self.lock.generation <= LockStatus::MAX_GENERATION
             && trading_keys.len() <= MAX_TRADING_KEYS_PER_ACCOUNT
             && trading_keys.iter().all(|key| key.check_limits().is_ok())
     }

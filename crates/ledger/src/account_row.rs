@@ -12,11 +12,16 @@ use crate::{
     amount_table::{
         AmountEntry, AmountKey, AmountTable, BalanceKind, EMPTY_WORD, MAX_NARROW_AMOUNT, split_word,
     },
+    lock_periods::{LockTerm, StoredLock},
 };
 
 const INLINE_AMOUNT_COUNT: usize = 5;
 /// 35 years of ledger time.
 const DEADLINE_BITS: u32 = 50;
+/// In the header, a deadline of this value plus `n` stands for `LockTerm::Period(n)`.
+const FIRST_PERIOD_CODE: u64 = (1 << DEADLINE_BITS) - (1 << u32::BITS);
+/// In a spilled row's `generation`, it marks `term` as the index of a period.
+const PERIOD_FLAG: u32 = LockStatus::MAX_GENERATION + 1;
 const GENERATION_BITS: u32 = 5;
 const NONCE_SHIFT: u32 = DEADLINE_BITS + GENERATION_BITS;
 /// The header stores it plus 1, and is then never 0.
@@ -27,30 +32,30 @@ pub(crate) enum AccountRow {
     /// The words ascend. `EMPTY_WORD` fills the unused ones.
     Inline { header: NonZeroU64, words: [u64; INLINE_AMOUNT_COUNT] },
     /// `counts` is indexed by `BalanceKind`.
-    Spilled {
-        deadline: LedgerTime,
-        generation: u32,
-        counts: [u16; 2],
-        next_nonce: u64,
-        table: AmountTable,
-    },
+    Spilled { term: u64, generation: u32, counts: [u16; 2], next_nonce: u64, table: AmountTable },
 }
 
 const _: () = assert!(size_of::<AccountRow>() == 48);
 
 #[inline]
-fn pack_header(
-    LockStatus { deadline, generation }: LockStatus,
-    next_nonce: u64,
-) -> Option<NonZeroU64> {
+fn pack_header(StoredLock { term, generation }: StoredLock, next_nonce: u64) -> Option<NonZeroU64> {
+    let code = match term {
+        LockTerm::Deadline(deadline) => Some(deadline.0).filter(|it| *it < FIRST_PERIOD_CODE)?,
+        LockTerm::Period(period) => FIRST_PERIOD_CODE + u64::from(period),
+    };
     let generation = u64::from(generation);
-    if deadline.0 >> DEADLINE_BITS != 0
-        || generation >> GENERATION_BITS != 0
-        || next_nonce > MAX_INLINE_NONCE
-    {
+    if generation >> GENERATION_BITS != 0 || next_nonce > MAX_INLINE_NONCE {
         return None;
     }
-    NonZeroU64::new((next_nonce + 1) << NONCE_SHIFT | generation << DEADLINE_BITS | deadline.0)
+    NonZeroU64::new((next_nonce + 1) << NONCE_SHIFT | generation << DEADLINE_BITS | code)
+}
+
+/// Returns the `term` and the `generation` of a spilled row.
+fn spill_lock(StoredLock { term, generation }: StoredLock) -> (u64, u32) {
+    match term {
+        LockTerm::Deadline(deadline) => (deadline.0, generation),
+        LockTerm::Period(period) => (period.into(), generation | PERIOD_FLAG),
+    }
 }
 
 /// Returns the index of `key`, or the index at which to insert it.
@@ -66,14 +71,14 @@ fn find_word(words: &[u64; INLINE_AMOUNT_COUNT], key: AmountKey) -> Result<usize
 
 impl Default for AccountRow {
     fn default() -> Self {
-        Self::new(LockStatus::default(), 0, &[])
+        Self::new(LockStatus::default().into(), 0, &[])
     }
 }
 
 impl AccountRow {
     /// The keys of `entries` are distinct and of listed assets, and no amount is 0.
     #[inline]
-    pub fn new(lock: LockStatus, next_nonce: u64, entries: &[AmountEntry]) -> Self {
+    pub fn new(lock: StoredLock, next_nonce: u64, entries: &[AmountEntry]) -> Self {
         let is_wide = entries.iter().any(|(_, amount)| *amount > MAX_NARROW_AMOUNT);
         if entries.len() <= INLINE_AMOUNT_COUNT
             && !is_wide
@@ -90,19 +95,28 @@ impl AccountRow {
             counts[entry.0.get_kind() as usize] += 1;
             table.insert_entry(entry);
         }
-        let LockStatus { deadline, generation } = lock;
-        Self::Spilled { deadline, generation, counts, next_nonce, table }
+        let (term, generation) = spill_lock(lock);
+        Self::Spilled { term, generation, counts, next_nonce, table }
     }
 
     #[inline(always)]
-    pub fn get_lock(&self) -> LockStatus {
-        match *self {
-            Self::Inline { header, .. } => LockStatus {
-                deadline: LedgerTime(header.get() % (1 << DEADLINE_BITS)),
-                generation: (header.get() >> DEADLINE_BITS) as u32 % (1 << GENERATION_BITS),
-            },
-            Self::Spilled { deadline, generation, .. } => LockStatus { deadline, generation },
-        }
+    pub fn get_lock(&self) -> StoredLock {
+        let (value, generation, is_period) = match *self {
+            Self::Inline { header, .. } => {
+                let code = header.get() % (1 << DEADLINE_BITS);
+                let generation = (header.get() >> DEADLINE_BITS) as u32 % (1 << GENERATION_BITS);
+                (code, generation, code >= FIRST_PERIOD_CODE)
+            }
+            Self::Spilled { term, generation, .. } => {
+                (term, generation & !PERIOD_FLAG, generation & PERIOD_FLAG != 0)
+            }
+        };
+        let term = match is_period {
+            // The low 32 bits of `FIRST_PERIOD_CODE` are 0.
+            true => LockTerm::Period(value as u32),
+            false => LockTerm::Deadline(LedgerTime(value)),
+        };
+        StoredLock { term, generation }
     }
 
     #[inline]
@@ -113,23 +127,36 @@ impl AccountRow {
         }
     }
 
-    pub fn set_lock_and_nonce(&mut self, lock: LockStatus, nonce: u64) {
+    pub fn set_lock_and_nonce(&mut self, lock: StoredLock, nonce: u64) {
         match (&mut *self, pack_header(lock, nonce)) {
             (Self::Inline { header, .. }, Some(packed)) => *header = packed,
             (Self::Inline { .. }, None) => *self = Self::new(lock, nonce, &self.list_entries()),
-            (Self::Spilled { deadline, generation, next_nonce, .. }, _) => {
-                (*deadline, *generation, *next_nonce) = (lock.deadline, lock.generation, nonce);
+            (Self::Spilled { term, generation, next_nonce, .. }, _) => {
+                ((*term, *generation), *next_nonce) = (spill_lock(lock), nonce);
             }
         }
     }
 
     #[inline]
-    pub fn has_locked_amount(&self) -> bool {
+    pub fn count_amounts(&self, kind: BalanceKind) -> usize {
         match self {
             Self::Inline { words, .. } => (words.iter())
-                .any(|it| *it != EMPTY_WORD && split_word(*it).0.get_kind() == BalanceKind::Locked),
-            Self::Spilled { counts, .. } => counts[BalanceKind::Locked as usize] > 0,
+                .filter(|it| **it != EMPTY_WORD && split_word(**it).0.get_kind() == kind)
+                .count(),
+            Self::Spilled { counts, .. } => counts[kind as usize].into(),
         }
+    }
+
+    /// By ascending asset.
+    pub fn list_amounts(&self, kind: BalanceKind) -> Vec<(AssetId, Amount)> {
+        let is_selected = |(key, _): &AmountEntry| key.get_kind() == kind;
+        let mut entries: Vec<_> = match self {
+            _ if self.count_amounts(kind) == 0 => Vec::new(),
+            Self::Inline { .. } => self.list_entries().into_iter().filter(is_selected).collect(),
+            Self::Spilled { table, .. } => table.iter_entries().filter(is_selected).collect(),
+        };
+        entries.sort_unstable_by_key(|(key, _)| *key);
+        entries.into_iter().map(|(key, amount)| (key.get_asset(), amount)).collect()
     }
 
     /// Replaces `entries` with the row's, by ascending key.

@@ -16,6 +16,7 @@ use crate::{
     amount_table::{AmountKey, BalanceKind},
     asset_sums::AssetSums,
     key_table::KeyTable,
+    lock_periods::{LockPeriods, LockTerm, StoredLock},
     owner_index::OwnerIndex,
 };
 
@@ -42,6 +43,13 @@ pub(crate) enum Write {
     },
     /// Occurs only in the undo log.
     RemoveLastAccount,
+    AutomaticLock {
+        account: AccountId,
+        #[borsh(skip)]
+        period: u32,
+        generation: u32,
+    },
+    LockPeriods(Box<LockPeriods>),
 }
 
 impl Write {
@@ -50,11 +58,24 @@ impl Write {
         match *self {
             Self::Balance { account, .. }
             | Self::Lock { account, .. }
+            | Self::AutomaticLock { account, .. }
             | Self::Credentials { account, .. } => Some(account),
-            Self::OpenAccount { .. } | Self::RemoveLastAccount => None,
+            Self::OpenAccount { .. } | Self::RemoveLastAccount | Self::LockPeriods(_) => None,
+        }
+    }
+
+    fn get_lock(&self) -> Option<StoredLock> {
+        match *self {
+            Self::Lock { ref status, .. } => Some((**status).into()),
+            Self::AutomaticLock { period, generation, .. } => {
+                Some(StoredLock { term: LockTerm::Period(period), generation })
+            }
+            _ => None,
         }
     }
 }
+
+const _: () = assert!(size_of::<Write>() == 16);
 
 /// 512 KiB of rows, the largest size class of the allocator. A larger block would waste 7%.
 const SEGMENT_LENGTH: usize = 10_922;
@@ -65,6 +86,7 @@ pub(crate) struct AccountStore {
     rows: OverlayVector<AccountRow, SEGMENT_LENGTH>,
     owner_index: OwnerIndex,
     asset_totals: AssetSums,
+    lock_periods: LockPeriods,
     /// The stored amounts, available and locked.
     amount_count: u64,
 }
@@ -117,7 +139,37 @@ impl AccountStore {
     /// Returns the stored status, without the effect of an expiry.
     #[inline]
     pub fn get_lock(&self, account: AccountId) -> Option<LockStatus> {
-        self.get_row(account).map(AccountRow::get_lock)
+        Some(self.lock_periods.resolve_lock(self.get_row(account)?.get_lock()))
+    }
+
+    pub fn get_lock_periods(&self) -> &LockPeriods {
+        &self.lock_periods
+    }
+
+    /// It accepts any ID.
+    #[inline]
+    pub fn has_automatic_lock(&self, account: AccountId) -> bool {
+        self.lock_periods.get_open_period().is_some()
+            && self.get_row(account).is_some_and(|it| self.lock_periods.is_automatic(it.get_lock()))
+    }
+
+    /// Returns the lock that `account` would have after `writes`, and whether it would be automatic.
+    pub fn compute_lock<'a>(
+        &'a self,
+        account: AccountId,
+        writes: impl Iterator<Item = &'a Write>,
+    ) -> Option<(LockStatus, bool)> {
+        let (mut lock, mut periods) = (self.get_row(account)?.get_lock(), &self.lock_periods);
+        for write in writes {
+            match write {
+                Write::LockPeriods(written) => periods = written,
+                _ if write.get_account() == Some(account) => {
+                    lock = write.get_lock().unwrap_or(lock)
+                }
+                _ => {}
+            }
+        }
+        Some((periods.resolve_lock(lock), periods.is_automatic(lock)))
     }
 
     /// `account` must exist, here and in the other methods that return no `Option`.
@@ -126,50 +178,43 @@ impl AccountStore {
         self.rows[account.0 as usize].get_amount(AmountKey::new(kind, asset))
     }
 
-    /// By ascending asset.
-    pub fn list_locked_amounts(&self, account: AccountId) -> Vec<(AssetId, Amount)> {
-        let row = &self.rows[account.0 as usize];
-        let entries = if row.has_locked_amount() { row.list_entries() } else { Vec::new() };
-        (entries.into_iter().filter(|(key, _)| key.get_kind() == BalanceKind::Locked))
-            .map(|(key, amount)| (key.get_asset(), amount))
-            .collect()
-    }
-
     /// Replaces `record` with that of `account`.
     #[inline]
     pub fn copy_record(&self, account: AccountId, record: &mut AccountRecord) {
         let row = &self.rows[account.0 as usize];
         record.credentials = self.get_credentials(account).expect("the account exists");
-        record.lock = row.get_lock();
+        record.lock = self.lock_periods.resolve_lock(row.get_lock());
         row.copy_entries(&mut record.entries);
     }
 
     /// Returns the record that `account` would have after those of `writes` that name it, with
     /// only the amounts of `assets`.
     pub fn compute_record<'a>(
-        &self,
+        &'a self,
         account: AccountId,
         assets: IdRange,
         writes: impl Iterator<Item = &'a Write>,
     ) -> Option<AccountRecord> {
         let mut credentials = self.get_credentials(account)?;
-        let (mut row, mut lock) =
-            (self.get_row(account)?.select_assets(assets), self.get_lock(account)?);
-        for write in writes.filter(|write| write.get_account() == Some(account)) {
+        let mut row = self.get_row(account)?.select_assets(assets);
+        let writes: Vec<_> =
+            writes.filter(|it| it.get_account().is_none_or(|id| id == account)).collect();
+        let (lock, _) = self.compute_lock(account, writes.iter().copied())?;
+        for write in writes {
             match write {
                 &Write::Balance { kind, asset, amount, .. } if assets.contains_id(asset.0) => {
                     row.update_amount(AmountKey::new(kind, asset), |_| Some(amount));
                 }
-                Write::Lock { status, .. } => lock = **status,
                 Write::Credentials { credentials: written, .. } => {
                     credentials = (**written).clone()
                 }
-                Write::Balance { .. } | Write::OpenAccount { .. } | Write::RemoveLastAccount => {}
+                _ => {}
             }
         }
         Some(AccountRecord { credentials, lock, entries: row.list_entries() })
     }
 
+    /// A family has one key, and this returns its parent.
     pub fn find_account(&self, owner_key: &Ed25519PublicKey) -> Option<AccountId> {
         self.owner_index.find_account(owner_key, &self.keys)
     }
@@ -199,11 +244,23 @@ impl AccountStore {
                 let change = self.update_balance(kind, account, asset, |_| Some(amount));
                 Write::Balance { kind, account, asset, amount: change.expect("update is Some").0 }
             }
-            Write::Lock { account, mut status } => {
+            Write::Lock { account, .. } | Write::AutomaticLock { account, .. } => {
                 let row = &mut self.rows[account.0 as usize];
-                let lock = std::mem::replace(&mut *status, row.get_lock());
-                row.set_lock_and_nonce(lock, row.get_next_nonce());
-                Write::Lock { account, status }
+                let StoredLock { term, generation } = row.get_lock();
+                row.set_lock_and_nonce(write.get_lock().expect("it has one"), row.get_next_nonce());
+                match term {
+                    LockTerm::Deadline(deadline) => Write::Lock {
+                        account,
+                        status: Box::new(LockStatus { deadline, generation }),
+                    },
+                    LockTerm::Period(period) => {
+                        Write::AutomaticLock { account, period, generation }
+                    }
+                }
+            }
+            Write::LockPeriods(mut periods) => {
+                std::mem::swap(&mut self.lock_periods, &mut periods);
+                Write::LockPeriods(periods)
             }
             Write::Credentials { account, mut credentials } => {
                 let previous = self.get_credentials(account).expect("the account exists");
@@ -243,7 +300,7 @@ impl AccountStore {
             *self.asset_totals.get_sum_mut(key.get_asset()) += u128::from(amount.0);
         }
         self.amount_count += entries.len() as u64;
-        self.rows.push(AccountRow::new(*lock, credentials.next_nonce, entries));
+        self.rows.push(AccountRow::new((*lock).into(), credentials.next_nonce, entries));
     }
 
     pub fn install_keys(&mut self, keys: KeyTable, owner_index: OwnerIndex) {

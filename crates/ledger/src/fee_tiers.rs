@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use bexley_types::{AccountId, ErrorCode, FeeRates, FeeTier, Fill, MAX_TIERED_ACCOUNT_COUNT};
+use bexley_types::{AccountId, ErrorCode, FeeRates, FeeTier, MAX_TIERED_ACCOUNT_COUNT};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 #[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -17,19 +17,9 @@ impl FeeTiers {
         Some(FeeTier { tier, fee_rates: *self.rates.get(&tier)? })
     }
 
-    /// The result is within `max_fee_rate_ppm` if `market_rates` are, whatever the tiers hold.
     #[inline]
-    pub fn select_fill_rates(&self, market_rates: FeeRates, fill: &Fill) -> FeeRates {
-        if self.members.is_empty() {
-            return market_rates;
-        }
-        self.select_tiered_rates(market_rates, fill)
-    }
-
-    #[inline(never)]
-    fn select_tiered_rates(&self, market_rates: FeeRates, fill: &Fill) -> FeeRates {
-        let get_rates = |account| market_rates.apply_tier(self.find_account_tier(account));
-        FeeRates::for_fill(get_rates(fill.maker_account), get_rates(fill.taker_account))
+    pub fn has_members(&self) -> bool {
+        !self.members.is_empty()
     }
 
     pub(crate) fn iter_members(&self) -> impl Iterator<Item = AccountId> {

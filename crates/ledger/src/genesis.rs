@@ -151,7 +151,7 @@ impl GenesisLedgerBuilder {
             AccountChunk { first_account, record_count, record_bytes: &record_bytes }
                 .split_group(config)
         });
-        encode_chunks(None, globals, Default::default(), account_chunks)
+        encode_chunks(None, globals, Default::default(), Default::default(), account_chunks)
     }
 }
 

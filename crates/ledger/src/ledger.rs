@@ -8,9 +8,9 @@ use std::{collections::VecDeque, sync::Arc};
 use bexley_crypto::SharedCrypto;
 use bexley_types::{
     AccountId, Amount, Asset, AssetId, BatchHeader, BlockHeight, BookGeneration, ChainId,
-    ChainParameters, DEFAULT_LEDGER_LEASE_US, Digest, Ed25519PublicKey, GenesisHeader,
-    IdempotencyKey, IdempotencyRecord, LedgerTime, Market, MarketId, MarketLimits, MatcherSet,
-    ProtocolConfig, RulesVersion, Sender, Tier, Timestamp, TradingKey,
+    ChainParameters, DEFAULT_LEDGER_LEASE_US, Digest, Ed25519PublicKey, FeeRates, FeeTier, Fill,
+    GenesisHeader, IdempotencyKey, IdempotencyRecord, LedgerTime, Market, MarketId, MarketLimits,
+    MatcherSet, ProtocolConfig, RulesVersion, Sender, Tier, Timestamp, TradingKey,
     client_protocol::{
         AccountSelector, AccountSettingsView, AccountView, AssetView, EpochView, IdRange,
         LedgerSettingsView, LedgerView,
@@ -19,7 +19,7 @@ use bexley_types::{
 };
 
 use crate::{
-    AllowanceMultipliers, BatchError, FeeTiers, LockStatus, ReplayPosition, ReplayRecord,
+    AllowanceMultipliers, BatchError, Families, LockStatus, ReplayPosition, ReplayRecord,
     UnsupportedRules,
     account_store::{AccountStore, Write},
     amount_table::BalanceKind,
@@ -30,6 +30,7 @@ use crate::{
     listings::Listings,
     open_withdrawals::OpenWithdrawals,
     regions::RegionRegistry,
+    subaccounts::Subaccounts,
     tracked_map::TrackedMap,
     write_set::SpareBuffers,
 };
@@ -77,6 +78,7 @@ pub(crate) struct Globals {
     /// The `timeout_us` of each account's `SetCancelAfterClosure`.
     pub closure_cancels: TrackedMap<AccountId, u64>,
     pub regions: RegionRegistry,
+    pub subaccounts: Subaccounts,
 }
 
 impl Globals {
@@ -156,7 +158,8 @@ impl Globals {
 
     /// Returns the factor of the account's limits on records.
     pub fn get_multiplier(&self, account: AccountId) -> u64 {
-        self.extended.allowances.get_multiplier(account).into()
+        let root = self.subaccounts.get_families().get_root(account);
+        self.extended.allowances.get_multiplier(root).into()
     }
 
     /// Appends what `state_digest` covers of the fields that the frozen formats also have.
@@ -195,12 +198,14 @@ impl Globals {
             encryption_keys,
             closure_cancels,
             regions,
+            subaccounts,
         } = self;
         bytes.extend(encode_value(ledger_lease_us));
         open_withdrawals.flush_writes(bytes);
         last_unrecorded_payouts.flush_writes(bytes);
         encryption_keys.flush_writes(bytes);
         closure_cancels.flush_writes(bytes);
+        subaccounts.flush_writes(bytes);
         if *regions != parent.regions {
             bytes.extend(encode_value(regions));
         }
@@ -226,6 +231,7 @@ impl Globals {
             encryption_keys,
             closure_cancels,
             regions,
+            subaccounts,
         } = self;
         let is_foreign_key = |(asset, key): (&AssetId, &Ed25519PublicKey)| {
             !listings.get_asset(*asset).is_ok_and(|listed| listed.asset.issuer_key == *key)
@@ -238,6 +244,7 @@ impl Globals {
                 encryption_keys.get_entries().iter().any(is_foreign_key),
             ),
             ("closure_cancels", !closure_cancels.get_entries().is_empty()),
+            ("subaccounts", subaccounts.get_count() != 0),
             (
                 "regions other than its members'",
                 !regions.is_genesis_state(&genesis.validators, &genesis.matchers.members),
@@ -317,9 +324,16 @@ impl Ledger {
     /// Returns `None` if the account does not exist.
     pub fn get_account_settings(&self, account: AccountId) -> Option<AccountSettingsView> {
         let globals = self.get_finalized_globals();
-        let cancel_after_closure_us = globals.closure_cancels.get(&account).copied();
-        (account.0 < globals.account_count)
-            .then_some(AccountSettingsView { cancel_after_closure_us, ..Default::default() })
+        if account.0 >= globals.account_count {
+            return None;
+        }
+        let undo_writes = self.undo_frames.iter().flat_map(|frame| &frame.undo_log).rev();
+        Some(AccountSettingsView {
+            cancel_after_closure_us: globals.closure_cancels.get(&account).copied(),
+            has_automatic_lock: self.accounts.compute_lock(account, undo_writes)?.1,
+            parent: globals.subaccounts.get_families().get_parent(account),
+            subaccounts: globals.subaccounts.list_family(account),
+        })
     }
 
     /// `None` shows that no command with the key and a `retain_until` of at least
@@ -367,6 +381,7 @@ impl Ledger {
             _ => None,
         });
         (self.accounts.find_account(&owner_key).into_iter().chain(earlier_accounts))
+            .filter(|account| self.get_families().get_parent(*account).is_none())
             .filter_map(|account| self.create_account_view(account, assets))
             .find(|view| view.owner_key == owner_key)
     }
@@ -473,8 +488,33 @@ impl Ledger {
     }
 
     #[inline]
-    pub fn get_fee_tiers(&self) -> &FeeTiers {
-        &self.globals.extended.fee_tiers
+    pub fn get_families(&self) -> &Families {
+        self.globals.subaccounts.get_families()
+    }
+
+    /// It is empty for a sub-account.
+    pub fn iter_subaccounts(&self, parent: AccountId) -> impl Iterator<Item = AccountId> {
+        self.globals.subaccounts.iter_children(parent).map(|(account, _)| account)
+    }
+
+    /// A sub-account has its parent's.
+    pub fn find_fee_tier(&self, account: AccountId) -> Option<FeeTier> {
+        self.globals.extended.fee_tiers.find_account_tier(self.get_families().get_root(account))
+    }
+
+    /// The result is within `max_fee_rate_ppm` if `market_rates` are, whatever the tiers hold.
+    #[inline]
+    pub fn select_fill_rates(&self, market_rates: FeeRates, fill: &Fill) -> FeeRates {
+        if self.globals.extended.fee_tiers.has_members() {
+            return self.select_tiered_rates(market_rates, fill);
+        }
+        market_rates
+    }
+
+    #[inline(never)]
+    fn select_tiered_rates(&self, market_rates: FeeRates, fill: &Fill) -> FeeRates {
+        let get_rates = |account| market_rates.apply_tier(self.find_fee_tier(account));
+        FeeRates::for_fill(get_rates(fill.maker_account), get_rates(fill.taker_account))
     }
 
     pub fn find_trading_key(
@@ -527,6 +567,25 @@ impl Ledger {
     #[inline]
     pub fn get_lock(&self, account: AccountId) -> Option<LockStatus> {
         Some(self.accounts.get_lock(account)?.apply_expiry(self.globals.clock))
+    }
+
+    /// Like `get_lock`, but an automatic lock has the deadline `LedgerTime::MAX`, which no renewal
+    /// changes. It holds until the owner's next transaction, or a change of `get_lock_period`.
+    #[inline]
+    pub fn get_trading_lock(&self, account: AccountId) -> Option<LockStatus> {
+        let lock = self.get_lock(account)?;
+        let is_automatic = self.accounts.has_automatic_lock(account);
+        Some(if is_automatic { LockStatus { deadline: LedgerTime::MAX, ..lock } } else { lock })
+    }
+
+    /// Returns `None` unless a period of automatic locks is open.
+    pub fn get_automatic_lock_deadline(&self) -> Option<LedgerTime> {
+        self.accounts.get_lock_periods().get_open_deadline()
+    }
+
+    /// Identifies the open period of the automatic locks, among this ledger's own states.
+    pub fn get_lock_period(&self) -> Option<u32> {
+        self.accounts.get_lock_periods().get_open_period()
     }
 
     /// Returns 0 if the lock has expired or the account does not exist. No batch is pre-executed.

@@ -24,6 +24,7 @@ mod idempotency;
 mod key_table;
 mod ledger;
 mod listings;
+mod lock_periods;
 mod open_withdrawals;
 mod owner_index;
 mod paged_vector;
@@ -33,6 +34,7 @@ mod regions;
 mod replay_record;
 mod rules;
 mod snapshot;
+mod subaccounts;
 #[cfg(test)]
 mod tests;
 mod tracked_map;
@@ -54,6 +56,7 @@ pub use snapshot::{
     ACCOUNTS_PER_CHUNK, LedgerRestorer, decode_account_from_chunk, find_account_chunk,
     get_account_chunk_index, is_sectioned_snapshot,
 };
+pub use subaccounts::Families;
 pub use validators::ValidatorRegistry;
 pub use verifier::{SignatureVerifier, append_signature_checks};
 pub use views::{KeyChanges, KeyDirectory, LedgerHead};

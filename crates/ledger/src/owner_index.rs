@@ -15,7 +15,7 @@ use crate::key_table::KeyTable;
 
 const SHARD_COUNT: usize = 4_096;
 
-/// A shard is sorted by `tag`.
+/// A shard is sorted by `tag` and then by `account`, so a parent precedes its sub-accounts.
 #[derive(Clone, Copy)]
 #[repr(C, packed)]
 struct Entry {
@@ -66,8 +66,8 @@ impl OwnerIndexBuilder {
         reserve_entry(&mut self.shards[shard_index]).push(Entry { tag, account });
     }
 
-    /// Fails with the lowest account that has the owner key of an earlier one.
-    pub fn build(self, keys: &KeyTable) -> Result<OwnerIndex, AccountId> {
+    /// Also returns the accounts that have the owner key of an earlier one, ascending.
+    pub fn build(self, keys: &KeyTable) -> (OwnerIndex, Vec<AccountId>) {
         let Self { mut index, shards, .. } = self;
         let get_key = |entry: &Entry| keys.get_owner_key(entry.account).expect("it is indexed");
         let (mut duplicates, mut prefixes) = (Vec::new(), Vec::new());
@@ -93,7 +93,8 @@ impl OwnerIndexBuilder {
             }
             *shard = Arc::new(entries);
         }
-        duplicates.into_iter().min().map_or(Ok(index), Err)
+        duplicates.sort_unstable();
+        (index, duplicates)
     }
 }
 
@@ -118,7 +119,7 @@ impl OwnerIndex {
         (hash as usize % SHARD_COUNT, (hash >> 32) as u8)
     }
 
-    /// `keys` are those that the index covers.
+    /// Returns the lowest account with `owner_key`. `keys` are those that the index covers.
     pub fn find_account(&self, owner_key: &Ed25519PublicKey, keys: &KeyTable) -> Option<AccountId> {
         let (shard_index, tag) = self.hash_key(owner_key);
         let shard = &self.shards[shard_index];
@@ -132,7 +133,8 @@ impl OwnerIndex {
     pub fn insert(&mut self, owner_key: &Ed25519PublicKey, account: AccountId) {
         let (shard_index, tag) = self.hash_key(owner_key);
         let shard = reserve_entry(Arc::make_mut(&mut self.shards[shard_index]));
-        shard.insert(shard.partition_point(|entry| entry.tag <= tag), Entry { tag, account });
+        let position = shard.partition_point(|entry| (entry.tag, entry.account) < (tag, account));
+        shard.insert(position, Entry { tag, account });
     }
 
     pub fn remove(&mut self, owner_key: &Ed25519PublicKey, account: AccountId) {

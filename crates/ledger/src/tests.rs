@@ -11,6 +11,7 @@ use crate::{
     account_row::AccountRow,
     amount_table::{AmountKey, BalanceKind, MAX_NARROW_AMOUNT},
     idempotency::IdempotencyKeys,
+    lock_periods::{LockTerm, StoredLock},
     paged_vector::PagedVector,
     snapshot::Section,
 };
@@ -24,7 +25,7 @@ fn an_account_row_matches_a_map_inline_spilled_and_wide() {
         let mut assets = vec![0, u16::MAX - 1];
         assets.resize_with(asset_count, || random.random_range(0..u16::MAX));
         let (mut row, mut expected) = (AccountRow::default(), BTreeMap::new());
-        let (mut lock, mut nonce) = (LockStatus::default(), 0);
+        let (mut lock, mut nonce) = (StoredLock::from(LockStatus::default()), 0);
         let limit_count = 2 + case_index / 8 % 3;
         for step in 0..4_000 {
             let kind = [BalanceKind::Available, BalanceKind::Locked][random.random_range(0..2)];
@@ -39,8 +40,17 @@ fn an_account_row_matches_a_map_inline_spilled_and_wide() {
             assert_eq!(row.update_amount(key, |_| Some(amount)), Some((old_amount, amount)));
             if random.random_ratio(1, 50) {
                 let mut select = |values: [u64; 4]| values[random.random_range(0..limit_count)];
-                lock.deadline = LedgerTime(select([0, (1 << 50) - 1, 1 << 50, u64::MAX]));
-                lock.generation = select([0, 31, 32, u64::MAX]) as u32;
+                let first_code = (1 << 50) - (1 << 32);
+                lock.term = match step % 2 {
+                    0 => LockTerm::Deadline(LedgerTime(select([
+                        0,
+                        first_code - 1,
+                        first_code,
+                        u64::MAX,
+                    ]))),
+                    _ => LockTerm::Period(select([0, u64::MAX, 1, 2]) as u32),
+                };
+                lock.generation = select([0, 31, 32, LockStatus::MAX_GENERATION.into()]) as u32;
                 nonce = select([0, 510, 511, u64::MAX]);
                 row.set_lock_and_nonce(lock, nonce);
                 assert!(expected.iter().all(|(key, amount)| row.get_amount(*key) == *amount));
@@ -49,8 +59,11 @@ fn an_account_row_matches_a_map_inline_spilled_and_wide() {
             assert_eq!((row.get_amount(key), row.get_lock()), (amount, lock));
             assert_eq!(row.get_next_nonce(), nonce);
             assert!(row.list_entries().into_iter().eq(expected.clone()));
-            let is_locked = |key: &AmountKey| key.get_kind() == BalanceKind::Locked;
-            assert_eq!(row.has_locked_amount(), expected.keys().any(is_locked));
+            let amounts = expected.iter().filter(|(key, _)| key.get_kind() == kind);
+            assert_eq!(row.count_amounts(kind), amounts.clone().count());
+            assert!(
+                amounts.map(|(key, amount)| (key.get_asset(), *amount)).eq(row.list_amounts(kind))
+            );
         }
     }
 }

@@ -4,7 +4,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bexley_types::{
     AccountId, ArchiveNode, BatchHeader, Block, BlockHeight, Digest, Ed25519PublicKey, Epoch,
-    EpochRegions, LedgerTime, MatcherSet, MemberRegions, RegionName, RulesVersion, Timestamp,
+    EpochRegions, LedgerTime, MatcherSet, MemberRegions, OwnerOperation, RegionName, RulesVersion,
+    Timestamp,
     client_protocol::{EpochView, IdRange, LedgerView, RegionsView},
 };
 
@@ -206,13 +207,27 @@ impl Ledger {
         }
     }
 
+    /// Returns the accounts whose keys the `operation` of `account` can change.
+    pub fn list_rekeyed_accounts(
+        &self,
+        account: AccountId,
+        operation: &OwnerOperation,
+    ) -> Vec<AccountId> {
+        let mut accounts = vec![account];
+        if let OwnerOperation::SetOwnerKey { .. } = operation {
+            accounts.extend(self.iter_subaccounts(account));
+        }
+        accounts
+    }
+
     /// `block` is the newest block, before which the ledger had `parent_account_count` accounts.
     pub fn collect_key_changes(&self, block: &Block, parent_account_count: u32) -> KeyChanges {
         let opened = (parent_account_count..self.get_account_count()).map(AccountId);
-        // Every change of an account's keys consumes its nonce.
+        // Every change of an account's keys consumes its nonce, or its parent's.
         let commanded = (block.get_transactions().iter().map(|executed| &executed.transaction))
             .filter(|transaction| transaction.get_sender_sequence().is_some())
-            .filter_map(|transaction| Some(transaction.get_owner_operation()?.0));
+            .filter_map(|transaction| transaction.get_owner_operation())
+            .flat_map(|(account, operation)| self.list_rekeyed_accounts(account, operation));
         let find_entry = |account| Some((account, self.accounts.get_credentials(account)?));
         let entries = opened.chain(commanded).filter_map(find_entry).collect();
         KeyChanges { height: block.get_header().height, entries }

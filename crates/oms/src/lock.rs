@@ -15,8 +15,9 @@ use crate::{
     manager::{OrderManager, SharedManager},
 };
 
-pub const RENEWAL_ADVICE: &str = "Renew it with `bexley account set-lock-deadline` and the owner \
-    key, or start the adapter with --owner-key. After the deadline, run `bexley account lock`.";
+pub const RENEWAL_ADVICE: &str = "Run `bexley account enable-automatic-lock` with the owner key. Or \
+    renew it with `bexley account set-lock-deadline`, or start the adapter with --owner-key. After the \
+    deadline, run `bexley account lock`.";
 
 /// The remaining trading time below which the deadline is renewed, or a warning is logged.
 const MIN_TRADING_TIME_US: u64 = 1800 * SECOND_US;

@@ -122,6 +122,8 @@ pub(crate) struct Scenario {
     /// `None` once it has begun.
     pub second_round: Option<SecondRound>,
     pub has_session_clients: bool,
+    /// Whether the clients use automatic locks and sub-accounts.
+    pub has_families: bool,
     pub session_faults: SessionFaults,
 }
 
@@ -152,6 +154,7 @@ impl Scenario {
             archive_changes: Vec::new(),
             second_round: None,
             has_session_clients: options.session_clients,
+            has_families: options.seed % 4 == 1 && !options.no_faults,
             session_faults: SessionFaults::default(),
         };
         // Of seven seeds, one stays at version 1 and two upgrade from it.

@@ -11,6 +11,7 @@ from .actions import (
     GoodTillTime,
     Gtc,
     Ioc,
+    MoveLocked,
     Place,
     PlaceWithOptions,
     PostOnly,
@@ -47,7 +48,9 @@ from .stream import Message, Subscription
 from .times import DAY_US, LedgerTime, UnixTime
 from .trader import PlacedOrder, Trader
 from .transactions import (
+    CreateSubaccount,
     Deposit,
+    EnableAutomaticLock,
     KeyLimit,
     Lock,
     RevokeTradingKey,
@@ -72,7 +75,9 @@ __all__ = [
     "CancelAll",
     "Client",
     "CodecError",
+    "CreateSubaccount",
     "Deposit",
+    "EnableAutomaticLock",
     "FenceAccount",
     "Fill",
     "FillId",
@@ -87,6 +92,7 @@ __all__ = [
     "Lock",
     "LockDeadlineError",
     "Message",
+    "MoveLocked",
     "OrderStream",
     "Place",
     "PlaceWithOptions",

@@ -204,6 +204,17 @@ class PlaceWithOptions(Place, Framed):
     max_quote_atoms: U64 | None = None
 
 
+@dataclass(frozen=True)
+class MoveLocked(Framed):
+    """Moves unreserved locked funds to another account of the family. It needs the owner key and
+    rules version 4."""
+
+    VARIANT_INDEX: ClassVar[int] = 11
+    recipient: U32
+    asset: U16
+    amount: U64
+
+
 Action = (
     Place
     | Amend
@@ -217,6 +228,7 @@ Action = (
     | FenceAccount
     | SuspendKey
     | PlaceWithOptions
+    | MoveLocked
 )
 
 

@@ -48,6 +48,7 @@ _ERROR_CODE_NAMES = """
     ResolvedRunLimitReached SequenceRequired InvalidRetention IdempotencyKeyLimitReached
     RefundMismatch OpenWithdrawalLimitReached EncryptionKeyMismatch InvalidCiphertext InvalidLease
     ZeroTimeout ClosureCancelLimitReached InvalidRegions InvalidListingChangeCount
+    TooManyAvailableAssets InvalidSubaccountName SubaccountLimitReached ParentAccountRequired
 """
 _ERROR_CODES = _define_variants(52, **{name: [] for name in _ERROR_CODE_NAMES.split()})
 # These errors and codes consume no sequence and no idempotency key.
@@ -114,9 +115,15 @@ _SEAL = _define_struct("Seal", *_SEAL_FIELDS, VARIANT_INDEX=3)
 _READINESS = _define_struct("Readiness", Bytes32, U64, U64, Bytes64, VARIANT_INDEX=4)
 _HANDOVER = _define_struct("Handover", HandoverProof, VARIANT_INDEX=5)
 _EFFECTS = _define_variants(
-    Applied=[], Deposited=[U32], AssetListed=[U16], MarketListed=[U16], Withdrawn=[U64]
+    5,
+    Applied=[],
+    Deposited=[U32],
+    AssetListed=[U16],
+    MarketListed=[U16],
+    Withdrawn=[U64],
+    SubaccountCreated=[U32],
 )
-_DEPOSITED = _EFFECTS[1]
+_ACCOUNT_EFFECTS = (_EFFECTS[1], _EFFECTS[5])
 _ERRORS = _define_variants(
     13,
     InvalidSignature=[],
@@ -185,7 +192,8 @@ class ExecutedTransaction:
         name = self.outcome.get_details().get("code", reason)
         return name not in _REFUSALS and name != to_snake_case(UnknownVariant.__name__)
 
-    def get_credited_account(self) -> int | None:
-        if isinstance(self.outcome, Success) and isinstance(self.outcome.effect, _DEPOSITED):
+    def get_account(self) -> int | None:
+        """Returns the account that a deposit credited, or the sub-account that was created."""
+        if isinstance(self.outcome, Success) and isinstance(self.outcome.effect, _ACCOUNT_EFFECTS):
             return int(self.outcome.effect.field_0)
         return None

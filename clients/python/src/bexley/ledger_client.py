@@ -19,8 +19,10 @@ from .errors import (
 from .keyed_payments import Terms, execute_keyed_payment
 from .repetitions import compare_terms
 from .signing import SigningDomain, SigningKey
+from .stream import RETRY_INTERVAL_S
 from .times import UnixTime
 from .transactions import (
+    FIRST_RULES_VERSION_WITH_KEYS,
     FIRST_RULES_VERSION_WITH_REFERENCE,
     Deposit,
     DepositOperation,
@@ -53,6 +55,7 @@ _FAILURE_PROOF_TIMEOUT_S = 5
 # Twice a node's default `clock_tolerance_us`.
 _LEASE_MARGIN_S = 4
 _MAX_SIGNED_WITHDRAWAL_COUNT = 4096
+_UNLOCK_MARKET = 0xFFFF
 
 
 def _create_asset_query(asset: int) -> dict[str, int]:
@@ -118,6 +121,38 @@ class LedgerClient(BaseClient):
     def get_ledger_account(self, account: int) -> views.Account:
         """Waits for no ack, so it works without matchers. Only the ledger's fields are current."""
         return self._read_ledger_account(account, 0)
+
+    def get_account_settings(self, account: int) -> views.AccountSettings:
+        """Returns the defaults before rules version 4."""
+        if self.get_rules_version() < FIRST_RULES_VERSION_WITH_KEYS:
+            return views.AccountSettings()
+        # The settings have no `min_height`, so this read waits for the client's earlier writes.
+        self.get_ledger_account(account)
+        return decode_json(views.AccountSettings, self.get_json(f"/accounts/{account}/settings"))
+
+    def wait_for_unlock_receipt(self, receipt_sequence: int) -> views.FinalReceipt:
+        """Waits until the receipt of an `Unlock` or a `MoveLocked` is final and the matchers have
+        it, by the gateway's word. After the error `unavailable`, it may still settle."""
+        deadline = time.monotonic() + self.timeout_s
+        while (receipt := self._find_unlock_receipt(receipt_sequence)) is None:
+            if time.monotonic() > deadline:
+                raise GatewayError("unavailable", f"receipt {receipt_sequence} is not final yet")
+            time.sleep(RETRY_INTERVAL_S)
+        height = receipt.height
+        self._wait_for_status(
+            lambda status: status.log_settlement_height >= height,
+            f"an order log that has reached settlement height {height}",
+        )
+        return receipt
+
+    def _find_unlock_receipt(self, sequence: int) -> views.FinalReceipt | None:
+        try:
+            body = self.get_json(f"/receipts/{_UNLOCK_MARKET}/{sequence}")
+        except GatewayError as error:
+            if error.code != "not_found":
+                raise
+            return None
+        return decode_json(views.FinalReceipt, body)
 
     def submit_transaction(
         self, transaction: Transaction, *, ignore_lock_deadline: bool = False
@@ -260,7 +295,9 @@ class LedgerClient(BaseClient):
                 KeyedIssuerOperation(_, DepositOperation()) as by_owner,
             ):
                 operation = DepositOperation(self.get_ledger_account(account).owner_key, amount)
-                return by_owner == KeyedIssuerOperation(asset, operation, reference)
+                is_equal = by_owner == KeyedIssuerOperation(asset, operation, reference)
+                # A deposit to an owner key credits the parent.
+                return is_equal and self.get_account_settings(account).parent is None
         key = self.trader_keys.get(get_signer_key(own))
         return compare_terms(own, executed, key, self.chain_id, ignore_deadline)
 

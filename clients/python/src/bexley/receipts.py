@@ -45,10 +45,19 @@ class UnlockBody:
 
 
 @dataclass(frozen=True)
+class MoveBody:
+    VARIANT_INDEX: ClassVar[int] = 2
+    account: U32
+    recipient: U32
+    asset: U16
+    atoms: U64
+
+
+@dataclass(frozen=True)
 class Receipt:
     market: U16
     sequence: U64
-    body: FillsBody | UnlockBody
+    body: FillsBody | UnlockBody | MoveBody
 
 
 class RejectionReason(IntEnum):

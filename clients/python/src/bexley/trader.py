@@ -5,6 +5,7 @@ import secrets
 import threading
 import warnings
 from dataclasses import dataclass, replace
+from functools import partial
 
 from . import views
 from .actions import (
@@ -13,6 +14,7 @@ from .actions import (
     FenceAccount,
     Gtc,
     Ioc,
+    MoveLocked,
     Place,
     PlaceWithOptions,
     Request,
@@ -38,11 +40,14 @@ from .keyed_payments import Terms, execute_keyed_payment
 from .receipts import FillId
 from .session import FIRST_RULES_VERSION_WITH_SESSIONS
 from .session_switch import SessionSwitch
+from .shortfalls import execute_with_unlocks
 from .signing import SigningDomain, SigningKey
 from .threads import start_call
 from .transactions import (
     FIRST_RULES_VERSION_WITH_EXPIRY,
     FIRST_RULES_VERSION_WITH_KEYS,
+    CreateSubaccount,
+    EnableAutomaticLock,
     ExpiringOperation,
     KeyedOwnerOperation,
     Lock,
@@ -71,7 +76,8 @@ _KEY_LIFETIME_TOLERANCE = 0.01
 _EXPIRY_JITTER_US = 1_000_000
 # How a block reports the revocation of an absent key, under rules version 1 and later ones.
 _UNKNOWN_TRADING_KEY_REASONS = ("invalid_argument", "rejected")
-_STATE_CHANGES = (SetLockDeadline, TradingKey, RevokeTradingKey, SetCancelAfterClosure)
+_VERSION_4_OPERATIONS = (SetCancelAfterClosure, EnableAutomaticLock, CreateSubaccount)
+_STATE_CHANGES = (SetLockDeadline, TradingKey, RevokeTradingKey, *_VERSION_4_OPERATIONS)
 
 
 @dataclass(frozen=True)
@@ -112,7 +118,8 @@ class Trader:
         if not session.is_active:
             for action in actions:
                 if isinstance(
-                    action, (ScheduleSessionCancel, FenceAccount, SuspendKey, PlaceWithOptions)
+                    action,
+                    (ScheduleSessionCancel, FenceAccount, SuspendKey, PlaceWithOptions, MoveLocked),
                 ):
                     feature = type(action).__name__
                     client.require_rules_version(FIRST_RULES_VERSION_WITH_SESSIONS, feature)
@@ -218,10 +225,37 @@ class Trader:
         After an unknown outcome, the same operation without `nonce` resends the same transaction.
         One that sets state then executes again, if a later command may have overwritten it.
         A payment with an `idempotency_key` executes once in 24 hours, whichever process repeats it.
+        Under an automatic lock, a payment without `nonce` unlocks the funds that it lacks.
         """
+        execute = partial(self._dispatch_operation, operation, nonce, idempotency_key)
+        if nonce is None and isinstance(operation, (Transfer, Withdraw)):
+            client, account = self._client, self.account
+            return execute_with_unlocks(client, account, operation, execute, self.submit_action)
+        return execute()
+
+    def enable_automatic_lock(self) -> VerifiedTransaction:
+        """Executes `EnableAutomaticLock`, and waits until orders can spend the funds."""
+        verified = self.execute_operation(EnableAutomaticLock())
+        self._client.wait_for_matchers()
+        return verified
+
+    def create_subaccount(self, name: str) -> "Trader":
+        """Returns the trader of the sub-account with `name`, which it opens if there is none."""
+        account = self.execute_operation(CreateSubaccount(name)).account
+        assert account is not None
+        self._client.wait_for_matchers()
+        return Trader(self._client, account, self._key)
+
+    def move_locked_funds(self, recipient: int, asset: int, amount: int) -> int:
+        """Returns the receipt's sequence, for `Client.wait_for_unlock_receipt`."""
+        return self.submit_action(MoveLocked(recipient, asset, amount)).receipt_sequence or 0
+
+    def _dispatch_operation(
+        self, operation: OwnerOperation, nonce: int | None, idempotency_key: str | None
+    ) -> VerifiedTransaction:
         if idempotency_key is not None:
             return self._execute_keyed_operation(operation, nonce, idempotency_key)
-        if isinstance(operation, SetCancelAfterClosure):
+        if isinstance(operation, _VERSION_4_OPERATIONS):
             feature = type(operation).__name__
             self._client.require_rules_version(FIRST_RULES_VERSION_WITH_KEYS, feature)
         has_returned = threading.Event()
@@ -389,7 +423,11 @@ class Trader:
         min_deadline = lock.lock_deadline - elapsed_us - _LOCK_DEADLINE_TOLERANCE_US
         if min_deadline <= (verified.lock_deadline or 0):
             return True
-        return min_deadline <= self._client.get_ledger_account(self.account).lock_deadline_us
+        account = self._client.get_ledger_account(self.account)
+        return min_deadline <= account.lock_deadline_us or self._has_automatic_lock()
+
+    def _has_automatic_lock(self) -> bool:
+        return self._client.get_account_settings(self.account).has_automatic_lock
 
     def _extend_resent_lock(
         self, lock: Lock, verified: VerifiedTransaction, attempts: list[SignedOwnerCommand]
@@ -399,7 +437,8 @@ class Trader:
         client, nonce = self._client, attempts[0].command.nonce + 1
         try:
             account = client.get_ledger_account(self.account)
-            if account.lock_deadline_us + _LOCK_DEADLINE_TOLERANCE_US >= lock.lock_deadline:
+            min_deadline = lock.lock_deadline - _LOCK_DEADLINE_TOLERANCE_US
+            if account.lock_deadline_us >= min_deadline or self._has_automatic_lock():
                 return
             is_next = max(account.next_nonce, client.get_min_nonce(self.account)) == nonce
             if not is_next or account.lock_deadline_us < client.get_ledger_time():

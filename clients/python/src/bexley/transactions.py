@@ -130,6 +130,22 @@ class SetCancelAfterClosure(Framed):
     timeout_us: U64 | None
 
 
+@dataclass(frozen=True)
+class EnableAutomaticLock(Framed):
+    """Locks all available funds and every later incoming payment, with a deadline that renews
+    while the matchers work. `SetLockDeadline` ends that. It needs rules version 4."""
+
+    VARIANT_INDEX: ClassVar[int] = 9
+
+
+@dataclass(frozen=True)
+class CreateSubaccount(Framed):
+    """Opens a sub-account, or reports the one with `name`. It needs rules version 4."""
+
+    VARIANT_INDEX: ClassVar[int] = 10
+    name: str
+
+
 OwnerOperation = (
     Withdraw
     | Transfer
@@ -140,6 +156,8 @@ OwnerOperation = (
     | SetOwnerKey
     | WithdrawEncrypted
     | SetCancelAfterClosure
+    | EnableAutomaticLock
+    | CreateSubaccount
     | UnknownVariant
 )
 
@@ -435,6 +453,8 @@ def check_operation(
             message = problem
         case SetCancelAfterClosure(0):
             message = "timeout_us is 0; None removes the setting"
+        case CreateSubaccount(name) if not re.fullmatch("[a-z0-9_-]{1,32}", name):
+            message = f"name {name!a} is not 1 to 32 of the characters a-z, 0-9, - and _"
         case Withdraw(amount=0) | WithdrawEncrypted(amount=0) | Transfer(amount=0):
             message = "amount is 0"
         case Lock(_, _, deadline) | SetLockDeadline(deadline) if deadline > max_deadline:

@@ -72,7 +72,8 @@ class VerifiedFill:
 
 @dataclass(frozen=True)
 class VerifiedTransaction:
-    """A final transaction. `account` is set for a deposit, and `failure_reason` if it failed.
+    """A final transaction. `account` is set for a deposit and for a sub-account's creation, and
+    `failure_reason` if it failed.
 
     `ledger_clock` and `timestamp` are those of its block, and `lock_deadline` is set for a lock.
     `transaction` is set if an owner or an issuer signed it.
@@ -249,7 +250,7 @@ class Verifier:
                     lock_deadline = terms.operation.lock_deadline
             if digest in digests and executed.has_consumed_sequence():
                 reason = outcome.get_reason() if isinstance(outcome, Failure) else None
-                account = executed.get_credited_account()
+                account = executed.get_account()
                 return VerifiedTransaction(
                     block.header.height,
                     account,

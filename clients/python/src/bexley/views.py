@@ -177,6 +177,30 @@ class ActionResult:
 
 
 @dataclass(frozen=True)
+class Subaccount:
+    account: int
+    name: str
+
+
+@dataclass(frozen=True)
+class AccountSettings:
+    """`subaccounts` are those of the account's family, and `parent` is set for a sub-account."""
+
+    cancel_after_closure_us: int | None = None
+    has_automatic_lock: bool = False
+    parent: int | None = None
+    subaccounts: list[Subaccount] = field(default_factory=list, hash=False)
+
+
+@dataclass(frozen=True)
+class FinalReceipt:
+    """It moved funds only if `status` is `settled`."""
+
+    status: str
+    height: int
+
+
+@dataclass(frozen=True)
 class RequestAck:
     log_height: int
     results: list[ActionResult]

@@ -105,6 +105,7 @@ impl Statement {
     }
 }
 
+/// Returns those of the transactions, then of the moves, and then of the fills.
 fn list_changes(
     account: AccountId,
     ledger: &Ledger,
@@ -114,7 +115,11 @@ fn list_changes(
     let mut changes: Vec<_> =
         transactions.flat_map(ExecutedTransaction::list_balance_changes).collect();
     let fee_account = ledger.get_parameters().fee_account;
+    let mut fill_changes = Vec::new();
     for (batch, receipt, outcome) in block.iter_receipts() {
+        let move_changes =
+            receipt.body.to_move_changes().filter(|_| outcome == ReceiptOutcome::Settled);
+        changes.extend(move_changes.into_iter().flatten());
         let (ReceiptBody::Fills { fee_rates, .. }, ReceiptOutcome::Settled) =
             (&receipt.body, outcome)
         else {
@@ -125,10 +130,16 @@ fn list_changes(
             if [fill.maker_account, fill.taker_account, fee_account].contains(&account) {
                 let fill_id = FillId { book_generation, market, fill_sequence };
                 let market = &ledger.get_markets()[usize::from(market.0)];
-                changes.extend(fill.iter_balance_changes(fill_id, market, *fee_rates, fee_account));
+                fill_changes.extend(fill.iter_balance_changes(
+                    fill_id,
+                    market,
+                    *fee_rates,
+                    fee_account,
+                ));
             }
         }
     }
+    changes.append(&mut fill_changes);
     changes.retain(|change| change.account == account);
     changes
 }

@@ -7,8 +7,8 @@ use bexley_client::{Client, ClientError, Trader};
 use bexley_cluster::keys::{load_signer, parse_public_key};
 use bexley_terminal::output::Output;
 use bexley_types::{
-    AccountId, Amount, AssetId, Ed25519PublicKey, KeyLimit, KeyedOperation, OwnerOperation,
-    SECOND_US, TradingKey, TransactionError,
+    AccountId, Amount, AssetId, BlockHeight, Ed25519PublicKey, KeyLimit, KeyedOperation,
+    OwnerOperation, SECOND_US, TradingKey, TransactionError,
 };
 use clap::{Args, Subcommand};
 use serde::Serialize;
@@ -18,7 +18,10 @@ use super::{
     issuer::DepositOptions,
     journal::RepeatOptions,
     payment::execute_payment,
-    text::{describe_staleness, format_account, format_trading_account, format_transaction},
+    text::{
+        describe_staleness, format_account, format_account_settings, format_trading_account,
+        format_transaction,
+    },
     transaction::TransactionReport,
     unlock::unlock_once,
 };
@@ -41,7 +44,7 @@ pub struct AccountCommand {
 
 #[derive(Subcommand)]
 enum AccountAction {
-    /// Show balances, the lock deadline, trading keys and open orders
+    /// Show balances, the lock deadline, sub-accounts, trading keys and open orders
     Show,
     /// As an asset's issuer: credit an owner key, and open its account if it has none
     Deposit(DepositOptions),
@@ -52,7 +55,17 @@ enum AccountAction {
         #[command(flatten)]
         repeat: RepeatOptions,
     },
-    /// Replace the owner key, revoke every trading key, and wait until none can trade. Funds and open orders stay
+    /// Move locked funds that no order reserves to another account of the family, and wait until its orders can spend them
+    MoveLocked {
+        #[command(flatten)]
+        funds: Funds,
+        /// The ID of the parent or of a sub-account, or the name of a sub-account that is not a number
+        #[arg(long)]
+        recipient: String,
+        #[command(flatten)]
+        repeat: RepeatOptions,
+    },
+    /// Replace the owner key of the account and its sub-accounts, revoke their trading keys, and wait until none can trade. Funds and open orders stay
     SetOwnerKey {
         /// The new key file, from `key create`. It must own no account
         #[arg(long, value_name = "FILE")]
@@ -66,7 +79,7 @@ enum AccountAction {
 #[derive(Subcommand, Serialize)]
 #[serde(rename_all = "snake_case")]
 enum OwnerAction {
-    /// Burn available funds, which the issuer then pays out
+    /// Burn available funds, which the issuer then pays out. Under an automatic lock, it unlocks them first
     Withdraw {
         #[command(flatten)]
         funds: Funds,
@@ -77,7 +90,7 @@ enum OwnerAction {
         #[command(flatten)]
         payment: PaymentOptions,
     },
-    /// Move available funds to another account
+    /// Move available funds to another account. Under an automatic lock, it unlocks them first
     Transfer {
         #[command(flatten)]
         funds: Funds,
@@ -97,7 +110,15 @@ enum OwnerAction {
         #[command(flatten)]
         payment: PaymentOptions,
     },
-    /// Set when all locked funds return by themselves. Trading ends one receipt TTL earlier
+    /// Lock all funds and every incoming payment for trading, with a deadline that renews while the matchers work
+    EnableAutomaticLock,
+    /// Open a sub-account with its own funds, trading keys and orders, or report the one with this name
+    CreateSubaccount {
+        /// Up to 32 of a-z, 0-9, - and _. It is public
+        #[arg(long)]
+        name: String,
+    },
+    /// Set when all locked funds return by themselves, and end an automatic lock. Trading ends one receipt TTL earlier
     SetLockDeadline {
         /// The ledger time from now. The least is one receipt TTL
         #[arg(long)]
@@ -172,10 +193,18 @@ impl AccountCommand {
                 let (payer, command) = (json!(trader.get_account_id()), json!({ "unlock": funds }));
                 let journal = repeat.open_journal(client.get_chain_id(), payer, command, None)?;
                 let height =
-                    unlock_once(client, &trader, journal, (funds.asset, funds.amount)).await?;
+                    unlock_once(client, &trader, journal, (funds.asset, funds.amount), None)
+                        .await?;
                 return output.print_result(
                     &json!({ "height": height }),
                     format!("Unlocked at height {height}"),
+                );
+            }
+            AccountAction::MoveLocked { funds, recipient, repeat } => {
+                let height = move_funds(options, client, funds, &recipient, &repeat).await?;
+                return output.print_result(
+                    &json!({ "height": height }),
+                    format!("Moved at height {height}"),
                 );
             }
             AccountAction::SetOwnerKey { new_key } => {
@@ -231,24 +260,38 @@ impl OwnerAction {
                     }
                     _ => {}
                 }
-                execute_payment(client, &*options.load_account_signer(account)?, &payment, journal)
-                    .await?
+                match execute_payment(
+                    client,
+                    &*options.load_account_signer(account)?,
+                    &payment,
+                    journal,
+                )
+                .await
+                {
+                    Ok(report) => report,
+                    Err(error) if matches!(self, Self::Lock { .. }) => return Err(error),
+                    Err(error) => return Err(explain_shortfall(client, account, error).await),
+                }
             }
             // A repetition of these moves no funds.
             Self::SetLockDeadline { .. }
+            | Self::EnableAutomaticLock
+            | Self::CreateSubaccount { .. }
             | Self::AddKey { .. }
             | Self::SetCancelAfterClosure { .. } => {
                 submit_state_change(client, &trader, &operation).await?
             }
             Self::RevokeKey { public_key } => revoke_key(client, &trader, *public_key).await?,
         };
-        // The transaction is final, so a failure here must not suggest that it be repeated.
         if matches!(
             self,
-            Self::Lock { .. } | Self::AddKey { .. } | Self::SetCancelAfterClosure { .. }
-        ) && let Err(error) = client.wait_for_settlement_height(report.transaction.height).await
-        {
-            eprintln!("warning: the transaction is final, but orders cannot use it yet: {error}");
+            Self::Lock { .. }
+                | Self::EnableAutomaticLock
+                | Self::CreateSubaccount { .. }
+                | Self::AddKey { .. }
+                | Self::SetCancelAfterClosure { .. }
+        ) {
+            warn_unless_matchers_have(client, report.transaction.height).await;
         }
         Ok(report)
     }
@@ -283,8 +326,66 @@ impl OwnerAction {
             Self::SetCancelAfterClosure { timeout_s, .. } => {
                 OwnerOperation::SetCancelAfterClosure { timeout_us: timeout_s.map(convert_to_us) }
             }
+            Self::EnableAutomaticLock => OwnerOperation::EnableAutomaticLock,
+            Self::CreateSubaccount { ref name } => {
+                OwnerOperation::CreateSubaccount { name: name.clone() }
+            }
             Self::RevokeKey { public_key } => OwnerOperation::RevokeTradingKey { public_key },
         }
+    }
+}
+
+/// Returns the height at which the move settled.
+async fn move_funds(
+    options: &AccountOptions,
+    client: &Client,
+    funds: Funds,
+    recipient: &str,
+    repeat: &RepeatOptions,
+) -> Result<BlockHeight> {
+    client.read_log_time().await;
+    let trader = options.create_trader(client).await?;
+    let account = trader.get_account_id();
+    let recipient = match recipient.parse() {
+        Ok(recipient) => recipient,
+        Err(_) => (client.find_subaccount(account, recipient).await?).with_context(|| {
+            format!("the family of account {account} has no sub-account named {recipient:?}")
+        })?,
+    };
+    let command = json!({ "move_locked": funds, "recipient": recipient });
+    let journal = repeat.open_journal(client.get_chain_id(), json!(account), command, None)?;
+    let height =
+        unlock_once(client, &trader, journal, (funds.asset, funds.amount), Some(recipient)).await?;
+    warn_unless_matchers_have(client, height).await;
+    Ok(height)
+}
+
+/// The block `height` is final, so a failure here must not suggest that the command be repeated.
+async fn warn_unless_matchers_have(client: &Client, height: BlockHeight) {
+    if let Err(error) = client.wait_for_settlement_height(height).await {
+        eprintln!("warning: the transaction is final, but orders cannot use it yet: {error}");
+    }
+}
+
+/// Explains a payment that lacked available funds although the account locks them by itself.
+async fn explain_shortfall(
+    client: &Client,
+    account: AccountId,
+    error: anyhow::Error,
+) -> anyhow::Error {
+    let settings = tokio::time::timeout(SETTING_READ_TIMEOUT, client.get_account_settings(account));
+    match error.downcast_ref() {
+        Some(ClientError::TransactionFailed {
+            error: TransactionError::InsufficientFunds { .. },
+            ..
+        }) if settings.await.is_ok_and(|it| it.is_ok_and(|it| it.has_automatic_lock)) => error
+            .context(
+                "the account's lock is automatic, and the missing funds were not unlocked: check \
+                 `bexley account show` for orders that reserve them. With --nonce, run `bexley \
+                 account unlock` first. Without matchers, `bexley account set-lock-deadline \
+                 --duration-s 0` returns all funds after one receipt TTL",
+            ),
+        _ => error,
     }
 }
 
@@ -376,13 +477,11 @@ async fn show_account(options: &AccountOptions, client: &Client, output: Output)
     let staleness = describe_staleness(&ledger);
     let query =
         tokio::time::timeout(TRADING_VIEW_TIMEOUT, client.get_trading_account(account.account));
-    let setting = tokio::time::timeout(
-        SETTING_READ_TIMEOUT,
-        client.get_cancel_after_closure(account.account),
-    );
+    let setting =
+        tokio::time::timeout(SETTING_READ_TIMEOUT, client.get_account_settings(account.account));
     let (trading, setting) = tokio::join!(query, setting);
     let trading = trading.ok().and_then(|result| result.ok()?.1);
-    let cancel_after_closure = setting.ok().and_then(Result::ok);
+    let settings = setting.ok().and_then(Result::ok);
     let remaining_us = account.lock_deadline.get_us_since(ledger.ledger_clock);
     let report = json!({
         "account": account,
@@ -391,18 +490,14 @@ async fn show_account(options: &AccountOptions, client: &Client, output: Output)
         "ledger_clock_us": ledger.ledger_clock,
         "estimated_lock_expiry": ledger.timestamp.add_us(remaining_us),
         "trading": trading,
-        "settings": cancel_after_closure.map(|timeout| {
-            json!({ "cancel_after_closure_us": timeout.map(|it| it.as_micros() as u64) })
-        }),
+        "settings": settings,
     });
     let text = format!(
         "{}{}\nLocks return in {} s of ledger time\n{}{}",
         staleness.unwrap_or_default(),
         format_account(&account),
         remaining_us / SECOND_US,
-        cancel_after_closure.flatten().map_or_else(String::new, |timeout| {
-            format!("Orders are cancelled {timeout:?} after a forced closure, unless the schedule is renewed\n")
-        }),
+        settings.as_ref().map(format_account_settings).unwrap_or_default(),
         trading
             .as_ref()
             .map_or("No matcher reported the open orders".into(), format_trading_account)

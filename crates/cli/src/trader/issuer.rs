@@ -2,7 +2,7 @@
 
 use std::{path::PathBuf, sync::Arc};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bexley_client::{Client, Payment, SequenceChoice};
 use bexley_cluster::keys::{load_signer, parse_public_key};
 use bexley_crypto::Ed25519Signer;
@@ -156,7 +156,20 @@ impl DepositOptions {
         if let Some(reference) = &issuer.reference {
             command["reference"] = json!(reference);
         }
-        let account = options.account.filter(|_| owner.is_none());
+        ensure!(
+            owner.is_none() || options.subaccount.is_none(),
+            "set --owner or --subaccount, not both"
+        );
+        let account = match options.subaccount {
+            Some(_) => Some(options.find_account_id(client).await?),
+            None => options.account.filter(|_| owner.is_none()),
+        };
+        // The owner key does not tell a sub-account's deposit from an equal one to its parent.
+        if let Some(account) = account
+            && client.get_account_settings(account).await?.parent.is_some()
+        {
+            command["deposit"]["owner"] = json!({ "account": account });
+        }
         let operation = match account {
             Some(account) => IssuerOperation::DepositToAccount { account, amount },
             None => IssuerOperation::Deposit { owner_key, amount },

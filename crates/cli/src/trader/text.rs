@@ -1,14 +1,14 @@
 //! The text form of views and results.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use bexley_client::{FinalTransaction, get_wall_time};
 use bexley_terminal::output::{format_table, list_cells};
 use bexley_types::{
     Ed25519PublicKey, FeeRates, FeeTier, Fill, FillId, SECOND_US, TransactionEffect,
     client_protocol::{
-        AccountView, LedgerView, MAX_BLOCK_AGE_US, OrderBookView, OrderStatus, OrderView,
-        RegionsView, TradingAccountView,
+        AccountSettingsView, AccountView, LedgerView, MAX_BLOCK_AGE_US, OrderBookView, OrderStatus,
+        OrderView, RegionsView, TradingAccountView,
     },
 };
 use serde::Serialize;
@@ -27,6 +27,20 @@ pub fn describe_staleness(ledger: &LedgerView) -> Option<String> {
             age_us / SECOND_US
         )
     })
+}
+
+/// Each line ends with a newline.
+pub fn format_account_settings(settings: &AccountSettingsView) -> String {
+    let lock = settings
+        .has_automatic_lock
+        .then(|| "The lock is automatic: it renews while the matchers work\n".to_owned());
+    let closure = settings.cancel_after_closure_us.map(Duration::from_micros).map(|timeout| {
+        format!("Orders are cancelled {timeout:?} after a forced closure, unless the schedule is renewed\n")
+    });
+    let parent = settings.parent.map(|parent| format!("Parent account {parent}\n"));
+    let subaccounts = (settings.subaccounts.iter())
+        .map(|it| format!("Sub-account {}: {}\n", it.account, it.name));
+    [lock, closure, parent].into_iter().flatten().chain(subaccounts).collect()
 }
 
 pub fn format_transaction(FinalTransaction { height, effect }: &FinalTransaction) -> String {

@@ -1,12 +1,12 @@
-//! Requests an unlock through the journal, and takes its outcome from verified blocks.
+//! Requests an unlock or a move through the journal, and takes its outcome from verified blocks.
 
 use std::time::Duration;
 
 use anyhow::{Result, bail};
 use bexley_client::{Client, ClientError, SubmitError, Trader};
 use bexley_types::{
-    Action, ActionEffect, Amount, AssetId, BlockHeight, Digest, LedgerTime, Receipt, ReceiptBody,
-    ReceiptOutcome, RejectionReason, SECOND_US, SignedRequest,
+    AccountId, Action, ActionEffect, Amount, AssetId, BlockHeight, Digest, LedgerTime, Receipt,
+    ReceiptBody, ReceiptOutcome, RejectionReason, SECOND_US, SignedRequest,
 };
 use serde::{Deserialize, Serialize};
 
@@ -29,19 +29,33 @@ struct PendingUnlock {
 
 type UnlockStage = Stage<PendingUnlock, ()>;
 
-/// Returns the height at which the unlock's receipt settled.
+/// Returns the height at which the receipt settled. With `recipient`, the funds move there.
 pub async fn unlock_once(
     client: &Client,
     trader: &Trader,
     mut journal: Journal,
     (asset, amount): (AssetId, Amount),
+    recipient: Option<AccountId>,
 ) -> Result<BlockHeight> {
+    let (account, atoms) = (trader.get_account_id(), amount.0);
+    let (name, action, body) = match recipient {
+        None => (
+            "unlock",
+            Action::Unlock { asset, amount },
+            ReceiptBody::Unlock { account, asset, atoms },
+        ),
+        Some(recipient) => (
+            "move",
+            Action::MoveLocked { recipient, asset, amount },
+            ReceiptBody::Move { account, recipient, asset, atoms },
+        ),
+    };
     let (mut pending, is_resumed) = match journal.read_stage(|_| Ok(()))? {
         UnlockStage::Executed { height, .. } => return Ok(height),
         Stage::Pending(pending) => (pending, true),
         Stage::Unsigned => {
             let pending = PendingUnlock {
-                signed: trader.sign_actions(vec![Action::Unlock { asset, amount }]),
+                signed: trader.sign_actions(vec![action]),
                 next_height: client.get_next_height(),
                 receipt_sequence: None,
                 settlement_deadline: None,
@@ -61,7 +75,6 @@ pub async fn unlock_once(
             pending.signed.request.request_id,
         )?;
     }
-    let body = ReceiptBody::Unlock { account: trader.get_account_id(), asset, atoms: amount.0 };
     let (signed, lacks_ack) = (pending.signed.clone(), pending.receipt_sequence.is_none());
     let find_outcome = async {
         tokio::select! {
@@ -72,9 +85,9 @@ pub async fn unlock_once(
     };
     match tokio::time::timeout(UNLOCK_TIMEOUT, find_outcome).await {
         Ok(ReceiptOutcome::Settled) if pending.receipt_sequence.is_none() => bail!(
-            "the outcome is unknown: the request got no ack, so the equal unlock that settled at \
+            "the outcome is unknown: the request got no ack, so the equal {name} that settled at \
              height {} may be another client's; check `bexley account show`, and set a new \
-             --idempotency-key to unlock again",
+             --idempotency-key to {name} again",
             pending.next_height
         ),
         Ok(ReceiptOutcome::Settled) => {
@@ -85,13 +98,13 @@ pub async fn unlock_once(
         }
         Ok(outcome) => {
             journal.write_stage(UnlockStage::Unsigned)?;
-            bail!("the unlock did not settle: {outcome:?}")
+            bail!("the {name} did not settle: {outcome:?}")
         }
         Err(_) => {
             journal.write_stage(UnlockStage::Pending(pending))?;
             bail!(
-                "the unlock is not final after {UNLOCK_TIMEOUT:?}, and may still settle; repeat \
-                 the same command, which cannot unlock twice"
+                "the {name} is not final after {UNLOCK_TIMEOUT:?}, and may still settle; repeat \
+                 the same command, which cannot {name} twice"
             )
         }
     }
@@ -114,7 +127,9 @@ impl PendingUnlock {
         match client.submit_request(self.signed.clone()).await {
             Ok(ack) => {
                 for result in ack.results {
-                    if let ActionEffect::UnlockIssued { receipt_sequence } = result? {
+                    if let ActionEffect::UnlockIssued { receipt_sequence }
+                    | ActionEffect::MoveIssued { receipt_sequence } = result?
+                    {
                         self.receipt_sequence = Some(receipt_sequence);
                     }
                 }
@@ -123,7 +138,7 @@ impl PendingUnlock {
             Err(error @ SubmitError::Rejected(_)) if !is_resumed => Err(error.into()),
             // A matcher that refused the request may have relayed it.
             Err(error) => {
-                eprintln!("warning: {error}; searching the blocks for the unlock's receipt");
+                eprintln!("warning: {error}; searching the blocks for its receipt");
                 Ok(())
             }
         }

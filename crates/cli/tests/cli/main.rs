@@ -25,6 +25,7 @@ mod releases;
 mod rolling_restart;
 mod rotation;
 mod sessions;
+mod subaccounts;
 mod support;
 mod trading;
 mod upgrade;

@@ -29,6 +29,7 @@ impl PaymentCall<'_> {
         let min_deadline = bexley_types::LedgerTime(lock_deadline.0.saturating_sub(TOLERANCE_US));
         if first_deadline.max(record.ledger_clock) >= min_deadline
             || client.has_lock_deadline(account, min_deadline).await?
+            || client.get_account_settings(account).await?.has_automatic_lock
         {
             return Ok(None);
         }

@@ -4,6 +4,7 @@
 //! signed anew only once verified blocks show that those bytes have not executed, and never can.
 
 mod lock;
+mod shortfall;
 mod signing;
 mod terms;
 
@@ -115,6 +116,7 @@ impl Client {
     /// Executes `payment` and waits until it is final. Calls with the same `store` pay once, and
     /// return the same success. After `TransactionFailed`, nothing was paid and `store` is empty.
     /// After `PaymentMismatch`, the funds have moved. After any other error, repeat the call.
+    /// Under an automatic lock it unlocks the funds that it lacks, unless its sequence is chosen.
     pub async fn execute_payment<S: PaymentStore>(
         &self,
         signer: &dyn Ed25519Signer,
@@ -132,7 +134,7 @@ impl PaymentCall<'_> {
         mut self,
         store: &mut S,
     ) -> Result<(FinalPayment, Option<u64>), S::Error> {
-        let (mut stored, mut signing_count) = (store.load_pending()?, 0);
+        let (mut stored, mut signing_count, mut unlock_count) = (store.load_pending()?, 0, 0);
         loop {
             let pending = self.prepare_pending(stored.take(), store).await?;
             store.claim_transaction(pending.transaction.compute_digest())?;
@@ -148,7 +150,12 @@ impl PaymentCall<'_> {
             };
             store.save_pending(None)?;
             (signing_count, self.expected_credentials) = (signing_count + 1, None);
-            if !may_sign_again || signing_count == MAX_SIGNING_COUNT {
+            unlock_count += usize::from(!may_sign_again);
+            if signing_count == MAX_SIGNING_COUNT
+                || !(may_sign_again
+                    || (unlock_count <= shortfall::MAX_UNLOCK_COUNT
+                        && self.unlock_shortfall(&error).await))
+            {
                 return Err(error.into());
             }
         }

@@ -135,9 +135,11 @@ impl Trader {
                 client.refuse_unless_used(account, nonce, refuse_argument(reason)).await?;
             }
             OwnerOperation::SetCancelAfterClosure { .. }
+            | OwnerOperation::EnableAutomaticLock
+            | OwnerOperation::CreateSubaccount { .. }
                 if !client.read_protocol_config(true).await?.has_idempotency_keys =>
             {
-                let reason = "a cancel after a closure needs rules version 4".to_owned();
+                let reason = "the operation needs rules version 4".to_owned();
                 return Err(refuse_transaction(refuse_argument(reason)));
             }
             _ => {}
@@ -195,7 +197,7 @@ impl Trader {
     }
 
     /// With `awaits_matchers`, the operation stays pending until the matchers have seen it.
-    async fn execute_pending(
+    pub(crate) async fn execute_pending(
         &self,
         operation: OwnerOperation,
         awaits_matchers: bool,
@@ -288,7 +290,8 @@ impl Trader {
         matches!(result, Ok(Some(credentials)) if credentials.next_nonce <= command.nonce + 1)
     }
 
-    /// Sets the account's deadline to `lock_deadline`, or returns `None` if it is at least that.
+    /// Sets the account's deadline to `lock_deadline`, or returns `None` if it is at least that or
+    /// the lock is automatic.
     /// It fails if a concurrent command uses its nonce, and can then be repeated.
     pub async fn raise_lock_deadline(
         &self,
@@ -297,7 +300,9 @@ impl Trader {
         // The nonce is read first, so this cannot lower a deadline that is set after the check.
         let operation = OwnerOperation::SetLockDeadline { lock_deadline };
         let extension = self.sign_operation(operation, None).await?;
-        if self.client.has_lock_deadline(self.account, lock_deadline).await? {
+        if self.client.has_lock_deadline(self.account, lock_deadline).await?
+            || self.client.get_account_settings(self.account).await?.has_automatic_lock
+        {
             return Ok(None);
         }
         *self.expected_credentials.lock() = None;

@@ -10,7 +10,7 @@ use bexley_types::{
     create_owner_key_message,
 };
 use futures_util::{StreamExt, future::join_all};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::{Client, ClientError, FinalTransaction, Trader};
 
@@ -105,8 +105,8 @@ impl Trader {
         Ok(key_count)
     }
 
-    /// Makes `new_owner` the owner key, revokes every trading key, and returns once no earlier key
-    /// can trade. This trader cannot sign afterward, but a repeated call returns the first outcome.
+    /// Makes `new_owner` the owner key, also of its sub-accounts, revokes their trading keys, and returns
+    /// once no earlier key can trade. This trader cannot sign afterward, but a repeated call returns the first outcome.
     pub async fn replace_owner_key(
         &self,
         new_owner: &dyn Ed25519Signer,
@@ -115,7 +115,7 @@ impl Trader {
         let suspension = async {
             // Otherwise the ledger refuses the key, and the trading keys remain.
             if self.client.find_account_id(new_key).await.is_ok_and(|account| account.is_none()) {
-                self.suspend_trading_keys(None).await.ok();
+                self.suspend_family_keys().await;
             }
         };
         let replacement = async {
@@ -128,6 +128,21 @@ impl Trader {
             self.client.wait_for_revocation(success.height).await.and(Ok(success))
         };
         run_alongside(replacement, suspension).await
+    }
+
+    /// Does nothing for a sub-account, whose owner key cannot be replaced.
+    async fn suspend_family_keys(&self) {
+        let read = self.client.get_account_settings(self.account);
+        let settings = timeout(self.client.directory.options.silence_timeout, read).await;
+        let settings = settings.ok().and_then(Result::ok).unwrap_or_default();
+        if settings.parent.is_none() {
+            let accounts = settings.subaccounts.iter().map(|it| it.account).chain([self.account]);
+            join_all(accounts.map(async |account| {
+                let trader = Self::new(self.client.clone(), account, self.signer.clone());
+                trader.suspend_trading_keys(None).await
+            }))
+            .await;
+        }
     }
 
     /// Returns the transaction by which this trader's key made `new_key` the current owner key.

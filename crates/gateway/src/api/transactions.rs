@@ -80,7 +80,7 @@ pub async fn get_transaction(
 
 /// Returns the error that `transaction` gets in every block after the returned height, if the
 /// follower's ledger determines one. A used sequence does. So does another key than the owner's
-/// at the next nonce, because a change of the key would consume that nonce.
+/// at the next nonce, because a change of the key would consume that nonce, unless it is a sub-account's.
 async fn find_permanent_error(
     state: &SharedState,
     transaction: &Transaction,
@@ -91,14 +91,17 @@ async fn find_permanent_error(
         return Ok(None);
     };
     let (height, next_sequence) = match sender {
-        Sender::Account(account) => {
-            let selector = AccountSelector::Id(account);
+        Sender::Account(id) => {
+            let selector = AccountSelector::Id(id);
             let query = Query::GetAccount { selector, min_height: BlockHeight(0) };
             let (height, account) = query_follower!(state, query, Response::Account { height, account } => (height, account));
             if (account.as_ref())
                 .is_some_and(|it| it.next_nonce == sequence && it.owner_key != *signer_key)
             {
-                return Ok(Some((height, TransactionError::Unauthorized)));
+                let query = Query::GetAccountSettings { account: id, min_height: height };
+                let settings = query_follower!(state, query, Response::AccountSettings { settings, .. } => settings);
+                let is_permanent = settings.is_some_and(|it| it.parent.is_none());
+                return Ok(is_permanent.then_some((height, TransactionError::Unauthorized)));
             }
             (height, account.map(|it| it.next_nonce))
         }

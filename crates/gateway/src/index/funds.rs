@@ -34,6 +34,8 @@ pub(super) enum Table {
     Resolutions(AssetId),
     /// Height to the account's `Balances`. It is a cache.
     Balances(AccountId),
+    /// Height to the `Vec<BalanceChange>` of the account's moves.
+    Moves(AccountId),
 }
 
 impl Table {
@@ -45,6 +47,7 @@ impl Table {
             Self::Sequences(asset) => (3, asset.map_or(u32::MAX, |asset| asset.0.into())),
             Self::Resolutions(asset) => (4, asset.0.into()),
             Self::Balances(account) => (5, account.0),
+            Self::Moves(account) => (6, account.0),
         };
         create_key(tag << 32 | u64::from(id), suffix)
     }
@@ -122,6 +125,19 @@ impl Index {
         }
         if let Some(account) = funds.fee_account {
             insert_entry(Table::FeeAccounts, position, encode_value(&account));
+        }
+    }
+
+    /// `changes` are sorted by account.
+    pub(super) fn insert_moves(
+        &self,
+        batch: &mut OwnedWriteBatch,
+        height: BlockHeight,
+        changes: &[BalanceChange],
+    ) {
+        for changes in changes.chunk_by(|left, right| left.account == right.account) {
+            let key = Table::Moves(changes[0].account).create_key(height.0);
+            batch.insert(&self.funds, key, encode_value(&changes));
         }
     }
 

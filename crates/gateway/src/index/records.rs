@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use bexley_types::{
-    AccountId, BlockHeight, BookGeneration, Epoch, FeeRates, Fill, FillId, LedgerTime, MarketId,
-    MemberIndex, Receipt, ReceiptBatch, ReceiptBody, ReceiptOutcome, RejectionReason,
-    SettlementBlock, Timestamp,
+    AccountId, BalanceChange, BlockHeight, BookGeneration, Epoch, FeeRates, Fill, FillId,
+    LedgerTime, MarketId, MemberIndex, Receipt, ReceiptBatch, ReceiptBody, ReceiptOutcome,
+    RejectionReason, SettlementBlock, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -59,6 +59,8 @@ pub struct BlockEntries {
     pub repeated_fills: Vec<FillRecord>,
     pub last_receipt_sequences: BTreeMap<MarketId, u64>,
     pub transactions: Vec<TransactionRecord>,
+    /// Those of the settled moves, by account and then in execution order.
+    pub move_changes: Vec<BalanceChange>,
 }
 
 impl FillRecord {
@@ -101,6 +103,7 @@ impl BlockEntries {
         let height = finalized.block.get_header().height;
         let (mut fills, mut last_receipt_sequences) = (Vec::new(), BTreeMap::new());
         let (mut batch_sequence, mut fill_index) = (None, 0);
+        let mut move_changes = Vec::new();
         for (batch, receipt, outcome) in finalized.iter_receipts() {
             let sequence = batch.get_header().batch_sequence;
             if batch_sequence.replace(sequence) != Some(sequence) {
@@ -111,8 +114,15 @@ impl BlockEntries {
                 append_fills(&mut fills, &mut fill_index, batch, &receipt, state);
                 last_receipt_sequences.insert(receipt.market, receipt.sequence);
             }
+            if let (Some(changes), ReceiptOutcome::Settled) =
+                (receipt.body.to_move_changes(), outcome)
+            {
+                move_changes.extend(changes);
+            }
         }
+        move_changes.sort_by_key(|change| change.account);
         Self {
+            move_changes,
             block: BlockRecord::new(finalized, fills.len() as u32),
             fills,
             repeated_fills: Vec::new(),

@@ -41,7 +41,11 @@ impl EntryCounts {
     pub fn add_block(&mut self, entries: &BlockEntries) {
         let fill_keys =
             entries.fills.iter().flat_map(|it| it.iter_accounts().map(Some).chain([None]));
-        let changes = entries.transactions.iter().flat_map(|record| &record.funds.changes);
+        let changes = entries
+            .transactions
+            .iter()
+            .flat_map(|record| &record.funds.changes)
+            .chain(&entries.move_changes);
         for key in fill_keys.chain(changes.map(|change| Some(change.account))) {
             let count = self.counts.entry(key).or_default();
             *count = count.saturating_add(1);
@@ -205,6 +209,11 @@ impl StatementReader<'_> {
                 Ok((position / POSITIONS_PER_BLOCK, BlockItems { changes, ..Default::default() }))
             },
         ))?;
+        let (first_height, last_height) = window.heights.clone().into_inner();
+        let moves = self.index.scan_table(Table::Moves(self.account), first_height, last_height);
+        window.add_entries(moves.map(|entry| {
+            entry.map(|(height, changes)| (height, BlockItems { changes, ..Default::default() }))
+        }))?;
         self.add_fills(&mut window, RunOwner::Account(self.account), first..=last)?;
         self.add_fills(&mut window, RunOwner::Repeats, first..=last)?;
         for heights in self.list_fee_periods() {

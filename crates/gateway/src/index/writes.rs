@@ -109,7 +109,14 @@ impl Index {
         writer: &mut Writer,
         batch: &mut OwnedWriteBatch,
         checkpoint: &mut Checkpoint,
-        BlockEntries { block, fills, repeated_fills, last_receipt_sequences, transactions }: &BlockEntries,
+        BlockEntries {
+            block,
+            fills,
+            repeated_fills,
+            last_receipt_sequences,
+            transactions,
+            move_changes,
+        }: &BlockEntries,
     ) -> Result<Vec<RunEntry>, IndexError> {
         let height = block.height;
         (checkpoint.height, checkpoint.book_generation) = (height, block.book_generation);
@@ -158,6 +165,7 @@ impl Index {
         }
         self.insert_closed_time(batch, block);
         self.insert_transactions(batch, transactions);
+        self.insert_moves(batch, height, move_changes);
         batch.insert(&self.metadata, LAST_HEIGHT_KEY, encode_value(&height));
         batch.insert(&self.blocks, height.0.to_be_bytes(), encode_value(block));
         Ok(entries)

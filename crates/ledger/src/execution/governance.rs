@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bexley_types::{
-    Asset, AssetId, AssetTerms, ChainParameters, ErrorCode, GovernanceOperation,
+    AccountId, Asset, AssetId, AssetTerms, ChainParameters, ErrorCode, GovernanceOperation,
     GovernanceProposal, ListingChange, Market, MarketId, MarketLimits, MarketStatus, MatcherSet,
     MemberRegion, RulesActivation, TransactionEffect, ValidatorChange,
 };
@@ -63,7 +63,7 @@ impl Executor<'_> {
                 )?;
             }
             GovernanceOperation::SetAllowance { account, multiplier } => {
-                account.map(|account| self.get_lock(account)).transpose()?;
+                account.map(|account| self.check_parent_account(account)).transpose()?;
                 Arc::make_mut(&mut self.globals.extended.allowances)
                     .set_multiplier(account, multiplier)?;
             }
@@ -129,7 +129,7 @@ impl Executor<'_> {
                 Arc::make_mut(&mut self.globals.extended.fee_tiers).set_tier(tier);
             }
             GovernanceOperation::AssignFeeTier { tier, ref accounts } => {
-                accounts.iter().try_for_each(|account| self.get_lock(*account).map(drop))?;
+                accounts.iter().try_for_each(|account| self.check_parent_account(*account))?;
                 Arc::make_mut(&mut self.globals.extended.fee_tiers).assign_tier(tier, accounts)?;
             }
             GovernanceOperation::ChangeListings { ref changes } => {
@@ -149,6 +149,12 @@ impl Executor<'_> {
             }
         }
         Ok(TransactionEffect::Applied)
+    }
+
+    /// A sub-account has the fee tier and the allowance of its parent.
+    fn check_parent_account(&self, account: AccountId) -> Result<(), Failure> {
+        self.get_lock(account)?;
+        Ok(self.globals.subaccounts.require_parent(account)?)
     }
 
     fn schedule_matchers(

@@ -9,7 +9,6 @@ use bexley_types::{
 use super::transactions::Executor;
 use crate::{
     account_store::Write,
-    amount_table::BalanceKind::Available,
     error::{Failure, require_argument},
 };
 
@@ -113,13 +112,14 @@ impl Executor<'_> {
         asset: AssetId,
         amount: Amount,
     ) -> Result<(), Failure> {
-        self.complete_refund(account)?;
         self.globals.listings.get_asset_mut(asset)?.supply.0 += amount.0;
-        self.writes.credit_balance(Available, account, asset, amount);
-        Ok(())
+        self.credit_payment(account, asset, amount)
     }
 
-    fn open_account(&mut self, owner_key: &Ed25519PublicKey) -> Result<AccountId, Failure> {
+    pub(super) fn open_account(
+        &mut self,
+        owner_key: &Ed25519PublicKey,
+    ) -> Result<AccountId, Failure> {
         self.check_public_key("owner_key", owner_key)?;
         let account = AccountId(self.writes.get_accounts().get_count());
         require_argument(account.0 < u32::MAX, ErrorCode::AccountLimitReached, || {

@@ -4,9 +4,11 @@
 //! an invalid block into a valid one, never change a valid block's result.
 
 mod batches;
+mod families;
 mod governance;
 mod issuers;
 mod keyed;
+mod locks;
 mod preexecution;
 mod receipts;
 mod transactions;
@@ -167,10 +169,12 @@ impl Ledger {
         self.globals.extended.activate_due_rules(self.globals.height, self.globals.clock)?;
         self.globals.initialize_new_rules(parent_globals.get_protocol_config());
         self.idempotency_keys.remove_expired_records(self.globals.clock);
+        self.end_lapsed_period(log);
         self.revert_stale_batches(&input, parent_globals);
         let outcomes = self.run_transactions(input.transactions, verifier.as_deref_mut(), log)?;
         self.admit_batches(input.batch_runs, input.batches, verifier)?;
         let (receipt_failures, fill_count) = self.settle_batches(input.batches, log);
+        self.renew_open_period(input.batches, log);
         self.finish_block(parent_globals.timestamp);
         self.assert_supplies(parent_globals);
         if self.get_book_generation() != parent_globals.epoch_registry.book_generation {

@@ -118,8 +118,9 @@ impl Ledger {
         }
         let start = self.preexecuted.log.get_length();
         let parameters = self.globals.extended.settings.get_parameters(&self.chain.genesis);
+        let families = self.globals.subaccounts.get_families();
         let mut settlement = Settlement::new(
-            (parameters, &self.globals.listings, self.globals.clock),
+            (parameters, &self.globals.listings, families, self.globals.clock),
             self.globals.extended.rules.version,
             &mut replay_record,
             (
@@ -178,11 +179,22 @@ impl Ledger {
     fn collect_accesses(&self, transactions: &[Transaction]) -> Option<Accesses> {
         let mut accesses = Accesses::default();
         let Accesses { amounts, accounts } = &mut accesses;
+        // A transaction that starts or ends an automatic lock conflicts with its whole account.
+        let get_credited_amount = |account, asset| {
+            (
+                account,
+                if self.accounts.has_automatic_lock(account) { Locked } else { Available },
+                asset,
+            )
+        };
         for transaction in transactions {
             if let Some((account, operation)) = transaction.get_owner_operation() {
                 match *operation {
                     OwnerOperation::Transfer { recipient, asset, .. } => {
-                        amounts.extend([account, recipient].map(|it| (it, Available, asset)));
+                        amounts.extend([
+                            (account, Available, asset),
+                            get_credited_amount(recipient, asset),
+                        ]);
                     }
                     OwnerOperation::Withdraw { asset, .. }
                     | OwnerOperation::WithdrawEncrypted { asset, .. } => {
@@ -192,13 +204,14 @@ impl Ledger {
                         amounts.extend([Available, Locked].map(|kind| (account, kind, asset)));
                     }
                     // A later deposit to the new key reaches this account in any asset.
-                    OwnerOperation::SetLockDeadline { .. } | OwnerOperation::SetOwnerKey { .. } => {
+                    OwnerOperation::SetLockDeadline { .. }
+                    | OwnerOperation::EnableAutomaticLock
+                    | OwnerOperation::SetOwnerKey { .. } => {
                         accounts.insert(account);
                     }
                     OwnerOperation::AddTradingKey(_)
                     | OwnerOperation::RevokeTradingKey { .. }
                     | OwnerOperation::SetCancelAfterClosure { .. }
-                    | OwnerOperation::EnableAutomaticLock
                     | OwnerOperation::CreateSubaccount { .. } => {}
                 }
                 continue;
@@ -212,7 +225,7 @@ impl Ledger {
                 | IssuerOperation::DepositToAccount { account, .. } => Some(account),
                 IssuerOperation::MarkPaid { .. } | IssuerOperation::SetEncryptionKey { .. } => None,
             };
-            amounts.extend(account.map(|account| (account, Available, asset)));
+            amounts.extend(account.map(|account| get_credited_amount(account, asset)));
         }
         Some(accesses)
     }

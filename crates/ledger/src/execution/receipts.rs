@@ -13,7 +13,7 @@ use bexley_types::{
 };
 
 use crate::{
-    Ledger, ReplayRecord,
+    Families, Ledger, ReplayRecord,
     amount_table::BalanceKind::{Available, Locked},
     asset_sums::AssetSums,
     listings::Listings,
@@ -46,8 +46,9 @@ impl Ledger {
     ) -> (Vec<ReceiptFailureRange>, u64) {
         let (preexecuted_count, fill_count) = self.take_preexecuted_batches(batches.len(), log);
         let parameters = self.globals.extended.settings.get_parameters(&self.chain.genesis);
+        let families = self.globals.subaccounts.get_families();
         let mut settlement = Settlement::new(
-            (parameters, &self.globals.listings, self.globals.clock),
+            (parameters, &self.globals.listings, families, self.globals.clock),
             self.globals.extended.rules.version,
             &mut self.globals.replay_record,
             (WriteSet::new(&mut self.accounts, log), &mut self.spare_buffers.fees),
@@ -68,6 +69,7 @@ pub(super) struct SettlementTotals {
 pub(super) struct Settlement<'a> {
     parameters: &'a ChainParameters,
     listings: &'a Listings,
+    families: &'a Families,
     clock: LedgerTime,
     rules_version: RulesVersion,
     replay_record: &'a mut ReplayRecord,
@@ -82,7 +84,12 @@ pub(super) struct Settlement<'a> {
 
 impl<'a> Settlement<'a> {
     pub fn new(
-        (parameters, listings, clock): (&'a ChainParameters, &'a Listings, LedgerTime),
+        (parameters, listings, families, clock): (
+            &'a ChainParameters,
+            &'a Listings,
+            &'a Families,
+            LedgerTime,
+        ),
         rules_version: RulesVersion,
         replay_record: &'a mut ReplayRecord,
         (writes, fees): (WriteSet<'a>, &'a mut AssetSums),
@@ -90,6 +97,7 @@ impl<'a> Settlement<'a> {
         Self {
             parameters,
             listings,
+            families,
             clock,
             rules_version,
             replay_record,
@@ -222,8 +230,9 @@ impl Settlement<'_> {
         let id = receipt.as_ref().map(|receipt| (receipt.market, receipt.sequence));
         let (market, sequence) =
             id.or_else(|| Receipt::decode_id(bytes)).ok_or(RejectionReason::Malformed)?;
-        let receipt =
-            receipt.as_ref().filter(|receipt| is_well_formed(receipt, fills, self.listings));
+        let receipt = receipt
+            .as_ref()
+            .filter(|receipt| is_well_formed(receipt, fills, self.listings, self.families));
         match receipt.map(|receipt| &receipt.body) {
             Some(&ReceiptBody::Fills { first_fill_sequence, .. }) => (self.replay_record)
                 .consume_fills_receipt((market, sequence), first_fill_sequence, fills.len())?,
@@ -237,7 +246,12 @@ impl Settlement<'_> {
             ReceiptBody::Fills { fee_rates, .. } => {
                 self.settle_fills(market, fee_rates, fills, deadline)?;
             }
-            ReceiptBody::Move { .. } => return Err(RejectionReason::Malformed),
+            ReceiptBody::Move { account, recipient, asset, atoms } => {
+                check_lock(&self.writes, account, deadline)?;
+                check_lock(&self.writes, recipient, deadline)?;
+                debit_locked(&mut self.writes, account, asset, Amount(atoms))?;
+                self.writes.credit_balance(Locked, recipient, asset, Amount(atoms));
+            }
             ReceiptBody::Unlock { account, asset, atoms } => {
                 self.has_order_dependent_unlock |=
                     atoms == 0 || account == self.parameters.fee_account;
@@ -275,14 +289,26 @@ impl Settlement<'_> {
     }
 }
 
-fn is_well_formed(receipt: &Receipt, fills: &[Fill], listings: &Listings) -> bool {
+fn is_well_formed(
+    receipt: &Receipt,
+    fills: &[Fill],
+    listings: &Listings,
+    families: &Families,
+) -> bool {
     match &receipt.body {
         ReceiptBody::Fills { .. } => {
             receipt.market != MarketId::UNLOCK
                 && (1..=MAX_FILLS_PER_RECEIPT).contains(&fills.len())
                 && fills.iter().all(|fill| fill.price_ticks > 0 && fill.quantity_lots > 0)
         }
-        ReceiptBody::Move { .. } => false,
+        // No family exists under rules without `has_subaccounts`.
+        &ReceiptBody::Move { account, recipient, asset, atoms } => {
+            receipt.market == MarketId::UNLOCK
+                && listings.get_asset(asset).is_ok()
+                && atoms > 0
+                && account != recipient
+                && families.is_same_family(account, recipient)
+        }
         ReceiptBody::Unlock { asset, .. } => {
             receipt.market == MarketId::UNLOCK && listings.get_asset(*asset).is_ok()
         }

@@ -8,7 +8,7 @@ use std::{cmp::Ordering, sync::Arc};
 
 use bexley_types::{
     AccountId, Amount, Approval, AssetId, Ed25519PublicKey, ErrorCode, GovernanceKeys,
-    GovernanceOperation, LedgerTime, MAX_CLOSURE_CANCEL_COUNT, MAX_TRADING_KEYS_PER_ACCOUNT,
+    GovernanceOperation, MAX_CLOSURE_CANCEL_COUNT, MAX_TRADING_KEYS_PER_ACCOUNT,
     MAX_WITHDRAWAL_DESTINATION_BYTES, OwnerOperation, Sender, Timestamp, TradingKey, Transaction,
     TransactionEffect, TransactionError, TransactionOutcome, check_reference,
 };
@@ -17,7 +17,7 @@ use crate::{
     BlockError, Ledger, LockStatus, SignatureVerifier,
     account_record::{Credentials, TradingKeys},
     account_store::Write,
-    amount_table::BalanceKind::{Available, Locked},
+    amount_table::BalanceKind::Available,
     error::{Failure, require_argument},
     idempotency::IdempotencyKeys,
     ledger::{ChainContext, Globals},
@@ -323,22 +323,18 @@ impl Executor<'_> {
                 }
                 cancels.set(account, timeout_us);
             }
-            OwnerOperation::EnableAutomaticLock | OwnerOperation::CreateSubaccount { .. } => {
-                return Err(ErrorCode::RulesNotActive.into());
-            }
             OwnerOperation::Transfer { recipient, asset, amount } => {
                 self.get_lock(recipient)?;
                 self.debit_available(account, asset, amount)?;
-                self.complete_refund(recipient)?;
-                self.writes.credit_balance(Available, recipient, asset, amount);
+                self.credit_payment(recipient, asset, amount)?;
             }
             OwnerOperation::Lock { asset, amount, lock_deadline } => {
-                self.debit_available(account, asset, amount)?;
-                self.set_lock_deadline(
-                    account,
-                    lock_deadline.max(self.get_lock(account)?.deadline),
-                )?;
-                self.writes.credit_balance(Locked, account, asset, amount);
+                self.lock_funds(account, (asset, amount), lock_deadline)?;
+            }
+            OwnerOperation::EnableAutomaticLock => self.enable_automatic_lock(account)?,
+            OwnerOperation::CreateSubaccount { ref name } => {
+                let account = self.create_subaccount(account, name)?;
+                return Ok(TransactionEffect::SubaccountCreated { account });
             }
             OwnerOperation::SetLockDeadline { lock_deadline } => {
                 self.set_lock_deadline(account, lock_deadline)?;
@@ -354,14 +350,7 @@ impl Executor<'_> {
                 self.replace_trading_key(account, &public_key, None)?;
             }
             OwnerOperation::SetOwnerKey { owner_key, .. } => {
-                self.check_public_key("owner_key", &owner_key)?;
-                if self.writes.get_accounts().find_account(&owner_key).is_some() {
-                    return Err(ErrorCode::OwnerKeyInUse.into());
-                }
-                self.update_credentials(account, |credentials| {
-                    (credentials.owner_key, credentials.trading_keys) =
-                        (owner_key, TradingKeys::default());
-                });
+                self.replace_owner_key(account, owner_key)?;
             }
         }
         Ok(TransactionEffect::Applied)
@@ -374,39 +363,15 @@ impl Executor<'_> {
             .ok_or(TransactionError::UnknownAccount { account })
     }
 
-    fn update_credentials(&mut self, account: AccountId, update: impl FnOnce(&mut Credentials)) {
+    pub(super) fn update_credentials(
+        &mut self,
+        account: AccountId,
+        update: impl FnOnce(&mut Credentials),
+    ) {
         let credentials = self.writes.get_accounts().get_credentials(account);
         let mut credentials = Box::new(credentials.expect("the sender was checked"));
         update(&mut credentials);
         self.writes.apply_write(Write::Credentials { account, credentials });
-    }
-
-    /// Moves an expired account's locked funds, in all assets, to `available`.
-    pub(super) fn complete_refund(&mut self, account: AccountId) -> Result<(), Failure> {
-        if self.get_lock(account)?.is_expired(self.globals.clock) {
-            let amounts = self.writes.get_accounts().list_locked_amounts(account);
-            for (asset, amount) in amounts.into_iter().rev() {
-                self.writes
-                    .debit_balance(Locked, account, asset, amount)
-                    .expect("it is the balance");
-                self.writes.credit_balance(Available, account, asset, amount);
-            }
-        }
-        Ok(())
-    }
-
-    /// The clamp keeps the deadline at or after that of every receipt certified so far.
-    fn set_lock_deadline(
-        &mut self,
-        account: AccountId,
-        deadline: LedgerTime,
-    ) -> Result<(), Failure> {
-        let clock = self.globals.clock;
-        let deadline = deadline.max(clock.add_us(self.chain.genesis.parameters.receipt_ttl_us));
-        let generation = self.get_lock(account)?.apply_expiry(clock).generation;
-        let status = Box::new(LockStatus { deadline, generation });
-        self.writes.apply_write(Write::Lock { account, status });
-        Ok(())
     }
 
     pub(super) fn debit_available(

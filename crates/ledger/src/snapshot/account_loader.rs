@@ -15,10 +15,7 @@ use std::{
 use bexley_crypto::has_small_order;
 use bexley_types::AccountId;
 
-use super::{
-    AccountChunk,
-    restore::{create_error, require_state},
-};
+use super::{AccountChunk, restore::require_state};
 use crate::{
     SnapshotError, account_record::AccountRecord, account_store::AccountStore, key_table::KeyTable,
     owner_index::OwnerIndexBuilder,
@@ -156,14 +153,13 @@ impl AccountLoader {
         self.owner_index.add_batch(&batch);
     }
 
-    pub fn finish_accounts(mut self) -> LoadResult<AccountStore> {
+    /// Also returns the accounts that have the owner key of an earlier one, ascending.
+    pub fn finish_accounts(mut self) -> LoadResult<(AccountStore, Vec<AccountId>)> {
         self.send_pending_chunks();
         let (mut accounts, _) = self.rows.finish_table()?;
         let keys = self.keys.finish_table()?;
-        let owner_index = self.owner_index.finish_table()?.build(&keys).map_err(|account| {
-            create_error(format!("account {account} has the owner_key of an earlier account"))
-        })?;
+        let (owner_index, duplicates) = self.owner_index.finish_table()?.build(&keys);
         accounts.install_keys(keys, owner_index);
-        Ok(accounts)
+        Ok((accounts, duplicates))
     }
 }

@@ -23,7 +23,10 @@ pub use self::{
     restore::LedgerRestorer,
     sections::is_sectioned_snapshot,
 };
-use crate::{Ledger, account_store::AccountStore, idempotency::IdempotencyKeys, ledger::Globals};
+use crate::{
+    Ledger, account_store::AccountStore, idempotency::IdempotencyKeys, ledger::Globals,
+    lock_periods::OpenPeriod,
+};
 
 /// That of a successful transfer.
 const IDEMPOTENCY_RECORD_BYTES: u64 = 56;
@@ -44,12 +47,14 @@ impl Ledger {
     pub fn into_chunks(mut self) -> impl Iterator<Item = Vec<u8>> + Send {
         let create_chunks = move || {
             self.revert_speculative_blocks();
+            let open_period = OpenPeriod::capture_members(&self.accounts);
             let account_chunks =
                 accounts::encode_all(self.accounts, self.globals.get_protocol_config());
             encode_chunks(
                 Some(self.chain.chain_id),
                 self.globals,
                 self.idempotency_keys,
+                open_period,
                 account_chunks,
             )
         };
@@ -73,11 +78,12 @@ pub(crate) fn encode_chunks(
     chain_id: Option<ChainId>,
     globals: Globals,
     idempotency_keys: IdempotencyKeys,
+    open_period: OpenPeriod,
     account_chunks: impl Iterator<Item = Vec<u8>> + Send,
 ) -> impl Iterator<Item = Vec<u8>> + Send {
     let mut chunks: Box<dyn Iterator<Item = Vec<u8>> + Send> =
         if globals.get_protocol_config().has_snapshot_sections {
-            Box::new(sections::encode_globals(chain_id, globals, idempotency_keys))
+            Box::new(sections::encode_globals(chain_id, globals, idempotency_keys, open_period))
         } else {
             Box::new(legacy::encode_globals(chain_id, &globals).into_iter())
         };

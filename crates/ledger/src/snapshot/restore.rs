@@ -18,6 +18,7 @@ use crate::{
     idempotency::IdempotencyKeys,
     ledger::{ChainContext, Globals},
     listings::AssetRecord,
+    lock_periods::OpenPeriod,
 };
 
 /// What the first chunk states.
@@ -51,6 +52,7 @@ pub struct LedgerRestorer {
     /// Those of the chunks so far.
     account_count: u32,
     idempotency_keys: IdempotencyKeys,
+    open_period: OpenPeriod,
     chunk_count: u32,
 }
 
@@ -81,6 +83,7 @@ impl LedgerRestorer {
             state: None,
             account_count: 0,
             idempotency_keys: Default::default(),
+            open_period: Default::default(),
             chunk_count: 0,
         }
     }
@@ -122,7 +125,12 @@ impl LedgerRestorer {
                 match decoder {
                     Decoder::Sections(decoder) => {
                         decoder
-                            .add_chunk(chunk, globals, &mut self.idempotency_keys)
+                            .add_chunk(
+                                chunk,
+                                globals,
+                                &mut self.idempotency_keys,
+                                &mut self.open_period,
+                            )
                             .map_err(DecodeError::new::<Globals>)?;
                     }
                     Decoder::Legacy(decoder) => decoder.add_chunk((index, chunk), globals)?,
@@ -154,7 +162,14 @@ impl LedgerRestorer {
         let (decoder, Opening { chain_id, mut globals, asset_count }, loader) =
             (self.state.filter(|_| is_complete))
                 .ok_or(SnapshotError::Incomplete { chunk_count: self.chunk_count })?;
-        let accounts = loader.finish_accounts()?;
+        let (mut accounts, duplicates) = loader.finish_accounts()?;
+        globals
+            .subaccounts
+            .complete_restore(accounts.get_keys(), &duplicates)
+            .map_err(create_error)?;
+        require_state(self.open_period.restore_members(&mut accounts), || {
+            "the automatic locks do not match the accounts".to_owned()
+        })?;
         let has_sections = matches!(decoder, Decoder::Sections(_));
         require_state(has_sections == globals.get_protocol_config().has_snapshot_sections, || {
             format!("the format is not that of rules version {}", globals.extended.rules.version)
@@ -165,6 +180,9 @@ impl LedgerRestorer {
         if chain_id.is_none() {
             require_state(self.idempotency_keys.get_count() == 0, || {
                 "a genesis ledger must not set idempotency_keys".to_owned()
+            })?;
+            require_state(self.open_period.deadline.is_none(), || {
+                "a genesis ledger must not set automatic locks".to_owned()
             })?;
             complete_genesis(&mut globals, &self.chain.genesis)?;
         }

@@ -16,7 +16,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::restore::{Opening, check_version};
 use crate::{
     SnapshotError, extended_state::ExtendedState, idempotency::IdempotencyKeys, ledger::Globals,
-    listings::Listings, rules::RulesSchedule,
+    listings::Listings, lock_periods::OpenPeriod, rules::RulesSchedule,
 };
 
 const MAGIC: Magic = *b"ledger/2";
@@ -65,6 +65,7 @@ impl<T: Default + PartialEq + BorshSerialize + BorshDeserialize> Section for T {
 fn list_sections<'a>(
     globals: &'a mut Globals,
     idempotency_keys: &'a mut IdempotencyKeys,
+    open_period: &'a mut OpenPeriod,
 ) -> Vec<(SectionId, &'a mut dyn Section)> {
     let Globals {
         height: _,
@@ -93,6 +94,7 @@ fn list_sections<'a>(
         encryption_keys,
         closure_cancels,
         regions,
+        subaccounts,
     } = globals;
     vec![
         (SectionId::new(1, 1), assets),
@@ -114,6 +116,8 @@ fn list_sections<'a>(
         (SectionId::new(17, 1), last_unrecorded_payouts),
         (SectionId::new(18, 1), encryption_keys),
         (SectionId::new(19, 1), closure_cancels),
+        (SectionId::new(20, 1), open_period),
+        (SectionId::new(21, 1), subaccounts),
         (SectionId::new(30, 1), regions),
     ]
 }
@@ -128,6 +132,7 @@ pub(super) fn encode_globals(
     chain_id: Option<ChainId>,
     mut globals: Globals,
     mut idempotency_keys: IdempotencyKeys,
+    mut open_period: OpenPeriod,
 ) -> impl Iterator<Item = Vec<u8>> + Send {
     let Globals { height, timestamp, clock, state_digest, account_count, .. } = globals;
     let head = Head {
@@ -137,7 +142,7 @@ pub(super) fn encode_globals(
         asset_count: globals.listings.assets.len() as u32,
         position: chain_id.map(|chain_id| Position { chain_id, timestamp, clock, state_digest }),
     };
-    let sections = list_sections(&mut globals, &mut idempotency_keys)
+    let sections = list_sections(&mut globals, &mut idempotency_keys, &mut open_period)
         .into_iter()
         .map(|(id, it)| (id, it.encode_bodies()));
     encode_sections(MAGIC, std::iter::once((HEAD, encode_items([head]))).chain(sections).collect())
@@ -183,13 +188,15 @@ impl SectionDecoder {
         chunk: &[u8],
         globals: &mut Globals,
         idempotency_keys: &mut IdempotencyKeys,
+        open_period: &mut OpenPeriod,
     ) -> io::Result<()> {
         let next = self.reader.read_chunk(chunk)?;
         let has_ended = |(id, _): &mut (SectionId, _)| next.is_none_or(|next| next.0 != *id);
         if let Some((id, bodies)) = self.pending.take_if(has_ended) {
-            let (_, section) =
-                (list_sections(globals, idempotency_keys).into_iter().find(|it| it.0 == id))
-                    .ok_or_else(|| id.create_unknown_error())?;
+            let (_, section) = (list_sections(globals, idempotency_keys, open_period)
+                .into_iter()
+                .find(|it| it.0 == id))
+            .ok_or_else(|| id.create_unknown_error())?;
             section.restore_bodies(&bodies)?;
         }
         if let Some((id, body)) = next {

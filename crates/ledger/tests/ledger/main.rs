@@ -1,5 +1,6 @@
 //! Tests of the ledger through its public API.
 
+mod automatic_locks;
 mod blocks;
 mod closure;
 mod fill_sequences;
@@ -20,6 +21,7 @@ mod rotation;
 mod rules;
 mod settings;
 mod snapshots;
+mod subaccounts;
 mod support;
 mod transactions;
 mod validators;

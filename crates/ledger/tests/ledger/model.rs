@@ -18,6 +18,8 @@ struct Account {
     available: BTreeMap<AssetId, i128>,
     locked: BTreeMap<AssetId, i128>,
     lock_deadline: LedgerTime,
+    has_automatic_lock: bool,
+    parent: Option<AccountId>,
 }
 
 impl From<AccountView> for Account {
@@ -39,7 +41,12 @@ fn add_atoms(amounts: &mut BTreeMap<AssetId, i128>, asset: AssetId, change: i128
 
 fn list_accounts(ledger: &Ledger) -> BTreeMap<AccountId, Account> {
     let views = (0..).map_while(|id| ledger.get_account_view(AccountSelector::Id(AccountId(id))));
-    views.map(|view| (view.account, view.into())).collect()
+    let create_entry = |view: AccountView| {
+        let (id, settings) = (view.account, ledger.get_account_settings(view.account).unwrap());
+        let (has_automatic_lock, parent) = (settings.has_automatic_lock, settings.parent);
+        (id, Account { has_automatic_lock, parent, ..view.into() })
+    };
+    views.map(create_entry).collect()
 }
 
 #[derive(Clone, Default)]
@@ -48,6 +55,7 @@ pub struct Model {
     markets: Vec<Market>,
     settled_ids: BTreeSet<(MarketId, u64)>,
     clock: LedgerTime,
+    automatic_deadline: Option<LedgerTime>,
     retained_keys: BTreeMap<(Sender, IdempotencyKey), Timestamp>,
     pub open_withdrawals: BTreeMap<(AssetId, u64), (AccountId, Amount)>,
 }
@@ -60,6 +68,9 @@ impl Model {
 
     pub fn apply_block(&mut self, block: &SettlementBlock) {
         self.clock = block.block.get_header().as_settlement().unwrap().ledger_clock;
+        if self.automatic_deadline.take_if(|it| *it < self.clock.add_us(TTL_US)).is_some() {
+            self.accounts.values_mut().for_each(|account| account.has_automatic_lock = false);
+        }
         for account in
             self.accounts.values_mut().filter(|account| self.clock > account.lock_deadline)
         {
@@ -75,6 +86,31 @@ impl Model {
                 self.apply_receipt(&receipt, batch.get_header().deadline);
             }
         }
+        if let Some(deadline) = &mut self.automatic_deadline
+            && deadline.get_us_since(self.clock) <= AUTOMATIC_LOCK_US - TTL_US
+            && block.payloads.iter().any(|batch| batch.get_header().deadline >= self.clock)
+        {
+            *deadline = self.clock.add_us(AUTOMATIC_LOCK_US);
+            for account in self.accounts.values_mut().filter(|it| it.has_automatic_lock) {
+                account.lock_deadline = *deadline;
+            }
+        }
+    }
+
+    fn enable_automatic_lock(&mut self, account: AccountId) {
+        let account = self.accounts.get_mut(&account).unwrap();
+        let deadline = self.automatic_deadline.get_or_insert(self.clock.add_us(AUTOMATIC_LOCK_US));
+        (account.lock_deadline, account.has_automatic_lock) = (*deadline, true);
+        for (asset, amount) in std::mem::take(&mut account.available) {
+            add_atoms(&mut account.locked, asset, amount);
+        }
+    }
+
+    fn credit_payment(&mut self, account: AccountId, asset: AssetId, amount: Amount) {
+        let account = self.accounts.entry(account).or_default();
+        let amounts =
+            if account.has_automatic_lock { &mut account.locked } else { &mut account.available };
+        add_atoms(amounts, asset, amount.0.into());
     }
 
     fn apply_transaction(&mut self, entry: &ExecutedTransaction, timestamp: Timestamp) {
@@ -94,6 +130,12 @@ impl Model {
         let Ok(effect) = entry.outcome else { return };
         if let Some((account, operation)) = entry.transaction.get_owner_operation() {
             self.apply_command(account, operation);
+            if let TransactionEffect::SubaccountCreated { account: id } = effect
+                && !self.accounts.contains_key(&id)
+            {
+                self.accounts.insert(id, Account { parent: Some(account), ..Account::default() });
+                self.enable_automatic_lock(id);
+            }
         }
         if let Some(Withdrawal {
             account, asset, amount, payout_sequence: Some(sequence), ..
@@ -105,12 +147,12 @@ impl Model {
         match (operation, effect) {
             (IssuerOperation::Deposit { amount, .. }, TransactionEffect::Deposited { account })
             | (IssuerOperation::DepositToAccount { account, amount }, _) => {
-                self.add_available(account, asset, amount.0.into());
+                self.credit_payment(account, asset, amount);
             }
             (IssuerOperation::Refund { payout_sequence, .. }, _) => {
                 let (account, amount) =
                     self.open_withdrawals.remove(&(asset, payout_sequence)).unwrap();
-                self.add_available(account, asset, amount.0.into());
+                self.credit_payment(account, asset, amount);
             }
             (IssuerOperation::MarkPaid { payout_sequence }, _) => {
                 self.open_withdrawals.remove(&(asset, payout_sequence)).unwrap();
@@ -151,24 +193,27 @@ impl Model {
             }
             OwnerOperation::Transfer { recipient, asset, amount } => {
                 self.add_available(account, asset, -i128::from(amount.0));
-                self.add_available(recipient, asset, amount.0.into());
+                self.credit_payment(recipient, asset, amount);
             }
             OwnerOperation::Lock { asset, amount, lock_deadline } => {
-                self.set_deadline(
-                    account,
-                    lock_deadline.max(self.accounts[&account].lock_deadline),
-                );
+                if !self.accounts[&account].has_automatic_lock {
+                    self.set_deadline(
+                        account,
+                        lock_deadline.max(self.accounts[&account].lock_deadline),
+                    );
+                }
                 self.add_available(account, asset, -i128::from(amount.0));
                 self.add_locked(account, asset, amount.0.into(), self.clock);
             }
             OwnerOperation::SetLockDeadline { lock_deadline } => {
+                self.accounts.get_mut(&account).unwrap().has_automatic_lock = false;
                 self.set_deadline(account, lock_deadline)
             }
+            OwnerOperation::EnableAutomaticLock => self.enable_automatic_lock(account),
             OwnerOperation::AddTradingKey(_)
             | OwnerOperation::RevokeTradingKey { .. }
             | OwnerOperation::SetOwnerKey { .. }
             | OwnerOperation::SetCancelAfterClosure { .. }
-            | OwnerOperation::EnableAutomaticLock
             | OwnerOperation::CreateSubaccount { .. } => {}
         }
     }
@@ -181,6 +226,9 @@ impl Model {
         let (rates, fills) = match &receipt.body {
             ReceiptBody::Fills { fee_rates, fills, .. } => (fee_rates, fills),
             &ReceiptBody::Move { account, recipient, asset, atoms } => {
+                let [left, right] =
+                    [account, recipient].map(|id| self.accounts[&id].parent.unwrap_or(id));
+                assert_eq!(left, right, "funds left their family");
                 self.add_locked(account, asset, -i128::from(atoms), deadline);
                 return self.add_locked(recipient, asset, atoms.into(), deadline);
             }

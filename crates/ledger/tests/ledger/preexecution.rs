@@ -2,7 +2,10 @@
 
 use bexley_ledger::{
     BlockError, BlockInput, Ledger, SignatureVerifier,
-    fixtures::{TestChain, TestConfig, assemble_batch, create_fill, create_unlock_receipt},
+    fixtures::{
+        TestChain, TestConfig, assemble_batch, create_fill, create_move_receipt,
+        create_unlock_receipt,
+    },
 };
 use bexley_types::{
     AccountId, Amount, AssetId, BlockHeight, EpochStatus, GovernanceOperation, IssuerOperation,
@@ -15,6 +18,8 @@ use rand_chacha::ChaCha8Rng;
 use crate::support::*;
 
 const ACCOUNT_COUNT: u32 = 12;
+/// This seed and the later ones have automatic locks and sub-accounts.
+const FIRST_FAMILY_SEED: u64 = 100;
 
 struct Differential {
     /// Never pre-executes.
@@ -28,12 +33,14 @@ struct Differential {
     carried_count: usize,
     /// The same, although their epoch was draining.
     draining_count: usize,
+    has_families: bool,
 }
 
 impl Differential {
     fn new(seed: u64) -> Self {
+        let has_families = seed >= FIRST_FAMILY_SEED;
         let config = TestConfig {
-            rules_version: RulesVersion(1 + (seed % 4) as u16),
+            rules_version: RulesVersion(if has_families { 4 } else { 1 + (seed % 4) as u16 }),
             account_count: ACCOUNT_COUNT,
             locked: Amount(20_000),
             lock_deadline: LedgerTime(3 * TTL_US),
@@ -47,6 +54,7 @@ impl Differential {
             next_sequences: [0; 2],
             carried_count: 0,
             draining_count: 0,
+            has_families,
             chain,
         }
     }
@@ -65,6 +73,13 @@ impl Differential {
         self.next_sequences[usize::from(is_unlock)] += 1;
         if is_unlock {
             let atoms = 1_000 * self.random.random_range(0..3);
+            if self.has_families && self.random.random() {
+                let account = self.draw_account();
+                if let Some(parent) = self.chain.ledger.get_families().get_parent(account) {
+                    return create_move_receipt(sequence, (parent, account), QUOTE, atoms);
+                }
+                return create_unlock_receipt(sequence, account, QUOTE, atoms);
+            }
             return create_unlock_receipt(sequence, self.draw_account(), QUOTE, atoms);
         }
         // Rarely, the maker is the next account to open.
@@ -100,6 +115,10 @@ impl Differential {
             8..14 => OwnerOperation::Transfer { recipient: self.draw_account(), asset, amount },
             14..16 => create_withdrawal(asset, amount.0),
             16..20 => OwnerOperation::SetLockDeadline { lock_deadline: clock },
+            20..30 if self.has_families => OwnerOperation::EnableAutomaticLock,
+            30..34 if self.has_families => {
+                OwnerOperation::CreateSubaccount { name: "a".to_owned() }
+            }
             _ => OwnerOperation::Lock { asset, amount, lock_deadline },
         };
         if has_keys && self.random.random() {
@@ -110,7 +129,7 @@ impl Differential {
 
     fn sign_keyed(&mut self, operation: KeyedOperation) -> Transaction {
         let command = self.chain.create_keyed_command(self.random.random(), operation);
-        self.chain.genesis.sign_keyed_command(command)
+        self.chain.sign_keyed_command(command)
     }
 
     /// Some deadlines are beyond what a matcher would choose, so that a transaction can undercut them.
@@ -241,7 +260,7 @@ impl Differential {
 #[test]
 fn preexecution_changes_no_result_view_or_snapshot() {
     let (mut carried_count, mut draining_count) = (0, 0);
-    for seed in 0..100 {
+    for seed in 0..FIRST_FAMILY_SEED + 30 {
         println!("seed {seed}");
         let mut differential = Differential::new(seed);
         (0..80).for_each(|_| differential.check_block());

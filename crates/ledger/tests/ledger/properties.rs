@@ -5,20 +5,25 @@ use std::collections::{BTreeSet, VecDeque};
 
 use bexley_ledger::{
     BlockError, Ledger, SignatureVerifier,
-    fixtures::{TestChain, TestConfig, create_fill, create_fills_receipt, create_unlock_receipt},
+    fixtures::{
+        TestChain, TestConfig, create_fill, create_fills_receipt, create_move_receipt,
+        create_unlock_receipt,
+    },
 };
 use bexley_types::{
     AccountId, Amount, AssetId, Ed25519PublicKey, EpochStatus, IssuerOperation, KeyedCommand,
-    KeyedOperation, LedgerTime, MarketId, OwnerOperation, Receipt, SettlementBlock, Side,
-    TradingKey, Transaction,
+    KeyedOperation, LedgerTime, MarketId, OwnerOperation, Receipt, ReceiptOutcome, SettlementBlock,
+    Side, TradingKey, Transaction,
     client_protocol::{AccountSelector, EpochStart},
 };
-use rand::{Rng, SeedableRng};
+use rand::{Rng, SeedableRng, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
 
 use crate::{model::Model, support::*};
 
 const SEED_COUNT: u64 = 24;
+/// These further seeds also have automatic locks, sub-accounts and long outages of the matchers.
+const FAMILY_SEED_COUNT: u64 = 8;
 const BLOCK_COUNT: usize = 200;
 /// Deposits then open accounts across the end of a page of the account table.
 const ACCOUNT_COUNT: u32 = 30;
@@ -28,11 +33,12 @@ struct Generator {
     chain: TestChain,
     random: ChaCha8Rng,
     keyed_commands: Vec<KeyedCommand>,
+    has_families: bool,
 }
 
 impl Generator {
     fn new(seed: u64) -> Self {
-        let config = TestConfig {
+        let mut config = TestConfig {
             account_count: ACCOUNT_COUNT,
             market_count: MARKET_COUNT,
             available: Amount(4_000),
@@ -40,7 +46,12 @@ impl Generator {
             lock_deadline: LedgerTime(10 * TTL_US),
             ..create_config()
         };
+        let has_families = seed >= SEED_COUNT;
+        if has_families {
+            config.parameters.max_clock_step_us = u64::MAX;
+        }
         Self {
+            has_families,
             chain: TestChain::new(create_crypto(), config),
             random: ChaCha8Rng::seed_from_u64(seed),
             keyed_commands: Vec::new(),
@@ -70,6 +81,12 @@ impl Generator {
         let lock_deadline =
             self.chain.ledger.get_clock().add_us(self.random.random_range(0..8 * TTL_US));
         let public_key = Ed25519PublicKey([self.random.random_range(1..3); 32]);
+        if self.has_families && self.random.random_ratio(1, 6) {
+            return match self.random.random_range(0..10) {
+                index @ 0..2 => OwnerOperation::CreateSubaccount { name: index.to_string() },
+                _ => OwnerOperation::EnableAutomaticLock,
+            };
+        }
         match self.random.random_range(0..12) {
             0 => create_withdrawal(asset, amount.0),
             1 => OwnerOperation::Transfer { recipient: self.draw_account(), asset, amount },
@@ -117,7 +134,7 @@ impl Generator {
     fn draw_keyed_transaction(&mut self, model: &Model) -> Transaction {
         let recent = self.keyed_commands.iter().nth_back(self.random.random_range(0..12)).cloned();
         let mut command = match (recent, self.random.random_range(0..6)) {
-            (Some(command), 0) => return self.chain.genesis.sign_keyed_command(command),
+            (Some(command), 0) => return self.chain.sign_keyed_command(command),
             (Some(command), 1) => command,
             (_, kind) => {
                 let last_account = self.chain.ledger.get_account_count() - 1;
@@ -133,7 +150,7 @@ impl Generator {
             self.chain.header.timestamp.add_us(self.random.random_range(0..8 * STEP_US));
         command.retain_until = command.expires_at.add_us(self.random.random_range(0..STEP_US));
         self.keyed_commands.push(command.clone());
-        self.chain.genesis.sign_keyed_command(command)
+        self.chain.sign_keyed_command(command)
     }
 
     fn draw_epoch_transaction(&mut self) -> Option<Transaction> {
@@ -157,14 +174,35 @@ impl Generator {
         }
     }
 
+    /// The recipient is in the sender's family, or is the sender.
+    fn draw_move(&mut self, sequence: u64) -> Receipt {
+        let (account, ledger) = (self.draw_account(), &self.chain.ledger);
+        let parent = ledger.get_families().get_root(account);
+        let family = ledger.iter_subaccounts(parent).chain([parent]);
+        let recipient = family.choose(&mut self.random).unwrap();
+        let view = ledger.get_account_view(AccountSelector::Id(account));
+        let balance = view.and_then(|view| view.balances.into_iter().choose(&mut self.random));
+        create_move_receipt(
+            sequence,
+            (account, recipient),
+            balance.map_or(QUOTE, |it| it.asset),
+            500,
+        )
+    }
+
     fn draw_receipt(&mut self, earlier_receipts: &[Receipt]) -> Receipt {
-        let market = MarketId(self.random.random_range(0..=MARKET_COUNT).wrapping_sub(1));
+        let is_move = self.has_families && self.random.random_ratio(1, 3);
+        let index = if is_move { 0 } else { self.random.random_range(0..=MARKET_COUNT) };
+        let market = MarketId(index.wrapping_sub(1));
         let last_receipt = earlier_receipts.iter().rfind(|receipt| receipt.market == market);
         let next_sequence = last_receipt
             .map_or(self.chain.ledger.get_next_receipt_sequence(market), |receipt| {
                 receipt.sequence + 1
             });
         let sequence = next_sequence.saturating_sub(self.random.random_ratio(1, 20).into());
+        if is_move {
+            return self.draw_move(sequence);
+        }
         if market == MarketId::UNLOCK {
             let (asset, amount) = self.draw_funds();
             return create_unlock_receipt(sequence, self.draw_account(), asset, amount.0);
@@ -218,7 +256,10 @@ impl Generator {
         let batch_count =
             if self.random.random_ratio(1, 3) { self.random.random_range(0..9) } else { 0 };
         let mut batches = unresolved[..unresolved.len().min(batch_count)].to_vec();
-        let elapsed_us = self.random.random_range(0..2 * STEP_US);
+        let mut elapsed_us = self.random.random_range(0..2 * STEP_US);
+        if self.has_families && self.random.random_ratio(1, 50) {
+            elapsed_us = AUTOMATIC_LOCK_US - self.random.random_range(0..4 * TTL_US);
+        }
         let before = encode_state(&self.chain.ledger);
         loop {
             match self.chain.commit_block(elapsed_us, &transactions, &batches) {
@@ -261,6 +302,9 @@ impl Speculator {
                 finalized.get_account_view(selector)
             );
         }
+        for id in (0..self.ledger.get_account_count()).map(AccountId) {
+            assert_eq!(self.ledger.get_account_settings(id), finalized.get_account_settings(id));
+        }
         let keyed = self.pending.iter().flat_map(|(block, _)| block.block.get_transactions());
         let ids = (keyed.filter_map(|executed| executed.transaction.get_keyed_command()))
             .map(|command| (command.get_sender(), command.idempotency_key));
@@ -292,7 +336,15 @@ fn check_history(seed: u64) -> BTreeSet<String> {
         Speculator { ledger: genesis.create_ledger(), verifier, pending: VecDeque::new() };
     let mut coverage = BTreeSet::new();
     for _ in 0..BLOCK_COUNT {
+        let period = generator.chain.ledger.get_lock_period();
         let block = generator.commit_block(&model);
+        if period.is_some() && period != generator.chain.ledger.get_lock_period() {
+            coverage.insert("EndedPeriod".to_owned());
+        }
+        let settled = block.iter_receipts().filter(|entry| entry.2 == ReceiptOutcome::Settled);
+        coverage.extend(
+            settled.filter_map(|it| it.1.body.to_move_changes()).map(|_| "Move".to_owned()),
+        );
         speculator.follow_block(&block, follower.clone(), &mut generator.random);
         follower = genesis.restore_ledger(follower.into_chunks()).unwrap();
         follower.apply_finalized_block(&block).unwrap();
@@ -354,4 +406,11 @@ fn random_histories_keep_every_invariant() {
         "TransactionExpired",
     ];
     assert_eq!(Vec::from_iter(coverage), expected);
+}
+
+#[test]
+fn random_histories_of_families_keep_every_invariant() {
+    let coverage: BTreeSet<_> =
+        (SEED_COUNT..SEED_COUNT + FAMILY_SEED_COUNT).flat_map(check_history).collect();
+    assert!(["EndedPeriod", "Move"].iter().all(|name| coverage.contains(*name)), "{coverage:?}");
 }

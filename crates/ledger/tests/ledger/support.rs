@@ -15,6 +15,7 @@ use bexley_types::{
 
 pub const STEP_US: u64 = 10;
 pub const TTL_US: u64 = 5 * STEP_US;
+pub const AUTOMATIC_LOCK_US: u64 = 144 * TTL_US;
 pub const FUNDS: u64 = 1_000_000_000;
 pub const FEE_ACCOUNT: AccountId = AccountId(0);
 pub const BUYER: AccountId = AccountId(1);

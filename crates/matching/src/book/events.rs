@@ -16,28 +16,13 @@ use crate::CloseReason;
 #[derive(Clone, Copy, Debug)]
 pub enum MatchEvent {
     /// With `is_duplicate`, a resting order has its key.
-    Rejected {
-        order: Order,
-        error: ActionError,
-        is_duplicate: bool,
-    },
+    Rejected { order: Order, error: ActionError, is_duplicate: bool },
     /// `order` is the maker. It left the book if it has no `remaining_lots`.
-    Filled {
-        order: Order,
-        fill: Fill,
-        level_lots: u128,
-    },
+    Filled { order: Order, fill: Fill, level_lots: u128 },
     /// Follows the fills of a placed or amended order that has a remainder in the book.
-    Rested {
-        order: Order,
-        is_amend: bool,
-        level_lots: u128,
-    },
+    Rested { order: Order, is_amend: bool, level_lots: u128 },
     /// An order waits for its trigger, or after its fills, for the price band.
-    Held {
-        order: Order,
-        status: OrderStatus,
-    },
+    Held { order: Order, status: OrderStatus },
     /// An open order gained a sibling, whose own event follows, or lost one.
     PairingChanged {
         order: Order,
@@ -48,45 +33,20 @@ pub enum MatchEvent {
         sibling_lots: u64,
     },
     /// Follows the fills of a placed or amended order that does not rest.
-    Finished {
-        order: Order,
-        is_amend: bool,
-        reason: CloseReason,
-    },
+    Finished { order: Order, is_amend: bool, reason: CloseReason },
     /// An amend lowered the quantity by `released_lots`, and kept the priority.
-    Reduced {
-        order: Order,
-        released_lots: u64,
-        level_lots: u128,
-    },
+    Reduced { order: Order, released_lots: u64, level_lots: u128 },
     /// An amend took the order out of its level, or a held order fired. `Rested`, `Held` or
     /// `Finished` follows.
-    Detached {
-        order: Order,
-        level_lots: u128,
-    },
+    Detached { order: Order, level_lots: u128 },
     /// The order can no longer match, and stays in its level until its `Closed`. It changes no
     /// replicated state, so only an engine that records feed events emits it.
-    RemovalDeferred {
-        order: Order,
-        reason: CloseReason,
-        level_lots: u128,
-    },
+    RemovalDeferred { order: Order, reason: CloseReason, level_lots: u128 },
     /// After a `RemovalDeferred`, only the status of `reason` is exact.
-    Closed {
-        order: Order,
-        reason: CloseReason,
-        level_lots: u128,
-    },
+    Closed { order: Order, reason: CloseReason, level_lots: u128 },
     /// A `fok` or `post_only` check visited `visit_count` levels and orders, and failed. A late
     /// cancel-all's search counts as one.
-    ScanFailed {
-        account: AccountId,
-        visit_count: usize,
-    },
-    Unlocked {
-        account: AccountId,
-        asset: AssetId,
-        atoms: u64,
-    },
+    ScanFailed { account: AccountId, visit_count: usize },
+    /// With `recipient`, the funds move there and stay locked.
+    Unlocked { account: AccountId, recipient: Option<AccountId>, asset: AssetId, atoms: u64 },
 }

@@ -107,7 +107,10 @@ impl OrderBooks {
         let skips_own_orders = taker.terms.self_trade_mode == SelfTradeMode::CancelMaker;
         let level_lots = self.iter_crossed_levels(taker, scan).map(|level| level.total_lots);
         let maker_lots = (self.iter_makers(taker, scan, policy))
-            .take_while(|maker| skips_own_orders || maker.account != taker.account)
+            .take_while(|maker| {
+                (skips_own_orders && maker.account == taker.account)
+                    || !policy.is_same_family(maker.account, taker.account)
+            })
             .filter(|maker| maker.account != taker.account)
             .map(|maker| u128::from(maker.remaining_lots));
         // The level totals are an upper bound, which rejects without visiting each order.
@@ -167,7 +170,7 @@ impl OrderBooks {
             if let Some(reason) = self.find_close_reason(maker, policy) {
                 self.close_order(slot, reason, events);
                 sweep.removal_count += 1;
-            } else if maker.account != taker.account {
+            } else if !policy.is_same_family(maker.account, taker.account) {
                 let price_ticks = maker.terms.price_ticks;
                 let max_lots = max_tick_lots.map_or(u64::MAX, |tick_lots| tick_lots / price_ticks);
                 if max_lots > 0 {
@@ -188,6 +191,9 @@ impl OrderBooks {
                 if taker.remaining_lots == 0 {
                     break Some(CloseReason::Filled);
                 }
+            } else if maker.account != taker.account {
+                // No account may cancel the orders of another in its family.
+                break Some(CloseReason::SelfTrade);
             } else {
                 if taker.terms.self_trade_mode != SelfTradeMode::CancelTaker {
                     self.close_order(slot, CloseReason::SelfTrade, events);

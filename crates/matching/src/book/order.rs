@@ -131,6 +131,11 @@ pub trait MatchPolicy {
         None
     }
 
+    /// Returns whether the two accounts must not trade with each other.
+    fn is_same_family(&self, maker: AccountId, taker: AccountId) -> bool {
+        maker == taker
+    }
+
     /// Returns how many levels and orders a `fok` or `post_only` check of `account` may visit.
     fn get_scan_limit(&self, _account: AccountId) -> usize {
         usize::MAX

@@ -3,8 +3,8 @@
 
 use bexley_ledger::{KeyRole, LockStatus};
 use bexley_types::{
-    AccountId, Action, ActionEffect, ActionError, ActionResult, Amount, AssetId, ClientOrderId,
-    MarketId, NewOrder, OrderEffect,
+    AccountId, Action, ActionEffect, ActionError, ActionResult, Amount, ClientOrderId, MarketId,
+    NewOrder, OrderEffect,
 };
 
 use super::{
@@ -71,8 +71,8 @@ impl MatchingEngine {
                 Err(ActionError::OwnerKeyRequired)
             }
             Action::Unlock { asset, amount } => self.issue_unlock(account, asset, amount),
-            Action::MoveLocked { recipient, .. } => {
-                Err(ActionError::RecipientNotInFamily { recipient })
+            Action::MoveLocked { recipient, asset, amount } => {
+                self.issue_move((account, recipient), asset, amount)
             }
             Action::SuspendKey { public_key, next_nonce } => {
                 let PreTradeRisk { ledger, sessions, template, .. } = &mut self.risk;
@@ -201,19 +201,6 @@ impl MatchingEngine {
         let count = (self.cancel_older_orders((account, market)))
             .unwrap_or_else(|| self.close_all_orders((account, market), CloseReason::UserCancel));
         Ok(ActionEffect::Cancelled { order_count: count as u32 })
-    }
-
-    fn issue_unlock(&mut self, account: AccountId, asset: AssetId, amount: Amount) -> ActionResult {
-        if amount == Amount::ZERO {
-            return Err(ActionError::InvalidAmount);
-        }
-        self.risk.check_lock(account)?;
-        self.check_without_closed_orders((account, None), |engine| {
-            engine.risk.check_funds((account, asset), amount, 0)
-        })?;
-        let receipt_sequence = self.post_trade.batcher.get_next_unlock_sequence();
-        self.events.push(MatchEvent::Unlocked { account, asset, atoms: amount.0 });
-        Ok(ActionEffect::UnlockIssued { receipt_sequence })
     }
 
     /// Precedes the processing of the action's fills.

@@ -144,7 +144,19 @@ impl MatchingEngine {
         slots.len()
     }
 
-    /// Follows an owner's transaction, the only event that moves a `lock_deadline`. A renewal
+    /// Follows the end of a period of automatic locks, and gives its members' timers their deadline.
+    /// It visits every account, but only a matcher outage of about a day ends a period.
+    pub(super) fn expire_automatic_locks(&mut self) {
+        let PreTradeRisk { ledger, timers, .. } = &mut self.risk;
+        for account in (0..ledger.get_account_count()).map(AccountId) {
+            if let Some((LedgerTime::MAX, generation)) = timers.get_account(account).lock {
+                let lock = ledger.get_trading_lock(account).expect("the account exists");
+                timers.set_lock(account, Some((lock.deadline, generation)));
+            }
+        }
+    }
+
+    /// Follows an owner's transaction, the only other event that moves a timer's deadline. A renewal
     /// revives no order: neither one from before a refund, nor one that was already due to close
     /// under `previous_receipt_deadline`.
     pub(super) fn refresh_lock(
@@ -156,7 +168,7 @@ impl MatchingEngine {
         let Some((deadline, generation)) = risk.timers.get_account(account).lock else {
             return;
         };
-        let Some(lock) = risk.ledger.get_lock(account) else { return };
+        let Some(lock) = risk.ledger.get_trading_lock(account) else { return };
         if lock.generation != generation || deadline < previous_receipt_deadline {
             self.close_all_orders((account, None), CloseReason::LockExpired);
         }

@@ -31,6 +31,7 @@ mod snapshot;
 mod speculation;
 mod timers;
 mod triggers;
+mod unlocks;
 
 use bexley_ledger::{BlockError, Ledger};
 use bexley_types::{
@@ -326,6 +327,7 @@ impl MatchingEngine {
     fn apply_settlement(&mut self, settlement: &SettlementBlock) -> Result<(), BlockError> {
         let Self { risk, post_trade, .. } = self;
         let (parent_timestamp, log_time) = (risk.ledger.get_timestamp(), risk.get_log_time());
+        let lock_period = risk.ledger.get_lock_period();
         risk.ledger.apply_finalized_block(settlement)?;
         if risk.ledger.get_protocol_config().tracks_ledger_age {
             self.ledger_age.get_or_insert(LedgerAge::new(parent_timestamp, log_time)).record_block(
@@ -361,6 +363,9 @@ impl MatchingEngine {
             if let Some((account, _)) = executed.transaction.get_owner_operation() {
                 self.refresh_lock(account, previous_receipt_deadline);
             }
+        }
+        if lock_period.is_some() && lock_period != self.risk.ledger.get_lock_period() {
+            self.expire_automatic_locks();
         }
         Ok(())
     }

@@ -81,7 +81,7 @@ impl MatchingEngine {
             funds,
             open_orders,
             cancel_all_trigger_at: self.risk.timers.get_account(account).cancel_all_trigger_at,
-            fee_tier: self.risk.ledger.get_fee_tiers().find_account_tier(account),
+            fee_tier: self.risk.ledger.find_fee_tier(account),
         })
     }
 

@@ -97,7 +97,9 @@ impl MatchingEngine {
                 let nonce = transaction.get_sender_sequence().expect("a key change has a nonce");
                 suspensions.record_addition((account, key.public_key), nonce, log_time);
             }
-            suspensions.remove_revoked_keys(ledger, account);
+            for account in ledger.list_rekeyed_accounts(account, operation) {
+                suspensions.remove_revoked_keys(ledger, account);
+            }
         }
     }
 

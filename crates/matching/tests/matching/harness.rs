@@ -57,7 +57,11 @@ impl Exchange {
         Request {
             book_generation: self.engine.get_position().book_generation,
             account,
-            public_key: self.chain.genesis.create_owner(account).get_public_key(),
+            public_key: (self
+                .chain
+                .genesis
+                .create_owner(self.chain.ledger.get_families().get_root(account)))
+            .get_public_key(),
             request_id: self.next_request_id,
             expires_at: self.get_log_time().add_us(REQUEST_LIFETIME_US),
             actions,
@@ -156,6 +160,11 @@ impl Exchange {
 
     pub fn commit_command(&mut self, account: AccountId, operation: OwnerOperation) {
         self.commit_transaction(self.chain.create_command(account, operation)).unwrap();
+    }
+
+    pub fn create_subaccount(&mut self, parent: AccountId, name: &str) -> AccountId {
+        self.commit_command(parent, OwnerOperation::CreateSubaccount { name: name.to_owned() });
+        AccountId(self.chain.ledger.get_account_count() - 1)
     }
 
     pub fn commit_proposal(&mut self, operation: GovernanceOperation) {

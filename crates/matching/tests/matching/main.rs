@@ -1,5 +1,6 @@
 //! Tests of the matching engine through its public interface, with the real ledger.
 
+mod automatic_locks;
 mod backpressure;
 mod batches;
 mod expiry;
@@ -25,4 +26,5 @@ mod session_model;
 mod sessions;
 mod snapshots;
 mod speculation;
+mod subaccounts;
 mod work;

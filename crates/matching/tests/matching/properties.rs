@@ -184,6 +184,18 @@ fn engine_equals_reference_matcher() {
 }
 
 #[test]
+fn engine_equals_reference_matcher_with_families_and_automatic_locks() {
+    let mut seeds = FIRST_FAMILY_SEED..FIRST_FAMILY_SEED + SEED_COUNT / 2;
+    let results: BTreeSet<_> = (seeds.clone())
+        .flat_map(|seed| Comparison::run_seed(seed, None).unwrap_or_else(|error| panic!("{error}")))
+        .collect();
+    for name in ["MoveIssued", "RecipientNotInFamily", "RecipientLockDeadlineTooNear"] {
+        assert!(results.contains(name), "{results:?}");
+    }
+    assert!(seeds.any(|seed| Comparison::run_seed(seed, Some(Mutation::FamilyTrades)).is_err()));
+}
+
+#[test]
 fn comparison_detects_each_mutation() {
     use Mutation::*;
     for mutation in [
@@ -215,7 +227,9 @@ fn comparison_detects_each_mutation() {
 #[test]
 fn every_receipt_settles_or_expires() {
     let mut outcomes = Vec::new();
-    for seed in SEED_COUNT..3 * SEED_COUNT {
+    for seed in
+        (SEED_COUNT..3 * SEED_COUNT).chain(FIRST_FAMILY_SEED..FIRST_FAMILY_SEED + SEED_COUNT)
+    {
         let mut traffic = RandomTraffic::new(seed);
         (0..BLOCK_COUNT).for_each(|_| traffic.execute_block());
         let exchange = &mut traffic.exchange;

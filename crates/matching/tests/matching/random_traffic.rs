@@ -11,6 +11,8 @@ use crate::harness::*;
 
 pub const ACCOUNT_COUNT: u32 = 5;
 pub const MARKET_COUNT: u16 = 2;
+/// From this seed on, the last two accounts are sub-accounts, and locks can be automatic.
+pub const FIRST_FAMILY_SEED: u64 = 1 << 32;
 
 /// It fails with `SettlementBacklog` or `InvalidAmount`.
 pub const BACKLOG_PROBE: Action = Action::Unlock { asset: AssetId(u16::MAX), amount: Amount::ZERO };
@@ -57,12 +59,14 @@ pub struct RandomTraffic {
     /// Whether a block has thousands of requests in several batches, with copies among them.
     pub has_large_blocks: bool,
     rng: ChaCha8Rng,
+    has_families: bool,
 }
 
 impl RandomTraffic {
     pub fn new(seed: u64) -> Self {
+        let has_families = seed >= FIRST_FAMILY_SEED;
         let exchange = Exchange::with_config(|config| {
-            config.account_count = ACCOUNT_COUNT;
+            config.account_count = if has_families { ACCOUNT_COUNT - 2 } else { ACCOUNT_COUNT };
             config.market_count = MARKET_COUNT;
             config.market.base_atoms_per_lot = 50;
             config.locked = Amount(4_000);
@@ -70,16 +74,27 @@ impl RandomTraffic {
             config.parameters.max_open_orders_per_account = 8;
             config.parameters.result_retention_us = SECOND_US;
         });
-        Self { exchange, has_large_blocks: false, rng: ChaCha8Rng::seed_from_u64(seed) }
+        Self {
+            exchange,
+            has_large_blocks: false,
+            has_families,
+            rng: ChaCha8Rng::seed_from_u64(seed),
+        }
     }
 
     /// Executes one block of single-action requests, often after a settlement block.
     pub fn execute_block(&mut self) {
+        if self.has_families && self.exchange.history.is_empty() {
+            return self.create_family();
+        }
         let mut payloads = Vec::new();
         let mut elapsed_us = self.rng.random_range(0..4) * BLOCK_INTERVAL_US / 2;
         if self.rng.random_bool(0.4) {
             let is_outage = self.rng.random_bool(0.02);
-            let step_us = if is_outage { RECEIPT_TTL_US + 1 } else { SECOND_US };
+            let mut step_us = if is_outage { RECEIPT_TTL_US + 1 } else { SECOND_US };
+            if self.has_families && self.rng.random_bool(0.02) {
+                step_us = RECEIPT_TTL_US / 2 * self.rng.random_range(285..290);
+            }
             let transactions: Vec<_> =
                 (0..2).filter_map(|_| self.create_transaction()).take(1).collect();
             let max_batch_count = self.rng.random_range(0..6);
@@ -106,7 +121,7 @@ impl RandomTraffic {
             let mut request =
                 Request { expires_at, ..self.exchange.create_request(account, actions) };
             // The reference has no limits on the orders of a trading key, so those keys place only stops.
-            if (action.is_cancel() || has_trigger || matches!(action, Action::Unlock { .. }))
+            if (action.is_cancel() || has_trigger || matches!(action, Action::Unlock { .. } | Action::MoveLocked { .. }))
                 && self.rng.random_bool(0.25)
             {
                 request.public_key = self.choose_trading_key();
@@ -130,6 +145,14 @@ impl RandomTraffic {
         });
         payloads.push(create_payload(requests));
         self.exchange.execute_block(elapsed_us, payloads);
+    }
+
+    fn create_family(&mut self) {
+        let transactions = [0, 1].map(|nonce| {
+            let operation = OwnerOperation::CreateSubaccount { name: nonce.to_string() };
+            self.exchange.chain.genesis.sign_command(OwnerCommand::new(ALICE, nonce, operation))
+        });
+        self.exchange.advance_settlement(0, &transactions, 0);
     }
 
     /// The sequences vary by more than a block's duration, so many requests are late.
@@ -187,6 +210,11 @@ impl RandomTraffic {
         let (price_ticks, quantity_lots) =
             (self.choose_integer(48..53), self.choose_integer(1..15));
         let time = log_time.add_us(self.rng.random_range(0..8) * SECOND_US);
+        if self.has_families && self.rng.random_bool(0.1) {
+            let asset = AssetId(self.rng.random_range(0..MARKET_COUNT + 2));
+            let amount = Amount(self.choose_integer(1..2_000));
+            return Action::MoveLocked { recipient: self.choose_account(), asset, amount };
+        }
         match self.rng.random_range(0..104) {
             0..62 => {
                 use {SelfTradeMode::*, TimeInForce::*};
@@ -241,6 +269,16 @@ impl RandomTraffic {
         let lock_deadline = chain.ledger.get_clock().add_us(duration_us);
         let lock = OwnerOperation::Lock { asset, amount: Amount(2_000), lock_deadline };
         let set_status = |status| GovernanceOperation::SetMarketStatus { market, status };
+        if self.has_families && self.rng.random_bool(0.3) {
+            let operation = match self.rng.random_bool(0.5) {
+                true => OwnerOperation::EnableAutomaticLock,
+                false => {
+                    OwnerOperation::Transfer { recipient: account, asset, amount: Amount(2_000) }
+                }
+            };
+            let is_transfer = matches!(operation, OwnerOperation::Transfer { .. });
+            return Some(chain.create_command(if is_transfer { BOB } else { account }, operation));
+        }
         Some(match self.rng.random_range(0..40) {
             0..14 => chain.create_command(account, lock),
             14..16 => {

@@ -31,6 +31,7 @@ pub enum Mutation {
     StopIgnoresBand,
     SiblingSurvives,
     PairReservesTwice,
+    FamilyTrades,
 }
 
 #[derive(Clone)]
@@ -170,6 +171,13 @@ impl Reference {
         self.ledger.get_account_view(AccountSelector::Id(account)).unwrap().owner_key == public_key
     }
 
+    fn has_same_owner(&self, left: AccountId, right: AccountId) -> bool {
+        self.is_owner_key(
+            left,
+            self.ledger.get_account_view(AccountSelector::Id(right)).unwrap().owner_key,
+        )
+    }
+
     pub fn check_key(
         &self,
         &Request { account, public_key, .. }: &Request,
@@ -196,8 +204,10 @@ impl Reference {
         if is_backlogged {
             return Err(ActionError::SettlementBacklog);
         }
-        if matches!(action, Action::Unlock { .. } | Action::SuspendKey { .. })
-            && !self.is_owner_key(account, request.public_key)
+        if matches!(
+            action,
+            Action::Unlock { .. } | Action::MoveLocked { .. } | Action::SuspendKey { .. }
+        ) && !self.is_owner_key(account, request.public_key)
         {
             return Err(ActionError::OwnerKeyRequired);
         }
@@ -301,8 +311,13 @@ impl Reference {
                 self.debits.push(Debit { source, account, asset, atoms: amount.0 });
                 Ok(ActionEffect::UnlockIssued { receipt_sequence })
             }
-            Action::MoveLocked { recipient, .. } => {
-                Err(ActionError::RecipientNotInFamily { recipient })
+            Action::MoveLocked { recipient, asset, amount } => {
+                if recipient == account || !self.has_same_owner(account, recipient) {
+                    return Err(ActionError::RecipientNotInFamily { recipient });
+                }
+                self.check_lock(recipient).or(Err(ActionError::RecipientLockDeadlineTooNear))?;
+                self.apply_action(account, Action::Unlock { asset, amount })?;
+                Ok(ActionEffect::MoveIssued { receipt_sequence: self.unlock_count - 1 })
             }
             Action::SuspendKey { public_key, .. } if self.is_owner_key(account, public_key) => {
                 Err(ActionError::OwnerKeyNotSuspendable)
@@ -404,11 +419,15 @@ impl Reference {
                 break;
             } else if taker.terms.time_in_force == TimeInForce::PostOnly {
                 return Err(ActionError::PostOnlyWouldCross);
-            } else if self.orders[index].account != taker.account {
+            } else if !self.has_same_owner(self.orders[index].account, taker.account)
+                || (self.mutation == Some(Mutation::FamilyTrades)
+                    && self.orders[index].account != taker.account)
+            {
                 self.fill_order(index, taker, &mut effect);
                 continue;
             }
             match taker.terms.self_trade_mode {
+                _ if self.orders[index].account != taker.account => is_cancelled = true,
                 SelfTradeMode::CancelMaker => _ = self.orders.remove(index),
                 SelfTradeMode::CancelTaker => is_cancelled = true,
                 SelfTradeMode::CancelBoth => (_, is_cancelled) = (self.orders.remove(index), true),

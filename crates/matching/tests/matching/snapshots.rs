@@ -4,7 +4,9 @@ use bexley_matching::RestoreError;
 use bexley_types::*;
 
 use crate::{
-    harness::*, random_traffic::RandomTraffic, speculation::assert_reverts_change_nothing,
+    harness::*,
+    random_traffic::{FIRST_FAMILY_SEED, RandomTraffic},
+    speculation::assert_reverts_change_nothing,
 };
 
 /// Replays the rest of the history on a restore of each snapshot. `snapshots[i]` follows block `i`.
@@ -26,7 +28,7 @@ pub fn assert_restores_match(exchange: &Exchange, snapshots: &[Vec<Vec<u8>>], fi
 
 #[test]
 fn restore_at_each_height_continues_identically() {
-    for seed in 0..5 {
+    for seed in (0..5).chain(FIRST_FAMILY_SEED..FIRST_FAMILY_SEED + 3) {
         let mut traffic = RandomTraffic::new(seed);
         // The iterators run after later blocks, which must not affect them.
         let captures: Vec<_> = (0..150)

@@ -5,7 +5,7 @@ use bexley_types::*;
 
 use crate::{
     harness::*,
-    random_traffic::{ACCOUNT_COUNT, MARKET_COUNT, RandomTraffic},
+    random_traffic::{ACCOUNT_COUNT, FIRST_FAMILY_SEED, MARKET_COUNT, RandomTraffic},
 };
 
 /// Includes the indexes that a snapshot omits.
@@ -71,7 +71,7 @@ fn assert_pipeline_changes_nothing(mut expected: MatchingEngine, exchange: &Exch
 
 #[test]
 fn reverted_blocks_change_no_later_result() {
-    for seed in 0..40 {
+    for seed in (0..40).chain(FIRST_FAMILY_SEED..FIRST_FAMILY_SEED + 10) {
         let mut traffic = RandomTraffic::new(seed);
         let engine = traffic.exchange.engine.clone();
         (0..300).for_each(|_| traffic.execute_block());

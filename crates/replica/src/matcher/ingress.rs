@@ -6,7 +6,7 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use bexley_ledger::AllowanceMultipliers;
+use bexley_ledger::{AllowanceMultipliers, Families};
 use bexley_matching::{PayloadResults, PayloadUsage};
 use bexley_types::{
     BlockHeader, Digest, MAX_REQUEST_BATCH_BYTES, MILLISECOND_US, MonotonicTime, NodeKey, Request,
@@ -205,8 +205,9 @@ impl Ingress {
         &mut self,
         account_count: u32,
         multipliers: &Arc<AllowanceMultipliers>,
+        families: &Families,
     ) {
-        self.admission.refresh_accounts(account_count, multipliers);
+        self.admission.refresh_accounts(account_count, multipliers, families);
     }
 
     fn finish_work(&mut self, context: &mut Context<'_>, work: PipelineWork) {

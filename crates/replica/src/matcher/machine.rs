@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use bexley_ledger::{AllowanceMultipliers, ReplayPosition};
+use bexley_ledger::{AllowanceMultipliers, Families, ReplayPosition};
 use bexley_matching::{
     AdmissionRule, BookEvent, LogBlockResult, MatchingEngine, PayloadResults, PayloadUsage,
 };
@@ -78,6 +78,7 @@ pub(crate) struct EngineView {
     pub admission_rule: AdmissionRule,
     pub account_count: u32,
     pub allowances: Option<Arc<AllowanceMultipliers>>,
+    pub families: Families,
     pub next_due_time: Option<Timestamp>,
     /// See `MatchingEngine::get_lease_end`.
     pub lease_end: Option<Timestamp>,
@@ -103,6 +104,7 @@ impl EngineView {
             admission_rule: engine.get_admission_rule(),
             account_count: engine.get_ledger().get_account_count(),
             allowances: engine.get_ledger().get_allowances().cloned(),
+            families: engine.get_ledger().get_families().clone(),
             next_due_time: engine
                 .get_next_due_time()
                 .into_iter()

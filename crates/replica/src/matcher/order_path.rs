@@ -144,7 +144,11 @@ impl Matcher {
                 OrderLogEvent::UsageReported(block, usage) => {
                     let view = self.chains.order_log_application.get_view();
                     if let Some(multipliers) = &view.allowances {
-                        self.ingress.refresh_accounts(view.account_count, multipliers);
+                        self.ingress.refresh_accounts(
+                            view.account_count,
+                            multipliers,
+                            &view.families,
+                        );
                     }
                     self.ingress.record_usage(context.now, block.get_header(), &usage);
                 }

@@ -1,4 +1,4 @@
-//! Each account's deficit against its allowance of transactions.
+//! Each family's deficit against its allowance of transactions.
 //!
 //! Only final transactions are charged, in block time, so every validator knows an account's use of
 //! all validators. The meter is not replicated: a validator that restarts forgets the deficits.
@@ -45,6 +45,7 @@ fn find_charged_account(executed: &ExecutedTransaction) -> Option<AccountId> {
 impl TransactionMeter {
     /// Returns the deficit after `added_count` more transactions. A changed multiplier clears it.
     pub fn compute_deficit_us(&self, ledger: &Ledger, account: AccountId, added_count: u64) -> u64 {
+        let account = ledger.get_families().get_root(account);
         let cost_us = compute_cost_us(ledger, account);
         let deficit = self.deficits.get(&account).filter(|deficit| deficit.1 == cost_us);
         deficit.map_or(0, |deficit| deficit.0.get_us_since(self.block_time)) + added_count * cost_us
@@ -55,6 +56,7 @@ impl TransactionMeter {
         self.block_time = block_time;
         for executed in block.get_transactions() {
             if let Some(account) = find_charged_account(executed) {
+                let account = ledger.get_families().get_root(account);
                 let drained_at = block_time.add_us(self.compute_deficit_us(ledger, account, 1));
                 self.deficits.insert(account, (drained_at, compute_cost_us(ledger, account)));
             }

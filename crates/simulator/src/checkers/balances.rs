@@ -1,7 +1,7 @@
 //! A model of funds that shares no logic with the ledger. It refunds eagerly, predicts each
 //! outcome, and is compared with the ledger after every block.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bexley_ledger::Ledger;
 use bexley_types::{
@@ -21,6 +21,7 @@ use crate::{
 };
 
 pub(crate) const ASSET_COUNT: usize = 3;
+const AUTOMATIC_LOCK_TTL_COUNT: u64 = 144;
 
 /// The coverage path of an operation's success or failure.
 type PathResult = Result<&'static str, &'static str>;
@@ -56,6 +57,10 @@ pub(crate) struct BalanceModel {
     timestamp: Timestamp,
     parameters: ChainParameters,
     owners: BTreeMap<Ed25519PublicKey, usize>,
+    /// By parent and name.
+    subaccounts: BTreeMap<(AccountId, String), AccountId>,
+    automatic_accounts: BTreeSet<usize>,
+    automatic_deadline_us: Option<u64>,
     /// The genesis supply plus deposits and refunds, minus withdrawals.
     supplies: [u64; ASSET_COUNT],
     /// `accounts` after each block.
@@ -87,6 +92,9 @@ impl BalanceModel {
             timestamp: ledger.get_timestamp(),
             parameters: *ledger.get_parameters(),
             owners: list_accounts(ledger).map(|view| view.owner_key).zip(0..).collect(),
+            subaccounts: BTreeMap::new(),
+            automatic_accounts: BTreeSet::new(),
+            automatic_deadline_us: None,
             supplies: sum_balances(&accounts),
             history: vec![accounts.clone()],
             accounts,
@@ -125,6 +133,7 @@ impl BalanceModel {
                 self.settle_receipt(market, &receipt.body, coverage)?;
             }
         }
+        self.renew_automatic_locks(block, coverage);
         self.history.push(self.accounts.clone());
         self.compare_with_ledger(ledger)
     }
@@ -151,6 +160,13 @@ impl BalanceModel {
     fn advance_clock(&mut self, timestamp: Timestamp, coverage: &mut Coverage) {
         let elapsed_us = timestamp.0 - std::mem::replace(&mut self.timestamp, timestamp).0;
         self.clock_us += elapsed_us.min(self.parameters.max_clock_step_us);
+        if self
+            .automatic_deadline_us
+            .take_if(|it| *it < self.clock_us + self.parameters.receipt_ttl_us)
+            .is_some()
+        {
+            self.automatic_accounts.clear();
+        }
         for funds in &mut self.accounts {
             if self.clock_us > funds.lock_deadline_us && funds.locked != [0; ASSET_COUNT] {
                 coverage.record_path("ledger.refund");
@@ -158,6 +174,51 @@ impl BalanceModel {
                 funds.available.iter_mut().zip(locked).for_each(|(total, atoms)| *total += atoms);
             }
         }
+    }
+
+    fn renew_automatic_locks(&mut self, block: &SettlementBlock, coverage: &mut Coverage) {
+        let ttl_us = self.parameters.receipt_ttl_us;
+        if let Some(deadline_us) = &mut self.automatic_deadline_us
+            && *deadline_us - self.clock_us <= (AUTOMATIC_LOCK_TTL_COUNT - 1) * ttl_us
+            && block.payloads.iter().any(|batch| batch.get_header().deadline.0 >= self.clock_us)
+        {
+            coverage.record_path("ledger.automatic_lock_renewed");
+            *deadline_us = self.clock_us + AUTOMATIC_LOCK_TTL_COUNT * ttl_us;
+            for index in &self.automatic_accounts {
+                self.accounts[*index].lock_deadline_us = *deadline_us;
+            }
+        }
+    }
+
+    fn enable_automatic_lock(&mut self, index: usize) {
+        let deadline_us = self.clock_us + AUTOMATIC_LOCK_TTL_COUNT * self.parameters.receipt_ttl_us;
+        let funds = &mut self.accounts[index];
+        funds.lock_deadline_us = *self.automatic_deadline_us.get_or_insert(deadline_us);
+        let available = std::mem::take(&mut funds.available);
+        funds.locked.iter_mut().zip(available).for_each(|(total, atoms)| *total += atoms);
+        self.automatic_accounts.insert(index);
+    }
+
+    fn credit_payment(&mut self, index: usize, asset: usize, atoms: u64) {
+        let Funds { available, locked, .. } = &mut self.accounts[index];
+        let amounts = if self.automatic_accounts.contains(&index) { locked } else { available };
+        amounts[asset] += atoms;
+    }
+
+    fn get_family_root(&self, account: AccountId) -> AccountId {
+        self.subaccounts.iter().find(|it| *it.1 == account).map_or(account, |it| it.0.0)
+    }
+
+    fn create_subaccount(&mut self, parent: AccountId, name: &str) -> PathResult {
+        let key = (parent, name.to_owned());
+        if self.get_family_root(parent) != parent {
+            return Err("ledger.nested_subaccount");
+        } else if !self.subaccounts.contains_key(&key) {
+            self.subaccounts.insert(key, AccountId(self.accounts.len() as u32));
+            self.accounts.push(Funds::default());
+            self.enable_automatic_lock(self.accounts.len() - 1);
+        }
+        Ok("ledger.subaccount")
     }
 
     fn check_transaction(
@@ -233,7 +294,7 @@ impl BalanceModel {
                 return Ok("ledger.encryption_key_set");
             }
         };
-        self.accounts[index].available[usize::from(asset.0)] += amount.0;
+        self.credit_payment(index, usize::from(asset.0), amount.0);
         self.supplies[usize::from(asset.0)] += amount.0;
         Ok(path)
     }
@@ -270,18 +331,21 @@ impl BalanceModel {
             }
             OwnerOperation::Transfer { recipient, asset, amount } => {
                 let asset = debit_available(asset, amount.0)?;
-                self.accounts[recipient.0 as usize].available[asset] += amount.0;
+                self.credit_payment(recipient.0 as usize, asset, amount.0);
                 "ledger.transfer"
             }
             OwnerOperation::Lock { asset, amount, lock_deadline } => {
                 let asset = debit_available(asset, amount.0)?;
                 funds.locked[asset] += amount.0;
-                funds.lock_deadline_us =
-                    funds.lock_deadline_us.max(lock_deadline.0).max(min_deadline_us);
+                if !self.automatic_accounts.contains(&(account.0 as usize)) {
+                    funds.lock_deadline_us =
+                        funds.lock_deadline_us.max(lock_deadline.0).max(min_deadline_us);
+                }
                 "ledger.lock"
             }
             OwnerOperation::SetLockDeadline { lock_deadline } => {
                 funds.lock_deadline_us = lock_deadline.0.max(min_deadline_us);
+                self.automatic_accounts.remove(&(account.0 as usize));
                 "ledger.lock_deadline_set"
             }
             OwnerOperation::AddTradingKey(_) | OwnerOperation::RevokeTradingKey { .. } => {
@@ -289,8 +353,12 @@ impl BalanceModel {
             }
             OwnerOperation::SetCancelAfterClosure { .. } => "ledger.cancel_after_closure",
             OwnerOperation::SetOwnerKey { .. } => unreachable!("no client changes its owner key"),
-            OwnerOperation::EnableAutomaticLock | OwnerOperation::CreateSubaccount { .. } => {
-                unreachable!("no client sends it")
+            OwnerOperation::EnableAutomaticLock => {
+                self.enable_automatic_lock(account.0 as usize);
+                "ledger.automatic_lock"
+            }
+            OwnerOperation::CreateSubaccount { ref name } => {
+                self.create_subaccount(account, name)?
             }
         })
     }
@@ -319,6 +387,11 @@ impl BalanceModel {
             }
             ReceiptBody::Move { account, recipient, asset, atoms } => {
                 coverage.record_path("ledger.move");
+                require!(
+                    self.get_family_root(account) == self.get_family_root(recipient),
+                    SettleOrRefund,
+                    "{body:?} leaves its family"
+                );
                 self.accounts[recipient.0 as usize].locked[usize::from(asset.0)] += atoms;
                 self.debit_locked(account, asset, atoms)
             }
@@ -334,6 +407,11 @@ impl BalanceModel {
     }
 
     fn settle_fill(&mut self, market: &Market, rates: FeeRates, fill: &Fill) -> CheckResult {
+        require!(
+            self.get_family_root(fill.maker_account) != self.get_family_root(fill.taker_account),
+            SettleOrRefund,
+            "{fill:?} is within one family"
+        );
         let base = (market.base_asset, fill.quantity_lots * market.base_atoms_per_lot);
         let quote_atoms = fill.quantity_lots * fill.price_ticks * market.quote_atoms_per_tick_lot;
         let quote = (market.quote_asset, quote_atoms);

@@ -155,7 +155,7 @@ impl Simulation {
         AccountId(self.random.draw_integer(FIRST_TRADER_ACCOUNT.into()..account_count) as u32)
     }
 
-    fn draw_funds(&mut self) -> (AssetId, Amount) {
+    pub(super) fn draw_funds(&mut self) -> (AssetId, Amount) {
         let asset = AssetId(self.random.draw_index(ASSET_COUNT) as u16);
         (asset, Amount(self.random.draw_integer(1..700_000)))
     }
@@ -191,7 +191,7 @@ impl Simulation {
 
     pub fn sign_request(&mut self, account: AccountId, actions: Vec<Action>) -> SignedRequest {
         self.clients.last_id += 1;
-        let owner = self.genesis.create_owner(account);
+        let owner = self.genesis.create_owner(self.get_family_root(account));
         let log_time = self.checkers.chains.get_tip(Tier::OrderLog).timestamp;
         let now = match self.clients.follows_log_time {
             true => self.get_wall_time().max(log_time),
@@ -226,6 +226,9 @@ impl Simulation {
     }
 
     fn generate_action(&mut self, account: AccountId) -> Action {
+        if let Some(action) = self.draw_move(account) {
+            return action;
+        }
         let price_ticks = self.random.draw_integer(995..1_005);
         let quantity_lots = self.random.draw_integer(1..200);
         let own_order = self.clients.orders.iter().rfind(|(owner, _)| *owner == account);
@@ -304,20 +307,24 @@ impl Simulation {
             5..7 => OwnerOperation::SetLockDeadline { lock_deadline },
             _ => OwnerOperation::Lock { asset, amount, lock_deadline },
         };
+        let operation = self.draw_family_operation().unwrap_or(operation);
         let next_nonce = self.checkers.balances.accounts[account.0 as usize].next_nonce;
         let nonce = next_nonce + u64::from(self.random.draw_bool(10));
-        self.genesis.sign_command(OwnerCommand::new(account, nonce, operation))
+        let command = OwnerCommand::new(account, nonce, operation);
+        self.genesis.sign_command_as(self.get_family_root(account), command)
     }
 
     /// Only asset 0 opens accounts, so that its sequence orders them as `create_owner` expects.
+    /// Sub-accounts would break that order.
     fn generate_deposit(&mut self, asset: AssetId, amount: Amount) -> Transaction {
         let account_count = self.checkers.balances.accounts.len();
-        let account = match asset == AssetId(0) && account_count < MAX_ACCOUNT_COUNT {
+        let may_open = account_count < MAX_ACCOUNT_COUNT && !self.scenario.has_families;
+        let account = match asset == AssetId(0) && may_open {
             true => AccountId(account_count as u32),
             false => self.draw_trader(),
         };
         let deposit_sequence = self.checkers.balances.next_deposit_sequences[usize::from(asset.0)];
-        let owner_key = self.genesis.create_owner(account).get_public_key();
+        let owner_key = self.genesis.create_owner(self.get_family_root(account)).get_public_key();
         self.genesis.sign_deposit(Deposit { asset, deposit_sequence, owner_key, amount })
     }
 }

@@ -64,6 +64,6 @@ impl Simulation {
         let now = self.checkers.ledger.get_timestamp();
         command.expires_at = now.add_us(self.random.draw_duration(500..4_000));
         command.retain_until = command.expires_at.add_us(self.random.draw_duration(0..2_000));
-        self.genesis.sign_keyed_command(command)
+        self.genesis.sign_family_command(self.checkers.ledger.get_families(), command)
     }
 }

@@ -2,6 +2,7 @@
 //! call to a random honest node, whatever its state.
 
 mod clients;
+mod families;
 mod keyed_commands;
 mod operator;
 mod payouts;

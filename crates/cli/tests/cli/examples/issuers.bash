@@ -28,3 +28,9 @@ jq -e '[.rows[].kind] == ["fill", "fee", "fill", "deposit", "withdrawal"]' state
 
 # include issuers.md: set-encryption-key
 check_json '.destination == "IBAN DE02 5001"' withdrawal show "$digest" --decryption-key payouts.key
+
+bexley key create --output owner.key
+bexley account deposit --key owner.key --asset 0 --amount 8000
+# include accounts.md: enable-automatic-lock
+# include accounts.md: create-subaccount
+check_json '.account.balances[0].locked == "5000"' account show --key owner.key --subaccount maker

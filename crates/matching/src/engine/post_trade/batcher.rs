@@ -23,7 +23,8 @@ use super::open_batch::{FillsHeader, OpenBatch, count_fill_bytes};
 use crate::{collections::UndoLog, engine::risk::funds::Debit, parallel::WorkerThread};
 
 /// Bounds a receipt without its fills: the length prefix (2), `market` (3), `sequence` (10), the
-/// variant (1), and the larger variant's fields (10 + 5 + 5 + 2).
+/// variant (1), and the larger variant's fields (10 + 5 + 5 + 2). A move's take one more, and its
+/// `sequence`, which is below 2^63, one less.
 const MAX_RECEIPT_OVERHEAD_BYTES: usize = 38;
 /// Bounds `count_fill_bytes`.
 const MAX_FILL_BYTES: usize = 51;
@@ -264,17 +265,22 @@ impl Batcher {
         first_fill_sequence
     }
 
+    /// With `recipient`, it appends a move.
     pub fn append_unlock(
         &mut self,
         (template, rules_version): (&BatchHeader, RulesVersion),
         (account, asset): (AccountId, AssetId),
+        recipient: Option<AccountId>,
         atoms: u64,
     ) {
         self.close_batch_if_full((template, rules_version), 0);
         let sequence = self.cursor.next_unlock_sequence;
         self.cursor.next_unlock_sequence += 1;
         self.cursor.open_byte_count += MAX_RECEIPT_OVERHEAD_BYTES as u32;
-        let body = ReceiptBody::Unlock { account, asset, atoms };
+        let body = match recipient {
+            None => ReceiptBody::Unlock { account, asset, atoms },
+            Some(recipient) => ReceiptBody::Move { account, recipient, asset, atoms },
+        };
         self.open.push_unlock(&Receipt { market: MarketId::UNLOCK, sequence, body });
         self.open.debits.push(((account, asset), atoms));
     }

@@ -73,9 +73,9 @@ impl PostTrade {
             &MatchEvent::ScanFailed { account, visit_count } => {
                 self.usage.record_failed_scan(account, visit_count);
             }
-            &MatchEvent::Unlocked { account, asset, atoms } => {
+            &MatchEvent::Unlocked { account, recipient, asset, atoms } => {
                 let batch_rules = (context.template, context.ledger.get_rules_version());
-                self.batcher.append_unlock(batch_rules, (account, asset), atoms);
+                self.batcher.append_unlock(batch_rules, (account, asset), recipient, atoms);
             }
             MatchEvent::Rested { .. }
             | MatchEvent::Held { .. }
@@ -93,7 +93,7 @@ impl PostTrade {
     fn record_fill(&mut self, context: &EventContext<'_>, market: MarketId, fill: &Fill) -> u64 {
         let EventContext { ledger, template, .. } = *context;
         let listing = &ledger.get_markets()[usize::from(market.0)];
-        let fee_rates = ledger.get_fee_tiers().select_fill_rates(listing.fee_rates, fill);
+        let fee_rates = ledger.select_fill_rates(listing.fee_rates, fill);
         self.block_fill_count += 1;
         self.usage.record_fill(ledger, listing, fee_rates, fill);
         let debits = compute_fill_debits(listing, fill).expect("admission checked both orders");

@@ -51,7 +51,7 @@ impl PreTradeRisk {
     }
 
     pub fn check_lock(&self, account: AccountId) -> Result<LockStatus, ActionError> {
-        (self.ledger.get_lock(account))
+        (self.ledger.get_trading_lock(account))
             .filter(|lock| !self.is_lock_too_near(lock.deadline))
             .ok_or(ActionError::LockDeadlineTooNear)
     }

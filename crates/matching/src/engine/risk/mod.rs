@@ -184,7 +184,7 @@ impl PreTradeRisk {
             &MatchEvent::ScanFailed { account, visit_count } => {
                 self.scan_budget.record_failed_scan(account, visit_count);
             }
-            &MatchEvent::Unlocked { account, asset, atoms } => {
+            &MatchEvent::Unlocked { account, asset, atoms, .. } => {
                 self.funds.add_claim(((account, asset), atoms));
             }
             MatchEvent::Rejected { .. }
@@ -207,6 +207,11 @@ impl MatchPolicy for PreTradeRisk {
             (switches.has_closed_order(order.account, session, self.get_log_time()))
                 .then_some(CloseReason::ScheduledCancel)
         })
+    }
+
+    #[inline]
+    fn is_same_family(&self, maker: AccountId, taker: AccountId) -> bool {
+        self.ledger.get_families().is_same_family(maker, taker)
     }
 
     fn get_scan_limit(&self, account: AccountId) -> usize {

@@ -1,4 +1,4 @@
-//! Each account's deficit against its allowance.
+//! Each account's deficit against its allowance. A sub-account uses its parent's.
 //!
 //! Only executed requests are charged, in log time. So every matcher knows an account's use of all
 //! matchers, and a forged or replayed request costs the account that it names nothing. The meter is
@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use bexley_ledger::AllowanceMultipliers;
+use bexley_ledger::{AllowanceMultipliers, Families};
 use bexley_matching::PayloadUsage;
 use bexley_types::{
     ALLOWED_WORK_PER_SECOND, AccountId, MAX_ALLOWANCE_DEFICIT_US, SECOND_US, Timestamp,
@@ -69,6 +69,7 @@ pub(super) struct UsageMeter {
     /// By account. It is empty while `multipliers` is `None`.
     accounts: Vec<AccountUsage>,
     multipliers: Option<Arc<AllowanceMultipliers>>,
+    families: Families,
     default_work_ns: u32,
     log_time_ns: u64,
 }
@@ -83,7 +84,9 @@ impl UsageMeter {
         &mut self,
         account_count: u32,
         multipliers: &Arc<AllowanceMultipliers>,
+        families: &Families,
     ) {
+        self.families = families.clone();
         let account_count = self.accounts.len().max(account_count as usize);
         self.accounts.resize(account_count, AccountUsage::default());
         let previous = self.multipliers.replace(multipliers.clone());
@@ -115,7 +118,7 @@ impl UsageMeter {
 
     /// An account without an allowance has unlimited credit.
     pub fn get_standing(&self, account: AccountId) -> Standing {
-        match self.accounts.get(account.0 as usize) {
+        match self.accounts.get(self.families.get_root(account).0 as usize) {
             Some(usage) => Standing {
                 deficit_ns: usage.drained_at_ns.saturating_sub(self.log_time_ns),
                 credit: usage.credit.into(),
@@ -147,6 +150,7 @@ impl UsageMeter {
 
     /// A negative `work` pays the deficit first. A positive one spends the credit first.
     fn add_work(&mut self, account: AccountId, work: i64) {
+        let account = self.families.get_root(account);
         let Standing { deficit_ns, work_ns, .. } = self.get_standing(account);
         let Some(usage) = self.accounts.get_mut(account.0 as usize) else { return };
         let added_ns = (work - i64::from(usage.credit)) * work_ns as i64;

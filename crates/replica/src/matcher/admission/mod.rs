@@ -22,7 +22,7 @@ mod window;
 
 use std::{collections::VecDeque, sync::Arc};
 
-use bexley_ledger::AllowanceMultipliers;
+use bexley_ledger::{AllowanceMultipliers, Families};
 use bexley_matching::PayloadUsage;
 use bexley_types::{
     AccountId, Action, MAX_ALLOWANCE_DEFICIT_US, MILLISECOND_US, MonotonicTime, RequestError,
@@ -514,8 +514,9 @@ impl Admission {
         &mut self,
         account_count: u32,
         multipliers: &Arc<AllowanceMultipliers>,
+        families: &Families,
     ) {
-        self.meter.refresh_accounts(account_count, multipliers);
+        self.meter.refresh_accounts(account_count, multipliers, families);
     }
 
     pub fn advance_time(&mut self, log_time: Timestamp) {

@@ -54,7 +54,11 @@ impl TestMatcher {
         let operation = GovernanceOperation::SetAllowance { account, multiplier: 1_000 };
         chain.commit_transaction(chain.create_proposal(operation)).unwrap();
         let mut admission = Admission::default();
-        admission.refresh_accounts(32, chain.ledger.get_allowances().unwrap());
+        admission.refresh_accounts(
+            32,
+            chain.ledger.get_allowances().unwrap(),
+            chain.ledger.get_families(),
+        );
         Self { engine: create_engine(&fixture), fixture, admission, now: START, last_call_id: 0 }
     }
 
@@ -478,6 +482,23 @@ fn an_account_without_allowance_renews_its_scheduled_cancel_at_a_limited_rate() 
 }
 
 #[test]
+fn a_family_shares_one_allowance() {
+    let mut matcher = TestMatcher::new();
+    let mut chain = TestChain::from_genesis(matcher.fixture.genesis.clone());
+    let [first, second] = ["a", "b"].map(|it| chain.create_subaccount(AccountId(FLOODER), it).0);
+    let ledger = &chain.ledger;
+    matcher.admission.refresh_accounts(
+        second + 1,
+        ledger.get_allowances().unwrap(),
+        ledger.get_families(),
+    );
+    matcher.record_usage(first, 100_000, 0);
+    let is_refused =
+        |it| matcher.admission.meter.get_standing(AccountId(it)).find_refusal_us().is_some();
+    assert_eq!([FLOODER, first, second, TRADER].map(is_refused), [true, true, true, false]);
+}
+
+#[test]
 fn a_changed_default_multiplier_clears_the_deficits_that_it_covers() {
     let mut matcher = TestMatcher::new();
     matcher.record_usage(FLOODER, 100_000, 0);
@@ -485,7 +506,7 @@ fn a_changed_default_multiplier_clears_the_deficits_that_it_covers() {
     let mut multipliers = AllowanceMultipliers::default();
     multipliers.set_multiplier(Some(AccountId(MAKER)), 1_000).unwrap();
     multipliers.set_multiplier(None, 2).unwrap();
-    matcher.admission.refresh_accounts(32, &Arc::new(multipliers));
+    matcher.admission.refresh_accounts(32, &Arc::new(multipliers), &Default::default());
     let [cleared, granted] =
         [FLOODER, MAKER].map(|account| matcher.send_actions(account, vec![create_amend(0)]));
     assert_eq!(matcher.take_released_ids(), [cleared]);

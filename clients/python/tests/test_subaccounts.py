@@ -1,0 +1,71 @@
+"""Automatic locks and sub-accounts, on a real cluster."""
+
+import pytest
+from test_transactions import FaultyClient
+
+import bexley
+from bexley import ActionError, GatewayError, Side, SigningKey, Trader
+
+
+@pytest.fixture
+def client(cluster):
+    return FaultyClient(cluster.gateway_url, cluster.genesis)
+
+
+@pytest.fixture
+def issuer_key(cluster):
+    return SigningKey.read_file(cluster.directory / "keys" / "issuer.key")
+
+
+@pytest.fixture
+def trader(client, issuer_key):
+    key = SigningKey.generate()
+    deposit = bexley.Deposit(0, client.list_assets()[0].next_deposit_sequence, key.public_key, 1000)
+    trader = Trader(client, client.submit_deposit(issuer_key, deposit).account, key)
+    trader.enable_automatic_lock()
+    return trader
+
+
+def get_funds(client, trader):
+    client.wait_for_matchers()
+    balances = client.get_ledger_account(trader.account).balances
+    return [(balance.available, balance.locked) for balance in balances]
+
+
+@pytest.mark.parametrize("idempotency_key", [None, "a"])
+def test_payment_unlocks_only_what_it_lacks(client, trader, idempotency_key):
+    transfer = bexley.Transfer(0, 0, 300)
+    first = trader.execute_operation(transfer, idempotency_key=idempotency_key)
+    if idempotency_key:
+        assert trader.execute_operation(transfer, idempotency_key="a").digest == first.digest
+    with pytest.raises(GatewayError, match="transaction_failed") as failure:
+        trader.execute_operation(bexley.Withdraw(0, 701, "bank"))
+    assert failure.value.reason == "insufficient_funds"
+    assert isinstance(failure.value.__cause__, ActionError)
+    assert get_funds(client, trader) == [(0, 700)]
+
+
+def test_subaccount_trades_with_moved_funds_and_has_a_statement(cluster, client, trader):
+    strategy = trader.create_subaccount("maker-a")
+    assert trader.create_subaccount("maker-a").account == strategy.account
+    settings = client.get_account_settings(strategy.account)
+    assert (settings.parent, settings.has_automatic_lock) == (trader.account, True)
+    assert settings.subaccounts == [bexley.views.Subaccount(strategy.account, "maker-a")]
+
+    sequence = trader.move_locked_funds(strategy.account, 0, 400)
+    assert client.wait_for_unlock_receipt(sequence).status == "settled"
+    assert [get_funds(client, it) for it in (trader, strategy)] == [[(0, 600)], [(0, 400)]]
+    market = next(cluster.unused_markets)
+    assert strategy.place_order(market, Side.BUY, price_ticks=1, quantity_lots=1).resting_lots == 1
+    with pytest.raises(ActionError, match="recipient_not_in_family"):
+        strategy.move_locked_funds(0, 0, 1)
+
+    for account, amounts in [(trader.account, ["1000", "-400"]), (strategy.account, ["400"])]:
+        statement = client.get_json(f"/accounts/{account}/statement")
+        assert statement["opening"]["balances"] == []
+        assert [row["amount"] for row in statement["rows"]] == amounts
+
+
+def test_invalid_name_is_not_sent(trader):
+    with pytest.raises(GatewayError, match="is not 1 to 32"):
+        trader.create_subaccount("Maker A")

@@ -1,0 +1,45 @@
+# Automatic locks
+
+## Problem
+
+A model tried release 0.3.3 as a retail user. Its first order after a deposit failed with `lock_deadline_too_near`, because it had to lock each asset first. A lock lasted 24 hours by default, and its `gtc` orders
+expired with it. The adapter had its own renewal loop, which needed the owner key online.
+
+Two promises had to stay. No certified receipt may fail for an expired lock, however far the matchers' ledger lags. And an owner must get its funds without the matchers.
+
+## Options
+
+Only the last was built.
+
+| Option | Verdict |
+|---|---|
+| A trading key renews the deadline | It needs a process that runs, and a transaction for each account and day. |
+| An infinite deadline, until the owner sets one | The simplest: no new state, and the same safety argument. But with dead matchers nothing would return by itself. |
+| Each block renews some accounts in turn | 10 million accounts a day are 116 writes a second for ever, and each moves a timer in every matcher. |
+| One deadline for all, and a flag in each row | If the matchers return after the refund, the flag locks funds again that views have shown as available. |
+| **One deadline for each *period*, and the period's index in the row** | Chosen. A period that gets too near its deadline is never renewed, so its members become ordinary accounts without a write. |
+
+## Why no receipt fails
+
+A receipt's deadline is the matchers' ledger clock plus the TTL, and their ledger is a prefix of the validators'. So it suffices that every later write of a lock's deadline is at least the later clock plus the TTL.
+`SetLockDeadline` clamps, a renewal only raises, and a period stays open, and so joinable, only while its deadline is that far ahead.
+
+## Details that needed a decision
+
+| Question | Decision |
+|---|---|
+| What shows that the matchers work | An unexpired batch. The lease already makes them send one each second. Anyone can submit an expired one. |
+| Whether an opt-in renews | No. One owner could otherwise keep all others' funds locked without matchers. |
+| The row | The top 2^32 values of the 50-bit deadline are period indexes, so it stays at 48 bytes. A spilled row uses a bit of the generation, because rules version 1 accepted any deadline. |
+| Balance proofs | A record holds the real deadline, so released verifiers stay right. Membership is a separate bitmap, 1.25 MB for 10 million accounts. |
+| Indexes | They are neither hashed nor stored. A restored ledger forgets ended periods, so no list grows. |
+| The engine's timers | They hold an infinite deadline, so a renewal costs nothing. The end of a period visits every timer once, after a day without matchers. |
+| A withdrawal | It fails first, and the client then unlocks the shortfall and signs again. Unlocking first would unlock again in each repetition of a payment that had succeeded. |
+
+**Wrong guess: a renewal in every block is free.** It is one write, but `lock_deadline` then differed at every height. The SDK's `get_trading_permissions`, also the released one, waits for f + 1 equal views, and would rarely
+have got them under load. I found that by reading the client. A renewal now adds at least one TTL.
+
+## Checks
+
+The ledger's model, the pre-execution comparison and the reference matcher have further seeds with these operations, and with outages around a period's end. With the wrong conflict set for a payment that arrives locked, the
+pre-execution comparison failed. [subaccounts.md](subaccounts.md#cost) has the cost of both features.
