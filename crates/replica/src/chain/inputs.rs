@@ -1,6 +1,6 @@
 //! Passes a chain's messages, completions and polls to its components, and acts on their events.
 
-use bexley_types::{FinalizedBlock, NodeKey, Vote};
+use bexley_types::{FinalizedBlock, MonotonicTime, NodeKey, Vote};
 
 use super::{
     Application, Chain, ChainCompletion,
@@ -114,13 +114,7 @@ impl<A: Application> Chain<A> {
             } => {
                 if is_valid {
                     self.pacer.record_certificate(&certificate.vote, requested_at);
-                }
-                if is_valid
-                    && let Vote::Finalize(block) = &certificate.vote
-                    && let Some((header, arrived_at)) = self.voter.find_proposal(&block.digest)
-                    && !header.payload_digests.is_empty()
-                {
-                    self.pacer.record_latency(requested_at.get_us_since(arrived_at));
+                    self.record_block_latency(&certificate.vote, requested_at);
                 }
                 if is_valid && is_urgent {
                     self.pacer.record_check(context.now.get_us_since(requested_at));
@@ -252,6 +246,12 @@ impl<A: Application> Chain<A> {
             match event {
                 VoterEvent::BuildRequested { view, parent, consensus_data, max_wait_us } => {
                     let requested_at = context.now;
+                    // In one site, the wait for the parent's finality paces a term's first block.
+                    let term_ended_at = parent
+                        .filter(|parent| self.voter.is_wide_area() && parent.view.next() == view)
+                        .and_then(|parent| self.voter.find_proposal(&parent.digest))
+                        .filter(|(header, _)| header.proposer != proposer)
+                        .map(|(_, arrived_at)| arrived_at);
                     let request = BuildRequest {
                         epoch,
                         view,
@@ -259,6 +259,7 @@ impl<A: Application> Chain<A> {
                         parent,
                         consensus_data,
                         requested_at,
+                        term_ended_at,
                         due_at: requested_at.add_us(max_wait_us),
                     };
                     self.proposer.request_build(request);
@@ -275,9 +276,22 @@ impl<A: Application> Chain<A> {
                     });
                 }
                 VoterEvent::Finalized(certificate) => {
+                    // A root has formed it, and requested no check.
+                    self.record_block_latency(&certificate.vote, context.now);
                     self.backlog.record_finalization(&self.state, certificate);
                 }
             }
+        }
+    }
+
+    /// Paces a grid by the blocks with payloads. `vote` is that of a valid certificate.
+    fn record_block_latency(&mut self, vote: &Vote, received_at: MonotonicTime) {
+        if let Vote::Finalize(block) = vote
+            && self.voter.find_grid_round_us().is_some()
+            && let Some((header, arrived_at)) = self.voter.find_proposal(&block.digest)
+            && !header.payload_digests.is_empty()
+        {
+            self.pacer.record_latency(block.view, received_at.get_us_since(arrived_at));
         }
     }
 

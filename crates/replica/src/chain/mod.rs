@@ -308,6 +308,8 @@ impl<A: Application> Chain<A> {
     ) {
         self.stop_voting();
         let events = self.voter.start_voting(context, &self.state, topology, key, is_first_start);
+        self.pacer.start_epoch();
+        self.state.pace = self.pacer.compute_pace(&self.state.config, self.voter.is_wide_area());
         if let Some(neighbors) = self.voter.get_neighbors() {
             self.state.sync_peers = neighbors.to_vec();
         }

@@ -7,7 +7,7 @@
 
 use std::collections::VecDeque;
 
-use bexley_types::{MILLISECOND_US, MonotonicTime, View, Vote};
+use bexley_types::{MonotonicTime, View, Vote};
 
 use crate::ChainConfig;
 
@@ -26,8 +26,15 @@ const QUEUEING_DELAYS_PER_INTERVAL: u64 = 3;
 const LATENCY_SAMPLE_COUNT: usize = 256;
 /// Above 0, because a paused node receives proposals and their finalizations together.
 const BASE_LATENCY_PERCENTILE: usize = 5;
+/// The interval's range, of the base latency. At the upper limit, a block follows its parent's notarization.
+const INTERVAL_PERCENTS: [u64; 2] = [12, 75];
 /// Each block moves the interval by this fraction of its distance from the target.
 const SMOOTHING_DIVISOR: u64 = 32;
+/// A queueing delay below this fraction of the interval counts as none.
+const UNDELAYED_DIVISOR: u64 = 16;
+/// Each block in a row with no delay, or with one above the interval, doubles the step up to this many
+/// times. The interval thus follows the start or the end of a burst within ten blocks.
+const MAX_STREAK_COUNT: u32 = 4;
 /// A leader on a slow machine exceeds the chain's recent intervals by at most this fraction.
 const MAX_EXCESS_DIVISOR: u64 = 10;
 
@@ -58,25 +65,32 @@ impl<const SAMPLE_COUNT: usize, const PERCENTILE: usize>
 /// Derives an interval from the time between each proposal and its finalization. The excess over the
 /// fastest recent blocks is the queueing delay of the whole committee, which every member observes.
 ///
-/// Faulty members can delay blocks, but the interval never exceeds the base latency, so they can
+/// Faulty members can delay blocks, but the interval stays below the base latency, so they can
 /// at most turn pipelining off.
 #[derive(Default)]
 struct DelayController {
+    last_view: View,
     base_latency: MovingPercentile<LATENCY_SAMPLE_COUNT, BASE_LATENCY_PERCENTILE>,
-    interval_us: Option<u64>,
+    interval_us: u64,
+    /// The blocks in a row that had no queueing delay, and that had a long one.
+    streak_counts: [u32; 2],
 }
 
 impl DelayController {
     fn record_latency(&mut self, latency_us: u64) {
         self.base_latency.record_sample(latency_us);
         let base_us = self.base_latency.value_us;
-        // The first blocks are one round apart, so that they measure the base latency.
-        let interval_us = self.interval_us.unwrap_or(base_us / 2).max(MILLISECOND_US);
-        let target_us = (QUEUEING_DELAYS_PER_INTERVAL * latency_us.saturating_sub(base_us))
-            .clamp(interval_us / 2, 2 * interval_us)
-            .min(base_us);
+        let [min_us, max_us] = INTERVAL_PERCENTS.map(|percent| base_us * percent / 100);
+        let (interval_us, delay_us) = (self.interval_us, latency_us.saturating_sub(base_us));
+        let extends_streaks = [delay_us * UNDELAYED_DIVISOR <= interval_us, delay_us > interval_us];
+        for (count, extends_streak) in self.streak_counts.iter_mut().zip(extends_streaks) {
+            *count = if extends_streak { (*count + 1).min(MAX_STREAK_COUNT) } else { 0 };
+        }
+        let divisor = SMOOTHING_DIVISOR >> self.streak_counts.iter().sum::<u32>();
+        let target_us =
+            (QUEUEING_DELAYS_PER_INTERVAL * delay_us).clamp(interval_us / 2, 2 * interval_us);
         self.interval_us =
-            Some((interval_us * (SMOOTHING_DIVISOR - 1) + target_us) / SMOOTHING_DIVISOR);
+            ((interval_us * (divisor - 1) + target_us) / divisor).clamp(min_us, max_us);
     }
 }
 
@@ -117,9 +131,18 @@ impl Pacer {
         }
     }
 
-    /// `latency_us` separates the arrivals of a proposal with payloads and of its finalization.
-    pub fn record_latency(&mut self, latency_us: u64) {
-        self.delays.record_latency(latency_us);
+    /// `latency_us` separates the arrivals of the proposal of `view` and of its finalization. Only a
+    /// view's first call counts.
+    pub fn record_latency(&mut self, view: View, latency_us: u64) {
+        if view > self.delays.last_view {
+            self.delays.last_view = view;
+            self.delays.record_latency(latency_us);
+        }
+    }
+
+    /// Another epoch has other routes, and so another base latency.
+    pub fn start_epoch(&mut self) {
+        self.delays = DelayController::default();
     }
 
     /// `interval_us` separates the timestamps of a final block with payloads and its parent.
@@ -131,7 +154,7 @@ impl Pacer {
     pub fn compute_pace(&self, config: &ChainConfig, is_wide_area: bool) -> Pace {
         let (recent_us, check_us) = (self.intervals.value_us, self.checks.value_us);
         if is_wide_area {
-            let block_interval_us = (self.delays.interval_us.unwrap_or(0))
+            let block_interval_us = (self.delays.interval_us)
                 .max(WIDE_AREA_CHECKS_PER_INTERVAL * check_us)
                 .max(config.min_block_interval_us);
             return Pace { block_interval_us, finality_wait_us: 0 };
@@ -148,7 +171,7 @@ impl Pacer {
 
 #[cfg(test)]
 mod tests {
-    use bexley_types::{BlockHeight, BlockReference, Digest};
+    use bexley_types::{BlockHeight, BlockReference, Digest, MILLISECOND_US};
 
     use super::*;
 
@@ -182,7 +205,10 @@ mod tests {
         pacer.record_check(1_500);
         let mut intervals_us = vec![100_000; 5];
         for index in 0..2_000 {
-            pacer.record_latency(compute_latency_us(index, intervals_us[index as usize]));
+            pacer.record_latency(
+                View(index + 1),
+                compute_latency_us(index, intervals_us[index as usize]),
+            );
             intervals_us.push(pacer.compute_pace(&config, true).block_interval_us);
         }
         let steady_us = intervals_us.split_off(1_000).into_iter();
@@ -198,8 +224,7 @@ mod tests {
     #[test]
     fn the_wide_area_interval_follows_the_committees_load_and_not_the_leaders() {
         // The least mean latency is at 2.4 times `service_us`.
-        for (service_us, expected_ms) in [(5_000, 25..=25), (20_000, 40..=56), (60_000, 120..=165)]
-        {
+        for (service_us, expected_ms) in [(5_000, 25..=25), (20_000, 40..=56), (45_000, 90..=126)] {
             let range_ms = run_wide_area_blocks(|index, interval_us| {
                 compute_loaded_latency_us(index, interval_us, service_us)
             });
@@ -211,19 +236,34 @@ mod tests {
     }
 
     #[test]
+    fn the_wide_area_interval_follows_a_burst_within_ten_blocks() {
+        let (mut pacer, config) = (Pacer::default(), ChainConfig::for_settlement());
+        let mut views = (1..).map(View);
+        for (block_count, latency_us, expected_us) in [
+            (1, 2_000_000, 240_000),
+            (20, 170_000, 25_000),
+            (10, 400_000, 127_500),
+            (10, 170_000, 25_000),
+        ] {
+            views.by_ref().take(block_count).for_each(|it| pacer.record_latency(it, latency_us));
+            assert_eq!(pacer.compute_pace(&config, true).block_interval_us, expected_us);
+        }
+    }
+
+    #[test]
     fn outliers_hardly_move_the_wide_area_interval() {
         let range_ms = run_wide_area_blocks(|index, _| match index % 50 {
             0 => 0,
-            1..=5 => 5_000_000,
+            5 | 15 | 25 | 35 | 45 => 5_000_000,
             _ => 170_000,
         });
         assert_eq!(range_ms, [25, 25]);
     }
 
     #[test]
-    fn delayed_blocks_lengthen_the_interval_to_at_most_the_base_latency() {
+    fn delayed_blocks_lengthen_the_interval_only_up_to_its_limit() {
         let range_ms =
             run_wide_area_blocks(|index, _| if index % 10 == 0 { 170_000 } else { 5_000_000 });
-        assert!(range_ms[0] > 150 && range_ms[1] <= 170, "{range_ms:?}");
+        assert!(range_ms[0] > 120 && range_ms[1] == 127, "{range_ms:?}");
     }
 }

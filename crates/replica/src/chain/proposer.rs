@@ -22,6 +22,8 @@ pub(super) struct BuildRequest {
     pub parent: Option<BlockReference>,
     pub consensus_data: Vec<u8>,
     pub requested_at: MonotonicTime,
+    /// When the previous leader's last proposal arrived, if the block interval counts from it.
+    pub term_ended_at: Option<MonotonicTime>,
     /// From then on, the block waits neither for content nor for its parent's finality.
     pub due_at: MonotonicTime,
 }
@@ -91,7 +93,8 @@ impl Proposer {
         });
         let request = self.build_request.as_ref()?;
         let ChainState { config, pace, .. } = inputs.state;
-        let paced_at = (self.proposed_at.add_us(pace.block_interval_us)).min(request.due_at);
+        let previous_at = request.term_ended_at.unwrap_or(self.proposed_at);
+        let paced_at = previous_at.add_us(pace.block_interval_us).min(request.due_at);
         if !context.is_due(paced_at.max(self.proposed_at.add_us(config.min_block_interval_us))) {
             return None;
         }
