@@ -124,6 +124,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [engine-memory-layout](engine-memory-layout.md) | The engine's trees and tables at 10 million accounts and 10,000 markets |
 | [engine-pipeline](engine-pipeline.md) | Which of the engine's work runs on a second thread |
 | [sequencer-thread](sequencer-thread.md) | Key, retry and session checks ahead of the books, on a second thread |
+| [order-log-throughput](order-log-throughput.md) | Full blocks, the window and the replica thread, on 12 matchers |
 | [retained-records](retained-records.md) | The size of results and closed orders, in memory and in snapshots |
 | [parallel-restore](parallel-restore.md) | Restoring the engine on several threads |
 | [request-batch-bytes](request-batch-bytes.md) | Shorter request batches, and steering in a burst |

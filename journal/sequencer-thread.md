@@ -56,3 +56,26 @@ The execution threads of the compared builds shared one core, which raises the a
 | An insertion into a hash table reuses a dead slot of its bucket | 1,747 | 1,923 | 1,013 |
 
 Both gain only for `fill-heavy`, 4 and 3%. A block's last batch is still hashed at once, and a block of `peak` here has only that one. I expected the reuse to end the tables' resizes, which took 4%, but a bucket often has no dead slot, and a table of 1,000 live values still resized once in 700 insertions.
+
+## What gained nothing
+
+One scratch build changed its variant every third block, so that all six saw the same state and the same machine. That resolves about 2%, where two processes do not resolve 10%. In ns per action:
+
+| | `fill-heavy` | `peak` | `quote-heavy` |
+|---|--:|--:|--:|
+| Unchanged, with prefetch groups of 64 | 1,360 | 1,692 | 809 |
+| Groups of 32; of 128 | 1,384; 1,384 | 1,665; 1,772 | 843; 816 |
+| Prefetching the ends of the undo logs and of the closed orders' list | 1,340 | 1,665 | 809 |
+| Reading an account's timers only for its first order | 1,362 | 1,694 | 830 |
+| No speculation, so no undo log | 1,333 | 1,674 | 792 |
+
+The profile had charged 2 to 3% to each of several undo logs. **That was skid:** all of them together cost 2%.
+
+## What stands in the way
+
+`quote-heavy` is below the aim of 1 µs, and the other two are not. For `fill-heavy`, settlement is now a fifth of the thread, and the prefetch stalls are another fifth.
+
+- **Applying the followed ledger's write set** would save only the decoding and the arithmetic, about 6% by the profile. The rows' misses stay.
+- **Settlement beside the same block's requests** would save all of it. The rows are constant during a block's requests, so the sequencer could read each action's lock and locked amounts ahead, and then settle on its own thread. But every other read of
+  a row by an action, a stop order or an automatic lock would need that treatment too. Not built.
+- An account's summary and timers are on two pages, and so are an order's two links. Merging each pair would save an estimated 2 to 3%.
