@@ -46,6 +46,7 @@ export class Cluster {
   #nextAccount = 0;
   #fileCount = 0;
   #ports;
+  #browser;
 
   constructor(extraOptions = "") {
     before(async () => {
@@ -55,10 +56,9 @@ export class Cluster {
       this.runCommand("cluster start");
       this.nodes = this.runCommand("cluster status").nodes;
       this.url = this.nodes.find(({ role }) => role === "gateway").url;
-      this.browser = await launchBrowser();
     });
     after(async () => {
-      await this.browser?.close();
+      await (await this.#browser)?.close();
       this.runCommand("cluster stop");
       this.#ports.close();
       rmSync(this.directory, { recursive: true });
@@ -166,9 +166,10 @@ export class Cluster {
   }
 
   /** `prepare` runs before the page loads. The tab fails its test if it raises an exception. */
-  async openTab(testContext, prepare, contextOptions) {
+  async openTab(testContext, prepare, contextOptions, url = this.url) {
     const viewport = { width: 1440, height: 700 };
-    const context = await this.browser.newContext({ viewport, ...contextOptions });
+    const browser = await (this.#browser ??= launchBrowser());
+    const context = await browser.newContext({ viewport, ...contextOptions });
     const [page, exceptions] = [await context.newPage(), []];
     page.setDefaultTimeout(TIMEOUT_MS);
     page.on("pageerror", (error) => exceptions.push(error.stack));
@@ -178,7 +179,7 @@ export class Cluster {
       assert.deepEqual(exceptions, []);
     });
     await prepare?.(page);
-    await page.goto(this.url);
+    await page.goto(url);
     return new Tab(page);
   }
 

@@ -1,0 +1,145 @@
+// What a client knows about the chain: its verifier, its clocks, its rules and its own last writes.
+
+import { BexleyError } from "./errors.js";
+import { type CallOptions, FAILOVER_TIMEOUT_MS, Gateways } from "./gateway/gateways.js";
+import { list } from "./gateway/json.js";
+import { Account, Encoded, Rules, type Status, getBookGeneration } from "./gateway/views.js";
+import { Verifier, type VerifierOptions } from "./proofs/verifier.js";
+import type { Tier } from "./protocol/blocks.js";
+import type { Genesis } from "./protocol/genesis.js";
+
+/** The first with sessions and idempotency keys. */
+export const SESSION_RULES_VERSION = 4;
+/** The first in which an owner's command expires. */
+const DEFAULT_MIN_RULES_VERSION = 2;
+const MAX_STATUS_AGE_MS = 10_000;
+/** A smaller lead over the local clock leaves a request most of its lifetime. */
+const MAX_UNPROVEN_LEAD_US = 2_000_000n;
+
+export interface ClientOptions extends Omit<VerifierOptions, "fetchHandovers"> {
+  /** The gateways, in the order in which to try them. */
+  urls: string[];
+  genesis: Genesis;
+  /** How long a call retries temporary errors. The default is 30,000. */
+  timeoutMs?: number;
+  /** A version that the chain is known to have. No proof shows the version, and a gateway that
+   * understates it would obtain requests without a session. */
+  minRulesVersion?: number;
+}
+
+const getLocalTime = () => BigInt(Date.now()) * 1000n;
+const isOld = (readAtMs: number) => Math.abs(Date.now() - readAtMs) > MAX_STATUS_AGE_MS;
+export const getMax = (left: bigint, right: bigint) => (left > right ? left : right);
+export const getMin = (left: bigint, right: bigint) => (left < right ? left : right);
+
+export class Chain {
+  readonly genesis: Genesis;
+  readonly verifier: Verifier;
+  readonly gateways: Gateways;
+  /** Reads wait for these heights, which include the client's writes. */
+  minHeight = 0n;
+  minLogHeight = 0n;
+  /** The highest that a gateway has reported, since none is ever undone. */
+  rulesVersion: number;
+  /** That of the selected gateway's last status. */
+  bookGeneration = 0;
+  /** Each chain's time minus the local time. */
+  #clockOffsets: Record<Tier, bigint> = { settlement: 0n, order_log: 0n };
+  /** The same for the last proven times. */
+  #proof = { settlement: 0n, order_log: 0n, readAtMs: 0 };
+  #statusReadAtMs = 0;
+  #refresh?: Promise<unknown>;
+
+  constructor({ urls, genesis, timeoutMs = 30_000, minRulesVersion, ...options }: ClientOptions) {
+    const fetchHandovers = async (epoch: bigint) => {
+      const page = await this.gateways.read(`validators/handovers/${epoch}`, list(Encoded));
+      return page.map(({ borsh }) => borsh);
+    };
+    this.genesis = genesis;
+    this.verifier = new Verifier(genesis, { ...options, fetchHandovers });
+    this.gateways = new Gateways(urls, this.verifier.chainId, timeoutMs);
+    this.rulesVersion = minRulesVersion ?? DEFAULT_MIN_RULES_VERSION;
+  }
+
+  /** Returns the time from which to compute an expiry on that chain. */
+  getTime(tier: Tier): bigint {
+    return getLocalTime() + this.#clockOffsets[tier];
+  }
+
+  /** Selects a gateway, and adopts its book generation, clocks and rules. */
+  readStatus(options: CallOptions = {}): Promise<Status> {
+    return this.gateways.retryCall(async () => {
+      const status = await this.gateways.selectGateway(options.signal);
+      this.bookGeneration = Math.max(status.book_generation, getBookGeneration(this.minLogHeight));
+      await this.#adoptClocks(status, options.signal);
+      // A cancel must work while the gateway cannot read its ledger.
+      await this.readRules({ ...options, timeoutMs: 0 }).catch(ignoreBexleyError);
+      this.#statusReadAtMs = Date.now();
+      return status;
+    }, options);
+  }
+
+  async readRules(options: CallOptions) {
+    if (this.rulesVersion >= SESSION_RULES_VERSION) return;
+    const { rules_version } = await this.gateways.read("rules", Rules, options);
+    this.rulesVersion = Math.max(this.rulesVersion, rules_version);
+  }
+
+  /** Reads the status unless the last one is recent. Concurrent callers continue in their order. */
+  async refreshOldStatus() {
+    if (this.#refresh || isOld(this.#statusReadAtMs)) await this.refreshStatus();
+  }
+
+  /** After a failure it keeps the last values, which may still serve for a cancel. */
+  refreshStatus(): Promise<unknown> {
+    const timeoutMs = (this.gateways.count > 1 ? 2 : 1) * FAILOVER_TIMEOUT_MS;
+    return (this.#refresh ??= this.readStatus({
+      timeoutMs: 0,
+      signal: AbortSignal.timeout(timeoutMs),
+    })
+      .catch(() => {})
+      .finally(() => (this.#refresh = undefined)));
+  }
+
+  /** It does not wait for the client's requests, so it works without the matchers. */
+  readLedgerAccount(account: number, options: CallOptions) {
+    return this.gateways.read(`accounts/${account}?min_height=${this.minHeight}`, Account, options);
+  }
+
+  /** A device's clock is often wrong, so the gateway's applies. A later time needs a proof, or a
+   * false gateway could obtain requests that are valid much later. */
+  async #adoptClocks(status: Status, signal?: AbortSignal) {
+    const localTime = getLocalTime();
+    const claimed = {
+      settlement: getMax(status.server_time_us, status.settlement_time_us),
+      order_log: getMax(status.server_time_us, status.log_time_us),
+    };
+    const maxLead = getMax(claimed.settlement, claimed.order_log) - localTime;
+    if (maxLead > MAX_UNPROVEN_LEAD_US && isOld(this.#proof.readAtMs)) {
+      this.#proof = { settlement: 0n, order_log: 0n, readAtMs: 0 };
+      await this.#proveClocks(signal).catch(ignoreBexleyError);
+    }
+    for (const tier of ["settlement", "order_log"] as const) {
+      const provenLead = getMax(0n, getMax(this.#proof[tier], this.#proof.settlement));
+      this.#clockOffsets[tier] = getMin(
+        claimed[tier] - localTime,
+        provenLead + MAX_UNPROVEN_LEAD_US,
+      );
+    }
+  }
+
+  async #proveClocks(signal?: AbortSignal) {
+    const { borsh } = await this.gateways.callOnce("time/proof", Encoded, { signal });
+    const localTime = getLocalTime();
+    const { settlement, order_log } = await this.verifier.verifyTimeProof(borsh);
+    this.#proof = {
+      settlement: settlement - localTime,
+      order_log: order_log - localTime,
+      readAtMs: Date.now(),
+    };
+  }
+}
+
+function ignoreBexleyError(error: unknown) {
+  if (!(error instanceof BexleyError)) throw error;
+}

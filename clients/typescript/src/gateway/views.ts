@@ -1,0 +1,236 @@
+// The gateway's answers. Each is its claim, and `/openapi.json` describes every field.
+
+import type { Side } from "../protocol/requests.js";
+import { type Parser, boolean, integer, list, number, oneOf, option } from "./json.js";
+import { string, struct, union } from "./json.js";
+
+const side = oneOf<Side>();
+const details = option(struct({}) as Parser<Record<string, string>>);
+const POSITION_FIELDS = { sequence: integer, time_us: integer };
+
+export const ApiError = struct({
+  code: string,
+  message: string,
+  reason: option(string),
+  retry_after_ms: option(number),
+  details,
+});
+
+export const Encoded = struct({ borsh: string });
+
+export const Status = struct({
+  chain_id: string,
+  server_time_us: integer,
+  is_ready: boolean,
+  is_log_stale: boolean,
+  is_settlement_stale: boolean,
+  book_generation: number,
+  matcher_epoch: integer,
+  height: integer,
+  indexed_height: integer,
+  settlement_time_us: integer,
+  ledger_clock_us: integer,
+  log_height: integer,
+  log_time_us: integer,
+  log_settlement_height: integer,
+  fill_count: integer,
+  fills_per_s: number,
+  match_to_final_p50_ms: option(number),
+  match_to_final_p99_ms: option(number),
+});
+export type Status = ReturnType<typeof Status>;
+
+export const Rules = struct({ rules_version: number });
+
+export const Asset = struct({
+  asset: number,
+  symbol: string,
+  decimals: number,
+  supply: integer,
+  issuer_key: string,
+  encryption_key: option(string),
+});
+export type Asset = ReturnType<typeof Asset>;
+
+export const Market = struct({
+  market: number,
+  symbol: string,
+  status: string,
+  base_asset: number,
+  quote_asset: number,
+  base_atoms_per_lot: integer,
+  quote_atoms_per_tick_lot: integer,
+  max_price_ticks: integer,
+  max_quantity_lots: integer,
+  min_notional: integer,
+  maker_fee_ppm: number,
+  taker_fee_ppm: number,
+});
+export type Market = ReturnType<typeof Market>;
+
+export const Account = struct({
+  account: number,
+  owner_key: string,
+  next_nonce: integer,
+  height: integer,
+  log_height: integer,
+  lock_deadline_ledger_us: integer,
+  trading_keys: list(struct({ public_key: string, expires_at_us: option(integer) })),
+  balances: list(
+    struct({
+      asset: number,
+      available: integer,
+      locked: integer,
+      reserved: integer,
+      pending: integer,
+    }),
+  ),
+});
+export type Account = ReturnType<typeof Account>;
+
+/** Each level is `[price_ticks, quantity_lots]`. */
+const levels = list(list(integer));
+const BOOK_FIELDS = { market: number, ...POSITION_FIELDS, bids: levels, asks: levels };
+export const Book = struct(BOOK_FIELDS);
+export type Book = ReturnType<typeof Book>;
+
+const orderStatus = oneOf<"resting" | "filled" | "cancelled" | "expired" | "rejected">();
+const ORDER_FIELDS = {
+  client_order_id: integer,
+  market: number,
+  side,
+  time_in_force: string,
+  expires_at_us: option(integer),
+  price_ticks: integer,
+  quantity_lots: integer,
+  filled_lots: integer,
+  resting_lots: integer,
+  close_reason: option(string),
+};
+const Order = struct({ ...ORDER_FIELDS, status: orderStatus });
+export type Order = ReturnType<typeof Order>;
+
+export const OrderList = struct({ ...POSITION_FIELDS, orders: list(Order) });
+
+export const OrderLookup = struct({
+  ...POSITION_FIELDS,
+  order: option(Order),
+  absent_after_us: integer,
+});
+export type OrderLookup = ReturnType<typeof OrderLookup>;
+
+const OrderRecord = struct({
+  ...ORDER_FIELDS,
+  order_id: string,
+  status: option(orderStatus),
+  rejection_reason: option(string),
+  filled_quote: option(integer),
+  session_id: option(integer),
+  created_us: option(integer),
+  updated_us: integer,
+  sequence: integer,
+});
+export type OrderRecord = ReturnType<typeof OrderRecord>;
+
+export const OrderHistoryPage = struct({
+  ...POSITION_FIELDS,
+  orders: list(OrderRecord),
+  next_cursor: option(string),
+  gaps: list(
+    struct({ after_sequence: integer, to_sequence: integer, after_us: integer, to_us: integer }),
+  ),
+});
+export type OrderHistoryPage = ReturnType<typeof OrderHistoryPage>;
+
+export const Fill = struct({
+  id: string,
+  status: oneOf<"certified" | "settled" | "expired" | "rejected" | "void">(),
+  market: number,
+  fill_sequence: integer,
+  receipt_sequence: integer,
+  epoch: integer,
+  height: option(integer),
+  time_us: integer,
+  price_ticks: integer,
+  quantity_lots: integer,
+  taker_side: side,
+  taker_account: number,
+  taker_client_order_id: integer,
+  taker_fee_ppm: number,
+  maker_account: number,
+  maker_client_order_id: integer,
+  maker_fee_ppm: number,
+});
+export type Fill = ReturnType<typeof Fill>;
+
+export const FillPage = struct({
+  fills: list(Fill),
+  certified: list(Fill),
+  next_cursor: option(string),
+});
+export type FillPage = ReturnType<typeof FillPage>;
+
+export const BlockSummary = struct({
+  height: integer,
+  digest: string,
+  time_us: integer,
+  ledger_clock_us: integer,
+  proposer: number,
+  signer_bitmap: string,
+  receipt_count: number,
+  fill_count: number,
+});
+export type BlockSummary = ReturnType<typeof BlockSummary>;
+
+const ActionResult = union({
+  order: {
+    filled_lots: integer,
+    resting_lots: integer,
+    first_fill_sequence: integer,
+    fill_count: number,
+  },
+  cancelled: { order_count: number },
+  cancel_scheduled: {},
+  unlock_issued: { receipt_sequence: integer },
+  move_issued: { receipt_sequence: integer },
+  key_suspended: {},
+  error: { reason: string, message: string, details },
+});
+export type ActionResult = ReturnType<typeof ActionResult>;
+
+export const RequestAck = struct({ log_height: integer, results: list(ActionResult) });
+export type RequestAck = ReturnType<typeof RequestAck>;
+
+export const RequestLookup = struct({
+  status: oneOf<"executed" | "pending" | "never_executed" | "unknown">(),
+  ack: option(RequestAck),
+});
+
+export const PaymentLookup = struct({ payment: option(struct({ digest: string })) });
+export const TransactionLookup = struct({ proof: string });
+
+export const MessageBody = union({
+  subscribed: {},
+  unsubscribed: {},
+  error: { data: ApiError },
+  book_snapshot: { data: Book },
+  book_update: { data: struct({ ...BOOK_FIELDS, previous_sequence: integer }) },
+  orders_snapshot: { data: OrderList },
+  orders_update: { data: OrderList },
+  fill: { data: Fill },
+  generation_started: { data: struct({ book_generation: number }) },
+  aggregated_trades: {
+    data: struct({
+      height: integer,
+      time_us: integer,
+      last_price_ticks: integer,
+      buys: levels,
+      sells: levels,
+    }),
+  },
+  block: { data: BlockSummary },
+});
+
+/** An order log height holds its book generation above this many bits. */
+const GENERATION_SHIFT = 40n;
+export const getBookGeneration = (logHeight: bigint) => Number(logHeight >> GENERATION_SHIFT);

@@ -1,0 +1,309 @@
+// Signs an owner's or an issuer's operation, and executes it once for an idempotency key.
+
+import { concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import { type Chain, SESSION_RULES_VERSION, getMax, getMin } from "./chain.js";
+import { BexleyError, CodecError, GatewayError, OutcomeUnknownError } from "./errors.js";
+import { TransactionFailedError, requireProof } from "./errors.js";
+import { type CallOptions, getRetryDelay } from "./gateway/gateways.js";
+import { list } from "./gateway/json.js";
+import { Asset, PaymentLookup, type Status } from "./gateway/views.js";
+import { type Hex, encode, encodeHex, u32 } from "./protocol/borsh.js";
+import { COMMITMENT_BYTES, checkDestination } from "./protocol/destinations.js";
+import { computeCommitment, sealDestination } from "./protocol/destinations.js";
+import { deriveKey } from "./protocol/hashes.js";
+import { type SigningKey, generateSeed } from "./protocol/signing.js";
+import { KeyedCommand, type KeyedTransaction, OwnerCommand } from "./protocol/transactions.js";
+import { type OwnerOperation, Terms, Transaction } from "./protocol/transactions.js";
+import type { SubmitOptions } from "./requests.js";
+import { sleep } from "./timers.js";
+import { fetchOutcome, getSuccess, isDisplacement, relayTransaction } from "./transactions.js";
+
+const KEY_BYTES = 16;
+const NO_COMMITMENT = "00".repeat(COMMITMENT_BYTES);
+const MAX_FAILURE_COUNT = 64;
+const COMMAND_LIFETIME_US = 60_000_000n;
+const [CALLER_KEY_RETENTION_US, RANDOM_KEY_RETENTION_US] = [86_400_000_000n, 120_000_000n];
+const MAX_LOCK_DURATION_US = 20n * 365n * 86_400_000_000n;
+/** Validators refuse times that are far ahead of their chain. */
+const MAX_CLOCK_LEAD_US = 120_000_000n;
+const UNORDERED_TYPES = ["transfer", "withdraw", "withdraw_encrypted"];
+
+type KnownTransaction = KeyedTransaction & { command: { terms: Terms } };
+type Select<Type> = Extract<OwnerOperation, { type: Type }>;
+
+/** What an account's owner can sign. */
+export type Operation =
+  | Select<"transfer" | "add_trading_key" | "revoke_trading_key" | "set_cancel_after_closure">
+  | Select<"enable_automatic_lock" | "create_subaccount">
+  /** The destination is encrypted to the issuer. `allow_public` is needed if it has no key. */
+  | (Select<"withdraw"> & { allow_public?: boolean })
+  /** Extends the account's lock to at least `duration_us` from now. */
+  | { type: "lock"; asset: number; amount: bigint; duration_us: bigint };
+
+export type Deposit = { asset: number; amount: bigint; reference?: string } & (
+  { account: number } | { owner_key: Hex }
+);
+
+export type Payment = { signer: SigningKey } & (
+  { account: number; operation: Operation } | { deposit: Deposit }
+);
+
+export interface PaymentOptions extends SubmitOptions {
+  /** Identifies the payment for all clients, for 24 hours from its first use. */
+  idempotencyKey: string;
+}
+
+/** The ledger also records a failure, so the next attempt needs another key. */
+export function deriveIdempotencyKey(text: string, failureCount: number): Hex {
+  const material = concatBytes(encode(u32, failureCount), utf8ToBytes(text));
+  return deriveKey("bexley idempotency key v1", material, KEY_BYTES);
+}
+
+async function createOperation(
+  chain: Chain,
+  status: Status,
+  { signer, account, operation }: Extract<Payment, { operation: Operation }>,
+  idempotency_key: Hex,
+  options: CallOptions,
+): Promise<OwnerOperation> {
+  if (operation.type === "lock") {
+    const { duration_us } = operation;
+    if (!(duration_us >= 0n && duration_us <= MAX_LOCK_DURATION_US))
+      throw new CodecError(`duration_us is ${duration_us}; expected 0 to 20 years`);
+    // The clock is at most the time since genesis, so a false gateway cannot lock funds for years.
+    const maxClock = getMax(chain.getTime("settlement") - chain.genesis.timestamp, 0n);
+    const lock_deadline = getMin(status.ledger_clock_us, maxClock) + BigInt(duration_us);
+    return { ...operation, lock_deadline };
+  }
+  if (operation.type === "add_trading_key" && operation.limits?.length === 0)
+    throw new CodecError("limits is empty; null permits every market");
+  if (operation.type !== "withdraw") return operation;
+  const { asset, amount, destination } = operation;
+  checkDestination(destination);
+  const path = `assets?limit=1${asset > 0 ? `&after=${asset - 1}` : ""}`;
+  const [listed] = await chain.gateways.read(path, list(Asset), options);
+  if (listed?.asset !== asset)
+    throw new GatewayError({ code: "not_found", message: `asset ${asset} is not listed` });
+  const { encryption_key } = listed;
+  if (!encryption_key) {
+    if (operation.allow_public) return operation;
+    throw new BexleyError(`asset ${asset} has no encryption key, and allow_public is not set`);
+  }
+  const { chainId } = chain.verifier;
+  const withdrawal = {
+    account,
+    asset,
+    destination,
+    salt: { type: "key", idempotency_key } as const,
+  };
+  const ciphertext =
+    (await sealDestination(chainId, encryption_key, withdrawal)) +
+    computeCommitment(signer, chainId, withdrawal);
+  return { type: "withdraw_encrypted", asset, amount, encryption_key, ciphertext };
+}
+
+function createDepositTerms(deposit: Deposit, key: Hex): Terms {
+  const operation =
+    "account" in deposit
+      ? ({ ...deposit, type: "deposit_to_account" } as const)
+      : ({ ...deposit, type: "deposit" } as const);
+  const reference = deposit.reference || `auto-${key}`;
+  return { type: "issuer", asset: deposit.asset, operation, reference };
+}
+
+const getCommitment = ({ operation }: Terms) =>
+  operation.type === "withdraw_encrypted"
+    ? operation.ciphertext.slice(-NO_COMMITMENT.length)
+    : NO_COMMITMENT;
+
+async function createKeyedTransaction(
+  chain: Chain,
+  payment: Payment,
+  idempotency_key: Hex,
+  { retentionUs, maxExpiresAt }: { retentionUs: bigint; maxExpiresAt?: bigint },
+  options: CallOptions,
+): Promise<KnownTransaction> {
+  const status = await chain.readStatus(options);
+  let [terms, sequence]: [Terms?, bigint?] = [];
+  if ("deposit" in payment) {
+    terms = createDepositTerms(payment.deposit, idempotency_key);
+  } else {
+    const { account } = payment;
+    const operation = await createOperation(chain, status, payment, idempotency_key, options);
+    terms = { type: "owner", account, operation };
+    if (chain.rulesVersion < SESSION_RULES_VERSION || !UNORDERED_TYPES.includes(operation.type))
+      sequence = (await chain.readLedgerAccount(account, options)).next_nonce;
+  }
+  const now = getMin(chain.getTime("settlement"), status.settlement_time_us + MAX_CLOCK_LEAD_US);
+  const expiresAt = now + COMMAND_LIFETIME_US;
+  const command = {
+    idempotency_key,
+    expires_at: getMin(expiresAt, maxExpiresAt ?? expiresAt),
+    retain_until: now + retentionUs,
+    sequence: sequence ?? null,
+    detail_digest: getCommitment(terms),
+    terms,
+  };
+  const { signer } = payment;
+  const payload = encode(KeyedCommand, command);
+  const signature = signer.signPayload("keyedCommand", chain.verifier.chainId, payload);
+  return { type: "keyed", command, signer_key: signer.publicKey, signature };
+}
+
+/** Returns a transaction that executes at most once, within a minute. */
+export async function signOperation(
+  chain: Chain,
+  payment: Extract<Payment, { operation: Operation }>,
+  options: CallOptions,
+): Promise<Hex> {
+  await chain.readRules(options);
+  const key = generateSeed().slice(0, 2 * KEY_BYTES);
+  const keyed = await createKeyedTransaction(
+    chain,
+    payment,
+    key,
+    { retentionUs: RANDOM_KEY_RETENTION_US },
+    options,
+  );
+  const { terms, sequence, expires_at } = keyed.command;
+  if (chain.rulesVersion >= SESSION_RULES_VERSION || terms.type !== "owner" || sequence === null)
+    return encodeHex(Transaction, keyed);
+  const command = { ...terms, nonce: sequence, expires_at };
+  const payload = encode(OwnerCommand, command);
+  const signature = payment.signer.signPayload("ownerCommand", chain.verifier.chainId, payload);
+  return encodeHex(Transaction, { ...keyed, type: "owner", command, signature });
+}
+
+const getSenderPath = (terms: Terms) =>
+  terms.type === "owner" ? `accounts/${terms.account}` : `assets/${terms.asset}`;
+
+/** Returns the first transaction with the sender and the key of `own`, if it decides the payment. Its
+ * absence is the gateway's claim, which is safe because the ledger refuses a second one. */
+async function findFirstUse(
+  chain: Chain,
+  payment: Payment,
+  own: KnownTransaction["command"],
+  minEpoch: bigint,
+  options: CallOptions,
+) {
+  const path = `${getSenderPath(own.terms)}/payments/${own.idempotency_key}`;
+  const digest = (await chain.gateways.read(path, PaymentLookup, options)).payment?.digest;
+  if (digest === undefined) return undefined;
+  const proven = await fetchOutcome(chain, digest, minEpoch, options);
+  const { transaction } = proven;
+  requireProof(
+    transaction.type === "keyed" &&
+      transaction.command.idempotency_key === own.idempotency_key &&
+      transaction.command.terms.type !== "unknown" &&
+      getSenderPath(transaction.command.terms) === getSenderPath(own.terms),
+    `transaction ${digest} does not have the idempotency key`,
+  );
+  const first = transaction as KnownTransaction;
+  const hasSucceeded = proven.outcome.type === "success";
+  const isSame = isSamePayment(chain.verifier.chainId, payment, own.terms, first);
+  // Otherwise the proof may be of an earlier use of the key, which binds no new command.
+  const isBinding = (hasSucceeded && isSame) || first.command.retain_until >= own.expires_at;
+  return isBinding ? { proven, hasSucceeded, isSame, transaction: first } : undefined;
+}
+
+/** Returns whether `first` made `payment`, or undefined if this client cannot tell. */
+function isSamePayment(
+  chainId: Hex,
+  payment: Payment,
+  own: Terms,
+  { command: first, signer_key }: KnownTransaction,
+): boolean | undefined {
+  const executed = first.terms.operation;
+  if ("operation" in payment && payment.operation.type === "withdraw") {
+    const { asset, amount, destination } = payment.operation;
+    if (executed.type !== "withdraw" && executed.type !== "withdraw_encrypted") return false;
+    if (executed.asset !== Number(asset) || executed.amount !== BigInt(amount)) return false;
+    if (executed.type === "withdraw") return executed.destination === destination;
+    const commitment = getCommitment(first.terms);
+    if (commitment === NO_COMMITMENT || signer_key !== payment.signer.publicKey) return undefined;
+    const salt = { type: "key", idempotency_key: first.idempotency_key } as const;
+    const withdrawal = { account: payment.account, asset, destination, salt };
+    return commitment === computeCommitment(payment.signer, chainId, withdrawal);
+  }
+  // One deposit names an account and the other an owner key, which may have been that account's.
+  if ("deposit" in payment && executed.type.startsWith("deposit") && "amount" in executed) {
+    const isOtherForm = executed.type !== own.operation.type;
+    if (isOtherForm && executed.amount === BigInt(payment.deposit.amount)) return undefined;
+  }
+  // A repetition computes these times anew.
+  const encodeIntent = (terms: Terms) => {
+    const expires_at = "expires_at" in terms.operation && terms.operation.expires_at ? 0n : null;
+    const operation = { ...terms.operation, lock_deadline: 0n, expires_at };
+    return encodeHex(Terms, { ...terms, operation } as Terms);
+  };
+  return encodeIntent(own) === encodeIntent(first.terms);
+}
+
+/** It stores nothing. Every attempt with one key expires within the first one's retention, so at most
+ * one executes, and the next key is used only after a verified failure. */
+export async function executePayment(chain: Chain, payment: Payment, options: PaymentOptions) {
+  const { idempotencyKey: text, timeoutMs = chain.gateways.timeoutMs, signal } = options;
+  if (typeof text !== "string" || !text) throw new TypeError("idempotencyKey is missing or empty");
+  await chain.readRules(options);
+  if (chain.rulesVersion < SESSION_RULES_VERSION)
+    throw new BexleyError(`idempotencyKey needs rules version ${SESSION_RULES_VERSION}`);
+  const deadlineMs = performance.now() + timeoutMs;
+  const minEpoch = await chain.verifier.getValidatorEpoch();
+  // A failed key can be used again after its retention, so no later key's command may outlive that.
+  let maxExpiresAt: bigint | undefined;
+  let unknown: OutcomeUnknownError | undefined;
+  for (let failureCount = 0, attemptIndex = 0; failureCount < MAX_FAILURE_COUNT;) {
+    const key = deriveIdempotencyKey(text, failureCount);
+    let own: KnownTransaction, first;
+    const requireFirstUse = async (options: CallOptions) => {
+      const found = await findFirstUse(chain, payment, own.command, minEpoch, options);
+      if (found) return found;
+      throw new GatewayError({ code: "not_found", message: "no block has the idempotency key" });
+    };
+    try {
+      own = await createKeyedTransaction(
+        chain,
+        payment,
+        key,
+        { retentionUs: CALLER_KEY_RETENTION_US, maxExpiresAt },
+        options,
+      );
+      first =
+        (await findFirstUse(chain, payment, own.command, minEpoch, options)) ??
+        (await relayTransaction(chain, encodeHex(Transaction, own), options, (options) =>
+          chain.gateways.retryCall(() => requireFirstUse(options), options, ["not_found"]),
+        ));
+    } catch (error) {
+      if (!(error instanceof OutcomeUnknownError)) throw unknown ?? error;
+      // Only a command that other bytes have displaced can succeed with a new signature.
+      if (!isDisplacement(error.cause) || performance.now() > deadlineMs) throw error;
+      unknown = error;
+      await sleep(getRetryDelay(attemptIndex++), signal).catch(() => {});
+      continue;
+    }
+    const { proven, hasSucceeded, isSame, transaction } = first;
+    if (transaction.signature === own.signature || (hasSucceeded && isSame))
+      return getSuccess(proven);
+    if (hasSucceeded) throw describeConflict(text, proven.header.height, isSame, own);
+    const { retain_until } = transaction.command;
+    maxExpiresAt = getMin(retain_until, maxExpiresAt ?? retain_until);
+    [failureCount, unknown] = [failureCount + 1, undefined];
+  }
+  throw new BexleyError(`idempotencyKey "${text}" has failed ${MAX_FAILURE_COUNT} times`);
+}
+
+function describeConflict(
+  text: string,
+  height: bigint,
+  isSame: boolean | undefined,
+  own: Transaction,
+) {
+  const prefix = `in block ${height}, idempotencyKey "${text}" made`;
+  if (isSame === undefined)
+    return new OutcomeUnknownError(
+      encodeHex(Transaction, own),
+      new Error(`${prefix} a payment of this amount`),
+    );
+  const [reason, details] = ["idempotency_key_conflict", { height: String(height) }];
+  return new TransactionFailedError({ message: `${prefix} another payment`, reason, details });
+}

@@ -1,0 +1,126 @@
+import { type Chain, SESSION_RULES_VERSION } from "./chain.js";
+import { ActionError, BexleyError, CodecError } from "./errors.js";
+import type { CallOptions } from "./gateway/gateways.js";
+import { type ActionResult, type RequestAck, getBookGeneration } from "./gateway/views.js";
+import { type Operation, type PaymentOptions, executePayment, signOperation } from "./payments.js";
+import { type Hex, encode, encodeHex } from "./protocol/borsh.js";
+import { type Action, Request, SignedRequest, hasOrder } from "./protocol/requests.js";
+import { type SigningKey, generateId } from "./protocol/signing.js";
+import { type SubmitOptions, relayRequest } from "./requests.js";
+import { Session } from "./session.js";
+import { waitForMatchers } from "./transactions.js";
+
+const MAX_ACTION_COUNT = 256;
+const REQUEST_LIFETIME_US = 10_000_000n;
+
+type Place = Omit<Extract<Action, { type: "place" }>, "type">;
+type Defaulted = "client_order_id" | "time_in_force" | "self_trade_mode";
+/** By default it has a random ID, rests until it is cancelled, and cancels own orders that it reaches. */
+export type NewOrder = Omit<Place, Defaulted> & Partial<Pick<Place, Defaulted>>;
+
+export type PlacedOrder = Extract<ActionResult, { type: "order" }> & {
+  client_order_id: bigint;
+  fill_ids: string[];
+};
+
+/** Returns the one result of `ack`, or throws `ActionError`. */
+export function getResult({ results: [result] }: RequestAck) {
+  if (result.type === "error") throw new ActionError(result);
+  return result;
+}
+
+/** One key of one account, and one session. `Client.createTrader` returns it. */
+export class Trader {
+  /** While it is set, an order that can rest needs an armed `schedule_session_cancel`. */
+  requiresSwitch = false;
+  readonly #chain: Chain;
+  readonly #key: SigningKey;
+  readonly #session = new Session();
+
+  /** @internal */
+  constructor(
+    chain: Chain,
+    key: SigningKey,
+    readonly account: number,
+    readonly isOwner: boolean,
+  ) {
+    [this.#chain, this.#key] = [chain, key];
+  }
+
+  /** Throws like `submitAction`. */
+  async placeOrder(order: NewOrder, options: SubmitOptions = {}): Promise<PlacedOrder> {
+    const { client_order_id = generateId(), self_trade_mode = "cancel_maker" } = order;
+    const time_in_force = order.time_in_force ?? { type: "gtc" };
+    const action = { ...order, client_order_id, time_in_force, self_trade_mode };
+    const ack = await this.submitActions([{ ...action, type: "place" }], options);
+    const result = getResult(ack) as Extract<ActionResult, { type: "order" }>;
+    const prefix = `${getBookGeneration(ack.log_height)}-${order.market}-`;
+    const getFillId = (_: unknown, index: number) =>
+      prefix + (result.first_fill_sequence + BigInt(index));
+    const fill_ids = Array.from({ length: result.fill_count }, getFillId);
+    return { ...result, client_order_id, fill_ids };
+  }
+
+  /** Throws like `submitActions`, or `ActionError` if the matchers reject `action`. */
+  async submitAction(action: Action, options: SubmitOptions = {}) {
+    return getResult(await this.submitActions([action], options));
+  }
+
+  /** Signs one request, and sends it until it has an outcome. Concurrent calls may execute in any
+   * order, but no order executes after a later cancel that covers it.
+   *
+   * Only after `OutcomeUnknownError` may the request have executed. */
+  async submitActions(actions: Action[], options: SubmitOptions = {}): Promise<RequestAck> {
+    if (!(actions.length >= 1 && actions.length <= MAX_ACTION_COUNT))
+      throw new CodecError(
+        `actions has ${actions.length} items; expected 1 to ${MAX_ACTION_COUNT}`,
+      );
+    const chain = this.#chain;
+    await chain.refreshOldStatus();
+    options.signal?.throwIfAborted();
+    const now = chain.getTime("order_log");
+    const hasSessions = chain.rulesVersion >= SESSION_RULES_VERSION;
+    if (this.requiresSwitch && !hasSessions && hasOrder(actions))
+      throw new BexleyError(`requiresSwitch needs rules version ${SESSION_RULES_VERSION}`);
+    const header = hasSessions
+      ? this.#session.startRequest(now, hasOrder(actions), this.requiresSwitch)
+      : undefined;
+    try {
+      const request = {
+        book_generation: chain.bookGeneration,
+        account: this.account,
+        public_key: this.#key.publicKey,
+        request_id: generateId(),
+        expires_at: (header?.sequence ?? now) + REQUEST_LIFETIME_US,
+        actions: header ? [...actions, header] : actions,
+      };
+      const payload = encode(Request, request);
+      const signature = this.#key.signPayload("request", chain.verifier.chainId, payload);
+      const signed = encodeHex(SignedRequest, { request, signature });
+      return await relayRequest(chain, request, signed, options);
+    } finally {
+      if (header) this.#session.finishRequest(header);
+    }
+  }
+
+  /** Executes `operation` once for `idempotencyKey`. After any error but `TransactionFailedError`,
+   * repeat the call. A revocation returns once the matchers have it. */
+  async executeOperation(operation: Operation, options: PaymentOptions) {
+    const verified = await executePayment(this.#chain, this.#createPayment(operation), options);
+    await waitForMatchers(this.#chain, verified, options);
+    return verified;
+  }
+
+  /** Returns a transaction to store and then pass to `Client.submitTransaction`, any number of times.
+   * It expires after a minute. */
+  async signOperation(operation: Operation, options: CallOptions = {}): Promise<Hex> {
+    return signOperation(this.#chain, this.#createPayment(operation), options);
+  }
+
+  /** Validators refuse another key without a block, so nothing would prove the failure. */
+  #createPayment(operation: Operation) {
+    if (!this.isOwner)
+      throw new BexleyError(`${operation.type} needs the owner key of account ${this.account}`);
+    return { signer: this.#key, account: this.account, operation };
+  }
+}

@@ -1,0 +1,185 @@
+// A payment executes once, and its outcome comes from a verified block.
+
+import assert from "node:assert/strict";
+import { describe, test } from "node:test";
+
+import { SigningKey, generateSeed } from "bexley";
+
+import { ClientCluster, RESPONSE_FAULTS, patchJson, startProxy } from "./support.js";
+
+const RELAY = /v1\/transactions$/;
+const TRANSFER = { type: "transfer", recipient: 99, asset: 0, amount: 10n };
+const WITHDRAWAL = { type: "withdraw", asset: 0, amount: 10n, destination: "Köln" };
+const LOCK = { type: "lock", asset: 0, amount: 10n, duration_us: 86_400_000_000n };
+const cluster = new ClientCluster();
+
+const getIssuerKey = () => new SigningKey(cluster.readFile("keys/issuer.key"));
+
+/** Returns the owner of a new account with 100 available atoms. */
+async function openAccount(context) {
+  const proxy = await startProxy(context, cluster.url);
+  const [client, owner] = [cluster.createClient({ urls: [proxy.url] }), cluster.createKey()];
+  const deposit = { asset: 0, amount: 100n, owner_key: owner.publicKey };
+  await client.deposit(getIssuerKey(), deposit, { idempotencyKey: owner.publicKey });
+  const key = new SigningKey(owner.seed);
+  const trader = await client.createTrader(key);
+  const getAvailable = async () => (await client.findAccount(trader.account)).balances[0].available;
+  const execute = (operation, idempotencyKey, options) =>
+    trader.executeOperation(operation, { idempotencyKey, ...options });
+  return { proxy, client, owner, key, trader, getAvailable, execute };
+}
+
+describe("payments", { concurrency: true }, () => {
+  test("each kind executes once for its key, from concurrent clients", async (context) => {
+    const { key, getAvailable, execute } = await openAccount(context);
+    const other = await cluster.createClient().createTrader(key);
+    for (const operation of [TRANSFER, WITHDRAWAL, LOCK]) {
+      const idempotencyKey = operation.type;
+      const results = await Promise.all([
+        execute(operation, idempotencyKey),
+        other.executeOperation(operation, { idempotencyKey }),
+      ]);
+      assert.deepEqual(results[1], results[0]);
+      assert.deepEqual(await execute(operation, idempotencyKey), results[0]);
+    }
+    assert.equal(await getAvailable(), 70n);
+  });
+
+  test("concurrent locks each get a nonce", async (context) => {
+    const { getAvailable, execute } = await openAccount(context);
+    await Promise.all(["a", "b", "c"].map((key) => execute(LOCK, key)));
+    assert.equal(await getAvailable(), 70n);
+  });
+
+  test("a used key refuses other terms, and a failure leaves it free", async (context) => {
+    const { getAvailable, execute } = await openAccount(context);
+    await assert.rejects(execute({ ...WITHDRAWAL, amount: 101n }, "a"), {
+      name: "TransactionFailedError",
+      reason: "insufficient_funds",
+      details: { required: "101", available: "100" },
+    });
+    await execute(WITHDRAWAL, "a");
+    await execute(TRANSFER, "b");
+    for (const [operation, key] of [
+      [{ ...WITHDRAWAL, destination: "Bonn" }, "a"],
+      [{ ...WITHDRAWAL, amount: 11n }, "a"],
+      [TRANSFER, "a"],
+      [{ ...TRANSFER, recipient: 98 }, "b"],
+    ])
+      await assert.rejects(execute(operation, key), { reason: "idempotency_key_conflict" });
+    assert.equal(await getAvailable(), 80n);
+  });
+
+  test("shares its keys and its encryption with the commands", async (context) => {
+    const { client, owner, trader, getAvailable, execute } = await openAccount(context);
+    const withdraw = (key) =>
+      cluster.runCommand(
+        `account withdraw --key ${owner.file} --asset 0 --amount 10 --destination Köln` +
+          ` --idempotency-key ${key}`,
+      );
+    const { digest, height } = await execute(WITHDRAWAL, "a");
+    assert.equal(BigInt(withdraw("a").height), height);
+    assert.match(JSON.stringify(cluster.runCommand(`withdrawal show ${digest}`)), /"Köln"/);
+    assert.equal(BigInt(withdraw("b").height), (await execute(WITHDRAWAL, "b")).height);
+    const [{ account }, idempotencyKey] = [trader, `deposit-${trader.account}`];
+    const line = `account deposit --account ${account} --asset 0 --amount 5`;
+    cluster.runCommand(`${line} --idempotency-key ${idempotencyKey}`);
+    await client.deposit(getIssuerKey(), { account, asset: 0, amount: 5n }, { idempotencyKey });
+    assert.equal(await getAvailable(), 85n);
+  });
+
+  test("pays once, whatever happens to the first response", async (context) => {
+    const { proxy, getAvailable, execute } = await openAccount(context);
+    for (const [name, failResponse] of Object.entries(RESPONSE_FAULTS)) {
+      proxy.addRule(RELAY, failResponse, 1);
+      await execute(TRANSFER, name);
+    }
+    assert.equal(await getAvailable(), 50n);
+  });
+
+  test("a gateway that hides an execution causes no failure and no second one", async (context) => {
+    const { proxy, getAvailable, execute } = await openAccount(context);
+    const json = { code: "transaction_failed", reason: "insufficient_funds", message: "no" };
+    proxy.addRule(RELAY, (forward) => forward().then(() => ({ status: 422, json })));
+    proxy.addRule(
+      /payments/,
+      patchJson(() => ({ payment: null })),
+    );
+    proxy.addRule(/transactions\//, () => ({ status: 404, json: { ...json, code: "not_found" } }));
+    for (let index = 0; index < 2; index++)
+      await assert.rejects(execute(TRANSFER, "a"), { name: "OutcomeUnknownError" });
+    proxy.clearRules();
+    await execute(TRANSFER, "a");
+    assert.equal(await getAvailable(), 90n);
+  });
+
+  test("takes no other transaction's proof as a success", async (context) => {
+    const { proxy, client, trader, getAvailable, execute } = await openAccount(context);
+    const { digest } = await execute(TRANSFER, "a");
+    const json = await client.getJson(`transactions/${digest}`);
+    proxy.addRule(/transactions/, () => ({ json }));
+    const signed = await trader.signOperation(TRANSFER);
+    await assert.rejects(client.submitTransaction(signed), /unknown: block \d+ did not execute/);
+    proxy.addRule(
+      /payments/,
+      patchJson(() => ({ payment: { digest } })),
+    );
+    await assert.rejects(execute(TRANSFER, "b"), /does not have the idempotency key/);
+    assert.equal(await getAvailable(), 90n);
+  });
+
+  test("stored bytes execute once", async (context) => {
+    const { client, trader, getAvailable } = await openAccount(context);
+    const signed = await trader.signOperation(WITHDRAWAL);
+    const first = await client.submitTransaction(signed);
+    assert.deepEqual(await cluster.createClient().submitTransaction(signed), first);
+    assert.equal(await getAvailable(), 90n);
+  });
+
+  test("sends no invalid or unexpectedly public payment", async (context) => {
+    const { proxy, trader, execute } = await openAccount(context);
+    proxy.paths.length = 0;
+    proxy.addRule(/assets/, async (forward) => ({
+      json: (await forward()).json.map((asset) => ({ ...asset, encryption_key: null })),
+    }));
+    for (const [operation, message] of [
+      [WITHDRAWAL, /allow_public/],
+      [{ ...WITHDRAWAL, destination: "a\u200b" }, /invisible/],
+      [{ ...WITHDRAWAL, asset: 77 }, /not listed/],
+      [{ ...TRANSFER, amount: 0.5 }, /amount is 0.5/],
+      [{ ...LOCK, duration_us: BigInt(Date.now()) * 1000n }, /20 years/],
+    ])
+      await assert.rejects(execute(operation, "a"), message);
+    await assert.rejects(trader.executeOperation(TRANSFER, {}), /idempotencyKey/);
+    assert.ok(!proxy.paths.some((path) => RELAY.test(path)));
+    await execute({ ...WITHDRAWAL, allow_public: true }, "a");
+  });
+
+  test("a trading key trades until it is revoked, and moves no funds", async (context) => {
+    const client = cluster.createClient();
+    const [owner, key] = [await cluster.createFundedTrader(client), new SigningKey(generateSeed())];
+    const limits = [{ market: 0, max_quantity_lots: 2n }];
+    const operation = { type: "add_trading_key", public_key: key.publicKey, limits };
+    const digests = [];
+    for (const lifetimeUs of [600_000_000n, 601_000_000n]) {
+      const addition = { ...operation, expires_at: client.getTime() + lifetimeUs };
+      digests.push((await owner.executeOperation(addition, { idempotencyKey: "a" })).digest);
+    }
+    assert.equal(digests[1], digests[0]);
+    const trader = await client.createTrader(key, owner.account);
+    const order = { market: 0, side: "buy", price_ticks: 5n, quantity_lots: 3n };
+    await assert.rejects(trader.placeOrder(order), { reason: "key_limit_exceeded" });
+    await assert.rejects(trader.signOperation(TRANSFER), /needs the owner key/);
+
+    const proxy = await startProxy(context, cluster.url);
+    proxy.addRule(
+      /status/,
+      patchJson(() => ({ log_settlement_height: "0" })),
+    );
+    const signed = await owner.signOperation({ ...operation, type: "revoke_trading_key" });
+    await client.submitTransaction(signed);
+    const lagging = cluster.createClient({ urls: [proxy.url] });
+    await assert.rejects(lagging.submitTransaction(signed, { timeoutMs: 0 }), /matchers lack/);
+    await assert.rejects(client.createTrader(key, owner.account), /not the owner key/);
+  });
+});

@@ -1,0 +1,135 @@
+// Subscriptions and the order history continue without a gap or a duplicate.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { Subscription } from "../dist/gateway/subscription.js";
+import { ClientCluster, startProxy } from "./support.js";
+
+const BID = { market: 0, side: "buy", price_ticks: 5n, quantity_lots: 1n };
+const cluster = new ClientCluster(" --gateways 2");
+
+/** Reads from `iterator` until `isLast`, and leaves it open. */
+async function readUntil(iterator, isLast) {
+  for (const values = []; ;) {
+    values.push((await iterator.next()).value);
+    if (isLast(values.at(-1))) return values;
+  }
+}
+
+async function readFinalIds(iterator, lastId) {
+  const isFinal = ({ data }) => data.status === "settled";
+  const messages = await readUntil(iterator, (it) => isFinal(it) && it.data.id === lastId);
+  return messages.filter(isFinal).map(({ data }) => data.id);
+}
+
+for (const fault of ["closeWebSockets", "pauseWebSockets"]) {
+  test(`delivers each final fill once across ${fault}`, async (context) => {
+    const proxy = await startProxy(context, cluster.url);
+    const client = cluster.createClient({ urls: [proxy.url, cluster.urls[1]] });
+    const subscription = await client.subscribe("trades:0");
+    context.after(subscription.close);
+    const iterator = subscription[Symbol.asyncIterator]();
+    proxy[fault]();
+    const other = cluster.createClient();
+    const ids = [await cluster.createFill(other), await cluster.createFill(other)];
+    assert.deepEqual(await readFinalIds(iterator, ids[1]), ids);
+    proxy.closeWebSockets();
+    const id = await cluster.createFill(other);
+    assert.deepEqual(await readFinalIds(iterator, id), [id]);
+  });
+}
+
+test("subscriptions to one topic have their own cursors", async (context) => {
+  const client = cluster.createClient();
+  const ids = [await cluster.createFill(client, 1), await cluster.createFill(client, 1)];
+  await client.getVerifiedFill(ids[1]);
+  context.after((await client.subscribe("blocks")).close);
+  (await client.subscribe("trades:1", { after: "start" })).close();
+  const cursors = [ids[0], "start"];
+  const subscriptions = await Promise.all(
+    cursors.map((after) => client.subscribe("trades:1", { after })),
+  );
+  for (const [index, subscription] of subscriptions.entries()) {
+    context.after(subscription.close);
+    const iterator = subscription[Symbol.asyncIterator]();
+    assert.deepEqual(await readFinalIds(iterator, ids[1]), ids.slice(1 - index));
+  }
+});
+
+test("refuses an invalid topic or cursor, and ends at an abort", async (context) => {
+  const client = cluster.createClient();
+  for (const topic of ["book:0:7", "book:70000", "book:00", "trade:0"])
+    await assert.rejects(client.subscribe(topic), { code: "invalid_argument" });
+  await assert.rejects(client.subscribe("book:99"), { code: "not_found" });
+  await assert.rejects(client.subscribe("trades:0", { after: "x" }), { code: "invalid_argument" });
+  const proxy = await startProxy(context, cluster.url);
+  proxy.addRule(/./, () => {});
+  const offline = cluster.createClient({ urls: [proxy.url], timeoutMs: 200 });
+  await assert.rejects(offline.subscribe("book:0"), { code: "connection_failed" });
+  const controller = new AbortController();
+  for await (const { type } of await client.subscribe("book:0", { signal: controller.signal })) {
+    assert.equal(type, "book_snapshot");
+    controller.abort();
+  }
+});
+
+test("a slow reader leaves its topic, and resumes from its cursor", async () => {
+  const events = [];
+  const attach = ({ receivedCursor }) => {
+    events.push(receivedCursor);
+    if (receivedCursor !== "0") queueMicrotask(subscription.close);
+    return () => events.push("detached");
+  };
+  const subscription = new Subscription("blocks", "0", attach, () => {});
+  let count = 0;
+  while (events.length < 2) subscription.addMessage({ cursor: String(++count) });
+  const cursors = [];
+  for await (const { cursor } of subscription) cursors.push(cursor);
+  assert.equal(cursors.length, count);
+  assert.deepEqual(events, ["0", "detached", String(count), "detached"]);
+});
+
+test("follows the order history over pages, a restart and a gap", async (context) => {
+  const proxy = await startProxy(context, cluster.url);
+  const [client, other] = [proxy.url, cluster.urls[1]].map((url) =>
+    cluster.createClient({ urls: [url] }),
+  );
+  const trader = await cluster.createFundedTrader(other);
+  const place = { ...BID, type: "place", time_in_force: { type: "gtc" } };
+  for (let start = 0; start < 1250; start += 250) {
+    const createAction = (_, index) => ({
+      ...place,
+      self_trade_mode: "cancel_maker",
+      client_order_id: start + index,
+    });
+    await trader.submitActions(Array.from({ length: 250 }, createAction));
+  }
+  const controller = new AbortController();
+  context.after(() => controller.abort());
+  const updates = client.followOrderHistory(trader.account, { signal: controller.signal });
+  const orders = new Map();
+  const applyUntil = (isExpected) =>
+    readUntil(updates, (update) => {
+      for (const order of update.orders) orders.set(order.client_order_id, order.status);
+      return update.cursor !== null && isExpected();
+    });
+  const [{ cursor }] = (await applyUntil(() => orders.size === 1250)).slice(-1);
+
+  cluster.runCommand("cluster stop --kill --node gateway-0");
+  await trader.submitAction({ type: "cancel", market: 0, client_order_id: 7n });
+  cluster.runCommand("cluster start --node gateway-0");
+  await applyUntil(() => orders.get(7n) !== "resting");
+
+  const json = { code: "history_gap", message: "the history has a gap" };
+  proxy.addRule(/updated_after/, () => ({ status: 410, json }), 1);
+  await trader.submitAction({ type: "cancel", market: 0, client_order_id: 8n });
+  orders.clear();
+  await applyUntil(() => orders.size === 1250);
+  assert.equal(orders.get(8n), "cancelled");
+
+  for await (const update of other.followOrderHistory(trader.account, { after: cursor })) {
+    assert.equal(update.orders[0].client_order_id, 7n);
+    break;
+  }
+});
