@@ -309,6 +309,25 @@ def test_false_record_does_not_free_or_confirm_a_key(client, trader, monkeypatch
             trader.execute_operation(TRANSFER, idempotency_key="other")
 
 
+def test_failure_from_before_the_retention_does_not_free_a_used_key(client, trader, monkeypatch):
+    paid = trader.execute_operation(TRANSFER, idempotency_key="a")
+    hour_ago = bexley.UnixTime.now() - 3_600_000_000
+    command = replace(paid.transaction.command, retain_until=hour_ago)
+    old_transaction = replace(paid.transaction, command=command)
+    old_failure = replace(paid, transaction=old_transaction, failure_reason="insufficient_funds")
+    find_keyed_transaction = client.find_keyed_transaction
+
+    def show_old_failure(terms, key):
+        if key == derive_key("a", 0):
+            return old_failure, hour_ago - 3_600_000_000
+        return find_keyed_transaction(terms, key)
+
+    monkeypatch.setattr(client, "find_keyed_transaction", show_old_failure)
+    with pytest.raises(TransactionOutcomeUnknownError):
+        trader.execute_operation(TRANSFER, idempotency_key="a")
+    assert get_available(client, trader) == 900
+
+
 def test_keyed_lock_with_a_longer_duration_fails_every_time(client, trader):
     lock = bexley.Lock(0, 100, client.get_ledger_time() + bexley.DAY_US)
     trader.execute_operation(lock, idempotency_key="a")

@@ -55,6 +55,8 @@ def execute_keyed_payment(
     client.require_rules_version(FIRST_RULES_VERSION_WITH_KEYS, "idempotency_key")
     deadline, failure_count = time.monotonic() + client.timeout_s, 0
     unknown: TransactionOutcomeUnknownError | None = None
+    # A failed key can be used again after its retention, so no later command may outlive that.
+    retention_ends: list[UnixTime] = []
     while failure_count < _MAX_FAILURE_COUNT:
         key = derive_key(text, failure_count)
         try:
@@ -63,7 +65,8 @@ def execute_keyed_payment(
         except BexleyError as error:
             raise unknown or error from None
         now = min(client.get_settlement_time(), ledger_time + _MAX_CLOCK_LEAD_US)
-        signed = _sign_command(client.chain_id, signer, key, terms, sequence, now)
+        expires_at = min([now + _COMMAND_LIFETIME_US, *retention_ends])
+        signed = _sign_command(client.chain_id, signer, key, terms, sequence, now, expires_at)
         if first and isinstance(first.transaction, SignedKeyedCommand):
             is_equal = client.compare_terms(signed, first.transaction, ignore_deadline=True)
             if is_equal and not first.failure_reason:
@@ -73,6 +76,7 @@ def execute_keyed_payment(
             if first.transaction.command.retain_until >= signed.command.expires_at:
                 if not first.failure_reason:
                     raise _describe_conflict(text, first, is_equal)
+                retention_ends.append(first.transaction.command.retain_until)
                 failure_count, unknown = failure_count + 1, None
                 continue
         # Only a command whose nonce another transaction has used needs other bytes.
@@ -95,11 +99,12 @@ def _sign_command(
     terms: Terms,
     sequence: int | None,
     now: UnixTime,
+    expires_at: UnixTime,
 ) -> SignedKeyedCommand:
     operation, detail_digest = terms.operation, bytes(_KEY_BYTES)
     if isinstance(operation, WithdrawEncrypted):
         detail_digest = operation.get_commitment()
-    expires_at, retain_until = now + _COMMAND_LIFETIME_US, now + _KEY_RETENTION_US
+    retain_until = now + _KEY_RETENTION_US
     command = KeyedCommand(key, expires_at, retain_until, sequence, detail_digest, terms)
     signature = signer.sign_value(SigningDomain.KEYED_COMMAND, chain_id, command)
     return SignedKeyedCommand(command, signer.public_key, signature)
