@@ -10,7 +10,7 @@ import { Unit, convertLedgerTime, formatTime } from "./units.js";
 const MIN_BALANCE_DECIMALS = 3;
 
 /** Returns the atoms that a new order or an unlock can use.
- * @param {Balance} balance */
+ * @param {Record<"locked" | "reserved" | "pending", Uint64 | bigint>} balance */
 export function getTradableAtoms({ locked, reserved, pending }) {
   const atoms = BigInt(locked) - BigInt(reserved) - BigInt(pending);
   return atoms > 0n ? atoms : 0n;
@@ -52,8 +52,8 @@ export function clearAccount() {
   setLink("older-fills");
 }
 
-/** @param {PanelContext} context @param {number} account @param {Signer} [signer] */
-export function showAccount(context, account, signer) {
+/** @param {PanelContext} context @param {number} account @param {Trader} [trader] */
+export function showAccount(context, account, trader) {
   const { catalog, signal } = context;
   const refreshBalances = async () => {
     const view = await fetchAccount(`accounts/${account}`, catalog, signal);
@@ -62,11 +62,10 @@ export function showAccount(context, account, signer) {
   };
   startPolling(getElement("balances"), refreshBalances, signal);
   setLink("older-fills", `accounts/${account}`);
-  showOrders(context, account, signer);
+  showOrders(context, account, trader);
   showFills(context, {
     table: getElement("fills"),
-    path: `accounts/${account}/fills`,
-    topic: `fills:${account}`,
+    source: { account },
     columns: createAccountColumns(account),
   });
 }

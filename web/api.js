@@ -1,63 +1,49 @@
-// The gateway's REST API.
+// The page's client of the gateway that served it. No other script runs before it exists.
+
+import { Client, GatewayError, decodeGenesis } from "./vendor/bexley.js";
 
 export const RETRY_DELAY_MS = 1000;
-/** Above the gateway's timeout for an archive, so that its error arrives. */
-const READ_TIMEOUT_MS = 15_000;
-
-/** A failed call. `code` is undefined unless the gateway itself answered. */
-export class CallError extends Error {
-  /** @param {{message: string, code?: string, reason?: string, details?: Record<string, string>}} body */
-  constructor({ message, code, reason, details = {} }) {
-    super(message);
-    this.code = code;
-    this.reason = reason;
-    this.details = details;
-  }
-}
+const CALL_TIMEOUT_MS = 15_000;
+const GENESIS_TIMEOUT_MS = 60_000;
 
 /** @param {unknown} error */
-export const getErrorCode = (error) => (error instanceof CallError ? error.code : undefined);
+export const getErrorCode = (error) => (error instanceof GatewayError ? error.code : undefined);
 
 /** @param {unknown} error */
 export const getErrorMessage = (error) => (error instanceof Error ? error.message : String(error));
-
-/** @param {string} path @param {RequestInit} options @returns {Promise<any>} */
-async function fetchJson(path, options) {
-  const response = await fetch(`v1/${path}`, options).catch(() => {
-    throw new CallError({ message: "the gateway did not answer" });
-  });
-  const body = await response.json().catch(() => undefined);
-  if (response.ok && body !== undefined) return body;
-  if (typeof body?.code === "string") throw new CallError(body);
-  throw new CallError({
-    message: `the gateway's response is invalid (HTTP status ${response.status})`,
-  });
-}
-
-/** @param {string} path @param {AbortSignal} [signal] */
-export function getJson(path, signal) {
-  const timeout = AbortSignal.timeout(READ_TIMEOUT_MS);
-  return fetchJson(path, { signal: signal ? AbortSignal.any([signal, timeout]) : timeout });
-}
-
-/** @param {string} path @param {string} borsh @param {AbortSignal} signal */
-export function relayBytes(path, borsh, signal) {
-  const headers = { "content-type": "application/json" };
-  return fetchJson(path, { method: "POST", headers, body: JSON.stringify({ borsh }), signal });
-}
 
 /** @param {number} durationMs */
 export const sleep = (durationMs) => new Promise((resolve) => setTimeout(resolve, durationMs));
 
 /** Retries while the gateway syncs or restarts.
- * @param {string} path @param {AbortSignal} [signal] */
-export async function waitForJson(path, signal) {
+ * @template T @param {() => Promise<T>} call @param {AbortSignal} [signal] */
+export async function retryCall(call, signal) {
   for (;;) {
     try {
-      return await getJson(path, signal);
+      return await call();
     } catch (error) {
       if (signal?.aborted) throw error;
       await sleep(RETRY_DELAY_MS);
     }
   }
 }
+
+async function fetchGenesis() {
+  const response = await fetch("v1/genesis", { signal: AbortSignal.timeout(GENESIS_TIMEOUT_MS) });
+  return decodeGenesis((await response.json()).borsh);
+}
+
+export const client = new Client({
+  urls: [new URL(".", location.href).href],
+  genesis: await retryCall(fetchGenesis),
+  // The gateway has verified it, and a false gateway could as well serve another page.
+  isGenesisVerified: true,
+  timeoutMs: CALL_TIMEOUT_MS,
+});
+
+/** Makes one attempt.
+ * @param {string} path @param {AbortSignal} [signal] @returns {Promise<any>} */
+export const getJson = (path, signal) => client.getJson(path, { signal, timeoutMs: 0 });
+
+/** @param {string} path @param {AbortSignal} [signal] */
+export const waitForJson = (path, signal) => retryCall(() => getJson(path, signal), signal);

@@ -16,8 +16,8 @@ function listBestLevels(levels, side, ownOrders) {
   /** @type {Levels} */
   const ownLevels = new Map();
   for (const order of ownOrders.filter((order) => order.side === side)) {
-    const price = BigInt(order.price_ticks);
-    ownLevels.set(price, (ownLevels.get(price) ?? 0n) + BigInt(order.resting_lots));
+    const price = order.price_ticks;
+    ownLevels.set(price, (ownLevels.get(price) ?? 0n) + order.resting_lots);
   }
   const direction = side === "buy" ? -1 : 1;
   const entries = [...levels].sort(([left], [right]) => (left < right ? -direction : direction));
@@ -68,11 +68,13 @@ export function showBook({ stream, openOrders, signal }, { market, tick, lot }, 
     setText(getElement("spread"), `${bid} / ${ask} · spread ${spread}`);
   };
   const scheduleRender = createScheduler(renderBook, signal);
-  /** @param {string} type @param {Record<string, Uint64[][]>} data */
-  const applyMessage = (type, data) => {
-    for (const [side, levels] of Object.entries(book)) {
+  /** @param {Message} message */
+  const applyMessage = ({ type, data }) => {
+    if (type !== "book_snapshot" && type !== "book_update") return;
+    for (const side of /** @type {const} */ (["bids", "asks"])) {
+      const levels = book[side];
       if (type === "book_snapshot") levels.clear();
-      for (const [price, quantity] of data[side].map((level) => level.map(BigInt))) {
+      for (const [price, quantity] of data[side]) {
         if (quantity === 0n) levels.delete(price);
         else levels.set(price, quantity);
       }

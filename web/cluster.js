@@ -1,6 +1,6 @@
 // The committees, and the cluster's throughput and latency.
 
-import { getJson, waitForJson } from "./api.js";
+import { client, getErrorCode, getJson, waitForJson } from "./api.js";
 import { createSpan, getElement, renderFields, renderMembers, setText } from "./dom.js";
 import { Health } from "./health.js";
 import { STALE_AFTER_MS, startPolling } from "./polling.js";
@@ -14,16 +14,16 @@ const MEMBER_INTERVAL_MS = 2000;
 
 /** @param {number | null} latencyMs */
 const formatLatency = (latencyMs) => (latencyMs === null ? "–" : `${latencyMs.toFixed(0)} ms`);
-/** @param {Uint64} count */
-const formatCount = (count) => BigInt(count).toLocaleString("en-US");
-/** @param {Uint64} timeUs */
+/** @param {bigint} count */
+const formatCount = (count) => count.toLocaleString("en-US");
+/** @param {Uint64 | bigint} timeUs */
 const getSecond = (timeUs) => Math.floor(Number(timeUs) / 1e6);
 
 /** @param {Status} status */
 function renderStatus(status) {
   getElement("chain-id").textContent = `Chain ${status.chain_id.slice(0, 16)}`;
   renderFields(getElement("cluster"), {
-    Epoch: status.matcher_epoch,
+    Epoch: String(status.matcher_epoch),
     Block: formatCount(status.height),
     "Final fills": formatCount(status.fill_count),
     "Fills per second": status.fills_per_s.toLocaleString("en-US"),
@@ -115,13 +115,12 @@ class BlockHistory {
 /** @param {Stream} stream */
 export async function showCluster(stream) {
   const [health, history] = [new Health(stream), new BlockHistory()];
-  /** @type {string | undefined} */
-  let chainId;
   startPolling(getElement("cluster"), async () => {
-    /** @type {Status} */
-    const status = await getJson("status");
-    // Account and market numbers mean something else on another chain.
-    if ((chainId ??= status.chain_id) !== status.chain_id) location.reload();
+    const status = await client.getStatus({ timeoutMs: 0 }).catch((error) => {
+      // Account and market numbers mean something else on another chain.
+      if (getErrorCode(error) === "chain_mismatch") location.reload();
+      throw error;
+    });
     health.recordStatus(status, history.lastBlock);
     renderStatus(status);
     renderThroughput(history.fillCounts, getSecond(status.server_time_us));
@@ -140,8 +139,8 @@ export async function showCluster(stream) {
   /** @type {{blocks: Block[]}} */
   const { blocks } = await waitForJson("blocks?limit=1000");
   blocks.forEach((block) => history.addBlock(block));
-  stream.subscribe("blocks", (_, block) => history.addBlock(block), {
-    after: history.lastBlock?.height,
+  stream.subscribe("blocks", ({ type, data }) => type === "block" && history.addBlock(data), {
+    after: history.lastBlock?.height.toString(),
   });
   /** @type {Certificate | undefined} */
   let matcherCertificate;

@@ -1,45 +1,17 @@
 // Opens an account for a visitor of `bexley demo`, whose gateway publishes the issuer's key.
 
-import { CallError, RETRY_DELAY_MS, getErrorCode, sleep, waitForJson } from "./api.js";
-import { lockFunds } from "./funds.js";
-import { generateSeed, importSeed, signDeposit } from "./signing.js";
-import { submitTransaction } from "./transactions.js";
+import { client, retryCall, waitForJson } from "./api.js";
+import { SigningKey, generateSeed } from "./vendor/bexley.js";
 
 /** In units. Asset 0 is the quote asset of every demo market. */
 const [QUOTE_DEPOSIT, BASE_DEPOSIT] = [100_000n, 1000n];
 /** The rest stays unlocked, so that the visitor can try a lock and a withdrawal. */
 const LOCKED_PERCENT = 90n;
-const LOCK_DAYS = 7n;
-
-const ignoreRetry = () => {};
+const LOCK_DURATION_US = 7n * 86_400_000_000n;
 
 /** @param {Asset} asset */
 const getDepositAtoms = ({ asset, decimals }) =>
   (asset === 0 ? QUOTE_DEPOSIT : BASE_DEPOSIT) * 10n ** BigInt(decimals);
-
-/** Returns the account. Another visitor may take the deposit's sequence first.
- * @param {KeyPair} issuer @param {Status} status @param {Asset} asset @param {string} ownerKey
- * @returns {Promise<number>} */
-async function depositAsset(issuer, status, asset, ownerKey) {
-  try {
-    const transaction = await signDeposit(issuer, status, asset, ownerKey, getDepositAtoms(asset));
-    return Number((await submitTransaction(transaction, ignoreRetry)).account);
-  } catch (error) {
-    if (!(error instanceof CallError && error.reason === "sequence_used")) throw error;
-    await sleep(Math.random() * RETRY_DELAY_MS);
-    return depositAsset(issuer, status, (await waitForJson("assets"))[asset.asset], ownerKey);
-  }
-}
-
-/** A failed lock has no effect, so it is repeated.
- * @param {import("./funds.js").Payment} payment @returns {Promise<void>} */
-function lockDeposit(payment) {
-  return lockFunds(payment, LOCK_DAYS).catch(async (error) => {
-    if (getErrorCode(error) === "transaction_failed") throw error;
-    await sleep(RETRY_DELAY_MS);
-    return lockDeposit(payment);
-  });
-}
 
 /** Returns the request's result once it is committed. Unlike a write to IndexedDB, one to
  * `localStorage`, which has the keys of earlier releases, can reach another tab after the lock does.
@@ -63,35 +35,48 @@ function runSeedRequest(createRequest) {
  * guards nothing of value, so it is stored.
  * @param {string} issuerSeed */
 export async function getDemoSeed(issuerSeed) {
-  /** @type {[Status, Asset[]]} */
-  const [status, allAssets] = await Promise.all([waitForJson("status"), waitForJson("assets")]);
-  const storageKey = `demo-seed-${status.chain_id}`;
+  const storageKey = `demo-seed-${client.chainId}`;
   // Another tab would otherwise open a second account, and overwrite this one's key.
   return navigator.locks.request(storageKey, async () => {
     const seed =
       localStorage.getItem(storageKey) ??
       (await runSeedRequest((store) => store.get(storageKey))) ??
-      (await openAccount(issuerSeed, status, allAssets));
+      (await openAccount(issuerSeed));
     if (seed !== issuerSeed) await runSeedRequest((store) => store.put(seed, storageKey));
     return seed;
   });
 }
 
 /** Returns the owner key of a new funded account.
- * @param {string} issuerSeed @param {Status} status @param {Asset[]} allAssets */
-async function openAccount(issuerSeed, status, allAssets) {
+ * @param {string} issuerSeed */
+async function openAccount(issuerSeed) {
   const seed = generateSeed();
-  const [issuer, owner] = await Promise.all([issuerSeed, seed].map(importSeed));
+  const [issuer, owner] = [issuerSeed, seed].map((it) => new SigningKey(it));
+  /** @type {Asset[]} */
+  const allAssets = await waitForJson("assets");
   const assets = allAssets.filter(({ issuer_key }) => issuer_key === issuer.publicKey);
   // A demo key that issues nothing can only share its own account.
   if (assets.length === 0) return issuerSeed;
-  const [account] = await Promise.all(
-    assets.map((asset) => depositAsset(issuer, status, asset, owner.publicKey)),
-  );
-  const signer = { ...owner, account, isOwner: true };
+  /** @param {Asset} asset */
+  const depositAsset = (asset) => {
+    const deposit = {
+      asset: asset.asset,
+      amount: getDepositAtoms(asset),
+      owner_key: owner.publicKey,
+    };
+    return client.deposit(issuer, deposit, {
+      idempotencyKey: owner.publicKey,
+      timeoutMs: Infinity,
+    });
+  };
+  await Promise.all(assets.map(depositAsset));
+  const trader = await retryCall(() => client.createTrader(owner));
   for (const asset of assets) {
-    const atoms = (getDepositAtoms(asset) * LOCKED_PERCENT) / 100n;
-    await lockDeposit({ signer, asset, atoms, onRetry: ignoreRetry });
+    const amount = (getDepositAtoms(asset) * LOCKED_PERCENT) / 100n;
+    await trader.executeOperation(
+      { type: "lock", asset: asset.asset, amount, duration_us: LOCK_DURATION_US },
+      { idempotencyKey: `lock-${asset.asset}`, timeoutMs: Infinity },
+    );
   }
   return seed;
 }

@@ -1,12 +1,16 @@
 // Tables of fills. In a live one, a row changes in place when its fill becomes final.
 
-import { waitForJson } from "./api.js";
+import { RETRY_DELAY_MS, client, getErrorMessage, retryCall, sleep } from "./api.js";
 import { createRow, createScheduler, createSpan, renderTable, setText } from "./dom.js";
 import { describeLeg } from "./legs.js";
+import { compareFills } from "./proofs.js";
 import { RowList } from "./rows.js";
 import { formatTime } from "./units.js";
+import { ProofError } from "./vendor/bexley.js";
 
 const ROW_COUNT = 60;
+/** A proof has the weight of 20 reads. */
+const PROOF_INTERVAL_MS = 200;
 /** While the table is held, the statuses of its rows stay current for this many later fills. */
 const MAX_HELD_FILL_COUNT = 2000;
 
@@ -64,19 +68,52 @@ function createFillRow(fill, market, columns) {
   return row;
 }
 
+/** By a final fill, null if its proof has verified, and otherwise why it has not.
+ * @type {WeakMap<Fill, string | null>} */
+const proofProblems = new WeakMap();
+
 /** @param {HTMLTableRowElement} row @param {Fill} [fill] */
 function updateFillRow(row, fill) {
   const label = /** @type {HTMLElement} */ (row.querySelector(".status"));
-  const status = fill?.status ?? (label.textContent === "certified" ? "unknown" : undefined);
-  if (status === undefined) return;
-  label.className = `status ${status}`;
+  const problem = fill && proofProblems.get(fill);
+  const claim = fill?.status ?? (label.textContent === "certified" ? "unknown" : undefined);
+  if (claim === undefined) return;
+  const status = problem ? "unproven" : claim;
+  label.className = `status ${status}${problem === null ? " verified" : ""}`;
+  label.title = problem === null ? "This page has verified its proof" : (problem ?? "");
   setText(label, status);
 }
 
-/** `path` gives the newest page, and `topic` continues from it.
+/** Verifies the newest final fill of `listFills` that has no result, until `signal` aborts.
+ * @param {() => Fill[]} listFills @param {() => void} onResult @param {AbortSignal} signal */
+async function verifyFills(listFills, onResult, signal) {
+  /** A fill whose proof is unavailable must not block the others.
+   * @type {WeakMap<Fill, number>} */
+  const retryTimesMs = new WeakMap();
+  /** @param {Fill} fill */
+  const isDue = (fill) =>
+    fill.height !== null &&
+    !proofProblems.has(fill) &&
+    (retryTimesMs.get(fill) ?? 0) < performance.now();
+  for (; !signal.aborted; await sleep(PROOF_INTERVAL_MS)) {
+    const fill = listFills().find(isDue);
+    if (!fill) continue;
+    try {
+      compareFills(fill, await client.getVerifiedFill(fill.id, { signal, timeoutMs: 0 }));
+      proofProblems.set(fill, null);
+    } catch (error) {
+      if (error instanceof ProofError) proofProblems.set(fill, getErrorMessage(error));
+      retryTimesMs.set(fill, performance.now() + 10 * RETRY_DELAY_MS);
+    }
+    onResult();
+  }
+}
+
+/** Shows the newest page of `source`, and continues from it. It verifies an account's fills.
  * @param {PanelContext} context
- * @param {{table: HTMLElement, path: string, topic: string, columns: Columns}} options */
-export async function showFills({ stream, catalog, signal }, { table, path, topic, columns }) {
+ * @param {{table: HTMLElement, source: import("./vendor/bexley.js").FillSource, columns: Columns}} options */
+export async function showFills({ stream, catalog, signal }, { table, source, columns }) {
+  const topic = "account" in source ? `fills:${source.account}` : `trades:${source.market}`;
   /** @type {Map<string, Fill>} */
   const fills = new Map();
   const getCapacity = () => (rows.isHeld ? MAX_HELD_FILL_COUNT : ROW_COUNT);
@@ -97,17 +134,18 @@ export async function showFills({ stream, catalog, signal }, { table, path, topi
     createRow: (fill) => createFillRow(fill, catalog.markets[fill.market], columns),
     updateRow: updateFillRow,
   });
-  const status = await waitForJson("status", signal).catch(() => null);
-  if (signal.aborted) return;
   // A gateway keeps no void fill, so the browser stores those that it has seen.
-  const storageKey = `void-fills-${status.chain_id}-${topic}`;
+  const storageKey = `void-fills-${client.chainId}-${topic}`;
   /** @returns {Fill[]} */
   const readVoidFills = () => JSON.parse(localStorage.getItem(storageKey) ?? "[]");
   /** @param {Fill} fill */
   const addFill = (fill) => {
-    if (fill.status === "void" && topic.startsWith("fills:")) {
+    if (fill.status === "void" && "account" in source) {
       const others = readVoidFills().filter(({ id }) => id !== fill.id);
-      localStorage.setItem(storageKey, JSON.stringify([...others, fill].slice(-ROW_COUNT)));
+      const text = JSON.stringify([...others, fill].slice(-ROW_COUNT), (_, value) =>
+        typeof value === "bigint" ? String(value) : value,
+      );
+      localStorage.setItem(storageKey, text);
     }
     if (fill.status === "certified" && fills.has(fill.id)) return;
     fills.set(fill.id, fill);
@@ -123,11 +161,13 @@ export async function showFills({ stream, catalog, signal }, { table, path, topi
         addFill({ ...fill, status: "void" });
   };
   catalog.addEventListener("change", scheduleRender, { signal });
-  const page = await waitForJson(`${path}?limit=${ROW_COUNT}`, signal).catch(() => null);
-  if (signal.aborted) return;
+  const readPage = () => client.listFills(source, { limit: ROW_COUNT }, { signal, timeoutMs: 0 });
+  const page = await retryCall(readPage, signal).catch(() => null);
+  if (!page || signal.aborted) return;
   [...readVoidFills(), ...page.fills, ...page.certified].forEach(addFill);
-  /** @type {import("./stream.js").MessageHandler} */
-  const applyMessage = (type, data) => {
+  if ("account" in source) verifyFills(removeOldFills, scheduleRender, signal);
+  /** @param {Message} message */
+  const applyMessage = ({ type, data }) => {
     if (type === "fill") addFill(data);
     if (type === "generation_started") voidEarlierFills(data.book_generation);
   };

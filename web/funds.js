@@ -1,71 +1,42 @@
 // The dialog that locks, unlocks and withdraws funds. Each needs the owner key.
 
 import { getTradableAtoms } from "./account.js";
-import {
-  RETRY_DELAY_MS,
-  getErrorCode,
-  getErrorMessage,
-  getJson,
-  sleep,
-  waitForJson,
-} from "./api.js";
-import { encryptDestination } from "./destination.js";
+import { RETRY_DELAY_MS, client, getErrorCode, getErrorMessage, getJson, sleep } from "./api.js";
 import { createElement, getElement, getField, ignoreRepeatedInput } from "./dom.js";
 import { describeError, describeShortfall, rewordError } from "./messages.js";
 import { createRetryHandler, reportOutcome } from "./outcomes.js";
 import { STALE_AFTER_MS } from "./polling.js";
-import { submitAction } from "./requests.js";
-import {
-  encodeEncryptedWithdrawal,
-  encodeLock,
-  encodeUnlock,
-  encodeWithdrawal,
-} from "./signing.js";
+import { submitActions } from "./requests.js";
 import {
   findPendingCommand,
-  readOwnAccount,
   resolveCommand,
   sentTransactions,
-  submitOwnerCommand,
+  submitOperation,
 } from "./transactions.js";
 import { Unit, formatAmount } from "./units.js";
+import { checkDestination, getResult } from "./vendor/bexley.js";
 
 const DAY_US = 86_400_000_000n;
 const MAX_LOCK_DAYS = 3650n;
-const MAX_DESTINATION_BYTES = 128;
+const BALANCE_TIMEOUT_MS = 3000;
 const PUBLIC_DESTINATION_TEXT =
   "This asset has no encryption key, so the destination will be public for ever.";
 const UNLOCK_MARKET = 65535;
-/** The ledger cannot check an encrypted destination, and an issuer does not pay one with these. */
-const INVISIBLE_CHARACTER = /[\p{Cc}\p{Cf}\p{Default_Ignorable_Code_Point}\u2028\u2029\u2800]/u;
 
-/** @typedef {{signer: Signer, asset: Asset, atoms: bigint, onRetry: (refusal?: string) => void}} Payment */
-
-/** It waits briefly for the matchers to get the lock.
- * @param {Payment} payment @param {bigint} dayCount */
-export async function lockFunds({ signer, asset, atoms, onRetry }, dayCount) {
-  /** @param {Status} status */
-  const createOperation = (status) =>
-    encodeLock(asset.asset, atoms, BigInt(status.ledger_clock_us) + dayCount * DAY_US);
-  const description = `lock ${formatAmount(atoms, asset)}`;
-  const { height } = await submitOwnerCommand(signer, createOperation, onRetry, description);
-  // The lock is final even if trading is stalled.
-  await getJson(`accounts/${signer.account}?min_height=${height}`).catch(console.warn);
-}
+/** @typedef {{trader: Trader, asset: Asset, atoms: bigint, onRetry: (refusal?: string) => void}} Payment */
 
 /** Returns the final receipt, or undefined once a forced closure has made it void.
- * @param {Uint64} sequence @param {number} bookGeneration @returns {Promise<any>} */
+ * @param {bigint} sequence @param {number} bookGeneration @returns {Promise<any>} */
 async function waitForUnlockReceipt(sequence, bookGeneration) {
   /** @type {bigint | undefined} A height at which `bookGeneration` has ended. */
   let endHeight;
   for (; ; await sleep(RETRY_DELAY_MS)) {
-    /** @type {Status} */
-    const status = await waitForJson("status");
-    if (status.book_generation > bookGeneration) endHeight ??= BigInt(status.height);
+    const status = await client.getStatus({ timeoutMs: Infinity });
+    if (status.book_generation > bookGeneration) endHeight ??= status.height;
     try {
       return await getJson(`receipts/${UNLOCK_MARKET}/${sequence}`);
     } catch (error) {
-      const hasEnded = endHeight !== undefined && BigInt(status.indexed_height) >= endHeight;
+      const hasEnded = endHeight !== undefined && status.indexed_height >= endHeight;
       if (hasEnded && getErrorCode(error) === "not_found") return undefined;
     }
   }
@@ -73,28 +44,27 @@ async function waitForUnlockReceipt(sequence, bookGeneration) {
 
 /** Returns once the unlock's receipt has settled.
  * @param {Payment} payment @param {string} subject */
-async function unlockFunds({ signer, asset, atoms, onRetry }, subject) {
-  const { result, lookup, bookGeneration } = await submitAction(
-    signer,
-    encodeUnlock(asset.asset, atoms),
-    undefined,
-    onRetry,
-  );
-  if (lookup?.isComplete) throw new Error(`Not unlocked: ${subject}`);
-  if (!result) throw new Error(`Outcome unknown: unlock ${subject}. Check the balances`);
+async function unlockFunds({ trader, asset, atoms, onRetry }, subject) {
+  /** @type {Action} */
+  const action = { type: "unlock", asset: asset.asset, amount: atoms };
+  const { ack, hasExpired, status } = await submitActions(trader, [action], onRetry);
+  if (hasExpired) throw new Error(`Not unlocked: ${subject}`);
+  const result = ack && getResult(ack);
+  if (result?.type !== "unlock_issued")
+    throw new Error(`Outcome unknown: unlock ${subject}. Check the balances`);
   const timer = setTimeout(onRetry, STALE_AFTER_MS);
-  const receipt = await waitForUnlockReceipt(result.receipt_sequence, bookGeneration);
+  const receipt = await waitForUnlockReceipt(result.receipt_sequence, status.book_generation);
   clearTimeout(timer);
   // A forced closure voids a receipt, and a later one takes its sequence.
   const { account, amount } = receipt?.unlock ?? {};
-  if (receipt?.status !== "settled" || account !== signer.account || BigInt(amount) !== atoms)
+  if (receipt?.status !== "settled" || account !== trader.account || BigInt(amount) !== atoms)
     throw new Error(`Not unlocked: ${subject}; its receipt did not settle`);
 }
 
 /** Reports the outcome of a lock or a withdrawal from before a reload, or from another tab.
  * @param {number} account */
 export async function resumePendingCommand(account) {
-  const command = findPendingCommand(await waitForJson("status"), account);
+  const command = findPendingCommand(account);
   if (!command || sentTransactions.has(command.transaction)) return;
   await reportOutcome(async (showProgress) => {
     const onRetry = createRetryHandler(showProgress, command.description);
@@ -109,33 +79,32 @@ export async function resumePendingCommand(account) {
 /** Each validates the form, and returns the function that executes the operation.
  * @type {Record<string, (payment: Payment, subject: string) => () => Promise<string>>} */
 const OPERATIONS = {
-  lock(payment, subject) {
+  lock({ trader, asset: { asset }, atoms, onRetry }, subject) {
     const dayCount = new Unit(1n, 1n).parseCount("days", getField("funds-form", "days").value);
     if (dayCount < 1n || dayCount > MAX_LOCK_DAYS)
       throw new Error(`days must be from 1 to ${MAX_LOCK_DAYS}`);
-    const text = payment.atoms > 0n ? `Locked ${subject}` : "Extended the lock";
-    return () => lockFunds(payment, dayCount).then(() => text);
+    const terms = { asset, amount: atoms, duration_us: dayCount * DAY_US };
+    return async () => {
+      await submitOperation(trader, { type: "lock", ...terms }, onRetry, `lock ${subject}`);
+      return atoms > 0n ? `Locked ${subject}` : "Extended the lock";
+    };
   },
   unlock: (payment, subject) => () =>
     unlockFunds(payment, subject).then(() => `Unlocked ${subject}`),
-  withdraw({ signer, asset, atoms, onRetry }, subject) {
+  withdraw({ trader, asset, atoms, onRetry }, subject) {
     const destination = getField("funds-form", "destination").value.trim();
-    const byteCount = new TextEncoder().encode(destination).length;
-    if (byteCount < 1 || byteCount > MAX_DESTINATION_BYTES)
-      throw new Error(`the destination must have 1 to ${MAX_DESTINATION_BYTES} bytes`);
-    if (INVISIBLE_CHARACTER.test(destination))
-      throw new Error("the destination has a control character or an invisible one");
-    const key = asset.encryption_key;
-    /** @param {Status} status */
-    const createOperation = async ({ chain_id: chainId }) => {
-      if (!key) return encodeWithdrawal(asset.asset, atoms, destination);
-      const binding = { chainId, account: signer.account, asset: asset.asset };
-      const ciphertext = await encryptDestination(destination, key, binding);
-      return encodeEncryptedWithdrawal(asset.asset, atoms, key, ciphertext);
+    checkDestination(destination);
+    // The dialog has said whether the destination will be public.
+    const terms = {
+      asset: asset.asset,
+      amount: atoms,
+      destination,
+      allow_public: !asset.encryption_key,
     };
     return async () => {
       const description = `withdraw ${subject} to ${destination}`;
-      const { height } = await submitOwnerCommand(signer, createOperation, onRetry, description);
+      const operation = /** @type {const} */ ({ type: "withdraw", ...terms });
+      const { height } = await submitOperation(trader, operation, onRetry, description);
       return `Withdrew ${subject} to ${destination}, in block ${height}`;
     };
   },
@@ -151,8 +120,8 @@ export class FundsDialog {
   #form = /** @type {HTMLFormElement} */ (getElement("funds-form"));
   #buttons = [...getElement("funds-buttons").querySelectorAll("button")];
   #catalog;
-  /** @type {Signer | undefined} */
-  #signer;
+  /** @type {Trader | undefined} */
+  #trader;
   #operation = "";
   /** @type {Set<string>} */
   #busyTiers = new Set();
@@ -181,17 +150,17 @@ export class FundsDialog {
     addEventListener("beforeunload", (event) => this.#busyTiers.size > 0 && event.preventDefault());
   }
 
-  /** @param {Signer | undefined} signer */
-  setSigner(signer) {
-    this.#signer = signer?.isOwner ? signer : undefined;
+  /** @param {Trader | undefined} trader */
+  setTrader(trader) {
+    this.#trader = trader?.isOwner ? trader : undefined;
     this.#dialog.close();
     this.#renderButtons();
-    getElement("funds-note").hidden = !signer || signer.isOwner;
+    getElement("funds-note").hidden = !trader || trader.isOwner;
   }
 
   #renderButtons() {
     for (const button of this.#buttons)
-      button.disabled = this.#busyTiers.has(getTier(button.value)) || !this.#signer;
+      button.disabled = this.#busyTiers.has(getTier(button.value)) || !this.#trader;
   }
 
   /** @param {unknown} error */
@@ -231,11 +200,13 @@ export class FundsDialog {
   async #readMovableAtoms() {
     this.#readController.abort();
     const { signal } = (this.#readController = new AbortController());
-    const { balances, log_height } = await readOwnAccount(Number(this.#signer?.account));
-    if (signal.aborted) return undefined;
+    const options = { signal: AbortSignal.timeout(BALANCE_TIMEOUT_MS), timeoutMs: 0 };
+    const account = await client.findAccount(Number(this.#trader?.account), options);
+    if (signal.aborted || !account) return undefined;
+    const { balances, log_height } = account;
     const balance = balances.find(({ asset }) => asset === this.#getAsset().asset);
-    if (this.#operation !== "unlock") return BigInt(balance?.available ?? 0);
-    if (log_height === "0") throw new Error("the tradable amount is unknown without the matchers");
+    if (this.#operation !== "unlock") return balance?.available ?? 0n;
+    if (log_height === 0n) throw new Error("the tradable amount is unknown without the matchers");
     return balance ? getTradableAtoms(balance) : 0n;
   }
 
@@ -247,8 +218,8 @@ export class FundsDialog {
   }
 
   async #submitForm() {
-    const [signer, asset, operation] = [this.#signer, this.#getAsset(), this.#operation];
-    if (!signer || this.#busyTiers.has(getTier(operation))) return;
+    const [trader, asset, operation] = [this.#trader, this.#getAsset(), this.#operation];
+    if (!trader || this.#busyTiers.has(getTier(operation))) return;
     const atoms = Unit.forAsset(asset).parseCount(
       "amount",
       getField(this.#form.id, "amount").value,
@@ -266,7 +237,7 @@ export class FundsDialog {
     /** @type {(refusal?: string) => void} */
     let onRetry = () => {};
     const execute = OPERATIONS[operation](
-      { signer, asset, atoms, onRetry: (refusal) => onRetry(refusal) },
+      { trader, asset, atoms, onRetry: (refusal) => onRetry(refusal) },
       subject,
     );
     // The ledger checks the amount too, so a failed read does not stop the operation.
@@ -288,6 +259,6 @@ export class FundsDialog {
     });
     this.#busyTiers.delete(getTier(operation));
     this.#renderButtons();
-    await resumePendingCommand(signer.account);
+    await resumePendingCommand(trader.account);
   }
 }

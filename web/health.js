@@ -31,13 +31,13 @@ export class Health {
     this.#status = status;
     this.#firstStatusMs ??= nowMs;
     this.#progressMs.gateway = nowMs;
-    if (BigInt(status.log_height) > BigInt(previous.log_height)) this.#progressMs.matchers = nowMs;
-    if (BigInt(status.height) > BigInt(previous.height)) this.#progressMs.validators = nowMs;
+    if (status.log_height > previous.log_height) this.#progressMs.matchers = nowMs;
+    if (status.height > previous.height) this.#progressMs.validators = nowMs;
     const hasCaughtUp = streamedBlock && BigInt(streamedBlock.height) >= this.#targetHeight;
     if (hasCaughtUp) {
       this.#progressMs.blocks = nowMs;
       if (this.#stream.isSubscribed) this.#progressMs.stream = nowMs;
-      this.#targetHeight = BigInt(status.height);
+      this.#targetHeight = status.height;
     }
   }
 

@@ -45,18 +45,18 @@ function addMarketOptions() {
   selectMarket();
 }
 
-/** @param {number} [account] @param {Signer} [signer] @param {boolean} [isDemo] */
-function selectAccount(account, signer, isDemo) {
+/** @param {number} [account] @param {Trader} [trader] @param {boolean} [isDemo] */
+function selectAccount(account, trader, isDemo) {
   accountController.abort();
   accountController = new AbortController();
-  ticket.setSigner(signer);
-  funds.setSigner(signer);
+  ticket.setTrader(trader);
+  funds.setTrader(trader);
   clearAccount();
   if (account === undefined) return;
   resumePendingCommand(account);
-  const note = isDemo ? ", demo" : signer ? "" : ", read-only";
+  const note = isDemo ? ", demo" : trader ? "" : ", read-only";
   getElement("account-name").textContent = `Account ${account}${note}`;
-  showAccount({ ...sources, signal: accountController.signal }, account, signer);
+  showAccount({ ...sources, signal: accountController.signal }, account, trader);
 }
 
 marketMenu.onchange = selectMarket;

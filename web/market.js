@@ -40,8 +40,7 @@ export function showMarket(context, market, onPriceSelect) {
   );
   showChart(market, signal);
   showBook(context, market, onPriceSelect);
-  const path = `markets/${market.market}/trades`;
-  setLink("older-trades", path);
-  const topic = `trades:${market.market}`;
-  showFills(context, { table: getElement("trades"), path, topic, columns: TRADE_COLUMNS });
+  setLink("older-trades", `markets/${market.market}/trades`);
+  const source = { market: market.market };
+  showFills(context, { table: getElement("trades"), source, columns: TRADE_COLUMNS });
 }

@@ -1,7 +1,8 @@
 // Words the protocol's errors for a trader, in the units that the page shows.
 
-import { CallError, getErrorMessage } from "./api.js";
+import { getErrorMessage } from "./api.js";
 import { formatAmount } from "./units.js";
+import { ReasonError } from "./vendor/bexley.js";
 
 /** By `reason`, or by the `code` of a rejected transaction.
  * @type {Record<string, string | undefined>} */
@@ -16,14 +17,14 @@ const GENERAL_TEXTS = {
   superseded: "a later cancel or order of this account executed first",
 };
 
-/** @param {CallError} error */
+/** @param {ReasonError} error */
 const findGeneralText = ({ reason, details }) => GENERAL_TEXTS[details.code ?? reason];
 
 /** @param {unknown} error */
 export const describeError = (error) =>
-  (error instanceof CallError && findGeneralText(error)) || getErrorMessage(error);
+  (error instanceof ReasonError && findGeneralText(error)) || getErrorMessage(error);
 
-/** @param {CallError} error @param {Market} market */
+/** @param {ReasonError} error @param {Market} market */
 function describeOrderError({ reason, details }, { base, quote, symbol, tick, lot }) {
   /** @param {string} ticks */
   const formatPrice = (ticks) => `${tick.formatCount(ticks)} ${quote.symbol}`;
@@ -58,7 +59,7 @@ function describeOrderError({ reason, details }, { base, quote, symbol, tick, lo
 export const describeShortfall = (requiredAtoms, atoms, column, asset) =>
   `it needs ${formatAmount(requiredAtoms, asset)}, but only ${formatAmount(atoms, asset)} is ${column}`;
 
-/** @param {CallError} error @param {Asset | undefined} asset */
+/** @param {ReasonError} error @param {Asset | undefined} asset */
 function describeFundsError({ reason, details }, asset) {
   if (reason === "insufficient_funds" && asset) {
     const [atoms, column] =
@@ -76,7 +77,7 @@ function describeFundsError({ reason, details }, asset) {
 export const rewordError =
   ({ market, asset }) =>
   (error) => {
-    if (!(error instanceof CallError)) throw error;
+    if (!(error instanceof ReasonError)) throw error;
     const isBase = Number(error.details.asset) === market?.base_asset;
     const text =
       (market && describeOrderError(error, market)) ??

@@ -12,6 +12,7 @@ import {
 } from "./dom.js";
 import { RowList } from "./rows.js";
 import { cancelOrder } from "./ticket.js";
+import { isOpen } from "./vendor/bexley.js";
 
 const SIZE_COLUMN_INDEX = 3;
 
@@ -31,30 +32,30 @@ export class OpenOrders extends EventTarget {
  * @param {Order} left @param {Order} right */
 const compareOrders = (left, right) =>
   left.market - right.market ||
-  Number(BigInt(right.price_ticks) - BigInt(left.price_ticks)) ||
-  Number(BigInt(left.client_order_id) - BigInt(right.client_order_id));
+  Number(right.price_ticks - left.price_ticks) ||
+  Number(left.client_order_id - right.client_order_id);
 
-/** @param {Order} order @param {Market} market @param {Signer} [signer] */
-function createOrderRow(order, { symbol, tick }, signer) {
+/** @param {Order} order @param {Market} market @param {Trader} [trader] */
+function createOrderRow(order, { symbol, tick }, trader) {
   const price = tick.formatCount(order.price_ticks);
   const subject = `${order.side} ${symbol} at ${price}`;
-  const properties = { disabled: !signer, ariaLabel: `Cancel ${subject}` };
+  const properties = { disabled: !trader, ariaLabel: `Cancel ${subject}` };
   const button = createElement("button", properties, "Cancel");
   const row = createRow([symbol, createSpan(order.side, order.side), price, "", button]);
   // A disabled button would lose the keyboard focus.
   button.onclick = async () => {
-    if (!signer || button.ariaDisabled || row.className === "closed") return;
+    if (!trader || button.ariaDisabled || row.className === "closed") return;
     button.ariaDisabled = "true";
-    await cancelOrder(signer, order, subject);
+    await cancelOrder(trader, order, subject);
     button.ariaDisabled = null;
   };
   return row;
 }
 
-/** @param {PanelContext} context @param {number} account @param {Signer} [signer] */
-export function showOrders({ stream, catalog, openOrders, signal }, account, signer) {
+/** @param {PanelContext} context @param {number} account @param {Trader} [trader] */
+export function showOrders({ stream, catalog, openOrders, signal }, account, trader) {
   const table = getElement("orders");
-  /** @type {Map<string, Order>} */
+  /** @type {Map<bigint, Order>} */
   const orders = new Map();
   /** @param {Order} order */
   const getKey = (order) =>
@@ -69,7 +70,7 @@ export function showOrders({ stream, catalog, openOrders, signal }, account, sig
     area: table,
     signal,
     onRelease: scheduleRender,
-    createRow: (order) => createOrderRow(order, catalog.markets[order.market], signer),
+    createRow: (order) => createOrderRow(order, catalog.markets[order.market], trader),
     updateRow: (row, order) => {
       const size = order && catalog.markets[order.market].lot.formatCount(order.resting_lots);
       setText(row.cells[SIZE_COLUMN_INDEX], size ?? "closed");
@@ -78,12 +79,13 @@ export function showOrders({ stream, catalog, openOrders, signal }, account, sig
   });
   const caption = createElement("caption", {}, "Not known yet: orders may be resting");
   table.prepend(caption);
-  /** @param {string} type @param {{orders: Order[]}} data */
-  const applyMessage = (type, data) => {
+  /** @param {Message} message */
+  const applyMessage = ({ type, data }) => {
+    if (type !== "orders_snapshot" && type !== "orders_update") return;
     caption.remove();
     if (type === "orders_snapshot") orders.clear();
     for (const order of data.orders) {
-      if (order.status === "resting") orders.set(order.client_order_id, order);
+      if (isOpen(order)) orders.set(order.client_order_id, order);
       // A rejected order may have the ID of a resting one.
       else if (order.status !== "rejected") orders.delete(order.client_order_id);
     }

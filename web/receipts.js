@@ -1,6 +1,6 @@
 // The explorer's pages of a fill and of a receipt: what the matchers' certificate binds.
 
-import { getErrorCode, getErrorMessage, getJson } from "./api.js";
+import { client, getErrorCode, getErrorMessage, getJson } from "./api.js";
 import {
   createElement,
   createFieldList,
@@ -11,9 +11,11 @@ import {
 } from "./dom.js";
 import { certifiedFills, recordFill } from "./fills.js";
 import { describeLeg, hasFailed } from "./legs.js";
+import { compareFills } from "./proofs.js";
 import { convertLedgerTime, formatAmount, formatExactTime } from "./units.js";
+import { ProofError } from "./vendor/bexley.js";
 
-const CLAIM_TEXT = "All of this is the gateway's claim. This page has verified no signature.";
+const CLAIM_TEXT = "All of this is the gateway's claim.";
 
 /** The object URL of the last proof. */
 let proofUrl = "";
@@ -106,13 +108,38 @@ async function loadProvenReceipt({ catalog, signal }, market, sequence, fillId) 
     [`Matchers of epoch ${receipt.epoch}`]: grid,
   });
   fillId ??= receipt.fills[0]?.id;
-  const content = [summary, body, certificate, createElement("p", {}, CLAIM_TEXT)];
-  if (fillId === undefined) return { content, isFinal: true };
-  const proof = await fetchProofFile(fillId, signal).catch(getErrorMessage);
+  const content = [summary, body, certificate];
+  const claim = createElement("p", {}, CLAIM_TEXT);
+  if (fillId === undefined) return { content: [...content, claim], isFinal: true };
+  const proof = await fetchProof(fillId, signal).catch(getErrorMessage);
   signal.throwIfAborted();
-  if (typeof proof === "string")
-    return { content: [...content, createFieldList({ "No proof yet": proof })], isFinal: false };
-  return { content: [...content, createProofLink(fillId, proof)], isFinal: true };
+  if (typeof proof === "string") {
+    const problem = createFieldList({ "No proof yet": proof });
+    return { content: [...content, claim, problem], isFinal: false };
+  }
+  const fill = receipt.fills.find(({ id }) => id === fillId);
+  if (!fill) throw new Error(`the gateway's receipt lacks fill ${fillId}`);
+  const result = createVerification(fill, receipt.status, proof.borsh);
+  return { content: [...content, result, createProofLink(fillId, proof.file)], isFinal: true };
+}
+
+/** The first proof takes seconds with 1,000 validators, so the element gets its result later.
+ * @param {Fill} fill @param {string} receiptStatus @param {string} borsh */
+function createVerification(fill, receiptStatus, borsh) {
+  const element = createElement("p", { id: "receipt-verification" }, `Verifying fill ${fill.id}`);
+  const verifyProof = async () => {
+    const verified = compareFills(fill, await client.verifier.verifyFillProof(borsh));
+    if (verified.status !== receiptStatus) throw new ProofError(`the fill is ${verified.status}`);
+    element.textContent =
+      `Verified in this browser: fill ${fill.id} is ${verified.status}, with the signatures of ` +
+      `${verified.signer_count} matchers and ${verified.validator_signer_count} validators of ` +
+      `chain ${client.chainId}. The rest is the gateway's claim.`;
+  };
+  verifyProof().catch((error) => {
+    const textContent = `Not verified: ${getErrorMessage(error)}. ${CLAIM_TEXT}`;
+    Object.assign(element, { className: "failure", textContent });
+  });
+  return element;
 }
 
 /** @param {string} fillId @param {Blob} proof */
@@ -131,10 +158,10 @@ function createProofLink(fillId, proof) {
   return createElement("p", {}, link, ", and run ", command, advice);
 }
 
-/** Returns the proof with the validator handovers from genesis to its block.
+/** Returns the proof, and a file of it with the validator handovers from genesis to its block.
  * @param {string} fillId @param {AbortSignal} signal */
-async function fetchProofFile(fillId, signal) {
-  const fill = (await getJson(`fills/${fillId}/proof`, signal)).json;
+async function fetchProof(fillId, signal) {
+  const { json: fill, borsh } = await getJson(`fills/${fillId}/proof`, signal);
   const [epoch, handovers] = [Number(fill.block.header.epoch), /** @type {unknown[]} */ ([])];
   while (handovers.length < epoch) {
     /** @type {{json: unknown}[]} */
@@ -142,7 +169,8 @@ async function fetchProofFile(fillId, signal) {
     if (page.length === 0) throw new Error(`the gateway lacks validator epoch ${epoch}`);
     handovers.push(...page.map(({ json }) => json));
   }
-  return new Blob([JSON.stringify({ fill, validator_handovers: handovers.slice(0, epoch) })]);
+  const text = JSON.stringify({ fill, validator_handovers: handovers.slice(0, epoch) });
+  return { borsh, file: new Blob([text]) };
 }
 
 /** @type {RecordLoader} */
@@ -168,5 +196,5 @@ export async function loadFill(context, fillId) {
     });
     return { content: [summary, createLegTable([fill], market)], isFinal };
   }
-  return loadProvenReceipt(context, String(fill.market), fill.receipt_sequence, fillId);
+  return loadProvenReceipt(context, String(fill.market), String(fill.receipt_sequence), fillId);
 }

@@ -1,19 +1,19 @@
 // The order form, and cancels.
 
-import { getJson, sleep } from "./api.js";
+import { client, sleep } from "./api.js";
 import { DOUBLE_CLICK_MS, getElement, getField, ignoreRepeatedInput } from "./dom.js";
 import { rewordError } from "./messages.js";
 import { createRetryHandler, reportOutcome } from "./outcomes.js";
-import { submitAction } from "./requests.js";
-import { encodeCancel, encodePlace, generateId } from "./signing.js";
+import { lookUpOrder, submitActions } from "./requests.js";
 import { formatAmount } from "./units.js";
+import { ActionError, createPlaceAction, getResult, isOpen } from "./vendor/bexley.js";
 
-const [HISTORY_TIMEOUT_MS, HISTORY_POLL_INTERVAL_MS] = [3000, 50];
+const HISTORY_TIMEOUT_MS = 3000;
 
 /** Sends one order at a time, with the values that the form has when it is submitted. */
 export class Ticket {
-  /** @type {Signer | undefined} */
-  #signer;
+  /** @type {Trader | undefined} */
+  #trader;
   /** @type {Market | undefined} */
   #market;
   #isBusy = false;
@@ -27,20 +27,20 @@ export class Ticket {
     form.addEventListener("invalid", () => reportOutcome(async () => ""), { capture: true });
     form.onsubmit = async (event) => {
       event.preventDefault();
-      const [signer, market] = [this.#signer, this.#market];
-      if (this.#isBusy || !signer || !market) return;
+      const [trader, market] = [this.#trader, this.#market];
+      if (this.#isBusy || !trader || !market) return;
       this.#setBusy(true);
       const placement = reportOutcome((showProgress) =>
-        placeOrder(signer, market, openOrders.list, showProgress).catch(rewordError({ market })),
+        placeOrder(trader, market, openOrders.list, showProgress).catch(rewordError({ market })),
       );
       await Promise.all([placement, sleep(DOUBLE_CLICK_MS)]);
       this.#setBusy(false);
     };
   }
 
-  /** @param {Signer | undefined} signer */
-  setSigner(signer) {
-    this.#signer = signer;
+  /** @param {Trader | undefined} trader */
+  setTrader(trader) {
+    this.#trader = trader;
     this.#renderButton();
   }
 
@@ -81,10 +81,10 @@ export class Ticket {
 
   #renderButton() {
     Object.assign(getElement("submit"), {
-      disabled: !this.#signer || !this.#market,
+      disabled: !this.#trader || !this.#market,
       // A disabled button would lose the keyboard focus.
       ariaDisabled: this.#isBusy ? "true" : null,
-      textContent: this.#signer ? "Sign and place order" : "Load a key to trade",
+      textContent: this.#trader ? "Sign and place order" : "Load a key to trade",
     });
   }
 }
@@ -97,50 +97,39 @@ function parseTerms({ tick, lot }) {
   };
 }
 
-/** Returns how many of the account's orders in `market` a self-trade closed in the block of an order.
- * @param {number} account @param {bigint} clientOrderId @param {number} market */
-async function countSelfTrades(account, clientOrderId, market) {
-  const timeout = AbortSignal.timeout(HISTORY_TIMEOUT_MS);
-  /** @type {(query: string) => Promise<OrderRecord[]>} */
-  const listOrders = async (query) =>
-    (await getJson(`accounts/${account}/order-history?${query}`, timeout)).orders;
-  // A gateway executes a block a little later than the matcher that acked it.
-  let placed;
-  while (!(placed = (await listOrders(`client_order_id=${clientOrderId}`))[0]))
-    await sleep(HISTORY_POLL_INTERVAL_MS);
-  const [height] = placed.order_id.split("-");
-  const changed = await listOrders(`updated_after=${BigInt(height) - 1n}&limit=1`);
-  return changed.filter(
-    (it) => it.sequence === height && it.market === market && it.close_reason === "self_trade",
+/** Returns how many of the account's orders in `market` a self-trade closed in the block `logHeight`.
+ * @param {number} account @param {bigint} logHeight @param {number} market */
+async function countSelfTrades(account, logHeight, market) {
+  const query = { updated_after: logHeight - 1n, limit: 1 };
+  const signal = AbortSignal.timeout(HISTORY_TIMEOUT_MS);
+  const { orders } = await client.getOrderHistory(account, query, { signal });
+  return orders.filter(
+    (it) => it.sequence === logHeight && it.market === market && it.close_reason === "self_trade",
   ).length;
 }
 
-/** @param {Signer} signer @param {Market} listing @param {Order[]} restingOrders
+/** @param {Trader} trader @param {Market} listing @param {Order[]} restingOrders
  * @param {(text: string) => void} showProgress */
-async function placeOrder(signer, listing, restingOrders, showProgress) {
+async function placeOrder(trader, listing, restingOrders, showProgress) {
   const { market, symbol, tick, lot } = listing;
-  const [side, timeInForce] = ["side", "timeInForce"].map((name) => getField("ticket", name).value);
+  const side = /** @type {Side} */ (getField("ticket", "side").value);
+  const type = /** @type {"gtc"} */ (getField("ticket", "timeInForce").value);
   const { priceTicks, quantityLots } = parseTerms(listing);
-  const clientOrderId = generateId();
-  const action = encodePlace({
-    clientOrderId,
-    market,
-    side,
-    timeInForce,
-    priceTicks,
-    quantityLots,
-  });
+  const terms = { market, side, price_ticks: priceTicks, quantity_lots: quantityLots };
+  const action = createPlaceAction({ ...terms, time_in_force: { type } });
   const subject = `${side} ${lot.formatCount(quantityLots)} ${symbol} at ${tick.formatCount(priceTicks)}`;
   showProgress(`Sending: ${subject}`);
   const onRetry = createRetryHandler(showProgress, subject);
-  const { result, lookup, refusal } = await submitAction(signer, action, clientOrderId, onRetry);
+  const { ack, hasExpired, status, refusal } = await submitActions(trader, [action], onRetry);
+  const lookup =
+    ack || hasExpired ? undefined : await lookUpOrder(trader, action.client_order_id, status);
   if (lookup && !lookup.order && !lookup.isComplete) {
     throw new Error(
       `Outcome unknown: ${subject}. It is not open; check My fills before you repeat it`,
     );
   }
-  const order = result ?? lookup?.order;
-  if (!order || order.status === "rejected") throw new Error(`Not placed: ${subject}${refusal}`);
+  const order = ack ? getResult(ack) : lookup?.order?.status !== "rejected" && lookup?.order;
+  if (!order || !("filled_lots" in order)) throw new Error(`Not placed: ${subject}${refusal}`);
   const [filled, resting] = [order.filled_lots, order.resting_lots].map((lots) =>
     lot.formatCount(lots),
   );
@@ -148,34 +137,35 @@ async function placeOrder(signer, listing, restingOrders, showProgress) {
   const isCrossed = (own) =>
     own.market === market &&
     own.side !== side &&
-    (side === "buy"
-      ? BigInt(own.price_ticks) <= priceTicks
-      : BigInt(own.price_ticks) >= priceTicks);
+    (side === "buy" ? own.price_ticks <= priceTicks : own.price_ticks >= priceTicks);
   // The order's outcome is known, so a failed read only omits the note.
-  const cancelledCount = restingOrders.some(isCrossed)
-    ? await countSelfTrades(signer.account, clientOrderId, market).catch(console.warn)
-    : 0;
+  const cancelledCount =
+    ack && restingOrders.some(isCrossed)
+      ? await countSelfTrades(trader.account, ack.log_height, market).catch(console.warn)
+      : 0;
   const note = cancelledCount ? `. It cancelled ${cancelledCount} of your own orders` : "";
-  if (order.filled_lots === "0" && order.resting_lots === "0")
+  if (order.filled_lots === 0n && order.resting_lots === 0n)
     return `Not filled: ${subject} traded nothing, and is not open${note}`;
   return `Accepted: ${filled} filled, ${resting} resting (${subject})${note}`;
 }
 
-/** @param {Signer} signer @param {Order} order @param {string} subject */
-export function cancelOrder(signer, order, subject) {
+/** @param {Trader} trader @param {Order} order @param {string} subject */
+export function cancelOrder(trader, order, subject) {
   return reportOutcome(async (showProgress) => {
-    const clientOrderId = BigInt(order.client_order_id);
-    const action = encodeCancel(clientOrderId, order.market);
+    const { client_order_id, market } = order;
     showProgress(`Cancelling: ${subject}`);
     const onRetry = createRetryHandler(showProgress, `cancel ${subject}`);
-    const { lookup, refusal } = await submitAction(signer, action, clientOrderId, onRetry).catch(
-      (error) => {
-        if (error.reason !== "order_not_resting") return rewordError({})(error);
-        throw new Error(`No longer open: ${subject} had already filled or been cancelled`);
-      },
-    );
-    const status = lookup ? lookup.order?.status : "cancelled";
-    if (status === "resting") throw new Error(`Still open: ${subject}${refusal}`);
-    return `${status === "cancelled" ? "Cancelled" : "No longer open"}: ${subject}`;
+    /** @type {Action} */
+    const action = { type: "cancel", client_order_id, market };
+    const { ack, status, refusal } = await submitActions(trader, [action], onRetry);
+    if (!ack) {
+      const { order } = await lookUpOrder(trader, client_order_id, status);
+      if (order && isOpen(order)) throw new Error(`Still open: ${subject}${refusal}`);
+      return `${order?.status === "cancelled" ? "Cancelled" : "No longer open"}: ${subject}`;
+    }
+    const [result] = ack.results;
+    if (result.type !== "error") return `Cancelled: ${subject}`;
+    if (result.reason !== "order_not_resting") rewordError({})(new ActionError(result));
+    throw new Error(`No longer open: ${subject} had already filled or been cancelled`);
   });
 }

@@ -1,32 +1,21 @@
 // The fields of the gateway's JSON that the page reads. `/openapi.json` describes them.
 
 type Uint64 = string;
-type Side = "buy" | "sell";
+type Action = import("./vendor/bexley.js").Action;
+type Fill = import("./vendor/bexley.js").Fill;
+type Message = import("./vendor/bexley.js").Message;
+type Order = import("./vendor/bexley.js").Order;
+type Side = import("./vendor/bexley.js").Side;
+type Status = import("./vendor/bexley.js").Status;
+type Trader = import("./vendor/bexley.js").Trader;
+type VerifiedFill = import("./vendor/bexley.js").VerifiedFill;
 
-interface Status {
-  chain_id: string;
-  protocol_version: number;
-  server_time_us: Uint64;
-  log_time_us: Uint64;
-  is_ready: boolean;
-  settlement_time_us: Uint64;
-  ledger_clock_us: Uint64;
-  matcher_epoch: Uint64;
-  book_generation: number;
-  height: Uint64;
-  indexed_height: Uint64;
-  log_height: Uint64;
-  fill_count: Uint64;
-  fills_per_s: number;
-  match_to_final_p50_ms: number | null;
-  match_to_final_p99_ms: number | null;
-}
-
+/** From the `blocks` topic, or from a page of blocks. */
 interface Block {
-  height: Uint64;
-  time_us: Uint64;
+  height: Uint64 | bigint;
+  time_us: Uint64 | bigint;
   digest: string;
-  ledger_clock_us: Uint64;
+  ledger_clock_us: Uint64 | bigint;
   proposer: number;
   signer_bitmap: string;
   receipt_count: number;
@@ -54,7 +43,6 @@ interface Asset {
   asset: number;
   issuer_key: string;
   encryption_key: string | null;
-  next_deposit_sequence: Uint64;
   symbol: string;
   decimals: number;
 }
@@ -98,33 +86,6 @@ interface Account {
   balances: Balance[];
 }
 
-interface Order {
-  client_order_id: Uint64;
-  market: number;
-  side: Side;
-  price_ticks: Uint64;
-  filled_lots: Uint64;
-  resting_lots: Uint64;
-  status: string;
-}
-
-interface Fill {
-  id: string;
-  market: number;
-  fill_sequence: Uint64;
-  status: string;
-  time_us: Uint64;
-  price_ticks: Uint64;
-  quantity_lots: Uint64;
-  taker_side: Side;
-  taker_account: number;
-  maker_account: number;
-  taker_fee_ppm: number;
-  maker_fee_ppm: number;
-  receipt_sequence: Uint64;
-  height: Uint64 | null;
-}
-
 interface Receipt {
   market: number;
   epoch: Uint64;
@@ -144,22 +105,6 @@ interface Receipt {
 type Market = ReturnType<typeof import("./units.js").describeMarket>;
 type Catalog = import("./catalog.js").Catalog;
 type Stream = import("./stream.js").Stream;
-
-interface KeyPair {
-  privateKey: CryptoKey;
-  publicKey: string;
-}
-
-interface Signer extends KeyPair {
-  account: number;
-  isOwner: boolean;
-}
-
-interface SessionHeader {
-  sessionId: bigint;
-  sequence: bigint;
-  floor: bigint;
-}
 
 /** A signed lock or withdrawal, which the browser stores until it has an outcome. */
 interface PendingCommand {
@@ -185,11 +130,4 @@ interface PanelContext {
   openOrders: import("./orders.js").OpenOrders;
   catalog: Catalog;
   signal: AbortSignal;
-}
-
-interface OrderRecord {
-  order_id: string;
-  market: number;
-  sequence: Uint64;
-  close_reason: string | null;
 }

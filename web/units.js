@@ -94,7 +94,8 @@ export const formatExactTime = (timeUs) =>
   new Date(Number(timeUs) / 1000).toISOString().replace("T", " ").replace("Z", " UTC");
 
 /** Returns the Unix time of `ledgerTimeUs`, if the ledger clock does not pause between it and a block.
- * @param {Uint64} ledgerTimeUs @param {Uint64} blockClockUs @param {Uint64} blockTimeUs */
+ * @param {Uint64} ledgerTimeUs @param {Uint64 | bigint} blockClockUs
+ * @param {Uint64 | bigint} blockTimeUs */
 export const convertLedgerTime = (ledgerTimeUs, blockClockUs, blockTimeUs) =>
   BigInt(ledgerTimeUs) - BigInt(blockClockUs) + BigInt(blockTimeUs);
 

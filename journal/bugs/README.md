@@ -233,6 +233,7 @@
 | [python-proxy-json-error-hides-order](python-proxy-json-error-hides-order.md) | Python took a proxy's error for the gateway's |
 | [python-read-goes-back-after-get-order](python-read-goes-back-after-get-order.md) | Python's reads lost an order that its lookup had found |
 | [python-refuses-new-owner-key](python-refuses-new-owner-key.md) | Python refused a new owner key |
+| [python-old-failure-frees-used-key](python-old-failure-frees-used-key.md) | A false gateway could make Python pay twice for one idempotency key |
 | [python-repeated-nonce-pays-twice](python-repeated-nonce-pays-twice.md) | Python could sign other bytes for a repeated call with a nonce |
 | [python-repeated-revocation-reports-failure](python-repeated-revocation-reports-failure.md) | An executed revocation was reported as failed after two unknown outcomes |
 | [python-resend-reports-executed-order-as-refused](python-resend-reports-executed-order-as-refused.md) | Python failed the resend of an order whose ack it had found |

@@ -236,8 +236,8 @@ test("learns the outcome of an unlock after its request has expired", async (con
         times: 1,
       });
     await tab.moveFunds("Unlock", { amount: "1" });
-    // The page reads it once the order log is past the request's expiry.
-    await page.waitForResponse(/v1\/genesis/);
+    // The page reads it once the request has expired.
+    await page.waitForResponse(/accounts\/\d+\/requests/);
     await page.unroute(/v1\/requests/);
     await tab.waitForText("#ticket-result", expectedText);
   }
@@ -257,7 +257,9 @@ test("withdraws while an unlock waits for the matchers", async (context) => {
 test("reports an unlock whose receipt a forced closure made void", async (context) => {
   const { tab, page } = await openLockedOwnerTab(context);
   const results = [{ type: "unlock_issued", receipt_sequence: "999" }];
-  await page.route(/v1\/requests/, (route) => route.fulfill({ json: { results } }));
+  await page.route(/v1\/requests/, (route) =>
+    route.fulfill({ json: { log_height: "1", results } }),
+  );
   await tab.moveFunds("Unlock", { amount: "1" });
   await tab.waitForPolls(/receipts/, 1);
   await page.route(/v1\/status/, async (route) => {

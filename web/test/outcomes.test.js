@@ -183,6 +183,22 @@ test("an expired receipt shows no payment, even without its proof", async (conte
   await tab.waitForText("#record[open]", /Nothing was paid.*Did not pay.*none.*No proof yet/);
 });
 
+test("verifies the account's fills, and marks one that differs from its proof", async (context) => {
+  const { trader, tab, page } = await cluster.openTraderTab(context);
+  cluster.placeOrder(90, "sell", 700);
+  cluster.placeOrder(trader.account, "buy", 700);
+  await tab.movePointerAway();
+  await page.locator("#fills .settled.verified").waitFor();
+  await page.route(/v1\/(receipts|accounts\/\d+\/fills)/, async (route) => {
+    const json = await (await route.fetch()).json();
+    for (const fill of json.fills) fill.quantity_lots = "2";
+    await route.fulfill({ json });
+  });
+  await page.reload();
+  await page.locator("#fills .unproven").click();
+  await tab.waitForText("#receipt-verification.failure", "the proof has quantity_lots 1, not 2");
+});
+
 test("a proof verifies from genesis alone after a change of the validators", async (context) => {
   cluster.runCommand("admin rotate-validators");
   cluster.placeOrder(90, "sell", 700, 1);
@@ -193,6 +209,7 @@ test("a proof verifies from genesis alone after a change of the validators", asy
     tab.page.waitForEvent("download"),
     tab.page.click("#receipt-proof"),
   ]);
+  await tab.waitForText("#receipt-verification", "Verified in this browser: fill 0-1-1 is settled");
   const directory = join(cluster.directory, "verifier");
   cpSync(join(cluster.directory, "genesis.json"), join(directory, "genesis.json"));
   const commandArguments = ["proof", "verify", await download.path(), "--genesis", "genesis.json"];

@@ -48,17 +48,20 @@ export class Cluster {
   #ports;
   #browser;
 
-  constructor(extraOptions = "") {
+  /** `configure` runs before the nodes start. */
+  constructor(extraOptions = "", configure = () => {}) {
     before(async () => {
       this.#ports = await reservePorts();
-      const options = `--result-retention-ms 60000 --base-port ${this.#ports.address().port}`;
+      this.basePort = this.#ports.address().port;
+      const options = `--result-retention-ms 60000 --base-port ${this.basePort}`;
       this.runCommand(`cluster init --directory . --matchers 4 ${options}${extraOptions}`);
+      configure();
       this.runCommand("cluster start");
       this.nodes = this.runCommand("cluster status").nodes;
       this.url = this.nodes.find(({ role }) => role === "gateway").url;
     });
     after(async () => {
-      await (await this.#browser)?.close();
+      await this.#browser?.then((browser) => browser.close()).catch(console.error);
       this.runCommand("cluster stop");
       this.#ports.close();
       rmSync(this.directory, { recursive: true });
@@ -96,8 +99,8 @@ export class Cluster {
   }
 
   /** Returns an unused funded account, with a trading key. */
-  async createTrader(keyOptions = "") {
-    const trader = { ...this.createKey(), account: this.#nextAccount++ };
+  async createTrader(keyOptions = "", account = this.#nextAccount++) {
+    const trader = { ...this.createKey(), account };
     const line = `account add-key --account ${trader.account} --public-key ${trader.publicKey}`;
     const { height } = this.runCommand(line + keyOptions);
     await this.getJson(`accounts/${trader.account}?min_height=${height}`);

@@ -7,6 +7,7 @@ import { Streams, checkTopic } from "./gateway/streams.js";
 import * as views from "./gateway/views.js";
 import { type OrderHistoryQuery, followHistory } from "./order-history.js";
 import { type Deposit, type PaymentOptions, executePayment } from "./payments.js";
+import type { Verifier } from "./proofs/verifier.js";
 import { type Hex, bytes32, decode, encodeHex } from "./protocol/borsh.js";
 import { SignedRequest } from "./protocol/requests.js";
 import type { SigningKey } from "./protocol/signing.js";
@@ -26,6 +27,8 @@ export type FillSource = { account: number } | { market: number };
  * errors. They return `undefined` only for what a current gateway reports as absent. */
 export class Client {
   readonly chainId: Hex;
+  /** It fetches the validator handovers that a proof needs. */
+  readonly verifier: Verifier;
   readonly #chain: Chain;
   readonly #streams: Streams;
 
@@ -34,7 +37,8 @@ export class Client {
     const anchorStorage = options.anchorStorage ?? getDefaultAnchorStorage();
     this.#chain = new Chain({ ...options, anchorStorage });
     this.#streams = new Streams(this.#chain.gateways);
-    this.chainId = this.#chain.verifier.chainId;
+    this.verifier = this.#chain.verifier;
+    this.chainId = this.verifier.chainId;
   }
 
   /** Checks `key` against the account. Without `account`, it must be an owner key. */

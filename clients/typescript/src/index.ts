@@ -13,7 +13,23 @@ export {
 } from "./errors.js";
 export type { CallOptions } from "./gateway/gateways.js";
 export type { Message, Subscription } from "./gateway/subscription.js";
-export type * from "./gateway/views.js";
+export type {
+  Account,
+  ActionResult,
+  Asset,
+  BlockSummary,
+  Book,
+  Fill,
+  FillPage,
+  Market,
+  Order,
+  OrderHistoryPage,
+  OrderLookup,
+  OrderRecord,
+  RequestAck,
+  Status,
+} from "./gateway/views.js";
+export { isOpen } from "./gateway/views.js";
 export type { OrderHistoryQuery, OrderHistoryUpdate } from "./order-history.js";
 export type { Deposit, Operation, PaymentOptions } from "./payments.js";
 export type { AnchorStorage, VerifiedFill, VerifierOptions } from "./proofs/verifier.js";
@@ -24,5 +40,11 @@ export { type Genesis, decodeGenesis, parseGenesis } from "./protocol/genesis.js
 export type { Action, Side } from "./protocol/requests.js";
 export { SigningKey, generateId, generateSeed } from "./protocol/signing.js";
 export type { SubmitOptions } from "./requests.js";
-export { type NewOrder, type PlacedOrder, type Trader, getResult } from "./trader.js";
+export {
+  type NewOrder,
+  type PlacedOrder,
+  type Trader,
+  createPlaceAction,
+  getResult,
+} from "./trader.js";
 export type { VerifiedTransaction } from "./transactions.js";

@@ -8,6 +8,7 @@ import { sleep } from "./timers.js";
 const PAGE_ORDER_COUNT = 1000;
 /** A page has the weight of 20 reads. */
 const MIN_READ_INTERVAL_MS = 50;
+const UNCHECKED_READ_INTERVAL_MS = 500;
 
 export interface OrderHistoryQuery {
   after?: string;
@@ -28,11 +29,23 @@ export interface OrderHistoryUpdate {
 
 /** `changes` is the account's `orders` topic, which tells when to read. */
 export async function* followHistory(
-  readPage: (query: OrderHistoryQuery) => Promise<OrderHistoryPage>,
+  fetchPage: (query: OrderHistoryQuery) => Promise<OrderHistoryPage>,
   changes: Subscription,
   after: bigint | undefined,
 ): AsyncGenerator<OrderHistoryUpdate, void> {
   const limit = PAGE_ORDER_COUNT;
+  /** The orders that rested before a gap. The gateway's check of one sends no message. */
+  const uncheckedIds = new Set<string>();
+
+  async function readPage(query: OrderHistoryQuery) {
+    const page = await fetchPage(query);
+    if (query.after === "start") uncheckedIds.clear();
+    for (const { order_id, status, close_reason } of page.orders) {
+      if (status === null && close_reason === null) uncheckedIds.add(order_id);
+      else uncheckedIds.delete(order_id);
+    }
+    return page;
+  }
 
   async function* listOrders() {
     let page = await readPage({ after: "start", limit });
@@ -56,7 +69,9 @@ export async function* followHistory(
       const { orders, gaps, next_cursor, sequence } = page;
       cursor = next_cursor ? BigInt(next_cursor) : sequence;
       if (orders.length > 0) yield { orders, gaps, cursor };
-      if (!next_cursor) return cursor;
+      if (next_cursor) continue;
+      if (uncheckedIds.size === 0) return cursor;
+      await sleep(UNCHECKED_READ_INTERVAL_MS);
     }
   }
 

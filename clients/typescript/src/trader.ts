@@ -23,7 +23,13 @@ export type PlacedOrder = Extract<ActionResult, { type: "order" }> & {
   fill_ids: string[];
 };
 
-/** Returns the one result of `ack`, or throws `ActionError`. */
+export function createPlaceAction(order: NewOrder) {
+  const { client_order_id = generateId(), self_trade_mode = "cancel_maker" } = order;
+  const time_in_force = order.time_in_force ?? { type: "gtc" };
+  return { ...order, type: "place", client_order_id, time_in_force, self_trade_mode } as const;
+}
+
+/** Returns the first result of `ack`, or throws `ActionError`. */
 export function getResult({ results: [result] }: RequestAck) {
   if (result.type === "error") throw new ActionError(result);
   return result;
@@ -49,16 +55,14 @@ export class Trader {
 
   /** Throws like `submitAction`. */
   async placeOrder(order: NewOrder, options: SubmitOptions = {}): Promise<PlacedOrder> {
-    const { client_order_id = generateId(), self_trade_mode = "cancel_maker" } = order;
-    const time_in_force = order.time_in_force ?? { type: "gtc" };
-    const action = { ...order, client_order_id, time_in_force, self_trade_mode };
-    const ack = await this.submitActions([{ ...action, type: "place" }], options);
+    const action = createPlaceAction(order);
+    const ack = await this.submitActions([action], options);
     const result = getResult(ack) as Extract<ActionResult, { type: "order" }>;
     const prefix = `${getBookGeneration(ack.log_height)}-${order.market}-`;
     const getFillId = (_: unknown, index: number) =>
       prefix + (result.first_fill_sequence + BigInt(index));
     const fill_ids = Array.from({ length: result.fill_count }, getFillId);
-    return { ...result, client_order_id, fill_ids };
+    return { ...result, client_order_id: action.client_order_id, fill_ids };
   }
 
   /** Throws like `submitActions`, or `ActionError` if the matchers reject `action`. */

@@ -5,6 +5,9 @@ import { describe, test } from "node:test";
 
 import { SigningKey, generateSeed } from "bexley";
 
+import { deriveIdempotencyKey } from "../dist/payments.js";
+import { decode, encode, encodeHex } from "../dist/protocol/borsh.js";
+import { KeyedCommand, Transaction } from "../dist/protocol/transactions.js";
 import { ClientCluster, RESPONSE_FAULTS, patchJson, startProxy } from "./support.js";
 
 const RELAY = /v1\/transactions$/;
@@ -126,6 +129,26 @@ describe("payments", { concurrency: true }, () => {
     );
     await assert.rejects(execute(TRANSFER, "b"), /does not have the idempotency key/);
     assert.equal(await getAvailable(), 90n);
+  });
+
+  test("a command does not outlive the retention of its text's failed key", async (context) => {
+    const { proxy, client, key, trader, execute } = await openAccount(context);
+    const retain_until = client.getTime() + 50_000_000n;
+    const signed = await trader.signOperation({ ...TRANSFER, amount: 101n });
+    const failing = decode(Transaction, signed);
+    const idempotency_key = deriveIdempotencyKey("a", 0);
+    Object.assign(failing.command, { idempotency_key, expires_at: retain_until, retain_until });
+    const payload = encode(KeyedCommand, failing.command);
+    failing.signature = key.signPayload("keyedCommand", client.chainId, payload);
+    const failure = client.submitTransaction(encodeHex(Transaction, failing));
+    await assert.rejects(failure, { reason: "insufficient_funds" });
+    proxy.addRule(
+      /status/,
+      patchJson(() => ({ settlement_time_us: "1" })),
+      1,
+    );
+    const { transaction } = await execute(TRANSFER, "a");
+    assert.equal(transaction.command.expires_at, retain_until);
   });
 
   test("stored bytes execute once", async (context) => {

@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 
 import { Subscription } from "../dist/gateway/subscription.js";
+import { followHistory } from "../dist/order-history.js";
 import { ClientCluster, startProxy } from "./support.js";
 
 const BID = { market: 0, side: "buy", price_ticks: 5n, quantity_lots: 1n };
@@ -88,6 +89,19 @@ test("a slow reader leaves its topic, and resumes from its cursor", async () => 
   for await (const { cursor } of subscription) cursors.push(cursor);
   assert.equal(cursors.length, count);
   assert.deepEqual(events, ["0", "detached", String(count), "detached"]);
+});
+
+test("reads an order again until the gateway has checked it after a gap", async () => {
+  const statuses = [null, null, "resting"];
+  const readPage = async () => ({
+    orders: [{ order_id: "1-0", status: statuses.shift(), close_reason: null }],
+    sequence: 1n,
+    next_cursor: null,
+  });
+  const changes = Object.assign([{ type: "orders_snapshot" }], { close() {} });
+  let lastStatus;
+  for await (const { orders } of followHistory(readPage, changes)) lastStatus = orders[0].status;
+  assert.equal(lastStatus, "resting");
 });
 
 test("follows the order history over pages, a restart and a gap", async (context) => {

@@ -23,12 +23,10 @@ const FILES: &[(&str, &str, &str)] = embed_files! {
     "text/css; charset=utf-8": "style.css";
     "image/svg+xml": "icon.svg";
     "text/javascript; charset=utf-8": "account.js", "api.js", "book.js", "catalog.js", "chart.js",
-        "cluster.js", "demo.js", "destination.js",
-        "dom.js", "explorer.js", "fills.js", "funds.js", "health.js",
+        "cluster.js", "demo.js", "dom.js", "explorer.js", "fills.js", "funds.js", "health.js",
         "keys.js", "legs.js", "main.js", "market.js", "messages.js", "orders.js", "outcomes.js",
-        "polling.js", "receipts.js", "records.js", "requests.js", "rows.js", "session.js",
-        "signing.js",
-        "stream.js", "ticket.js", "transactions.js", "units.js", "vendor/hpke.js",
+        "polling.js", "proofs.js", "receipts.js", "records.js", "requests.js", "rows.js",
+        "stream.js", "ticket.js", "transactions.js", "units.js", "vendor/bexley.js",
         "vendor/lightweight-charts.js";
 };
 

@@ -8,6 +8,10 @@ import { ApiError, Status } from "./views.js";
 
 /** Short enough that a request, which expires after 10 s, can still be sent to another gateway. */
 export const FAILOVER_TIMEOUT_MS = 3000;
+/** Above the gateway's timeout for an archive, so that its error arrives. */
+const SINGLE_GATEWAY_TIMEOUT_MS = 15_000;
+/** A body can have many megabytes. */
+const READ_BODY_TIMEOUT_MS = 60_000;
 /** A gateway that hangs delays the selection by this much, if another one has a current log. */
 const COMPARISON_TIMEOUT_MS = 1000;
 const [MIN_RETRY_DELAY_MS, MAX_RETRY_DELAY_MS] = [50, 1000];
@@ -158,7 +162,7 @@ export class Gateways {
   }
 
   get #attemptTimeoutMs() {
-    return this.count > 1 ? Math.min(FAILOVER_TIMEOUT_MS, this.timeoutMs) : this.timeoutMs;
+    return this.count > 1 ? FAILOVER_TIMEOUT_MS : SINGLE_GATEWAY_TIMEOUT_MS;
   }
 
   async #readStatus(url: string, options: AttemptOptions) {
@@ -188,10 +192,9 @@ export class Gateways {
       signal?.throwIfAborted();
       const response = await fetch(url, { ...post, signal: controller.signal });
       problem = `the gateway's response is invalid (HTTP status ${response.status})`;
-      // A read's body can have many megabytes.
       if (!post) {
         clearTimeout(timer);
-        timer = setTimeout(abort, this.timeoutMs);
+        timer = setTimeout(abort, READ_BODY_TIMEOUT_MS);
       }
       const body: unknown = await response.json();
       if (response.ok) return parse(body, "the response");

@@ -110,6 +110,9 @@ const ORDER_FIELDS = {
 const Order = struct({ ...ORDER_FIELDS, status: orderStatus });
 export type Order = ReturnType<typeof Order>;
 
+/** Returns whether the order can still fill. */
+export const isOpen = ({ status }: Pick<Order, "status">) => status === "resting";
+
 export const OrderList = struct({ ...POSITION_FIELDS, orders: list(Order) });
 
 export const OrderLookup = struct({

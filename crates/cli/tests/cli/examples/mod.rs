@@ -10,12 +10,13 @@ use runner::{expand_includes, parse_include, read_blocks, run_in_directory};
 use crate::support::{TIMEOUT, Workspace};
 
 pub const ROLLING_RESTART: &str = "# include operations.md: until echo";
-/// The tests in `clients/python/tests` read these blocks and run them.
-const PYTHON_SELECTORS: [&str; 2] = ["adapter.md: bexley adapter", "quoting-bot.md: bot.py"];
+/// The tests in `clients` read these blocks and run them.
+const CLIENT_SELECTORS: [&str; 3] =
+    ["adapter.md: bexley adapter", "quoting-bot.md: bot.py", "typescript.md: npm pack"];
 /// `.ci/run` runs this block's command itself.
 const TEST_SELECTOR: &str = "README.md: cargo test --workspace";
 /// The pages whose blocks in another language a test reads, compiles or runs.
-const OTHER_EXAMPLES: [(&str, &str); 7] = [
+const OTHER_EXAMPLES: [(&str, &str); 8] = [
     ("adapter.md", "python"),
     ("benchmarking.md", "csv"),
     ("configuration.md", "toml"),
@@ -23,6 +24,7 @@ const OTHER_EXAMPLES: [(&str, &str); 7] = [
     ("python.md", "python"),
     ("quoting-bot.md", "python"),
     ("sdk.md", "rust,no_run"),
+    ("typescript.md", "ts"),
 ];
 const COMMAND_PREFIXES: [&str; 6] = ["bexley ", "cargo ", "curl ", "pip ", "scripts/", "tests/"];
 
@@ -46,7 +48,7 @@ fn some_test_runs_every_example() {
     // It fails on a selector that matches no block.
     expand_includes(&scripts);
     let included = scripts.lines().filter_map(parse_include);
-    let selectors: Vec<_> = included.chain(PYTHON_SELECTORS).chain([TEST_SELECTOR]).collect();
+    let selectors: Vec<_> = included.chain(CLIENT_SELECTORS).chain([TEST_SELECTOR]).collect();
     let mut blocks = read_blocks();
     blocks.retain(|block| match block.language.as_str() {
         "sh" => !selectors.iter().any(|selector| block.matches_selector(selector)),
