@@ -164,6 +164,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [adapter-conformance](adapter-conformance.md) | Where the adapter differed from Binance's documents |
 | [adapter-market-making](adapter-market-making.md) | The dead-man's switch, failover between gateways, and requoting |
 | [web-outcomes](web-outcomes.md) | What the trading page may claim |
+| [typescript-client](typescript-client.md) | The TypeScript client: its libraries, clocks and outcomes, and the page on top of it |
 | [web-explorer](web-explorer.md) | Demo accounts, members that are down, and lists that hold still |
 | [client-session](client-session.md) | The client's side of signed sessions |
 | [payment-identity](payment-identity.md) | One rule for repeating a payment |

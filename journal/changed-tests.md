@@ -156,3 +156,8 @@ no log shows the delay. A renewal that overtakes the disarming was the other can
 
 The simulator's balance model and `audit`'s bookkeeping now predict automatic locks, and refuse a move out of a family; the simulator also refuses a fill within one. A quarter of the simulator's seeds send these operations, and
 open accounts through them instead of through deposits. The other seeds, the scripted tests, and the earlier seeds of the ledger's and the engine's random tests have unchanged traffic. An independent model reviewed the change.
+
+## The page on the TypeScript client
+
+Two fault tests in `web/test/funds.test.js` depended on the page's old calls. The test of an expired unlock waited for a read of `/genesis`, and now waits for the lookup of the request. The mocked ack of a void unlock gained
+the `log_height` that every real ack has. Their faults and assertions are unchanged, and an independent model reviewed both.

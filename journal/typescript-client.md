@@ -1,0 +1,64 @@
+# The TypeScript client
+
+## Problem
+
+An app developer had no package, and wrote a Borsh encoder without retries or proofs. The trading page had its own signing, sessions, retries and stream,
+and verified nothing: it reported a withdrawal on the gateway's word.
+
+## What it leaves out
+
+Python keeps the order of pipelined requests under rules version 3, and repeats payments by nonce in four forms. A new client has no old programs, so it has one rule for each:
+
+- **Requests** go over HTTP, each with the oldest pending order as its floor. No refusal is final before the expiry, and then `/requests/{id}` decides. Python takes a first refusal as final, but a
+  browser resends a `POST` by itself when a kept connection closes, so no attempt is known to be the first. The cost is that a revoked key learns its error after 10 s; `onRetry` gets it at once.
+- **Payments** need an idempotency key, or stored bytes. The page needs the second form, since it resumes a withdrawal after a reload without the key, and also runs under rules version 3.
+
+## Libraries
+
+CPU time for one operation in Node.js 20, on a 32-core machine with a load of about 50. Each is the mean of 40 to 200 calls in a throwaway script.
+
+| Operation | `@noble/curves` 2.5.2 | `mcl-wasm` 2.4.1 |
+|---|--:|--:|
+| Decode a key, with its subgroup check | 5.3 ms | 0.65 ms |
+| Hash to G1 | 3.6 ms | 0.47 ms |
+| Miller loop | 9.6 ms; 5.9 ms in batches of 8 | 2.0 ms |
+
+I chose the slower one. `mcl-wasm` is 600 kB, makes every app allow `wasm-unsafe-eval`, keeps its curve in global state, and exports no way to set the tag for proofs of possession. It would save about 2 s once in each process
+with 1,000 validators, and nothing on an order. The long computations yield every 30 ms instead, and the check of the genesis is stored with the anchor. An app can skip that check with `isGenesisVerified`.
+
+**Ed25519 is not WebCrypto's,** although that keeps a key unexportable. A withdrawal's commitment is a hash of a signature, and a browser may randomize signatures. There, a repeated withdrawal would be reported
+as another payment's conflict. That is reasoned; only Chromium was run.
+
+**Borsh is 220 lines of combinators.** The protocol has framed variants and two optional fields behind a tag, so a package's schema would need custom codecs for the same share.
+The gateway's JSON has parsers too, instead of types generated from OpenAPI: those would leave 64-bit values as strings, and accept a truncated ack.
+
+## Clocks
+
+Python trusts the local clock, and the old page trusted the gateway's. A phone's clock can be minutes wrong either way, and a false gateway's late time yields orders that it can hold for hours.
+An earlier time is harmless, so the client takes the gateway's, and needs `/time/proof` only to go over 2 s beyond its own.
+
+## The anchor does not expire
+
+Other clients refuse an anchor after 30 days, and their operator then installs a new one. A visitor of a web app cannot, and would clear the site's data, which leaves the genesis alone. An old anchor is never weaker than that.
+
+## Wrong guesses
+
+- **A transaction's own digest finds its outcome.** A gateway answers a second client's bytes for the same key with the first outcome and status 200, and no block has those bytes. The test with two concurrent
+  clients waited out its timeout. The client now looks the key up.
+- **A verified failure frees the next key.** It does so only until that failure's retention ends. Porting the loop showed that [Python had this bug](bugs/python-old-failure-frees-used-key.md).
+- **The `orders` topic announces each change of the history.** After a gap, the gateway checks the orders that rested before it without a message, so the client polls while it has one whose status is null.
+- **One timeout serves retries and attempts.** The outside app passed `Infinity`, which `setTimeout` takes as 0, so every call failed. Only the packed test had done that.
+
+## Timings
+
+`clients/typescript/benchmark.js` drives an idle cluster of 4 matchers and 4 validators on loopback, one call at a time. For 1,000 validators it uses a real genesis and a certificate with 667 bits set, whose last check fails.
+The first run had a load of 175 on 32 cores from other work. Its p50 values, in milliseconds:
+
+| Step | Node.js 20 | Chromium |
+|---|--:|--:|
+| One signature | 0.8 | 0.3 |
+| Ack of 1 order; of 256 | 10.7; 21.4 | 12.0; 16.5 |
+| A fill's proof | 66 | 31 |
+| A payment, until it is verified | 62 | 53 |
+| A certificate of 667: the first; later ones | 2,111; 57 | 573; 24 |
+| The genesis of 1,000, with 667 keys decoded | 16,524 | 5,315 |
