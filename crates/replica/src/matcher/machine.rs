@@ -119,6 +119,14 @@ impl EngineView {
     }
 }
 
+fn trace_execution(payloads: &[LogPayload]) {
+    let count_actions = |payload: &LogPayload| match payload {
+        LogPayload::Requests(batch) => batch.count_actions(),
+        LogPayload::Settlement(_) => 0,
+    };
+    tracing::trace!(executed_count = payloads.iter().map(count_actions).sum::<usize>(), "executing");
+}
+
 pub(crate) struct EngineMachine {
     engine: MatchingEngine,
     view: EngineView,
@@ -149,6 +157,7 @@ impl EngineMachine {
     }
 
     pub fn inspect_requests(&self, requests: Vec<(u64, Request)>, now: Timestamp) -> EngineOutcome {
+        tracing::trace!(inspected_count = requests.len(), "inspecting requests");
         let mut inspections = Vec::with_capacity(requests.len());
         for group in requests.chunks(PREFETCH_REQUEST_COUNT) {
             self.engine.prefetch_checks(group.iter().map(|(_, request)| request));
@@ -166,6 +175,7 @@ impl EngineMachine {
             return result;
         }
         self.revert_speculation();
+        trace_execution(&finalized.payloads);
         self.engine.execute_block_requests(&finalized.block, &finalized.payloads)
     }
 
@@ -188,6 +198,7 @@ impl StateMachine for EngineMachine {
         }
         Ok(match command {
             EngineCommand::Speculate(CompleteBlock { block, payloads }) => {
+                trace_execution(&payloads);
                 let result = self.engine.speculate_block_requests(&block, &payloads);
                 self.speculation = Some((block.get_digest(), result));
                 EngineOutcome::Speculated
