@@ -30,6 +30,9 @@ use self::{
     report::Report,
 };
 
+#[global_allocator]
+static ALLOCATOR: bexley_allocator::Allocator = bexley_allocator::Allocator;
+
 /// The trace starts once the cluster is ready.
 const START_US: u64 = 2 * SECOND_US;
 /// The time of a machine's network thread for each packet and each byte that it sends.
