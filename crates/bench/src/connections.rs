@@ -81,8 +81,14 @@ impl ClientPool {
         &self.clients[0]
     }
 
-    pub fn select_client(&self, account: AccountId) -> &Client {
-        &self.clients[self.usage.compute_client_index(account)]
+    pub fn count_clients(&self) -> usize {
+        self.clients.len()
+    }
+
+    /// Also returns its index.
+    pub fn select_client(&self, account: AccountId) -> (usize, &Client) {
+        let index = self.usage.compute_client_index(account);
+        (index, &self.clients[index])
     }
 
     pub fn count_used_connections(&self) -> u64 {

@@ -46,8 +46,9 @@ enum Arrival {
 /// The state that the threads of a run share.
 struct Run {
     start: Instant,
-    /// Each with its time. The recorder empties it every `RECORDING_INTERVAL`.
-    arrivals: Mutex<Vec<(u64, Arrival)>>,
+    /// One list for each client, so that their tasks share no lock. Each arrival has its time. The
+    /// recorder empties them every `RECORDING_INTERVAL`.
+    arrivals: Vec<Mutex<Vec<(u64, Arrival)>>>,
     history: Option<History>,
 }
 
@@ -60,8 +61,20 @@ impl Run {
         (self.start + Duration::from_micros(time_us)).saturating_duration_since(Instant::now())
     }
 
-    fn push_arrival(&self, arrival: Arrival) {
-        self.arrivals.lock().expect("no holder panics").push((self.get_elapsed_us(), arrival));
+    fn push_arrival(&self, client_index: usize, arrival: Arrival) {
+        let mut arrivals = self.arrivals[client_index].lock().expect("no holder panics");
+        arrivals.push((self.get_elapsed_us(), arrival));
+    }
+
+    /// Returns them in the order of their times. Every later arrival has a later time.
+    fn take_arrivals(&self) -> Vec<(u64, Arrival)> {
+        let lists = self.arrivals.iter().map(|list| list.lock().expect("no holder panics"));
+        let mut guards: Vec<_> = lists.collect();
+        let lists: Vec<_> = guards.iter_mut().map(|list| std::mem::take(&mut **list)).collect();
+        drop(guards);
+        let mut arrivals: Vec<_> = lists.into_iter().flatten().collect();
+        arrivals.sort_by_key(|(time_us, _)| *time_us);
+        arrivals
     }
 }
 
@@ -81,7 +94,8 @@ pub fn replay_trace(
     let client = clients.get_first_client();
     let first_height = runtime.block_on(client.get_ledger())?.height.next();
     let (settings, start) = schedule_run(options, &summary)?;
-    let run = Arc::new(Run { start, arrivals: Mutex::default(), history });
+    let arrivals = (0..clients.count_clients()).map(|_| Mutex::default()).collect();
+    let run = Arc::new(Run { start, arrivals, history });
     runtime.spawn(follow_blocks(client.clone(), first_height, run.clone()));
     let transfers = transfers
         .map(|load| runtime.spawn(load.send_transfers(start, settings, summary.duration_us)));
@@ -160,7 +174,7 @@ fn schedule_run(options: &BenchOptions, summary: &TraceSummary) -> Result<(RunSe
 async fn follow_blocks(client: Client, first_height: bexley_types::BlockHeight, run: Arc<Run>) {
     let mut blocks = client.stream_blocks(first_height);
     loop {
-        run.push_arrival(Arrival::Block(blocks.recv().await));
+        run.push_arrival(0, Arrival::Block(blocks.recv().await));
     }
 }
 
@@ -202,10 +216,10 @@ impl Sender<'_> {
             (self.run.clone(), get_request_key(&signed), signed.request.book_generation);
         run.history.iter().for_each(|history| history.write_request(&signed));
         let send_lag_us = run.get_elapsed_us().saturating_sub(send_time_us);
-        let client = self.clients.select_client(key.account);
+        let (client_index, client) = self.clients.select_client(key.account);
         client.enqueue_request(signed, move |result| {
             run.history.iter().for_each(|history| history.write_outcome(key, &result));
-            run.push_arrival(Arrival::Outcome(RequestOutcome {
+            run.push_arrival(client_index, Arrival::Outcome(RequestOutcome {
                 rows,
                 book_generation,
                 send_lag_us,
@@ -223,7 +237,7 @@ fn record_arrivals(
     sending: thread::ScopedJoinHandle<'_, Result<()>>,
 ) -> Result<Measurements> {
     let progress = create_progress_bar("Replaying the trace", row_count);
-    let (mut sending, mut arrivals, mut expiry_second) = (Some(sending), Vec::new(), 0);
+    let (mut sending, mut expiry_second) = (Some(sending), 0);
     let mut completed_count = 0;
     while completed_count < row_count || recorder.has_waiting_orders() {
         thread::sleep(RECORDING_INTERVAL);
@@ -231,8 +245,7 @@ fn record_arrivals(
             thread.join().expect("the sender does not panic")?;
         }
         let now_us = run.get_elapsed_us();
-        std::mem::swap(&mut arrivals, &mut *run.arrivals.lock().expect("no holder panics"));
-        for (time_us, arrival) in arrivals.drain(..) {
+        for (time_us, arrival) in run.take_arrivals() {
             match arrival {
                 Arrival::Outcome(outcome) => {
                     completed_count += outcome.rows.len() as u64;

@@ -332,7 +332,8 @@ impl Consensus {
         simplex.cast_finalize_vote(context);
         simplex.review_proposals(context);
         if context.now >= simplex.get_proposal_deadline(context) {
-            simplex.request_block(context, router.should_end_term(context));
+            let late_voters = router.list_late_voters(context);
+            simplex.request_block(context, router.should_end_term(context), &late_voters);
         }
         if router.has_leader_failed(context, simplex) {
             simplex.abandon_view_without_proposal();

@@ -223,7 +223,7 @@ impl<Caller> Backlogs<Caller> {
         for Queue { requests, .. } in &mut self.queues {
             request_count += requests.len() as u32;
             if self.session_cancel_count > 0 {
-                cancels.extend(extract_passing_cancels(requests, |it| &it.submission, rule));
+                cancels.extend(extract_passing_cancels(requests, rule));
             }
             let (mut promoted, mut others): (VecDeque<_>, _) =
                 requests.drain(..).partition(|pending| accounts.contains(&pending.get_account()));

@@ -8,7 +8,7 @@ use std::{
 use bexley_types::{AccountId, Action, ClientOrderId, MonotonicTime, Request};
 use foldhash::{HashMap, HashSet};
 
-use crate::Submission;
+use crate::{Submission, pending::PendingRequest};
 
 /// How long a cancel stays behind the orders that it removes, so that both normally succeed.
 pub const MAX_CANCEL_DELAY: Duration = Duration::from_millis(250);
@@ -112,20 +112,18 @@ impl ConflictIndex {
 
 /// Removes and returns the cancels that may pass all that precedes them in `queue`. One without a
 /// session passes only other accounts' requests here.
-pub fn extract_passing_cancels<Item, Caller>(
-    queue: &mut VecDeque<Item>,
-    get_submission: impl Fn(&Item) -> &Submission<Caller>,
+pub fn extract_passing_cancels<Caller>(
+    queue: &mut VecDeque<Box<PendingRequest<Caller>>>,
     rule: OvertakingRule,
-) -> VecDeque<Item> {
-    let requests = queue.iter().map(|item| &get_submission(item).request.request);
+) -> VecDeque<Box<PendingRequest<Caller>>> {
     let accounts: HashSet<_> =
-        requests.filter(|request| request.is_cancel_only()).map(|it| it.account).collect();
+        queue.iter().filter(|it| it.is_cancel_only()).map(|it| it.get_account()).collect();
     if accounts.is_empty() {
         return VecDeque::new();
     }
     let mut earlier = ConflictIndex::default();
-    let may_pass = |item: &Item| {
-        let submission = get_submission(item);
+    let (cancels, others) = queue.drain(..).partition(|pending| {
+        let submission = &pending.submission;
         let request = &submission.request.request;
         if !accounts.contains(&request.account) {
             return false;
@@ -138,8 +136,7 @@ pub fn extract_passing_cancels<Item, Caller>(
             earlier.add_request(request);
         }
         may_pass
-    };
-    let (cancels, others) = queue.drain(..).partition(may_pass);
+    });
     *queue = others;
     cancels
 }

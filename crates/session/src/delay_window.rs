@@ -31,14 +31,18 @@ impl DelayWindow {
             + if is_overloaded { MIN_OVERLOADED_REQUEST_COUNT } else { MIN_REQUEST_COUNT }
     }
 
-    /// The matcher or the link's backlog has refused an order.
+    /// The matcher or the link's backlog has refused an order, or an ack was late.
     pub fn record_overload(&mut self, now: MonotonicTime) {
         self.overloaded_until = now + OVERLOAD_MEMORY;
     }
 
     pub fn record_ack(&mut self, latency: Duration) {
-        self.min_latency = Some(self.min_latency.unwrap_or(latency).min(latency));
+        let min_latency = *self.min_latency.insert(self.min_latency.unwrap_or(latency).min(latency));
         self.ack_count += 1;
+        // The matcher's queue is long, and it would refuse orders next.
+        if latency > min_latency + DELAY_TARGET {
+            self.record_overload(self.decayed_at);
+        }
     }
 
     pub fn decay_acks(&mut self, now: MonotonicTime) {

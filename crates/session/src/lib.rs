@@ -6,12 +6,14 @@
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod backlog;
+mod cancel_latency;
 mod client_session;
 mod conflicts;
 mod congestion;
 mod delay_window;
 mod driver;
 mod error;
+mod intake;
 mod link;
 mod log_time;
 mod options;

@@ -55,7 +55,7 @@ pub struct Link {
     window_doubles_at: MonotonicTime,
     /// Limits the unanswered requests for the first attempt of a session's own order.
     pub delay_window: DelayWindow,
-    /// Set by each suspension, until the session has moved the link's backlog.
+    /// Set by each suspension, until the session has resent the link's requests.
     pub has_new_failure: bool,
     /// The later of the last frame and the first request since none was pending.
     idle_since: MonotonicTime,

@@ -185,6 +185,11 @@ impl<Caller> PendingRequest<Caller> {
         self.position == Position::Ahead
     }
 
+    /// Returns whether it is a session's cancel that names no predecessor, which any matcher takes at once.
+    pub fn is_unordered_cancel(&self) -> bool {
+        self.is_ahead() && self.has_session
+    }
+
     pub fn has_waivable_refusal(&self) -> bool {
         self.last_refusal.as_ref().is_some_and(|refusal| refusal.is_waivable)
     }

@@ -15,6 +15,7 @@ use foldhash::HashMap;
 use crate::{
     AttemptEvent, AttemptKind, Driver, RefusalReason, SubmissionOptions, compute_attempt_timeout,
     compute_backoff,
+    cancel_latency::CancelLatencies,
     link::Link,
     pending::{PendingRequest, Thresholds},
     sequencer::Sequencer,
@@ -29,6 +30,7 @@ const MAX_MOVE_INTERVAL: Duration = Duration::from_secs(32);
 const ATTEMPTS_PER_TRIGGER: u32 = 4;
 const MIN_SCHEDULE_TIMEOUT: Duration = Duration::from_millis(200);
 
+static COPY: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var_os("NOCOPY").is_none()); //DIAG
 struct Route {
     link_index: Option<usize>,
     pending_count: usize,
@@ -44,6 +46,7 @@ pub struct Router<D> {
     pub options: SubmissionOptions,
     pub links: Vec<Link>,
     pub thresholds: Thresholds,
+    pub cancel_latencies: CancelLatencies,
     steering: Steering,
     matchers: Arc<MatcherSet>,
     routes: HashMap<AccountId, Route>,
@@ -67,6 +70,7 @@ impl<D: Driver> Router<D> {
             options,
             links: Vec::new(),
             thresholds: compute_thresholds(&matchers, &options),
+            cancel_latencies: CancelLatencies::new(0),
             steering: Steering::new(0, now),
             matchers: matchers.clone(),
             routes: HashMap::default(),
@@ -80,6 +84,7 @@ impl<D: Driver> Router<D> {
         self.links = (0..matchers.members.len()).map(|index| Link::new(index, now)).collect();
         self.thresholds = compute_thresholds(&matchers, &self.options);
         self.steering = Steering::new(self.links.len(), now);
+        self.cancel_latencies = CancelLatencies::new(self.links.len());
         self.matchers = matchers;
         self.routes.clear();
         self.poll_links(|_| Duration::MAX, now);
@@ -92,7 +97,11 @@ impl<D: Driver> Router<D> {
     ) {
         for (link, matcher) in self.links.iter_mut().zip(&self.matchers.members) {
             let probe_interval = get_probe_interval(link);
+            let tag = link.tag;
             link.poll(&mut self.driver, matcher, self.options.silence_timeout, probe_interval, now);
+            if link.tag != tag {
+                self.cancel_latencies.reset_link(tag.link_index);
+            }
         }
     }
 
@@ -154,6 +163,11 @@ impl<D: Driver> Router<D> {
                 usable.nth((number / links.len()).checked_rem(usable.clone().count())?)
             });
         route.link_index
+    }
+
+    /// Returns the account's link, or its home link if none is usable.
+    pub fn select_pacing_link(&mut self, account: AccountId) -> usize {
+        self.select_link(account).unwrap_or(account.0 as usize % self.links.len())
     }
 
     /// Returns whether the account, which is never idle, should drain and move to a faster link.
@@ -226,22 +240,44 @@ impl<D: Driver> Router<D> {
             && sequencer.permits_attempt(pending)
             && let Some(predecessor_ids) = sequencer.list_predecessor_ids(call_id, pending)
         {
-            self.send_attempts(route_index, call_id, pending, &predecessor_ids, now);
+            let missing_count = pending.count_missing_attempts(self.thresholds);
+            self.send_attempts((route_index, missing_count), call_id, pending, &predecessor_ids, now);
+            if let Some(index) = self.select_copy_link(route_index, call_id, pending, now) {
+                self.send_attempts((index, 1), call_id, pending, &[], now);
+            }
         }
         if !(pending.has_ack() || pending.attempts.iter().any(|a| a.link_index == route_index)) {
             sequencer.block_successors(account);
         }
     }
 
+    /// Returns a second link for the first attempt of a session's cancel, if `route_index` is slow. The
+    /// account's link still gets the cancel, because its successors name it.
+    fn select_copy_link(
+        &mut self,
+        route_index: usize,
+        call_id: u64,
+        pending: &PendingRequest<D::Caller>,
+        now: MonotonicTime,
+    ) -> Option<usize> {
+        if !*COPY { return None; } //DIAG
+        let is_first_attempt = pending.started_at == now && pending.attempts.len() == 1;
+        (pending.is_unordered_cancel() && is_first_attempt)
+            .then(|| self.cancel_latencies.find_faster_link(route_index, call_id, now))?
+            .filter(|index| {
+                let link = &self.links[*index];
+                link.is_usable && link.has_capacity_for(&pending.submission.request)
+            })
+    }
+
     fn send_attempts(
         &mut self,
-        first_index: usize,
+        (first_index, mut missing_count): (usize, usize),
         call_id: u64,
         pending: &mut PendingRequest<D::Caller>,
         predecessor_ids: &[u64],
         now: MonotonicTime,
     ) {
-        let mut missing_count = pending.count_missing_attempts(self.thresholds);
         let timeout =
             compute_attempt_timeout(self.options.attempt_timeout, pending.unanswered_count);
         // A renewal must fail over before the previous schedule fires.
@@ -275,6 +311,9 @@ impl<D: Driver> Router<D> {
             };
             self.driver.send_frame(link_index, ClientFrame { call_id, call: Call::Query(query) });
             link.record_request(now);
+            if pending.is_unordered_cancel() {
+                self.cancel_latencies.record_cancel(link_index, call_id, now);
+            }
             pending.record_attempt(link.tag, now + timeout, account_timeout.map(|it| now + it));
             missing_count -= 1;
             self.report_attempt(pending, link_index, AttemptKind::Sent);

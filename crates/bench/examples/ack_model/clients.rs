@@ -1,6 +1,6 @@
 //! Replays the trace through the SDK's `ClientSession`s, as `bench` does.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 
 use anyhow::Result;
 use bexley_cluster::Cluster;
@@ -28,6 +28,7 @@ const RESPONSE_BYTES: usize = 50;
 #[derive(Default)]
 pub struct ModelDriver {
     tags: Vec<LinkTag>,
+    next_write_at: MonotonicTime,
     frames: Vec<(usize, ClientFrame)>,
     /// Each with its time in the trace.
     outcomes: Vec<(u64, bool, bool)>,
@@ -126,7 +127,13 @@ impl Model {
             self.clients[index].add_submissions([submission]);
         }
         for index in 0..self.clients.len() {
-            self.clients[index].start_submissions(Clocks { now, wall_time, log_time: wall_time });
+            let client = &mut self.clients[index];
+            if client.has_submissions() && now >= client.get_driver_mut().next_write_at {
+                client.start_submissions(Clocks { now, wall_time, log_time: wall_time });
+                // Tokio rounds a timer up by half a millisecond on average.
+                let delay = client.get_write_interval().map(|it| it + Duration::from_micros(500));
+                client.get_driver_mut().next_write_at = now + delay.unwrap_or_default();
+            }
             if now_us.is_multiple_of(TICK_INTERVAL.as_micros() as u64) {
                 self.clients[index].handle_tick(now);
             }

@@ -35,9 +35,8 @@ static ALLOCATOR: bexley_allocator::Allocator = bexley_allocator::Allocator;
 
 /// The trace starts once the cluster is ready.
 const START_US: u64 = 2 * SECOND_US;
-/// The time of a machine's network thread for each packet and each byte that it sends.
-const PACKET_US: f64 = 12.0;
-const BYTE_US: f64 = 0.004;
+
+const MTU_BYTES: usize = 60_000;
 
 /// The defaults approximate eight-core virtual machines on shared hosts.
 #[derive(Parser)]
@@ -59,21 +58,33 @@ struct Options {
     sync_us: f64,
     #[arg(long, default_value_t = 2_000.0)]
     round_trip_us: f64,
+    /// A machine's network thread takes this long for each packet, sent or received
+    #[arg(long, default_value_t = 45.0)]
+    packet_us: f64,
+    /// The same for each byte
+    #[arg(long, default_value_t = 0.006)]
+    byte_us: f64,
     /// The part of each thread's time that the host takes
-    #[arg(long, default_value_t = 0.08)]
+    #[arg(long, default_value_t = 0.03)]
     steal_fraction: f64,
     /// The mean length of an interval that the host takes
     #[arg(long, default_value_t = 2_000.0)]
     stall_us: f64,
-    /// The count of matchers that have twice `--steal-fraction`, and `--slowdown`
+    /// The count of matchers that have `--slow-steal-fraction` and `--slowdown`
     #[arg(long, default_value_t = 2)]
     slow_matchers: usize,
+    #[arg(long, default_value_t = 0.3)]
+    slow_steal_fraction: f64,
     #[arg(long, default_value_t = 1.2)]
     slowdown: f64,
 }
 
 enum Event {
     Pass(usize),
+    Send((usize, usize), usize, Box<Event>),
+    /// A packet with this processing time reaches a machine.
+    Packet(usize, f64, Box<Event>),
+    Frames(usize, Vec<Input>),
     Input(usize, Input),
     Executed(usize, Input),
     Synced(usize, Input),
@@ -86,6 +97,8 @@ struct Model {
     options: Options,
     start_time: Timestamp,
     now_us: u64,
+    /// Of the first matcher's last block.
+    committed_at_us: u64,
     /// By time, and then by the order of scheduling.
     events: BTreeMap<(u64, u64), Event>,
     event_count: u64,
@@ -112,7 +125,13 @@ impl Model {
     }
 
     fn send_packet(&mut self, link: (usize, usize), time_us: u64, byte_count: usize, event: Event) {
-        let cost_us = PACKET_US + BYTE_US * byte_count as f64;
+        self.schedule_event(time_us, Event::Send(link, byte_count, event.into()));
+    }
+
+    fn transmit_packet(&mut self, link: (usize, usize), byte_count: usize, event: Box<Event>) {
+        let time_us = self.now_us;
+        let cost_us = self.options.packet_us * byte_count.div_ceil(MTU_BYTES) as f64
+            + self.options.byte_us * byte_count as f64;
         let sent_us = (self.nodes.get_mut(link.0))
             .map_or(time_us, |node| node.machine.run_work(&mut node.network_thread, time_us, cost_us));
         let round_trip_us = self.options.round_trip_us;
@@ -120,7 +139,7 @@ impl Model {
         let last_us = self.last_arrivals_us.entry(link).or_default();
         *last_us = (sent_us + delay_us as u64).max(*last_us);
         let arrival_us = *last_us;
-        self.schedule_event(arrival_us, event);
+        self.schedule_event(arrival_us, Event::Packet(link.1, cost_us, event));
     }
 
     fn add_input(&mut self, index: usize, input: Input) {
@@ -131,6 +150,16 @@ impl Model {
     fn handle_event(&mut self, event: Event) {
         match event {
             Event::Pass(index) => self.run_pass(index),
+            Event::Send(link, byte_count, event) => self.transmit_packet(link, byte_count, event),
+            Event::Packet(index, cost_us, event) => {
+                let time_us = self.nodes.get_mut(index).map_or(self.now_us, |node| {
+                    node.machine.run_work(&mut node.network_thread, self.now_us, cost_us)
+                });
+                self.schedule_event(time_us, *event);
+            }
+            Event::Frames(index, inputs) => {
+                inputs.into_iter().for_each(|input| self.add_input(index, input));
+            }
             Event::Input(index, input) => self.add_input(index, input),
             Event::Executed(index, input) => {
                 self.nodes[index].has_execution_result = true;
@@ -155,8 +184,8 @@ impl Model {
         Machine {
             rng: ChaCha8Rng::seed_from_u64(seed << 16 | (index as u64 + 1)),
             slowdown: if is_slow { slowdown } else { 1.0 },
-            steal_fraction: if is_slow { 2.0 * steal_fraction } else { steal_fraction },
-            mean_stall_us: stall_us,
+            steal_fraction: if is_slow { self.options.slow_steal_fraction } else { steal_fraction },
+            mean_stall_us: if is_slow { 3.0 * stall_us } else { stall_us },
         }
     }
 
@@ -188,6 +217,7 @@ fn main() -> Result<()> {
     let mut model = Model {
         start_time: cluster.genesis.timestamp,
         now_us: 0,
+        committed_at_us: 0,
         events: BTreeMap::new(),
         event_count: 0,
         rng: ChaCha8Rng::seed_from_u64(options.seed << 16),
@@ -208,5 +238,11 @@ fn main() -> Result<()> {
         model.handle_event(event);
     }
     model.report.print_report();
+    let format_load = |node: &Node| {
+        let threads = [&node.execution_thread, &node.replica_thread, &node.network_thread];
+        threads.map(|thread| (100 * thread.busy_us / (model.now_us - START_US)).to_string()).join("/")
+    };
+    let loads: Vec<_> = model.nodes[..model.matcher_count].iter().map(format_load).collect();
+    println!("  execution/replica/network %: {}", loads.join(" "));
     Ok(())
 }

@@ -14,7 +14,7 @@ use bexley_storage::{DataDirectory, StorageWriter};
 use bexley_types::{Epoch, MonotonicTime, NodeKey, Store, client_protocol::ServerFrame};
 
 use crate::{
-    Event, Model, Options,
+    Event, MTU_BYTES, Model, Options,
     costs::{CostedCrypto, Machine, Thread, add_cost, draw_exponential, take_cost_us},
 };
 
@@ -192,15 +192,26 @@ impl Model {
         let node = &mut self.nodes[index];
         let time_us = node.machine.run_work(&mut node.replica_thread, start_us, take_cost_us());
         let mut responses = vec![Vec::new(); self.clients.len()];
+        // The driver writes all of one peer's frames together.
+        let mut packets: Vec<(usize, usize, Vec<Input>)> = Vec::new();
         for output in outputs {
             let node = &mut self.nodes[index];
             match output {
                 Output::SendFrame { recipients, frame } => {
                     let sender = node.key;
                     for recipient in recipients.iter().filter(|key| **key != sender) {
-                        let input = Input::FrameReceived { sender, frame: frame.clone() };
                         let peer = self.node_indexes[recipient];
-                        self.send_packet((index, peer), time_us, frame.len(), Event::Input(peer, input));
+                        if !packets.iter().any(|(other, ..)| *other == peer) {
+                            packets.push((peer, 0, Vec::new()));
+                        }
+                        let position = packets.iter().rposition(|(other, ..)| *other == peer);
+                        let mut position = position.expect("the peer has a packet");
+                        if packets[position].1 + frame.len() > MTU_BYTES && packets[position].1 > 0 {
+                            position += 1;
+                            packets.insert(position, (peer, 0, Vec::new()));
+                        }
+                        packets[position].1 += frame.len();
+                        packets[position].2.push(Input::FrameReceived { sender, frame: frame.clone() });
                     }
                 }
                 Output::Respond { caller, response } => responses[caller.connection_id as usize]
@@ -223,15 +234,22 @@ impl Model {
                     let end_us = node.machine.run_work(thread, time_us, JOB_US + take_cost_us());
                     self.schedule_event(end_us, Event::Input(index, input));
                 }
-                Output::RecordMetric(Metric::Duration { name, duration_us }) => {
+                Output::RecordMetric(Metric::Duration { name, duration_us }) if index < self.matcher_count - self.options.slow_matchers => {
                     self.report.record_stage(time_us, name, duration_us);
                 }
                 Output::RecordMetric(Metric::Counter { name, increment }) if index == 0 => {
                     self.report.add_count(name, increment);
+                    if name == "order_log_blocks_total" {
+                        let interval_us = time_us - std::mem::replace(&mut self.committed_at_us, time_us);
+                        self.report.record_stage(time_us, "stage_view_seconds", interval_us);
+                    }
                 }
                 Output::Stop { reason } => panic!("node {index} stopped: {reason}"),
                 _ => {}
             }
+        }
+        for (peer, byte_count, inputs) in packets {
+            self.send_packet((index, peer), time_us, byte_count, Event::Frames(peer, inputs));
         }
         self.start_sync(index, time_us);
         self.send_responses(index, time_us, responses);

@@ -79,7 +79,7 @@ impl Report {
             let samples_us = self.stages_us.get(&*format!("stage_{name}_seconds")).into_iter().flatten();
             format!("{name} {}", format_percentiles(samples_us.copied(), percents))
         };
-        let stages = ["ingress", "order_log", "match"].map(format_stage).join(", ");
+        let stages = ["view", "ingress", "order_log", "match"].map(format_stage).join(", ");
         let counts = ["attempts", "order_log_blocks_total", "order_log_views_skipped_total"]
             .map(|name| format!("{name} {}", self.counts.get(name).unwrap_or(&0)));
         println!("  {stages}; {}", counts.join(", "));

@@ -5,13 +5,20 @@ use std::collections::BTreeSet;
 
 use bexley_types::{MemberIndex, MonotonicTime, Vote, VoteCertificate};
 
-use super::{Formation, Router, view_durations::ViewDurations, vote_pools::VotePools};
+use super::{Formation, Router, late_voters::LateVoters, view_durations::ViewDurations, vote_pools::VotePools};
 use crate::{Broadcast, Hop, Message, Proposal, SignedVote, context::Context, simplex::Simplex};
 
-#[derive(Default)]
 pub(super) struct MeshRouter {
     pools: VotePools,
     view_durations: ViewDurations,
+    late_voters: LateVoters,
+}
+
+impl MeshRouter {
+    pub fn new(context: &Context) -> Self {
+        let (pools, view_durations) = Default::default();
+        Self { pools, view_durations, late_voters: LateVoters::new(context.get_member_count()) }
+    }
 }
 
 impl Router for MeshRouter {
@@ -42,6 +49,12 @@ impl Router for MeshRouter {
         voter: MemberIndex,
         signed: SignedVote,
     ) {
+        // A vote from far ahead would hide its sender's later ones.
+        if let Vote::Notarize(block) = signed.vote
+            && block.view <= simplex.get_view().next()
+        {
+            self.late_voters.record_notarize_vote(voter, block.view, context.now);
+        }
         self.pools.insert_vote(context, simplex, voter, signed, 0);
     }
 
@@ -70,6 +83,7 @@ impl Router for MeshRouter {
         if !matches!(certificate.vote, Vote::Notarize(block) if block.view == simplex.get_view()) {
             return;
         }
+        self.late_voters.record_notarization(simplex.get_view(), context.now);
         let duration_us = context.now.get_us_since(simplex.get_view_state().entered_at);
         self.view_durations
             .record_duration(duration_us, simplex.get_leader() == context.get_own_index());
@@ -81,6 +95,15 @@ impl Router for MeshRouter {
 
     fn should_end_term(&self, _: &Context) -> bool {
         self.view_durations.is_much_slower_leader()
+    }
+
+    /// Across regions, a vote is late by its distance.
+    fn list_late_voters(&self, context: &Context) -> Vec<MemberIndex> {
+        if std::env::var_os("NOLATE").is_some() { return Vec::new(); } //DIAG
+        match context.topology.regions.is_wide_area() {
+            true => Vec::new(),
+            false => self.late_voters.select_members(|member| !context.peers.is_present(member)),
+        }
     }
 
     fn prune_views(&mut self, simplex: &Simplex) {

@@ -4,6 +4,7 @@
 //! state and never changes it. Safety needs only that `VotePools` verifies what it certifies.
 
 mod grid;
+mod late_voters;
 mod mesh;
 mod view_durations;
 mod vote_pools;
@@ -17,7 +18,7 @@ use crate::{Broadcast, Hop, Proposal, SignedVote, context::Context, simplex::Sim
 
 pub(crate) fn create_router(context: &Context) -> Box<dyn Router> {
     match context.topology.grid.is_mesh() {
-        true => Box::new(MeshRouter::default()),
+        true => Box::new(MeshRouter::new(context)),
         false => Box::new(GridRouter::new(context)),
     }
 }
@@ -144,6 +145,11 @@ pub(crate) trait Router: Send {
 
     /// Returns whether this node's next block should be the last of its term.
     fn should_end_term(&self, context: &Context) -> bool;
+
+    /// Returns present members whose terms this node's next block skips.
+    fn list_late_voters(&self, _context: &Context) -> Vec<MemberIndex> {
+        Vec::new()
+    }
 
     /// Returns whether the leader has failed in a way that a whole quorum observes.
     fn has_leader_failed(&self, _context: &Context, _simplex: &Simplex) -> bool {

@@ -504,7 +504,7 @@ impl Simplex {
                 .is_some_and(|region| Some(region) != self.matcher_region)
     }
 
-    pub fn request_block(&mut self, context: &mut Context, is_last_block: bool) {
+    pub fn request_block(&mut self, context: &mut Context, is_last_block: bool, late_voters: &[MemberIndex]) {
         self.pipeline.has_requested_block = true;
         let (view, parent, term) = self.get_next_slot();
         let suspended_region =
@@ -519,6 +519,7 @@ impl Simplex {
             let silent_view_count =
                 self.get_view().0.saturating_sub(context.peers.get_voted_view(member).0);
             !context.peers.is_present(member)
+                || late_voters.contains(&member)
                 || region.is_some() && region == suspended_region
                 || region.is_some()
                     && region == self.matcher_region

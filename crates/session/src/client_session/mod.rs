@@ -8,7 +8,8 @@ mod relays;
 mod responses;
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet, BinaryHeap},
     sync::Arc,
     time::Duration,
 };
@@ -19,10 +20,9 @@ use self::relays::HeldOrigins;
 use crate::{
     Clocks, Driver, RefusalReason, RequestOutcome, Submission, SubmissionOptions, SubmitError,
     backlog::{Backlogs, OverloadDetector},
-    conflicts::{
-        Overtaking, OvertakingRule, SCAN_INTERVAL_PER_QUEUED_REQUEST, extract_passing_cancels,
-    },
+    conflicts::{Overtaking, OvertakingRule},
     congestion::Congestion,
+    intake::Intake,
     link::{Link, PROBE_CALL_ID},
     log_time::LogTimeSamples,
     pending::PendingRequest,
@@ -52,7 +52,7 @@ const CONGESTION_DELAY: Duration = Duration::from_millis(30);
 const STALL_TIMEOUT: Duration = Duration::from_millis(350);
 /// In a sustained overload, a backlog holds this fraction of its link's window.
 const WINDOWS_PER_BACKLOG_DIVISOR: usize = 4;
-/// The most orders of one backlog that are refused at a time, so that answers and cancels do not wait.
+/// The most orders of the backlogs that are refused at a time, so that answers and cancels do not wait.
 const MAX_SHED_COUNT: usize = 1_024;
 
 const OVERLOAD_ERROR: SubmitError =
@@ -66,9 +66,8 @@ const HELD_ORIGIN_ERROR: SubmitError =
 /// for an answer. A cancel can pass the other requests in each.
 pub struct ClientSession<D: Driver> {
     router: Router<D>,
-    intake: VecDeque<Submission<D::Caller>>,
+    intake: Intake<D::Caller>,
     intake_overload: OverloadDetector,
-    next_intake_scan_at: MonotonicTime,
     /// By `call_id`, which is the order of execution, apart from cancels that run ahead.
     requests: BTreeMap<u64, Box<PendingRequest<D::Caller>>>,
     last_call_id: u64,
@@ -106,9 +105,8 @@ impl<D: Driver> ClientSession<D> {
         backlogs.set_link_count(link_count);
         Self {
             router: Router::new(driver, options, matchers, now),
-            intake: VecDeque::new(),
+            intake: Intake::new(),
             intake_overload: OverloadDetector::default(),
-            next_intake_scan_at: now,
             requests: BTreeMap::new(),
             last_call_id: PROBE_CALL_ID,
             watched_call_ids: BTreeSet::new(),
@@ -141,8 +139,10 @@ impl<D: Driver> ClientSession<D> {
         !self.intake.is_empty()
     }
 
-    pub fn are_matchers_busy(&self) -> bool {
-        self.congestion.is_busy()
+    pub fn diag(&self) -> String { format!("intake={} backlog={} started={} held={} watched={}", self.intake.count_submissions(), self.backlogs.count_requests(), self.requests.len(), self.sequencer.list_held_call_ids().len(), self.watched_call_ids.len()) } //DIAG
+    /// Returns how long the driver should collect submissions after `start_submissions`.
+    pub fn get_write_interval(&self) -> Option<Duration> {
+        self.congestion.get_write_interval().filter(|_| !self.has_submissions())
     }
 
     /// A matcher refuses only after it has queued a burst itself, so half of the time remains.
@@ -163,9 +163,9 @@ impl<D: Driver> ClientSession<D> {
         let oldest_started = self.requests.first_key_value().map(|(_, it)| &it.submission);
         let is_delayed = |it: &Submission<_>| now - it.queued_at >= CONGESTION_DELAY;
         let request_count =
-            self.requests.len() + self.backlogs.count_requests() + self.intake.len();
+            self.requests.len() + self.backlogs.count_requests() + self.intake.count_submissions();
         let is_congested = request_count >= MIN_CONGESTED_REQUEST_COUNT
-            && oldest_started.into_iter().chain(self.intake.front()).any(is_delayed);
+            && oldest_started.into_iter().chain(self.intake.get_oldest()).any(is_delayed);
         OvertakingRule {
             is_enabled: self.router.options.permits_cancel_overtaking,
             is_congested,
@@ -178,7 +178,7 @@ impl<D: Driver> ClientSession<D> {
         &mut self,
         submissions: impl IntoIterator<Item = Submission<D::Caller>>,
     ) {
-        self.intake.extend(submissions);
+        submissions.into_iter().for_each(|submission| self.intake.push_submission(submission));
     }
 
     /// Starts the oldest `STEP_CAPACITY` submissions, and any cancels that may pass the rest. If they
@@ -186,14 +186,12 @@ impl<D: Driver> ClientSession<D> {
     pub fn start_submissions(&mut self, clocks: Clocks) {
         let (now, max_burst) = (clocks.now, self.get_max_burst(clocks.now));
         let rule = self.get_overtaking_rule(now);
-        if self.intake.len() > STEP_CAPACITY && now >= self.next_intake_scan_at {
-            self.next_intake_scan_at =
-                now + SCAN_INTERVAL_PER_QUEUED_REQUEST * self.intake.len() as u32;
-            let cancels = extract_passing_cancels(&mut self.intake, |it| it, rule);
+        if self.intake.count_submissions() > STEP_CAPACITY {
+            let cancels = self.intake.extract_passing_cancels(rule);
             cancels.into_iter().for_each(|cancel| self.accept_submission(cancel, clocks, rule));
         }
         for _ in 0..STEP_CAPACITY {
-            let Some(submission) = self.intake.pop_front() else { break };
+            let Some(submission) = self.intake.pop_oldest() else { break };
             let (request, queued_at) = (&submission.request.request, submission.queued_at);
             // The driver may have been unable to run for much of the burst.
             self.intake_overload.start_burst(queued_at);
@@ -227,8 +225,7 @@ impl<D: Driver> ClientSession<D> {
         let overtaking = rule.classify_submission(&pending.submission);
         if !self.backlogs.permits_overtaking(pending.get_request(), overtaking) {
             let index = (self.backlogs.find_link_index(account))
-                .or_else(|| self.router.select_link(account))
-                .unwrap_or(account.0 as usize % self.router.links.len());
+                .unwrap_or_else(|| self.router.select_pacing_link(account));
             if self.backlogs.has_requests(index) || !self.may_start(index, &pending) {
                 let max_length =
                     self.router.links[index].delay_window.get_size() / WINDOWS_PER_BACKLOG_DIVISOR;
@@ -245,7 +242,7 @@ impl<D: Driver> ClientSession<D> {
         self.start_request(pending, rule);
     }
 
-    /// The requests of an unusable link start on another one, or wait for one as started requests.
+    /// While no link is usable, some requests wait for one as started requests.
     fn may_start(&self, link_index: usize, pending: &PendingRequest<D::Caller>) -> bool {
         let link = &self.router.links[link_index];
         // A relay's users must not wait for each other, and the matcher's queue is fair to them.
@@ -307,26 +304,30 @@ impl<D: Driver> ClientSession<D> {
         self.outage_duration += now - seen_at.unwrap_or(now);
         self.backlogs.set_outage(is_outage, now);
         self.backlogs.sample_length(now);
-        for index in 0..self.router.links.len() {
-            let mut shed_count = 0;
-            loop {
-                if shed_count < MAX_SHED_COUNT
-                    && let Some(pending) = self.backlogs.pop_overdue(index, max_burst, now)
-                {
-                    shed_count += 1;
-                    let error = pending.create_expiry_error();
-                    self.report_outcome(pending, Err(error));
-                } else if self
-                    .backlogs
-                    .get_oldest(index)
-                    .is_some_and(|it| self.may_start(index, it))
-                {
-                    let pending = self.backlogs.pop_oldest(index);
-                    self.start_request(pending, rule);
-                } else {
-                    break;
-                }
+        // A failed link's backlog shares the other links' windows, so the oldest request goes first.
+        let get_head = |session: &Self, index| {
+            Reverse((session.backlogs.get_oldest(index).map_or(now, |it| it.submitted_at), index))
+        };
+        let mut shed_count = 0;
+        let indexes = 0..self.router.links.len();
+        let mut heads: BinaryHeap<_> = indexes.map(|index| get_head(self, index)).collect();
+        while let Some(Reverse((_, index))) = heads.pop() {
+            if shed_count < MAX_SHED_COUNT
+                && let Some(pending) = self.backlogs.pop_overdue(index, max_burst, now)
+            {
+                shed_count += 1;
+                let error = pending.create_expiry_error();
+                self.report_outcome(pending, Err(error));
+            } else if let Some(oldest) = self.backlogs.get_oldest(index)
+                && let link_index = self.router.select_pacing_link(oldest.get_account())
+                && self.may_start(link_index, oldest)
+            {
+                let pending = self.backlogs.pop_oldest(index);
+                self.start_request(pending, rule);
+            } else {
+                continue;
             }
+            heads.push(get_head(self, index));
         }
     }
 
@@ -431,16 +432,7 @@ impl<D: Driver> ClientSession<D> {
             self.router.offer_request(&mut self.sequencer, *call_id, pending, now);
         }
         self.sequencer.finish_resend();
-        let mut is_misrouted = false;
-        for (index, link) in self.router.links.iter_mut().enumerate() {
-            is_misrouted |=
-                std::mem::take(&mut link.has_new_failure) && self.backlogs.has_requests(index);
-        }
-        if is_misrouted {
-            let rule = self.get_overtaking_rule(now);
-            let unsent = self.backlogs.take_requests();
-            unsent.into_iter().for_each(|pending| self.route_request(pending, rule));
-        }
+        self.router.links.iter_mut().for_each(|link| link.has_new_failure = false);
     }
 
     /// Offers `call_ids` and the requests of the accounts on hold. While no link changes, those include
@@ -470,6 +462,9 @@ impl<D: Driver> ClientSession<D> {
     fn complete_request(&mut self, call_id: u64, outcome: RequestOutcome, now: MonotonicTime) {
         let pending = self.requests.remove(&call_id).expect("the request is pending");
         self.watched_call_ids.remove(&call_id);
+        if pending.is_cancel_only() && call_id % 64 == 0 && std::env::var_os("DIAG").is_some() { //DIAG
+            eprintln!("DIAG {} total={} intake={} backlog={} ahead={} delays={} account={} {:?}", now.0 / 1000, (now - pending.submission.queued_at).as_millis(), (pending.submitted_at - pending.submission.queued_at).as_millis(), (pending.started_at - pending.submitted_at).as_millis(), pending.is_ahead(), pending.delay_count, pending.get_account(), pending.last_refusal.as_ref().map(|it| &it.reason)); //DIAG
+        } //DIAG
         let has_failed = matches!(outcome, Err(SubmitError::Refused(_) | SubmitError::Rejected(_)));
         self.sequencer.remove_request(call_id, &pending, has_failed);
         if outcome == Err(SubmitError::Timeout) {

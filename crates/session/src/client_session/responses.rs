@@ -87,6 +87,8 @@ impl<D: Driver> ClientSession<D> {
         match frame {
             Some(ServerFrame { call_id, response }) => {
                 link.record_frame(call_id, now);
+                let is_ack = matches!(response, Response::Request(Ok(_)));
+                self.router.cancel_latencies.record_answer(index, call_id, is_ack, now);
                 if let Response::Status(status) = &response
                     && let Some(position) = status.log_position.filter(|_| status.accepts_requests)
                 {
