@@ -219,12 +219,10 @@ impl Sender<'_> {
         let (client_index, client) = self.clients.select_client(key.account);
         client.enqueue_request(signed, move |result| {
             run.history.iter().for_each(|history| history.write_outcome(key, &result));
-            run.push_arrival(client_index, Arrival::Outcome(RequestOutcome {
-                rows,
-                book_generation,
-                send_lag_us,
-                result,
-            }));
+            run.push_arrival(
+                client_index,
+                Arrival::Outcome(RequestOutcome { rows, book_generation, send_lag_us, result }),
+            );
         });
     }
 }

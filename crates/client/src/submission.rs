@@ -235,10 +235,8 @@ async fn run_session(
     let mut is_coalescing = false;
     while is_open || !session.is_idle() {
         let mut is_step_due = false;
-        let (mut kind, mut t0) = ("none", Instant::now()); //DIAG
         tokio::select! {
             _ = events.recv_many(&mut new_events, STEP_CAPACITY) => {
-                (kind, t0) = ("frames", Instant::now()); //DIAG
                 let frames = new_events.drain(..).map(|(tag, event)| {
                     (tag, event.inspect_err(|error| tracing::debug!(%error, "matcher link closed")).ok())
                 });
@@ -248,7 +246,6 @@ async fn run_session(
             count = submissions.recv_many(&mut new_submissions, usize::MAX),
                 if is_open && !is_coalescing =>
             {
-                (kind, t0) = ("add", Instant::now()); //DIAG
                 is_open = count > 0;
                 session.add_submissions(new_submissions.drain(..));
                 new_submissions.shrink_to(STEP_CAPACITY);
@@ -260,7 +257,6 @@ async fn run_session(
                 session.replace_matchers(directory.get_matcher_set(), clock.get_time());
             }
             _ = ticks.tick() => {
-                (kind, t0) = ("tick", Instant::now()); //DIAG
                 let now = clock.get_time();
                 session.handle_tick(now);
                 // With 100,000 pending requests a tick outlasts the interval. Were the next one due
@@ -268,13 +264,9 @@ async fn run_session(
                 ticks.reset_after(TICK_INTERVAL.max(clock.get_time() - now));
             }
         }
-        if kind != "none" && t0.elapsed().as_millis() > 30 { if std::env::var_os("DIAG").is_some() { eprintln!("STEP {} {kind} {} {}", clock.get_time().0 / 1000, t0.elapsed().as_millis(), session.diag()); } } //DIAG
-        t0 = Instant::now(); //DIAG
         if is_step_due {
             let (wall_time, log_time) = (get_wall_time(), directory.log_clock.get_time());
             session.start_submissions(Clocks { now: clock.get_time(), wall_time, log_time });
-            if t0.elapsed().as_millis() > 30 { if std::env::var_os("DIAG").is_some() { eprintln!("STEP {} start {} {}", clock.get_time().0 / 1000, t0.elapsed().as_millis(), session.diag()); } } //DIAG
-            if session.has_submissions() && std::env::var_os("YIELD").is_some() { tokio::task::yield_now().await; } //DIAG
             if let Some(interval) = session.get_write_interval() {
                 is_coalescing = true;
                 coalescing.as_mut().reset(Instant::now() + interval);

@@ -54,9 +54,16 @@ impl CancelLatencies {
     }
 
     /// The request may already have its outcome from another link. Only an ack is a sample.
-    pub fn record_answer(&mut self, link_index: usize, call_id: u64, is_ack: bool, now: MonotonicTime) {
+    pub fn record_answer(
+        &mut self,
+        link_index: usize,
+        call_id: u64,
+        is_ack: bool,
+        now: MonotonicTime,
+    ) {
         let link = &mut self.links[link_index];
-        if let Some((_, sent_at)) = link.timed_cancel.take_if(|(timed_id, _)| *timed_id == call_id) {
+        if let Some((_, sent_at)) = link.timed_cancel.take_if(|(timed_id, _)| *timed_id == call_id)
+        {
             link.last_sample = is_ack.then_some((now - sent_at, now));
         }
     }
@@ -67,7 +74,12 @@ impl CancelLatencies {
     }
 
     /// Returns the link that gets a copy of the cancel `call_id`, if `link_index` is slow.
-    pub fn find_faster_link(&mut self, link_index: usize, call_id: u64, now: MonotonicTime) -> Option<usize> {
+    pub fn find_faster_link(
+        &mut self,
+        link_index: usize,
+        call_id: u64,
+        now: MonotonicTime,
+    ) -> Option<usize> {
         if now >= self.next_ranking_at {
             self.next_ranking_at = now + RANKING_INTERVAL;
             self.rank_links(now);

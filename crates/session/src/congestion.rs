@@ -29,9 +29,7 @@ impl Congestion {
 
     /// A matcher forms about three batches in an ack's time, so more frequent writes only add packets.
     pub fn get_write_interval(&self) -> Option<Duration> {
-        static DIV: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("CODIV").map_or(0, |it| it.parse().unwrap())); //DIAG
-        if *DIV == 0 { return (self.ack_latency >= MIN_BUSY_LATENCY).then_some(Duration::from_millis(1)); } //DIAG
-        Some((self.ack_latency / *DIV).min(Duration::from_millis(64) / *DIV)).filter(|it| *it >= Duration::from_millis(1))
+        (self.ack_latency >= MIN_BUSY_LATENCY).then_some(Duration::from_millis(1))
     }
 
     pub fn record_overload(&mut self, link_index: usize, now: MonotonicTime) {

@@ -37,7 +37,8 @@ impl DelayWindow {
     }
 
     pub fn record_ack(&mut self, latency: Duration) {
-        let min_latency = *self.min_latency.insert(self.min_latency.unwrap_or(latency).min(latency));
+        let min_latency =
+            *self.min_latency.insert(self.min_latency.unwrap_or(latency).min(latency));
         self.ack_count += 1;
         // The matcher's queue is long, and it would refuse orders next.
         if latency > min_latency + DELAY_TARGET {

@@ -132,7 +132,8 @@ impl<Caller> Intake<Caller> {
                 cancels.push(self.take_submission(index));
             } else {
                 self.examined.add_submission(submission);
-                self.waiting_positions.extend(passes_sessionless.then_some(self.first_position + index));
+                self.waiting_positions
+                    .extend(passes_sessionless.then_some(self.first_position + index));
             }
         }
         self.examined_slot_count = self.slots.len();

@@ -13,9 +13,9 @@ use bexley_types::{
 use foldhash::HashMap;
 
 use crate::{
-    AttemptEvent, AttemptKind, Driver, RefusalReason, SubmissionOptions, compute_attempt_timeout,
-    compute_backoff,
+    AttemptEvent, AttemptKind, Driver, RefusalReason, SubmissionOptions,
     cancel_latency::CancelLatencies,
+    compute_attempt_timeout, compute_backoff,
     link::Link,
     pending::{PendingRequest, Thresholds},
     sequencer::Sequencer,
@@ -30,7 +30,6 @@ const MAX_MOVE_INTERVAL: Duration = Duration::from_secs(32);
 const ATTEMPTS_PER_TRIGGER: u32 = 4;
 const MIN_SCHEDULE_TIMEOUT: Duration = Duration::from_millis(200);
 
-static COPY: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var_os("NOCOPY").is_none()); //DIAG
 struct Route {
     link_index: Option<usize>,
     pending_count: usize,
@@ -241,7 +240,13 @@ impl<D: Driver> Router<D> {
             && let Some(predecessor_ids) = sequencer.list_predecessor_ids(call_id, pending)
         {
             let missing_count = pending.count_missing_attempts(self.thresholds);
-            self.send_attempts((route_index, missing_count), call_id, pending, &predecessor_ids, now);
+            self.send_attempts(
+                (route_index, missing_count),
+                call_id,
+                pending,
+                &predecessor_ids,
+                now,
+            );
             if let Some(index) = self.select_copy_link(route_index, call_id, pending, now) {
                 self.send_attempts((index, 1), call_id, pending, &[], now);
             }
@@ -260,8 +265,8 @@ impl<D: Driver> Router<D> {
         pending: &PendingRequest<D::Caller>,
         now: MonotonicTime,
     ) -> Option<usize> {
-        if !*COPY { return None; } //DIAG
-        let is_first_attempt = pending.started_at == now && pending.attempts.len() == 1;
+        let is_first_attempt =
+            pending.unanswered_count == 1 && pending.results.is_empty() && pending.delay_count == 0;
         (pending.is_unordered_cancel() && is_first_attempt)
             .then(|| self.cancel_latencies.find_faster_link(route_index, call_id, now))?
             .filter(|index| {

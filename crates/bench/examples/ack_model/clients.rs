@@ -1,19 +1,22 @@
 //! Replays the trace through the SDK's `ClientSession`s, as `bench` does.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use anyhow::Result;
 use bexley_cluster::Cluster;
 use bexley_crypto::{NativeCrypto, derive_test_seed};
 use bexley_replica::{Caller, Input};
 use bexley_session::{
-    AttemptEvent, AttemptKind, ClientSession, Clocks, Delivery, Driver, LinkTag, RequestOutcome, Session, Submission,
-    SubmissionOptions, TICK_INTERVAL,
+    AttemptEvent, AttemptKind, ClientSession, Clocks, Delivery, Driver, LinkTag, RequestOutcome,
+    Session, Submission, SubmissionOptions, TICK_INTERVAL,
 };
 use bexley_types::{
     BookGeneration, Ed25519PublicKey, Ed25519Signature, Member, MonotonicTime, Request, SECOND_US,
     SessionId, SignedRequest,
-    client_protocol::{Call, ClientFrame, ServerFrame},
+    client_protocol::{Call, ClientFrame, Response, ServerFrame},
 };
 use bexley_workload::trace::{TraceReader, TraceRow};
 
@@ -30,14 +33,16 @@ pub struct ModelDriver {
     tags: Vec<LinkTag>,
     next_write_at: MonotonicTime,
     frames: Vec<(usize, ClientFrame)>,
-    /// Each with its time in the trace.
+    /// Each request's ID, whether it is a cancel, and whether it has an ack.
     outcomes: Vec<(u64, bool, bool)>,
     /// Each request's ID.
     sent_ids: Vec<u64>,
+    /// The matchers' errors, by name.
+    pub error_counts: BTreeMap<String, u64>,
 }
 
 impl Driver for ModelDriver {
-    type Caller = u64;
+    type Caller = ();
 
     fn open_connection(&mut self, tag: LinkTag, _: &Member) {
         self.tags.resize(self.tags.len().max(tag.link_index + 1), tag);
@@ -50,7 +55,7 @@ impl Driver for ModelDriver {
         self.frames.push((link_index, frame));
     }
 
-    fn report_outcome(&mut self, _: u64, request: &Request, outcome: RequestOutcome) {
+    fn report_outcome(&mut self, (): (), request: &Request, outcome: RequestOutcome) {
         self.outcomes.push((request.request_id, request.is_cancel_only(), outcome.is_ok()));
     }
 
@@ -63,8 +68,13 @@ impl Driver for ModelDriver {
     }
 
     fn report_attempt(&mut self, event: AttemptEvent<'_>) {
-        if let AttemptKind::Sent = event.kind {
-            self.sent_ids.push(event.request.request.request_id);
+        match event.kind {
+            AttemptKind::Sent => self.sent_ids.push(event.request.request.request_id),
+            AttemptKind::Answered(Response::Request(Err(error))) => {
+                let name = format!("{error:?}").split(' ').next().unwrap_or_default().into();
+                *self.error_counts.entry(name).or_default() += 1;
+            }
+            _ => {}
         }
     }
 }
@@ -123,7 +133,7 @@ impl Model {
             self.load.session.add_header(&mut request, false, wall_time);
             let request = SignedRequest { request, signature: Ed25519Signature::ZERO };
             let index = row.account.0 as usize / self.matcher_count % self.clients.len();
-            let submission = Submission { request, source_id: None, caller: 0, queued_at: now };
+            let submission = Submission { request, source_id: None, caller: (), queued_at: now };
             self.clients[index].add_submissions([submission]);
         }
         for index in 0..self.clients.len() {
@@ -145,7 +155,8 @@ impl Model {
     /// `responses` is by client.
     pub fn send_responses(&mut self, node: usize, time_us: u64, responses: Vec<Vec<ServerFrame>>) {
         for (client, frames) in responses.into_iter().enumerate().filter(|(_, it)| !it.is_empty()) {
-            let (link, byte_count) = ((node, self.nodes.len() + client), RESPONSE_BYTES * frames.len());
+            let (link, byte_count) =
+                ((node, self.nodes.len() + client), RESPONSE_BYTES * frames.len());
             self.send_packet(link, time_us, byte_count, Event::Responses { client, node, frames });
         }
     }
@@ -177,7 +188,8 @@ impl Model {
             }
         }
         for (node, inputs) in queries.into_iter().enumerate().filter(|(_, it)| !it.is_empty()) {
-            let (link, byte_count) = ((self.nodes.len() + index, node), REQUEST_BYTES * inputs.len());
+            let (link, byte_count) =
+                ((self.nodes.len() + index, node), REQUEST_BYTES * inputs.len());
             self.send_packet(link, now_us, byte_count, Event::Queries(node, inputs));
         }
     }

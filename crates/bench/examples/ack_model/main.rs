@@ -89,7 +89,11 @@ enum Event {
     Executed(usize, Input),
     Synced(usize, Input),
     Queries(usize, Vec<Input>),
-    Responses { client: usize, node: usize, frames: Vec<ServerFrame> },
+    Responses {
+        client: usize,
+        node: usize,
+        frames: Vec<ServerFrame>,
+    },
     RunClients,
 }
 
@@ -132,8 +136,9 @@ impl Model {
         let time_us = self.now_us;
         let cost_us = self.options.packet_us * byte_count.div_ceil(MTU_BYTES) as f64
             + self.options.byte_us * byte_count as f64;
-        let sent_us = (self.nodes.get_mut(link.0))
-            .map_or(time_us, |node| node.machine.run_work(&mut node.network_thread, time_us, cost_us));
+        let sent_us = (self.nodes.get_mut(link.0)).map_or(time_us, |node| {
+            node.machine.run_work(&mut node.network_thread, time_us, cost_us)
+        });
         let round_trip_us = self.options.round_trip_us;
         let delay_us = 0.4 * round_trip_us + draw_exponential(&mut self.rng, 0.1 * round_trip_us);
         let last_us = self.last_arrivals_us.entry(link).or_default();
@@ -173,7 +178,9 @@ impl Model {
                 self.nodes[index].queries.extend(inputs);
                 self.schedule_pass(index, self.now_us);
             }
-            Event::Responses { client, node, frames } => self.receive_responses(client, node, frames),
+            Event::Responses { client, node, frames } => {
+                self.receive_responses(client, node, frames)
+            }
             Event::RunClients => self.run_clients(),
         }
     }
@@ -193,7 +200,8 @@ impl Model {
         let mut first_outputs = Vec::new();
         for (index, entry) in cluster.manifest.nodes.iter().enumerate() {
             let (machine, now) = (self.create_machine(index), self.get_clocks(0));
-            let (node, outputs) = Node::create((cluster, entry), directory, &self.options, machine, now)?;
+            let (node, outputs) =
+                Node::create((cluster, entry), directory, &self.options, machine, now)?;
             self.node_indexes.insert(node.key, index);
             self.nodes.push(node);
             first_outputs.push(outputs);
@@ -203,7 +211,10 @@ impl Model {
         for (index, outputs) in first_outputs.into_iter().enumerate() {
             self.apply_outputs(index, 0, outputs);
             for &peer in keys.iter().filter(|key| **key != keys[index]) {
-                self.add_input(index, Input::LinkChanged { peer, is_connected: true, source: None });
+                self.add_input(
+                    index,
+                    Input::LinkChanged { peer, is_connected: true, source: None },
+                );
             }
         }
         Ok(())
@@ -240,9 +251,18 @@ fn main() -> Result<()> {
     model.report.print_report();
     let format_load = |node: &Node| {
         let threads = [&node.execution_thread, &node.replica_thread, &node.network_thread];
-        threads.map(|thread| (100 * thread.busy_us / (model.now_us - START_US)).to_string()).join("/")
+        threads
+            .map(|thread| (100 * thread.busy_us / (model.now_us - START_US)).to_string())
+            .join("/")
     };
     let loads: Vec<_> = model.nodes[..model.matcher_count].iter().map(format_load).collect();
     println!("  execution/replica/network %: {}", loads.join(" "));
+    let mut error_counts = BTreeMap::<_, u64>::new();
+    for client in &mut model.clients {
+        for (name, count) in std::mem::take(&mut client.get_driver_mut().error_counts) {
+            *error_counts.entry(name).or_default() += count;
+        }
+    }
+    println!("  the matchers' errors: {error_counts:?}");
     Ok(())
 }

@@ -103,7 +103,8 @@ impl Node {
             random_seed: key.0,
         };
         let mut job_threads: [_; 7] = std::array::from_fn(|_| vec![Thread::default()]);
-        job_threads[JobPriority::Critical as usize].resize(SIGNATURE_THREAD_COUNT, Thread::default());
+        job_threads[JobPriority::Critical as usize]
+            .resize(SIGNATURE_THREAD_COUNT, Thread::default());
         let node = Self {
             key,
             machine,
@@ -148,7 +149,8 @@ impl Model {
             return;
         }
         let query_count = node.queries.len().min(MAX_QUERIES_PER_PASS);
-        let groups = [std::mem::take(&mut node.inputs), node.queries.drain(..query_count).collect()];
+        let groups =
+            [std::mem::take(&mut node.inputs), node.queries.drain(..query_count).collect()];
         node.is_executing &= !std::mem::take(&mut node.has_execution_result);
         let mut time_us = node.machine.run_work(&mut node.replica_thread, self.now_us, PASS_US);
         for inputs in groups {
@@ -170,7 +172,8 @@ impl Model {
         self.start_execution(index);
         let node = &mut self.nodes[index];
         node.pass_at_us = u64::MAX;
-        let deadline = if node.queries.is_empty() { node.replica.get_deadline() } else { MonotonicTime(0) };
+        let deadline =
+            if node.queries.is_empty() { node.replica.get_deadline() } else { MonotonicTime(0) };
         self.schedule_pass(index, deadline.0.max(time_us));
     }
 
@@ -206,12 +209,15 @@ impl Model {
                         }
                         let position = packets.iter().rposition(|(other, ..)| *other == peer);
                         let mut position = position.expect("the peer has a packet");
-                        if packets[position].1 + frame.len() > MTU_BYTES && packets[position].1 > 0 {
+                        if packets[position].1 + frame.len() > MTU_BYTES && packets[position].1 > 0
+                        {
                             position += 1;
                             packets.insert(position, (peer, 0, Vec::new()));
                         }
                         packets[position].1 += frame.len();
-                        packets[position].2.push(Input::FrameReceived { sender, frame: frame.clone() });
+                        packets[position]
+                            .2
+                            .push(Input::FrameReceived { sender, frame: frame.clone() });
                     }
                 }
                 Output::Respond { caller, response } => responses[caller.connection_id as usize]
@@ -234,13 +240,16 @@ impl Model {
                     let end_us = node.machine.run_work(thread, time_us, JOB_US + take_cost_us());
                     self.schedule_event(end_us, Event::Input(index, input));
                 }
-                Output::RecordMetric(Metric::Duration { name, duration_us }) if index < self.matcher_count - self.options.slow_matchers => {
+                Output::RecordMetric(Metric::Duration { name, duration_us })
+                    if index < self.matcher_count - self.options.slow_matchers =>
+                {
                     self.report.record_stage(time_us, name, duration_us);
                 }
                 Output::RecordMetric(Metric::Counter { name, increment }) if index == 0 => {
                     self.report.add_count(name, increment);
                     if name == "order_log_blocks_total" {
-                        let interval_us = time_us - std::mem::replace(&mut self.committed_at_us, time_us);
+                        let interval_us =
+                            time_us - std::mem::replace(&mut self.committed_at_us, time_us);
                         self.report.record_stage(time_us, "stage_view_seconds", interval_us);
                     }
                 }
@@ -258,7 +267,8 @@ impl Model {
 
     fn start_execution(&mut self, index: usize) {
         let node = &mut self.nodes[index];
-        let Some((submitted_us, job)) = node.execution_jobs.pop_front_if(|_| !node.is_executing) else {
+        let Some((submitted_us, job)) = node.execution_jobs.pop_front_if(|_| !node.is_executing)
+        else {
             return;
         };
         node.is_executing = true;

@@ -69,14 +69,16 @@ impl Report {
         let second_count = self.outcomes.last().map_or(0, |it| get_second(it.ended_us) + 1);
         let format_second = |second| {
             let cancels = cancels.clone().filter(|it| get_second(it.scheduled_us) == second);
-            let acks = self.outcomes.iter().filter(|it| it.is_acked && get_second(it.ended_us) == second);
+            let acks =
+                self.outcomes.iter().filter(|it| it.is_acked && get_second(it.ended_us) == second);
             let p99 = format_percentiles(cancels.map(Outcome::get_latency_us), &[99]);
             format!("{p99} ({}k)", acks.count() / 1_000)
         };
         let seconds: Vec<_> = (1..second_count).map(format_second).collect();
         println!("  cancel p99 (acks) by second: {}", seconds.join(", "));
         let format_stage = |name| {
-            let samples_us = self.stages_us.get(&*format!("stage_{name}_seconds")).into_iter().flatten();
+            let samples_us =
+                self.stages_us.get(&*format!("stage_{name}_seconds")).into_iter().flatten();
             format!("{name} {}", format_percentiles(samples_us.copied(), percents))
         };
         let stages = ["view", "ingress", "order_log", "match"].map(format_stage).join(", ");

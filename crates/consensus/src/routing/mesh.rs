@@ -5,7 +5,10 @@ use std::collections::BTreeSet;
 
 use bexley_types::{MemberIndex, MonotonicTime, Vote, VoteCertificate};
 
-use super::{Formation, Router, late_voters::LateVoters, view_durations::ViewDurations, vote_pools::VotePools};
+use super::{
+    Formation, Router, late_voters::LateVoters, view_durations::ViewDurations,
+    vote_pools::VotePools,
+};
 use crate::{Broadcast, Hop, Message, Proposal, SignedVote, context::Context, simplex::Simplex};
 
 pub(super) struct MeshRouter {
@@ -99,7 +102,6 @@ impl Router for MeshRouter {
 
     /// Across regions, a vote is late by its distance.
     fn list_late_voters(&self, context: &Context) -> Vec<MemberIndex> {
-        if std::env::var_os("NOLATE").is_some() { return Vec::new(); } //DIAG
         match context.topology.regions.is_wide_area() {
             true => Vec::new(),
             false => self.late_voters.select_members(|member| !context.peers.is_present(member)),

@@ -504,7 +504,12 @@ impl Simplex {
                 .is_some_and(|region| Some(region) != self.matcher_region)
     }
 
-    pub fn request_block(&mut self, context: &mut Context, is_last_block: bool, late_voters: &[MemberIndex]) {
+    pub fn request_block(
+        &mut self,
+        context: &mut Context,
+        is_last_block: bool,
+        late_voters: &[MemberIndex],
+    ) {
         self.pipeline.has_requested_block = true;
         let (view, parent, term) = self.get_next_slot();
         let suspended_region =

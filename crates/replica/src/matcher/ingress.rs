@@ -86,8 +86,6 @@ pub(super) struct Ingress {
     /// How many of the newest `pending` batches have not been sent.
     unsent_count: usize,
     next_resend_at: MonotonicTime,
-    outbox: VecDeque<(NodeKey, PeerMessage)>,
-    next_copy_at: MonotonicTime,
     invalid_signatures: Budget<u64>,
     unacked_attempts: UnackedAttemptLimit,
 }
@@ -97,7 +95,6 @@ pub(super) fn refuse_request(context: &mut Context<'_>, caller: Caller, error: R
     context.send_response(caller, Response::Request(Err(error)));
 }
 
-pub(crate) fn knob(name: &'static str, default: u64) -> u64 { thread_local! { static C: std::cell::RefCell<Vec<(&'static str, u64)>> = Default::default(); } C.with_borrow_mut(|c| c.iter().find(|it| it.0 == name).map(|it| it.1).unwrap_or_else(|| { let v = std::env::var(name).map_or(default, |it| it.parse().unwrap()); c.push((name, v)); v })) } //DIAG
 impl Ingress {
     pub fn new() -> Self {
         Self {
@@ -113,8 +110,6 @@ impl Ingress {
             batched: BatchedRequests::default(),
             unsent_count: 0,
             next_resend_at: MonotonicTime(0),
-            outbox: VecDeque::new(),
-            next_copy_at: MonotonicTime(0),
             invalid_signatures: Budget::new(INVALID_SIGNATURES_PER_SECOND),
             unacked_attempts: UnackedAttemptLimit::new(),
         }
@@ -228,7 +223,7 @@ impl Ingress {
             && self.checks.len() < MAX_CHECK_COUNT
             && (is_vote_syncing
                 || self.pending.is_empty()
-                || request_count >= knob("BATCH", 256) as usize
+                || request_count >= MAX_BATCH_REQUEST_COUNT
                 || context.is_due(overdue_at))
             && context.take_interval(&mut self.next_check_at, interval_us)
     }
@@ -265,7 +260,7 @@ impl Ingress {
     /// Refuses the requests of connections that have sent invalid signatures since their arrival.
     fn take_next_batch(&mut self, context: &mut Context<'_>) -> Vec<WaitingRequest> {
         let (released, mut byte_count) = (&mut self.admission.released, REQUEST_BYTES);
-        let even_count = released.len().div_ceil(released.len().div_ceil(knob("BATCH", 256) as usize));
+        let even_count = released.len().div_ceil(released.len().div_ceil(MAX_BATCH_REQUEST_COUNT));
         let request_count = (released.iter().take(even_count))
             .take_while(|waiting| {
                 byte_count += REQUEST_BYTES + ACTION_BYTES * waiting.count_actions();
@@ -393,17 +388,8 @@ impl Ingress {
         }
     }
 
-    pub fn send_copies(&mut self, context: &mut Context<'_>) {
-        while !self.outbox.is_empty() && context.is_due(self.next_copy_at) {
-            let (recipient, message) = self.outbox.pop_front().unwrap();
-            context.send_message([recipient], &message);
-            let PeerMessage::Matcher(MatcherMessage::Requests { batch, .. }) = &message else { continue };
-            self.next_copy_at = context.now.add_us(batch.get_requests().len() as u64 * knob("PACE_NS", 0) / 1000);
-        }
-    }
-
     fn send_batch(
-        &mut self,
+        &self,
         context: &mut Context<'_>,
         pool: &mut RequestPool,
         recipients: &[NodeKey],
@@ -417,12 +403,6 @@ impl Ingress {
         let node_key = context.environment.node_key;
         pool.add_batch(context.now, node_key, batch.clone(), previous, CheckState::Valid);
         let message = PeerMessage::Matcher(MatcherMessage::Requests { batch, previous });
-        if recipients.len() > 1 && (!self.outbox.is_empty() || self.pending[index].callers.len() as u64 >= knob("SPLIT", 1 << 30)) {
-            let start = recipients.iter().position(|it| *it == node_key).unwrap_or(0);
-            for recipient in recipients[start + 1..].iter().chain(&recipients[..start]) { self.outbox.push_back((*recipient, message.clone())); }
-            context.schedule_poll(context.now);
-            return;
-        }
         context.send_message(recipients.iter().copied(), &message);
     }
 

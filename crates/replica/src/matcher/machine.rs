@@ -124,7 +124,10 @@ fn trace_execution(payloads: &[LogPayload]) {
         LogPayload::Requests(batch) => batch.count_actions(),
         LogPayload::Settlement(_) => 0,
     };
-    tracing::trace!(executed_count = payloads.iter().map(count_actions).sum::<usize>(), "executing");
+    tracing::trace!(
+        executed_count = payloads.iter().map(count_actions).sum::<usize>(),
+        "executing"
+    );
 }
 
 pub(crate) struct EngineMachine {

@@ -57,7 +57,6 @@ impl Matcher {
         let is_vote_syncing = self.chains.order_log.is_first_vote_syncing();
         self.ingress.start_checks(context, is_vote_syncing);
         self.send_request_batches(context, is_vote_syncing);
-        self.ingress.send_copies(context);
     }
 
     pub(super) fn send_request_batches(

@@ -139,7 +139,6 @@ impl<D: Driver> ClientSession<D> {
         !self.intake.is_empty()
     }
 
-    pub fn diag(&self) -> String { format!("intake={} backlog={} started={} held={} watched={}", self.intake.count_submissions(), self.backlogs.count_requests(), self.requests.len(), self.sequencer.list_held_call_ids().len(), self.watched_call_ids.len()) } //DIAG
     /// Returns how long the driver should collect submissions after `start_submissions`.
     pub fn get_write_interval(&self) -> Option<Duration> {
         self.congestion.get_write_interval().filter(|_| !self.has_submissions())
@@ -462,9 +461,6 @@ impl<D: Driver> ClientSession<D> {
     fn complete_request(&mut self, call_id: u64, outcome: RequestOutcome, now: MonotonicTime) {
         let pending = self.requests.remove(&call_id).expect("the request is pending");
         self.watched_call_ids.remove(&call_id);
-        if pending.is_cancel_only() && call_id % 64 == 0 && std::env::var_os("DIAG").is_some() { //DIAG
-            eprintln!("DIAG {} total={} intake={} backlog={} ahead={} delays={} account={} {:?}", now.0 / 1000, (now - pending.submission.queued_at).as_millis(), (pending.submitted_at - pending.submission.queued_at).as_millis(), (pending.started_at - pending.submitted_at).as_millis(), pending.is_ahead(), pending.delay_count, pending.get_account(), pending.last_refusal.as_ref().map(|it| &it.reason)); //DIAG
-        } //DIAG
         let has_failed = matches!(outcome, Err(SubmitError::Refused(_) | SubmitError::Rejected(_)));
         self.sequencer.remove_request(call_id, &pending, has_failed);
         if outcome == Err(SubmitError::Timeout) {

@@ -405,7 +405,7 @@ impl Admission {
                     true => self.window.get_size(),
                     false => self.window.get_burst_size(),
                 };
-                pipeline.normal + pipeline.cancel.min(window * crate::matcher::ingress::knob("CSHARE", 50) as usize / 100) < window
+                pipeline.normal + pipeline.cancel.min(window / 2) < window
             }
             Lane::Excess => {
                 queued_work == 0
@@ -417,7 +417,7 @@ impl Admission {
 
     fn has_cancel_capacity(&self) -> bool {
         self.pipeline.cancel - self.pipeline.cancel_overflow
-            < CANCEL_WINDOW_COUNT * self.window.get_burst_size().max(2048)
+            < CANCEL_WINDOW_COUNT * self.window.get_burst_size()
             && self.pipeline.get_unpaced_work() < MAX_PIPELINE_WORK
     }
 

@@ -93,7 +93,7 @@ impl Window {
     pub fn get_burst_size(&self) -> usize {
         let latency_us = self.base_latency.estimate_us.max(self.stall_us);
         let delay_count = (latency_us / BURST_PERIOD_US).max(1);
-        let burst_work = (crate::matcher::ingress::knob("MINBURST", 2048) as usize * delay_count as usize).min(MAX_BURST_WORK);
+        let burst_work = (MIN_BURST_WORK * delay_count as usize).min(MAX_BURST_WORK);
         self.get_size().max(burst_work)
     }
 
@@ -115,7 +115,7 @@ impl Window {
         self.base_latency.record_sample(now, latency_us, self.get_size().min(pipeline_work));
         (self.stall_us, self.last_pipeline_work) = (0, pipeline_work);
         let base_us = self.base_latency.estimate_us;
-        let target_us = base_us + (1000 * crate::matcher::ingress::knob("TARGET", 60)).max(base_us / 2);
+        let target_us = base_us + DELAY_TARGET_US.max(base_us / 2);
         // By Little's law, the throughput is `pipeline_work / latency_us`. A batch's weight is its part
         // of the pipeline, so the mean spans one round trip however many results arrive together.
         let (work, pipeline_work) = (work as u64, pipeline_work.max(work).max(1) as u64);
