@@ -42,6 +42,10 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [flood-latency](flood-latency.md) | Why five floods raised honest latency |
 | [overload-control](overload-control.md) | Windows, stalls and refusals, from the SDK to the order log |
 | [cancels-under-overload](cancels-under-overload.md) | The queues that delay a cancel |
+| [sdk-under-overload](sdk-under-overload.md) | The SDK's long steps, which delayed cancels by seconds |
+| [cancel-copies](cancel-copies.md) | A second matcher for a cancel while its own is slow |
+| [late-voters](late-voters.md) | Slow leaders set the ack's tail, and are now skipped |
+| [order-path-model](order-path-model.md) | Twelve matchers and the SDK on simulated time, and the packet variants |
 | [signed-sessions](signed-sessions.md) | How the engine keeps a client's order |
 | [engine-stages](engine-stages.md) | The engine's stages and its event stream |
 | [deferred-closes](deferred-closes.md) | Closed orders that await removal |

@@ -8,6 +8,9 @@ use bexley_types::{MonotonicTime, compute_fault_limit};
 const LATENCY_SAMPLE_COUNT: u32 = 64;
 /// About twice the ack latency of matchers that are near each other and have spare capacity.
 const MIN_BUSY_LATENCY: Duration = Duration::from_millis(50);
+/// While the matchers are busy, submissions are taken at most this often. That adds up to 4% to the
+/// latency, and saves most packets and wake-ups.
+const WRITE_INTERVAL: Duration = Duration::from_millis(1);
 /// A matcher's overload has ended once it has refused nothing for this long.
 pub const OVERLOAD_GAP: Duration = Duration::from_secs(1);
 
@@ -27,9 +30,9 @@ impl Congestion {
             (self.ack_latency * (LATENCY_SAMPLE_COUNT - 1) + latency) / LATENCY_SAMPLE_COUNT;
     }
 
-    /// A matcher forms about three batches in an ack's time, so more frequent writes only add packets.
+    /// Longer intervals gained nothing on separate machines; see `journal/order-path-model.md`.
     pub fn get_write_interval(&self) -> Option<Duration> {
-        (self.ack_latency >= MIN_BUSY_LATENCY).then_some(Duration::from_millis(1))
+        (self.ack_latency >= MIN_BUSY_LATENCY).then_some(WRITE_INTERVAL)
     }
 
     pub fn record_overload(&mut self, link_index: usize, now: MonotonicTime) {

@@ -53,3 +53,20 @@ impl DelayWindow {
             (self.ack_count as f64 * target.div_duration_f64(target + elapsed)) as usize;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_late_ack_lowers_the_least_window_for_a_while() {
+        let (mut window, min_latency) = (DelayWindow::default(), Duration::from_millis(20));
+        window.record_ack(min_latency);
+        window.record_ack(min_latency + DELAY_TARGET);
+        assert_eq!(window.get_size(), MIN_REQUEST_COUNT + 2);
+        window.record_ack(2 * min_latency + DELAY_TARGET);
+        assert_eq!(window.get_size(), MIN_OVERLOADED_REQUEST_COUNT + 3);
+        window.decay_acks(MonotonicTime(0) + OVERLOAD_MEMORY);
+        assert_eq!(window.get_size(), MIN_REQUEST_COUNT);
+    }
+}

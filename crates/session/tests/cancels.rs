@@ -65,6 +65,7 @@ struct Fixture {
     now: MonotonicTime,
     request_count: u64,
     source_id: Option<u64>,
+    account: AccountId,
 }
 
 fn create_ack() -> Response {
@@ -96,7 +97,7 @@ impl Fixture {
             now,
         );
         let session = Session::new(SessionId(1), Delivery::Ordered);
-        Self { client, session, now, request_count: 0, source_id: None }
+        Self { client, session, now, request_count: 0, source_id: None, account: AccountId(0) }
     }
 
     /// Returns the `request_id`.
@@ -105,7 +106,7 @@ impl Fixture {
         self.request_count += 1;
         let mut request = Request {
             book_generation: BookGeneration(0),
-            account: AccountId(0),
+            account: self.account,
             public_key: Ed25519PublicKey::ZERO,
             request_id,
             expires_at: wall_time.add_us(50 * SECOND_US),
@@ -173,6 +174,59 @@ fn a_cancel_passes_a_delayed_intake_unless_an_order_has_no_session() {
         fixture.now = MonotonicTime(wait_ms * MILLISECOND_US);
         fixture.start_submissions();
         assert_eq!(fixture.is_sent_alone(cancel), expected, "{wait_ms} ms, {has_session}");
+    }
+}
+
+#[test]
+fn cancels_that_waited_in_the_intake_pass_it_in_order_once_it_is_delayed() {
+    let mut fixture = Fixture::new();
+    (0..20_000).for_each(|_| _ = fixture.add_request(ORDER, true));
+    let cancels = [(); 2].map(|()| fixture.add_request(CANCEL_ALL, true));
+    fixture.account = AccountId(1);
+    let other_cancel = fixture.add_request(CANCEL_ALL, false);
+    for (wait_ms, expected) in [(0, vec![other_cancel]), (30, cancels.into())] {
+        fixture.now = MonotonicTime(wait_ms * MILLISECOND_US);
+        fixture.start_submissions();
+        let attempts = fixture
+            .client
+            .get_driver_mut()
+            .unanswered
+            .extract_if(.., |it| it.request_id >= cancels[0]);
+        assert_eq!(attempts.map(|it| it.request_id).collect::<Vec<_>>(), expected);
+    }
+}
+
+#[test]
+fn a_faster_matcher_gets_a_copy_of_a_sessions_cancel_while_its_own_is_slow() {
+    let mut fixture = Fixture::new();
+    let send_request = |fixture: &mut Fixture, account, action, has_session| {
+        fixture.account = AccountId(account);
+        let request_id = fixture.add_request(action, has_session);
+        fixture.start_submissions();
+        let attempts = fixture.client.get_driver_mut().unanswered.iter();
+        let attempts = attempts.filter(|it| it.request_id == request_id);
+        (request_id, attempts.map(|it| it.link_index).collect::<Vec<_>>())
+    };
+    for account in 0..4 {
+        assert_eq!(send_request(&mut fixture, account, CANCEL_ALL, true).1, [account as usize]);
+    }
+    let answer_fast_links = |it: &Attempt| (it.link_index != 3).then(create_ack);
+    fixture.run_for_ms(40, answer_fast_links);
+    let (cancel, link_indexes) = send_request(&mut fixture, 3, CANCEL_ALL, true);
+    assert!(matches!(link_indexes[..], [3, 0..3]), "{link_indexes:?}");
+    assert_eq!(send_request(&mut fixture, 3, ORDER, true).1, [3]);
+    assert_eq!(send_request(&mut fixture, 7, CANCEL_ALL, false).1, [3]);
+    assert_eq!(send_request(&mut fixture, 1, CANCEL_ALL, true).1, [1]);
+    fixture.run_for_ms(20, answer_fast_links);
+    assert!(matches!(fixture.find_outcome(cancel), Some(Ok(_))));
+
+    // The late ack of the original gives no second outcome, and one fast ack ends the copies.
+    fixture.run_for_ms(20, |_| Some(create_ack()));
+    let outcomes = &fixture.client.get_driver_mut().outcomes;
+    assert_eq!(outcomes.iter().filter(|(id, _)| *id == cancel).count(), 1);
+    for expected_count in [2, 1] {
+        assert_eq!(send_request(&mut fixture, 3, CANCEL_ALL, true).1.len(), expected_count);
+        fixture.run_for_ms(20, |_| Some(create_ack()));
     }
 }
 

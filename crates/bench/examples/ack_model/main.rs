@@ -54,15 +54,15 @@ struct Options {
     /// The time to check one signature in a large group
     #[arg(long, default_value_t = 6.0)]
     signature_us: f64,
-    #[arg(long, default_value_t = 1_000.0)]
+    #[arg(long, default_value_t = 1_100.0)]
     sync_us: f64,
-    #[arg(long, default_value_t = 2_000.0)]
+    #[arg(long, default_value_t = 3_200.0)]
     round_trip_us: f64,
     /// A machine's network thread takes this long for each packet, sent or received
-    #[arg(long, default_value_t = 45.0)]
+    #[arg(long, default_value_t = 50.0)]
     packet_us: f64,
     /// The same for each byte
-    #[arg(long, default_value_t = 0.006)]
+    #[arg(long, default_value_t = 0.004)]
     byte_us: f64,
     /// The part of each thread's time that the host takes
     #[arg(long, default_value_t = 0.03)]

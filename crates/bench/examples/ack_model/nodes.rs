@@ -1,6 +1,10 @@
 //! Drives each replica as the node's threads do, on simulated time.
 
-use std::{collections::VecDeque, path::Path, sync::Arc};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    path::Path,
+    sync::Arc,
+};
 
 use anyhow::Result;
 use bexley_cluster::{Cluster, NodeEntry};
@@ -53,7 +57,7 @@ pub struct Node {
     pub replica_thread: Thread,
     pub execution_thread: Thread,
     /// By `JobPriority`.
-    job_threads: [Vec<Thread>; 7],
+    job_threads: BTreeMap<usize, Vec<Thread>>,
     /// With their submission times. A job publishes its result when it runs, so the next one runs only
     /// after the replica has seen the last one's completion.
     execution_jobs: VecDeque<(u64, Job)>,
@@ -102,9 +106,7 @@ impl Node {
             vote_records: Vec::new(),
             random_seed: key.0,
         };
-        let mut job_threads: [_; 7] = std::array::from_fn(|_| vec![Thread::default()]);
-        job_threads[JobPriority::Critical as usize]
-            .resize(SIGNATURE_THREAD_COUNT, Thread::default());
+        let signature_threads = vec![Thread::default(); SIGNATURE_THREAD_COUNT];
         let node = Self {
             key,
             machine,
@@ -117,7 +119,7 @@ impl Node {
             pass_at_us: u64::MAX,
             replica_thread: Thread::default(),
             execution_thread: Thread::default(),
-            job_threads,
+            job_threads: [(JobPriority::Critical as usize, signature_threads)].into(),
             execution_jobs: VecDeque::new(),
             is_executing: false,
             has_execution_result: false,
@@ -235,7 +237,8 @@ impl Model {
                 }
                 Output::RunJob { priority, job } => {
                     let input = Input::JobCompleted(job(&*node.store));
-                    let threads = node.job_threads[priority as usize].iter_mut();
+                    let threads = node.job_threads.entry(priority as usize);
+                    let threads = threads.or_insert_with(|| vec![Thread::default()]).iter_mut();
                     let thread = threads.min_by_key(|it| it.free_at_us).expect("it has a thread");
                     let end_us = node.machine.run_work(thread, time_us, JOB_US + take_cost_us());
                     self.schedule_event(end_us, Event::Input(index, input));

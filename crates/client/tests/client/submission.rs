@@ -8,6 +8,7 @@ use bexley_types::{
     AccountId, Action, ActionError, BookGeneration, ClientOrderId, Epoch, MarketId, RequestError,
     Side, SignedRequest, Timestamp, client_protocol::Response,
 };
+use futures_util::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 
 use crate::mock::*;
@@ -158,10 +159,11 @@ async fn refuses_orders_under_sustained_overload_long_before_they_expire() {
         let options = ClientOptions { max_burst_duration, ..create_long_timeout_options() };
         let client = cluster.connect_with(options).await;
         cluster.set_fault(MATCHERS, fault);
-        let mut outcomes: Vec<_> =
+        // A client that takes 100 ms to start them refuses earlier ones, and then sends the last.
+        let mut outcomes: FuturesUnordered<_> =
             (0..=index).map(|id| client.submit_request(create_order_request(id))).collect();
         let refusal = SubmitError::Refused(RefusalReason::Request(RequestError::Overloaded));
-        assert_eq!(limit_time(outcomes.pop().unwrap()).await, Err(refusal));
+        assert_eq!(limit_time(outcomes.next()).await, Some(Err(refusal)));
     }
 }
 

@@ -265,6 +265,22 @@ fn measure_next_term(cluster: &mut Cluster) -> usize {
     end_height - start_height
 }
 
+/// They stay present by their finalize votes.
+#[test]
+fn mesh_members_without_timely_notarize_votes_do_not_lead() {
+    let mut cluster = Cluster::create_running(Tier::OrderLog, 12, 5);
+    cluster.stalled_verifiers = cluster.select_members(2);
+    cluster.wait_for_blocks(300);
+    let height = cluster.get_height();
+    cluster.wait_for_blocks(12 * 256);
+    let blocks = cluster.checker.chain[height..].iter();
+    let mut leaders: Vec<_> = blocks.map(|(header, _)| usize::from(header.proposer.0)).collect();
+    leaders.sort_unstable();
+    leaders.dedup();
+    assert!(leaders.iter().all(|it| !cluster.stalled_verifiers.contains(it)), "{leaders:?}");
+    assert_eq!((leaders.len(), cluster.count_lost_views(height)), (10, 0));
+}
+
 #[test]
 fn slow_mesh_leader_ends_its_term_without_losing_a_view() {
     let mut cluster = Cluster::create_running(Tier::OrderLog, 12, 5);
