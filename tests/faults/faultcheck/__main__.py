@@ -20,7 +20,7 @@ from .recorder import Recorder
 from .report import check_history
 from .session import Session
 from .sizes import FAULTS, SIZES, SMALL_FAULTS, init_cluster
-from .testbed import Testbed, create_network
+from .testbed import Testbed, create_network, delay_regions
 from .upgrade import REPOSITORY, Upgrade
 
 # The mutations need a history with their kinds of events.
@@ -100,6 +100,7 @@ async def record_new_cluster(
     size, binary = SIZES[arguments.size], Path(os.environ["BEXLEY"]).resolve()
     first_binary = (arguments.old_binary or binary).resolve()
     cluster = init_cluster(first_binary, size, output, arguments.seed)
+    forwarder = delay_regions(output) if size.has_regions else None
     create_network(cluster)
     recorder = Recorder(cluster, writer, arguments.seed)
     session = Session(recorder, size, binary, output)
@@ -133,6 +134,8 @@ async def record_new_cluster(
         process.kill()
     has_passed = not upgrade or await upgrade.audit_chain()
     await testbed.kill_remaining_nodes()
+    if forwarder:
+        forwarder.kill()
     print(f"state syncs: {testbed.count_state_syncs()}")
     return has_passed
 

@@ -130,6 +130,16 @@ def list_proposals(block: Struct, operation_name: str) -> list[Struct]:
     return [value for name, value in operations if name == operation_name]
 
 
+def list_schedules(block: Struct, operation_name: str, field_name: str) -> list[Struct]:
+    """Like `list_proposals`, but with field_name of the variant that also declares regions."""
+    operations = [row["proposal"]["operation"] for row in iterate_effects(block, "Governance")]
+    return [
+        value if name == operation_name else value[field_name]
+        for name, value in operations
+        if name in (operation_name, f"{operation_name}WithRegions")
+    ]
+
+
 def get_owner_command(transaction: Variant) -> Struct | None:
     """Return the account, nonce and operation of an owner's transaction in either form."""
     if transaction.name == "Owner":
@@ -159,6 +169,6 @@ def collect_validator_sets(history: History) -> dict[int, list[Struct]]:
     """Return the members of epoch 0, and those that governance last scheduled for later ones."""
     sets = {0: history.genesis["validators"]}
     for block in list_chain(history, "Settlement"):
-        for change in list_proposals(block, "ScheduleValidators"):
+        for change in list_schedules(block, "ScheduleValidators", "change"):
             sets[change["epoch"]] = apply_change(sets[change["epoch"] - 1], change)
     return sets

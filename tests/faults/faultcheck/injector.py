@@ -12,10 +12,12 @@ from itertools import cycle
 from .cluster import Node
 from .protocol import SECOND_US, get_fault_limit
 from .recorder import log_progress
+from .regions import REGIONS, get_region_index
 from .session import Session
 from .testbed import STORAGE_ERROR_STATUS, Testbed
 
 OUTAGE_S = 25
+REGION_PARTITION_S = 6  # Every link across the partition times out.
 STALL_FAULTS = (
     "pause_gateway",
     "pause_minority",
@@ -160,6 +162,18 @@ class NodeInjector:
 
     async def partition_minority(self) -> None:
         self.partition_nodes(self.choose_minority())
+        await self.hold_minority_fault()
+        self.testbed.heal_network()
+
+    def list_region(self, region_index: int) -> list[Node]:
+        return [node for node in self.cluster.nodes if get_region_index(node.host) == region_index]
+
+    async def partition_region(self) -> None:
+        """Cut off the largest region without an active matcher."""
+        occupied = {get_region_index(node.host) for node in self.session.active_matchers}
+        regions = [self.list_region(i) for i in range(len(REGIONS)) if i not in occupied]
+        self.partition_nodes(max(regions, key=len))
+        await asyncio.sleep(REGION_PARTITION_S)
         await self.hold_minority_fault()
         self.testbed.heal_network()
 

@@ -3,11 +3,13 @@
 import asyncio
 from collections.abc import Awaitable, Callable
 from functools import partial
+from statistics import mode
 
 from .cluster import Node
 from .codec import Struct
 from .injector import NodeInjector
 from .protocol import get_fault_limit
+from .regions import get_region_index
 
 MAX_HANDOVER_DELAY_S = 0.4
 
@@ -109,6 +111,19 @@ class RotationInjector(NodeInjector):
         await self.session.wait_for_rotation(
             await self.start_closure("--drain-period-ms=2000", *options)
         )
+        await self.testbed.start_nodes(nodes)
+
+    async def lose_matcher_region(self) -> None:
+        """Kill the region with the most active matchers, and fail over to the other's matchers."""
+        index = mode(get_region_index(node.host) for node in self.session.active_matchers)
+        nodes = self.record_fault("kill", self.list_region(index))
+        await self.testbed.kill_nodes(nodes)
+        await self.hold_fault()
+        options = [f"--members={node.name}" for node in self.cluster.matchers if node not in nodes]
+        await self.session.wait_for_rotation(
+            await self.start_closure("--drain-period-ms=2000", *options)
+        )
+        await self.hold_minority_fault()
         await self.testbed.start_nodes(nodes)
 
 

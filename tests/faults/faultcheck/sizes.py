@@ -4,7 +4,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from .cluster import Cluster
-from .testbed import GATEWAY_COUNT, run_command, write_hosts_file
+from .testbed import GATEWAY_COUNT, run_command, write_hosts_file, write_regional_hosts_file
 
 SMALL_FAULTS = (
     "kill_leaders",
@@ -50,7 +50,26 @@ GOVERNANCE_FAULTS = (
     "roll_back_minority",
     "rotate_and_kill_minority",
 )
-FAULTS = sorted({*FULL_FAULTS, *GOVERNANCE_FAULTS})
+REGIONAL_FAULTS = (
+    "kill_leaders",
+    "kill_all",
+    "pause_minority",
+    "pause_majority",
+    "partition_minority",
+    "partition_halves",
+    "partition_one_way",
+    "partition_region",
+    "wipe_minority",
+    "roll_back_minority",
+    "kill_all_and_lose_disks",
+    "mix_faults",
+    "rotate_and_kill_minority",
+    "close_epoch_in_partition",
+    "lose_matcher_region",
+    "change_validators_and_kill_one",
+    "change_validators_in_partition",
+)
+FAULTS = sorted({*FULL_FAULTS, *GOVERNANCE_FAULTS, *REGIONAL_FAULTS})
 
 
 @dataclass(frozen=True)
@@ -70,6 +89,7 @@ class Size:
     standby_validator_count: int = 0
     rules_options: tuple[str, ...] = ("--allowance-multiplier=1000",)
     session_request_rate: int = 30
+    has_regions: bool = False
 
 
 SIZES = {
@@ -80,6 +100,8 @@ SIZES = {
     ),
     # 25 validators vote through the grid, and 4 through the mesh.
     "full": Size(12, 4, 25, 100, 30, 300, 1000, 3600, 12, FULL_FAULTS),
+    # The standby matchers are in another region than the first set.
+    "regional": Size(4, 4, 25, 25, 30, 60, 200, 1800, 4, REGIONAL_FAULTS, 2, has_regions=True),
     # Short blocks and a high rate give a restarted node a large and growing backlog.
     "loaded": Size(12, 0, 4, 20, 3, 50, 10_000, 600, 4, ("restart_after_outage",)),
     # These two have their own schedules.
@@ -90,11 +112,11 @@ SIZES = {
 
 def init_cluster(binary: Path, size: Size, output: Path, seed: int) -> Cluster:
     """Short checkpoint intervals cause pruning and state sync; a short TTL causes refunds."""
-    write_hosts_file(
-        output / "hosts",
-        size.matcher_count + size.standby_count,
-        size.validator_count + size.standby_validator_count,
-    )
+    path, validator_count = output / "hosts", size.validator_count + size.standby_validator_count
+    if size.has_regions:
+        write_regional_hosts_file(path, size.matcher_count, size.standby_count, validator_count)
+    else:
+        write_hosts_file(path, size.matcher_count + size.standby_count, validator_count)
     options: list[object] = ["--accounts", 1000, "--markets", 4]
     run_command(
         *(binary, "workload", "generate", "--profile", "fill-heavy", "--seed", seed, *options),

@@ -14,6 +14,14 @@ from pathlib import Path
 
 from .cluster import Cluster, Node
 from .recorder import Recorder
+from .regions import (
+    MATCHER_REGION,
+    REGIONS,
+    STANDBY_REGION,
+    assign_regions,
+    list_routing_commands,
+    start_forwarder,
+)
 
 ROUTER_ADDRESS = "10.213.0.1"
 GATEWAY_COUNT = 2
@@ -47,6 +55,29 @@ def write_hosts_file(path: Path, matcher_count: int, validator_count: int) -> No
     lines += [f"10.213.2.{index + 1} validators=1\n" for index in range(validator_count)]
     lines += [f"10.213.3.{index + 1} gateways=1\n" for index in range(GATEWAY_COUNT)]
     path.write_text("".join(lines))
+
+
+def write_regional_hosts_file(
+    path: Path, matcher_count: int, standby_count: int, validator_count: int
+) -> None:
+    hosts = [(MATCHER_REGION, "matchers")] * matcher_count
+    hosts += [(STANDBY_REGION, "matchers")] * standby_count
+    hosts += [(region, "validators") for region in assign_regions(validator_count)]
+    hosts += [(region, "gateways") for region in (MATCHER_REGION, STANDBY_REGION)]
+    lines = [
+        f"10.213.{region}.{index + 2} {role}=1 region={REGIONS[region]['name']}\n"
+        for index, (region, role) in enumerate(hosts)
+    ]
+    path.write_text("".join(lines))
+
+
+def delay_regions(output: Path) -> subprocess.Popen[bytes]:
+    """The delays last as long as the returned process."""
+    for name in ("all", "default"):
+        Path(f"/proc/sys/net/ipv4/conf/{name}/rp_filter").write_text("0")
+    forwarder = start_forwarder(output)
+    run_ip_commands(list_routing_commands())
+    return forwarder
 
 
 def create_network(cluster: Cluster) -> None:

@@ -12,6 +12,7 @@ from ..chain import (
     list_block_copies,
     list_chain,
     list_proposals,
+    list_schedules,
 )
 from ..codec import Struct, Variant, encode_value
 from ..history import History
@@ -32,7 +33,7 @@ def collect_matcher_sets(history: History) -> dict[int, Struct]:
     sets = [epoch["matcher_set"] for epoch in ledger["epochs"]]
     sets += [history.genesis["matchers"], ledger["scheduled_set"]]
     for block in list_chain(history, "Settlement"):
-        sets += list_proposals(block, "ScheduleMatchers")
+        sets += list_schedules(block, "ScheduleMatchers", "set")
     return {matcher_set["epoch"]: matcher_set for matcher_set in sets if matcher_set}
 
 

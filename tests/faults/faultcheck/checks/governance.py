@@ -9,7 +9,7 @@ from ..chain import (
     get_rules_version,
     iterate_effects,
     list_chain,
-    list_proposals,
+    list_schedules,
 )
 from ..history import History
 from ..protocol import compute_digest, get_fault_limit
@@ -20,7 +20,7 @@ def check_validator_epochs(history: History) -> Iterator[str]:
     sets, ready_keys = collect_validator_sets(history), set[bytes]()
     for block, child in pairwise(list_chain(history, "Settlement")):
         header = get_header(block)
-        if list_proposals(block, "ScheduleValidators"):
+        if list_schedules(block, "ScheduleValidators", "change"):
             ready_keys.clear()
         ready_keys.update(row["report"]["node_key"] for row in iterate_effects(block, "Readiness"))
         ends_epoch = header["content"].name == "EpochEnd"
