@@ -14,6 +14,12 @@ use crate::{
 const REDIAL_INTERVAL_US: u64 = 500 * MILLISECOND_US;
 /// The one-way delays between regions from a dial to its first frame: the TCP and TLS handshakes take four.
 const DIAL_DELAY_COUNT: u64 = 5;
+/// Linux adds it to the round trip for a retransmission timeout.
+const MIN_RETRANSMISSION_US: u64 = 200 * MILLISECOND_US;
+/// The transport's `silence_timeout`.
+const SILENCE_TIMEOUT_US: u64 = 5 * SECOND_US;
+/// A batch at 60,000 fills a second. The simulator's own are smaller.
+const PACKETS_PER_BATCH: u64 = 8;
 
 /// One node's end of a link.
 #[derive(Clone, Copy, Default)]
@@ -169,11 +175,38 @@ impl Simulation {
         }
     }
 
+    /// Returns whether `frame` reaches `recipient`. If that takes a retransmission, the link stalls until then.
+    fn retransmit_frame(&mut self, sender: NodeId, recipient: NodeId, frame: &[u8]) -> bool {
+        let has_path = self.has_path(sender, recipient);
+        let Some(loss_ppm) = self.conditions.packet_loss_ppm else { return has_path };
+        let (now_us, delay_us) = (self.get_now_us(), self.get_region_delay_us(sender, recipient));
+        let is_batch = matches!(decode_value(frame), Ok(PeerMessage::ReceiptBatch(_)));
+        let frame_loss_ppm = loss_ppm * if is_batch { PACKETS_PER_BATCH } else { 1 };
+        let blocked_until_us = match has_path {
+            false => self.conditions.partition_until_us,
+            true if delay_us > 0 && self.random.draw_integer(0..1_000_000) < frame_loss_ppm => {
+                now_us + 1
+            }
+            true => return true,
+        };
+        let (mut sent_at_us, mut timeout_us) = (now_us, 2 * delay_us + MIN_RETRANSMISSION_US);
+        while sent_at_us < blocked_until_us {
+            (sent_at_us, timeout_us) = (sent_at_us + timeout_us, 2 * timeout_us);
+        }
+        let arrives =
+            sent_at_us < now_us + SILENCE_TIMEOUT_US && self.nodes[recipient].process.is_some();
+        let link = self.get_link(recipient, sender);
+        if arrives && link.last_arrival_us < blocked_until_us + delay_us {
+            link.last_arrival_us = sent_at_us + delay_us;
+        }
+        arrives
+    }
+
     pub fn transmit_frame(&mut self, sender: NodeId, recipient_key: &NodeKey, frame: &Bytes) {
         let now_us = self.get_now_us();
         for recipient in self.list_key_holders(recipient_key) {
             if !self.dial_peer(sender, recipient)
-                || !self.has_path(sender, recipient)
+                || !self.retransmit_frame(sender, recipient, frame)
                 || !self.is_paired(sender, recipient)
                 || !self.is_paired(recipient, sender)
             {

@@ -124,6 +124,9 @@ pub(crate) struct Conditions {
     pub partition_until_us: u64,
     /// A side then still receives from the sides above it.
     pub is_partition_one_way: bool,
+    /// With a value, links retransmit as TCP does, also across a partition. It is the number of packets
+    /// in a million that are lost between regions.
+    pub packet_loss_ppm: Option<u64>,
     pub receipts_held_until_us: u64,
     /// The validators in the matchers' region receive no message for which it returns `true`.
     pub near_validator_filter: Option<fn(&PeerMessage) -> bool>,

@@ -9,6 +9,7 @@ use bexley_types::{
     ValidatorChange,
 };
 
+use super::STEP_US;
 use crate::{
     Options,
     cluster::NodeId,
@@ -30,6 +31,7 @@ fn run_regional_script(
     script: impl FnOnce(&mut Simulation),
 ) {
     let options = Options {
+        seed: super::read_variable("BEXLEY_SCRIPT_SEED").unwrap_or(0),
         validators: Some(VALIDATOR_COUNT as u64),
         matchers: Some(MATCHERS.len() as u64),
         five_regions: true,
@@ -83,6 +85,34 @@ impl Simulation {
         for delay_us in [duration_us / 2, duration_us] {
             self.events.schedule_after(delay_us, Event::RefreshLinks(None));
         }
+    }
+
+    /// Restarts, pauses and cuts off up to a quarter of the validators each. Returns when the faults end.
+    fn inject_overlapping_faults(&mut self) -> u64 {
+        let now_us = self.get_now_us();
+        let until_us = now_us + self.random.draw_integer(0..2 * SECOND_US);
+        let [restarted, paused, isolated] = [(); 3].map(|()| {
+            let count = self.random.draw_index(VALIDATOR_COUNT / 4 + 1);
+            Vec::from_iter((0..count).map(|_| self.random.draw_index(VALIDATOR_COUNT)))
+        });
+        for (index, node) in self.nodes.iter_mut().enumerate() {
+            node.partition_side = isolated.contains(&index).into();
+        }
+        self.conditions.partition_until_us = until_us;
+        self.pause_nodes(&paused, until_us);
+        restarted.iter().for_each(|node| self.crash_node(*node, false, now_us));
+        self.events.schedule_at(until_us, Event::RefreshLinks(None));
+        until_us
+    }
+
+    fn count_available_voters(&self) -> usize {
+        let now_us = self.get_now_us();
+        let available = self.nodes[..VALIDATOR_COUNT].iter().filter(|node| {
+            (node.partition_side == 0 || now_us >= self.conditions.partition_until_us)
+                && now_us >= node.paused_until_us
+        });
+        let processes = available.filter_map(|node| node.process.as_ref());
+        processes.filter(|it| it.replica.get_status().settlement.is_voting).count()
     }
 
     /// The validators keep their keys.
@@ -208,6 +238,54 @@ fn standby_matchers_in_frankfurt_take_over_after_virginia_is_lost() {
             let proposer = simulation.checkers.chains.get_tip(Tier::Settlement).proposer;
             assert_eq!(simulation.nodes[usize::from(proposer.0)].region, Region::FRANKFURT);
             lost.iter().for_each(|node| simulation.deploy_node(*node));
+        },
+    );
+}
+
+/// The other regions' votes replace those of a row whose link stalls.
+#[test]
+fn a_lost_packet_costs_less_than_its_retransmission() {
+    run_regional_script(
+        |_| {},
+        |simulation| {
+            simulation.conditions.packet_loss_ppm = Some(1_000);
+            assert!(simulation.measure_latency_ms(3 * SECOND_US)[1] < 400);
+        },
+    );
+}
+
+/// As in the fault test's `mix_faults`, a voting quorum exists for only a third of the time.
+#[test]
+fn finality_resumes_whenever_overlapping_faults_leave_a_quorum() {
+    const ROUND_COUNT: usize = 8;
+    const MAX_STALL_US: u64 = 5 * SECOND_US;
+    run_regional_script(
+        |_| {},
+        |simulation| {
+            simulation.conditions.packet_loss_ppm = Some(0);
+            let get_height = |it: &Simulation| it.checkers.chains.get_tip(Tier::Settlement).height;
+            let quorum_size = simulation.checkers.get_validators().get_quorum_size();
+            let (mut stall_us, mut max_stall_us) = (0, 0);
+            for round_index in 0..=ROUND_COUNT {
+                let until_us = match round_index {
+                    ROUND_COUNT => simulation.get_now_us() + MAX_STALL_US + 3 * SECOND_US,
+                    _ => simulation.inject_overlapping_faults(),
+                };
+                let healed_height = (round_index == ROUND_COUNT).then(|| get_height(simulation));
+                while simulation.get_now_us() <= until_us
+                    && healed_height.is_none_or(|height| height == get_height(simulation))
+                {
+                    let height = get_height(simulation);
+                    simulation.advance_time(STEP_US);
+                    let is_stalled = height == get_height(simulation)
+                        && simulation.count_available_voters() >= quorum_size;
+                    stall_us = if is_stalled { stall_us + STEP_US } else { 0 };
+                    max_stall_us = max_stall_us.max(stall_us);
+                }
+                assert_ne!(healed_height, Some(get_height(simulation)));
+            }
+            println!("max_stall_us is {max_stall_us}");
+            assert!(max_stall_us < MAX_STALL_US);
         },
     );
 }
