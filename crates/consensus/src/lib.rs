@@ -29,6 +29,6 @@ pub use message::*;
 pub use regions::{RegionIndex, Regions};
 pub use simplex::{
     LeaderSchedule, MemberState, VoteKind, VotingRules, compute_proposal_limit, count_failed_views,
-    find_lookahead, find_retained_region, is_continued_term, release_region,
+    find_lookahead, find_retained_region, is_continued_term, release_region, release_term,
 };
 pub use topology::{Topology, WIDE_AREA_LOOKAHEAD};

@@ -116,10 +116,18 @@ pub fn release_region(header: &mut BlockHeader) {
     }
 }
 
-/// Returns whether `header` is of a wide-area committee, and not the first block of its term. A voter
+/// Makes the proposal of `header` name no region and end its term, so that no voter refuses it for an omission.
+pub fn release_term(header: &mut BlockHeader) {
+    if let Some(mut term) = find_wide_area_term(header) {
+        (term.near.next_region, term.is_last_block) = (None, true);
+        header.consensus_data = term.encode(true);
+    }
+}
+
+/// Returns whether `header` is of a wide-area committee, and neither starts nor ends its term. A voter
 /// refuses such a block if it omits something although it has room.
 pub fn is_continued_term(header: &BlockHeader) -> bool {
-    find_wide_area_term(header).is_some_and(|term| !term.is_first_block())
+    find_wide_area_term(header).is_some_and(|term| !term.is_first_block() && !term.is_last_block)
 }
 
 /// Returns the number of nullifications between the block of `header` and its parent.

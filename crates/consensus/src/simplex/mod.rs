@@ -21,8 +21,8 @@ use std::{
 };
 
 use bexley_types::{
-    Block, BlockHeader, BlockReference, MemberIndex, MonotonicTime, SECOND_US, View, Vote,
-    VoteCertificate,
+    Block, BlockHeader, BlockReference, MILLISECOND_US, MemberIndex, MonotonicTime, SECOND_US,
+    View, Vote, VoteCertificate,
 };
 
 pub(crate) use self::{chain::Chain, proposals::ProposalStore, timeouts::Timeouts};
@@ -37,7 +37,7 @@ use self::{
 pub use self::{
     leaders::{
         LeaderSchedule, count_failed_views, find_lookahead, find_retained_region,
-        is_continued_term, release_region,
+        is_continued_term, release_region, release_term,
     },
     rules::{MemberState, VoteKind, VotingRules, compute_proposal_limit},
 };
@@ -56,6 +56,10 @@ const MAX_TIMEOUTS_PER_ROUND: u64 = 3;
 /// After near leaders have lost the lead by nullified views, this node marks their region's members as
 /// absent for so long.
 const NEAR_SUSPENSION_US: u64 = 10 * SECOND_US;
+
+/// After a nullification, for a leader outside the matchers' region. The rounds and the votes of the
+/// nearest quorum say nothing of it, and the certificate and its proposal each cross an ocean or two.
+const MIN_DISTANT_LEADER_TIMEOUT_US: u64 = 400 * MILLISECOND_US;
 
 /// A member of the matchers' region without a vote in this many views counts as absent.
 const MAX_NEAR_SILENT_VIEW_COUNT: u64 = 32;
@@ -364,6 +368,12 @@ impl Simplex {
         }
         context.peers.record_view_entry(context.now);
         self.update_term();
+        if self.get_pace() == Pace::Immediate && self.has_distant_leader() {
+            let min_time = context.now.add_us(MIN_DISTANT_LEADER_TIMEOUT_US);
+            let ViewState { leader_check_at, timeout_at, .. } = &mut self.view_state;
+            (*leader_check_at, *timeout_at) =
+                (min_time.max(*leader_check_at), min_time.max(*timeout_at));
+        }
         if self.term.is_first_block() {
             self.timeouts.record_term_start();
         } else if self.topology.lookahead > 0 {
@@ -376,6 +386,11 @@ impl Simplex {
             && self.chain.get_missing_tip().is_none()
             && !self.term.is_first_block();
         self.events.push_back(Event::ViewEntered { has_late_leader });
+    }
+
+    fn has_distant_leader(&self) -> bool {
+        let regions = &self.topology.regions;
+        regions.is_wide_area() && regions.get_region(self.get_leader()) != self.matcher_region
     }
 
     /// A pipelining leader does not wait for the notarization of its last block, so a late one gives it no
@@ -671,7 +686,20 @@ impl Simplex {
             self.proposals.iter_view(view).map(|stored| &stored.block).find(|block| {
                 block.get_header().proposer == leader && self.extends_pipeline(block.get_header())
             });
-        let Some(block) = from_leader.cloned() else { return };
+        let Some(block) = from_leader.cloned() else {
+            // The leader lacked a notarization, and cannot propose again.
+            let is_stale = |header: &BlockHeader| {
+                header.proposer == leader && header.parent_view < self.chain.get_tip_view()
+            };
+            if self.topology.regions.is_wide_area()
+                && view == self.get_view()
+                && self.proposals.iter_view(view).any(|it| is_stale(it.block.get_header()))
+            {
+                self.report_refusal(context, view);
+                self.abandon_view();
+            }
+            return;
+        };
         if !self.is_next_block(block.get_header())
             || self.retains_wrong_region(context, block.get_header())
         {

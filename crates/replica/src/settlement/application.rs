@@ -4,7 +4,7 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use bexley_consensus::{
-    Topology, find_lookahead, find_retained_region, is_continued_term, release_region,
+    Topology, find_lookahead, find_retained_region, is_continued_term, release_region, release_term,
 };
 use bexley_crypto::{Committee, SharedCrypto, ValidatorHistory};
 use bexley_ledger::{BlockError, KeyDirectory, Ledger, LedgerRestorer, SignatureVerifier};
@@ -513,6 +513,11 @@ impl Application for SettlementApplication {
             && has_backlog(MAX_RETAINED_BACKLOG_US)
         {
             release_region(&mut header);
+        }
+        if find_lookahead(&header) > 0
+            && self.batches.has_old_gap(context, &view.tip, &mut self.verifier, MAX_OMISSION_US / 2)
+        {
+            release_term(&mut header);
         }
         let run = self.batches.select_run(context, &view.tip, &mut self.verifier);
         if !may_hold_transactions && run.is_none() && !allows_empty {

@@ -22,6 +22,8 @@ const CANDIDATE_OVERHEAD_BYTES: usize = 512;
 const INVALID_CERTIFICATES_PER_SECOND: u64 = 4;
 /// The most consecutive missing batches that a leader pulls.
 const MAX_PULLED_GAP_LENGTH: u64 = 16;
+/// Under load, the matchers certify this many batches in 0.3 to 0.8 s.
+const MIN_OLD_GAP_DISTANCE: u64 = 32;
 
 /// Who is accountable for a batch. `origin` differs from `sender` for a relayed one.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -89,6 +91,23 @@ fn iter_ancestors<'a>(
 ) -> impl Iterator<Item = &'a ReceiptBatch> {
     std::iter::successors(last, |batch| {
         Some(reachable.get(&batch.get_header().parent_digest)?.batch)
+    })
+}
+
+/// Returns `None` unless `candidate` has a certificate, and a header that `ledger` could accept.
+fn create_check(
+    ledger: &LedgerHead,
+    verifier: &mut SignatureVerifier,
+    key: CandidateKey,
+    candidate: &Candidate,
+) -> Option<impl FnOnce() -> CertificateChecked + Send + use<>> {
+    let (header_digest, certificate) =
+        (candidate.batch.get_digest(), candidate.certificate.clone()?);
+    let set = ledger.check_batch_header(candidate.batch.get_header(), &header_digest).ok()?;
+    let committee = verifier.get_committee(set);
+    Some(move || {
+        let is_valid = committee.verify_batch_certificate(&header_digest, &certificate).is_ok();
+        CertificateChecked { key, header_digest, certificate, is_valid }
     })
 }
 
@@ -330,6 +349,37 @@ impl BatchPool {
             .any(|batch| old_digests.contains(&batch.get_digest()))
     }
 
+    /// Returns whether the next run ends at a missing batch that others may have held for `age_us`. The
+    /// evidence is a certified batch that is that old, or far beyond the gap. It checks at most one certificate.
+    pub fn has_old_gap(
+        &mut self,
+        context: &mut Context<'_>,
+        ledger: &LedgerHead,
+        verifier: &mut SignatureVerifier,
+        age_us: u64,
+    ) -> bool {
+        let (ends, _) = self.find_reachable(ledger);
+        let next_sequence = ledger.get_replay_position().next_batch_sequence;
+        let gap_start = ends.last().map_or(next_sequence, |(key, _)| key.0 + 1);
+        if self.list_candidates(gap_start).next().is_some() {
+            return false;
+        }
+        let evidence = (self.candidates.range((gap_start, FIRST_SOURCE)..))
+            .filter(|((sequence, source), candidate)| {
+                (sequence - gap_start >= MIN_OLD_GAP_DISTANCE
+                    || context.now.get_us_since(candidate.received_at) > age_us)
+                    && self.invalid_certificates.get_backlog_us(context.now, source) == 0
+            })
+            .min_by_key(|((_, source), candidate)| (!candidate.is_verified, source.is_indirect));
+        let Some((&key, candidate)) = evidence else { return false };
+        if !candidate.is_verified
+            && let Some(check_certificate) = create_check(ledger, verifier, key, candidate)
+        {
+            self.record_check(context, check_certificate());
+        }
+        self.candidates.get(&key).is_some_and(|candidate| candidate.is_verified)
+    }
+
     /// Checks the certificate that would extend the next run most, if it is from a matcher with no
     /// recent failure. One pairing per proposal thus covers every batch that has arrived.
     pub fn check_newest_certificate(
@@ -376,10 +426,7 @@ impl BatchPool {
                 let backlog_us = self.invalid_certificates.get_backlog_us(context.now, source);
                 (backlog_us, source.is_indirect, !*sequence)
             })?;
-        let (header_digest, certificate) =
-            (candidate.batch.get_digest(), candidate.certificate.clone()?);
-        let set = ledger.check_batch_header(candidate.batch.get_header(), &header_digest).ok()?;
-        let committee = verifier.get_committee(set);
+        let check_certificate = create_check(ledger, verifier, key, candidate)?;
         if !self.invalid_certificates.has_allowance(context.now, &key.1) {
             context.schedule_poll(
                 context.now.add_us(bexley_types::SECOND_US / INVALID_CERTIFICATES_PER_SECOND),
@@ -388,10 +435,7 @@ impl BatchPool {
         }
         let is_trusted = !key.1.is_indirect
             && self.invalid_certificates.get_backlog_us(context.now, &key.1) == 0;
-        Some((is_trusted, move || {
-            let is_valid = committee.verify_batch_certificate(&header_digest, &certificate).is_ok();
-            CertificateChecked { key, header_digest, certificate, is_valid }
-        }))
+        Some((is_trusted, check_certificate))
     }
 
     pub fn finish_certificate_check(

@@ -1,7 +1,8 @@
 //! The transactions that validators have reported as overdue. A leader proposes them before those of
 //! its pool, so no backlog explains their omission. See `journal/near-leaders.md`.
 //!
-//! Each source has its own slot, which holds its last report, so no flood displaces another's.
+//! Each source has its own slot, so no flood displaces another's. It holds the last report, and as many of
+//! the earlier transactions again, so that a later report neither restarts their age nor hides them from a leader.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -87,7 +88,7 @@ impl ReportedTransactions {
         self.slots.is_empty()
     }
 
-    /// Replaces the last report of `source`. `transactions` are within the limits.
+    /// `transactions` are within the limits.
     pub fn insert_report<'a>(
         &mut self,
         now: MonotonicTime,
@@ -96,7 +97,7 @@ impl ReportedTransactions {
         source: ReportSource,
         transactions: Vec<Transaction>,
     ) -> CheckedReport {
-        let previous = self.slots.remove(&source).unwrap_or_default();
+        let mut previous = self.slots.remove(&source).unwrap_or_default();
         let (mut entries, mut has_invalid_signature) = (Vec::new(), false);
         for transaction in transactions {
             let digest = transaction.compute_digest();
@@ -115,6 +116,10 @@ impl ReportedTransactions {
             }
         }
         let transactions = entries.iter().map(|entry| entry.transaction.clone()).collect();
+        previous.retain(|old| entries.iter().all(|entry| entry.digest != old.digest));
+        previous.sort_by_cached_key(|it| (!is_executable(ledger, &it.transaction), it.reported_at));
+        let kept = previous.iter().map(|entry| entry.transaction.clone()).collect();
+        entries.extend(previous.into_iter().take(limit_report(kept).len()));
         self.slots.extend((!entries.is_empty()).then_some((source, entries)));
         CheckedReport { source, transactions, has_invalid_signature }
     }
@@ -226,6 +231,22 @@ mod tests {
         let selected =
             reported.prepend_to(&chain.ledger, [].iter(), vec![other; MAX_TRANSACTIONS_PER_BLOCK]);
         assert_eq!((selected.len(), &selected[0]), (MAX_TRANSACTIONS_PER_BLOCK, &deposit));
+    }
+
+    #[test]
+    fn a_later_report_of_the_same_source_keeps_a_waiting_transaction() {
+        let (chain, mut reported, deposit) = report_deposit();
+        let genesis = &chain.genesis;
+        let mut verifier = SignatureVerifier::new(genesis.crypto.clone(), genesis.chain_id);
+        let source = ReportSource { sender: NodeKey::ZERO, origin: NodeKey::ZERO };
+        for multiplier in 1..30 {
+            let operation = GovernanceOperation::SetAllowance { account: None, multiplier };
+            let (now, report) = (MonotonicTime(1), vec![chain.create_proposal(operation)]);
+            reported.insert_report(now, (&chain.ledger, &mut verifier), [].iter(), source, report);
+        }
+        let oldest = reported.find_oldest(&chain.ledger, [].iter());
+        assert_eq!(oldest, Some((&deposit, MonotonicTime(0))));
+        assert_eq!(reported.slots[&source].len(), 1 + MAX_REPORTED_TRANSACTION_COUNT);
     }
 
     #[test]

@@ -62,6 +62,7 @@ impl Simulation {
             (get_nonce(self), self.generate_withdrawal(AssetId(0), Amount(1_000)));
         let transaction = self.genesis.sign_command(OwnerCommand::new(account, nonce, operation));
         let distant = self.list_nodes(|node| node.region != Region::default());
+        self.wait_until(|it| it.get_process(distant[0]).replica.get_status().is_ready);
         self.send_query_to(distant[0], Query::SubmitTransaction(Box::new(transaction)));
         let delay_us = self.measure_wait_us(|it| get_nonce(it) > nonce);
         println!("the withdrawal is final after {delay_us} us");
@@ -150,6 +151,25 @@ fn near_leaders_that_drop_forwarded_transactions_propose_reported_ones_and_lose_
         }
         simulation.advance_time(5 * SECOND_US);
         assert_eq!(count_skipped(simulation), skipped_count);
+    });
+}
+
+/// No near leader can pull the batches either, as if it had just returned from a partition.
+#[test]
+fn a_leader_that_lacks_a_batch_ends_its_term_and_loses_no_view() {
+    let is_omitted = |message: &PeerMessage| {
+        matches!(message, PeerMessage::ReceiptBatch(delivery)
+            if delivery.certified.batch.get_header().batch_sequence % 16 == 15)
+    };
+    run_colluding_script(is_omitted, |simulation| {
+        let get_settled_end =
+            |it: &Simulation| it.checkers.ledger.get_replay_position().next_batch_sequence;
+        let first_sequence = get_settled_end(simulation);
+        simulation.wait_until(|it| {
+            it.send_requotes(STEP_US);
+            get_settled_end(it) > first_sequence + 32
+        });
+        assert_eq!(simulation.coverage.get_count("omitting_blocks_refused_total"), 0);
     });
 }
 

@@ -136,7 +136,12 @@ impl GridRouter {
         simplex: &Simplex,
         certificate: VoteCertificate,
     ) {
-        let routes = self.collector.adopt_working_routes(context, &self.pools, certificate.vote);
+        let mut routes =
+            self.collector.adopt_working_routes(context, &self.pools, certificate.vote);
+        // The voters' wait for the next leader has begun, and its row's relay may be dead.
+        if matches!(certificate.vote, Vote::Nullify(_)) && context.topology.regions.is_wide_area() {
+            routes.push((simplex.get_leader(), Hop::Direct));
+        }
         // The commit of a block that ends the epoch drops this instance.
         if let Vote::Finalize(block) = certificate.vote
             && let Some(stored) = simplex.get_proposals().find_proposal(&block.digest)
