@@ -17,7 +17,7 @@ from ..history import History
 from ..ledger_model import replay_ledger
 from ..matching_model import MatchingModel, replay_order_log
 from ..protocol import GENERATION_SIZE, Fill, compute_digest
-from .recovery import READY_BLOCK_AGE_US
+from .recovery import READY_BLOCK_AGE_US, find_halt_end
 from .trading import AckComparer
 
 EFFECT_NAMES = {"order": "Order", "cancelled": "Cancelled", "unlock_issued": "UnlockIssued"}
@@ -128,7 +128,9 @@ def check_gateway_pages(history: History) -> Iterator[str]:
             else:
                 start = indexes.get(ids[0], -1) if ids else 0
             due_time = compute_due_time(history, blocks, event)
-            due_count = bisect_left(rows, due_time, key=lambda row: row.timestamp)
+            due_count = bisect_left(
+                rows, due_time, key=lambda it: max(it.timestamp, find_halt_end(history, it.height))
+            )
             if not is_page_correct(event, rows, start, due_count):
                 yield f"{event['node']}, {context}: {ids[:1]} to {ids[-1:]}, {due_count} are due"
     for event in history.list_http_calls("candles"):

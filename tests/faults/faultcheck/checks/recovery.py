@@ -1,13 +1,44 @@
 """Promises about nodes that fail and return."""
 
+from bisect import bisect_left
 from collections.abc import Iterator
 
 from ..chain import TIERS, get_header, index_blocks
 from ..codec import Struct
-from ..history import History
+from ..history import History, cache_in_history
 from ..protocol import SECOND_US
 
 READY_BLOCK_AGE_US = 7 * SECOND_US
+HALT_US = 2 * SECOND_US
+
+
+@cache_in_history
+def list_finality_times(history: History) -> list[tuple[int, int]]:
+    """Return each new record of the nodes' settlement heights, with the time of its response."""
+    heights = [
+        (event["time_us"], status["settlement"]["height"])
+        for event, status in history.list_responses("Status")
+    ]
+    heights += [
+        (event["time_us"], get_header(block)["height"])
+        for event, block in history.list_responses("Block")
+    ]
+    records = [(0, 0)]
+    for time_us, height in sorted(heights):
+        if height > records[-1][0]:
+            records.append((height, time_us))
+    return records
+
+
+def find_halt_end(history: History, height: int) -> int:
+    """Return HALT_US before any node showed a settlement block of at least height, or 0.
+
+    A node may serve a halted chain's last state. Without a halt, this precedes the timestamp of the
+    block before height, and so excuses nothing.
+    """
+    records = list_finality_times(history)
+    index = bisect_left(records, (height, 0))
+    return records[index][1] - HALT_US if index < len(records) else 0
 
 
 def iterate_reads(history: History) -> Iterator[tuple[Struct, str, int, int]]:
@@ -41,7 +72,10 @@ def check_catch_up(history: History) -> Iterator[str]:
         block = blocks[tier].get(height)
         if not block and blocks[tier] and height < min(blocks[tier]):
             block = blocks[tier][min(blocks[tier])]
-        if times and block and get_header(block)["timestamp"] < times[-1] - READY_BLOCK_AGE_US:
+        if not times or not block:
+            continue
+        halt_end = find_halt_end(history, height + 1) if tier == "Settlement" else 0
+        if max(get_header(block)["timestamp"], halt_end) < times[-1] - READY_BLOCK_AGE_US:
             yield f"{event['node']}, started at {times[-1]}, answered at old {tier} height {height}"
 
 
