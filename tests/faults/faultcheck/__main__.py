@@ -27,6 +27,7 @@ from .upgrade import REPOSITORY, Upgrade
 SCHEDULE_CHECKERS = CHECKERS.keys() - PROGRAM_CHECKERS
 CHECKERS_BY_SIZE = {
     "governance": GOVERNANCE_CHECKERS,
+    "regional": (*GOVERNANCE_CHECKERS, "catch_up", "gateway_pages"),
     "sessions": SESSION_CHECKERS,
     "upgrade": PROGRAM_CHECKERS,
 }
