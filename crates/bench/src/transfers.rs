@@ -35,7 +35,8 @@ use super::{
 /// Each client submits to one validator at a time.
 const RATE_PER_CLIENT: u32 = 100;
 const MAX_CLIENT_COUNT: u32 = 16;
-const CONCURRENT_READ_COUNT: usize = 256;
+/// A client's validator can be 200 ms away.
+const CONCURRENT_READ_COUNT: usize = 8_192;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct TransferMeasurements {
@@ -126,7 +127,7 @@ impl TransferLoad {
                     next_nonce: Some(read_nonce(client, account).await?),
                 })
             })
-            .buffered(CONCURRENT_READ_COUNT)
+            .buffer_unordered(CONCURRENT_READ_COUNT)
             .try_collect()
             .await
             .context("cannot read the nonces for --transactions-per-second")?;
