@@ -161,3 +161,11 @@ open accounts through them instead of through deposits. The other seeds, the scr
 
 Two fault tests in `web/test/funds.test.js` depended on the page's old calls. The test of an expired unlock waited for a read of `/genesis`, and now waits for the lookup of the request. The mocked ack of a void unlock gained
 the `log_height` that every real ack has. Their faults and assertions are unchanged, and an independent model reviewed both.
+
+## Reads of a halted chain
+
+`catch_up` and `gateway_pages` dated a state by its block's timestamp, so they failed whenever the settlement chain halted for 7 s and a matcher or a gateway restarted meanwhile. The manual lets such a node serve the halted
+chain's last state, and [`mix_faults` halts the chain](stalls-across-regions.md) across regions. They now date a state no earlier than 2 s before any node showed a later block. Without a halt, that is the old rule.
+
+`colluding_near_leaders_cannot_censor_a_withdrawal` now waits until its validator is ready. In seed 55, that validator answered `Syncing`, and the test timed another client's transaction. No limit, fault or seed changed in either test,
+and an independent model reviewed both changes.

@@ -80,4 +80,4 @@ So the test demanded too much, and [now permits](changed-tests.md#refusals-acros
 With 1,000 real validators, 676 refused one block at start-up for an overdue batch. A leader that lacks a batch explains that, but I did not reproduce it.
 
 The colluders' test exceeds its 3.5 s in 5 of 96 seeds, with up to 4.2 s, both before and after these changes. In seed 4, the voters split on the first refused block,
-the second view waited 0.6 s for its timeout, and the first leader of the full order lost its view too, because its proposal was verified by only 8 voters in time. That is not fixed.
+the second view waited 0.6 s for its timeout, and the first leader of the full order lost its view too, because its proposal was verified by only 8 voters in time. [A later entry](stalls-across-regions.md#lost-views) has the causes of both.
