@@ -154,25 +154,6 @@ fn near_leaders_that_drop_forwarded_transactions_propose_reported_ones_and_lose_
     });
 }
 
-/// No near leader can pull the batches either, as if it had just returned from a partition.
-#[test]
-fn a_leader_that_lacks_a_batch_ends_its_term_and_loses_no_view() {
-    let is_omitted = |message: &PeerMessage| {
-        matches!(message, PeerMessage::ReceiptBatch(delivery)
-            if delivery.certified.batch.get_header().batch_sequence % 16 == 15)
-    };
-    run_colluding_script(is_omitted, |simulation| {
-        let get_settled_end =
-            |it: &Simulation| it.checkers.ledger.get_replay_position().next_batch_sequence;
-        let first_sequence = get_settled_end(simulation);
-        simulation.wait_until(|it| {
-            it.send_requotes(STEP_US);
-            get_settled_end(it) > first_sequence + 32
-        });
-        assert_eq!(simulation.coverage.get_count("omitting_blocks_refused_total"), 0);
-    });
-}
-
 #[test]
 fn leaders_follow_the_matchers_to_another_region() {
     run_configured_script((VALIDATOR_COUNT as u64, 4), false, use_five_regions, |simulation| {

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bexley_consensus::Topology;
-use bexley_replica::Role;
+use bexley_replica::{PeerMessage, Role};
 use bexley_types::{
     Epoch, GovernanceOperation, MILLISECOND_US, MemberIndex, RulesVersion, SECOND_US, Tier,
     ValidatorChange,
@@ -286,6 +286,23 @@ fn finality_resumes_whenever_overlapping_faults_leave_a_quorum() {
             }
             println!("max_stall_us is {max_stall_us}");
             assert!(max_stall_us < MAX_STALL_US);
+        },
+    );
+}
+
+/// No near leader can pull that batch either, as if it had just returned from a partition.
+#[test]
+fn a_leader_that_lacks_a_batch_ends_its_term_and_loses_no_view() {
+    run_regional_script(
+        |_| {},
+        |simulation| {
+            simulation.conditions.near_validator_filter = Some(|message| {
+                matches!(message, PeerMessage::ReceiptBatch(delivery)
+                    if delivery.certified.batch.get_header().batch_sequence % 128 == 0)
+            });
+            assert!(simulation.measure_latency_ms(2 * SECOND_US)[1] < 1_500);
+            assert_eq!(simulation.coverage.get_count("omitting_blocks_refused_total"), 0);
+            simulation.conditions.near_validator_filter = None;
         },
     );
 }
