@@ -180,6 +180,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [order-history-tables](order-history-tables.md) | The order history at 300,000 actions a second |
 | [index-at-10000-markets](index-at-10000-markets.md) | The gateway's index and lists with 10,000 markets |
 | [public-gateways](public-gateways.md) | Proxies, other origins and probes |
+| [order-level-feed](order-level-feed.md) | The book by order, and the streams of balances and statuses |
 | [relays](relays.md) | Relays for 100,000 subscribers |
 | [gateway-lag](gateway-lag.md) | How an overloaded gateway reports it |
 | [python-sessions-and-payments](python-sessions-and-payments.md) | Sessions and payments in the Python client |

@@ -220,3 +220,10 @@ was 344 to 387 ms. The tail came after the region returned, and had not ended wi
 
 **Question for the cluster.** Twelve matchers at 450,000 actions a second need about 54 cores, so one machine cannot show which of four limits refuses them: the block's size, an origin's share of it, the number of concurrent signature checks, or the
 admission window. And in which queue does a cancel wait there? It takes 12 machines, one for the validators and two for the load.
+
+## What the machines add to a block
+
+**Question for the cluster.** On one machine, validators that share two cores in groups of eight finalize a block in 165 ms at 10 blocks a second. Where do the other 100 to 200 ms go with 1,000 of them on virtual machines? Does pacing by
+the measured delay find the best interval there? And which stage grows in a `crash`, and with 5,000 transactions a second? Only the target's own layout has those rows and links.
+
+**A second question for twelve matchers.** Their traces showed slow leaders, and votes that queue behind data in the machines' tunnels. One machine has neither. Which of the fixes for them shorten the acks' tail there?

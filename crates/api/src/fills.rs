@@ -4,7 +4,7 @@ use bexley_types::{self as types, ReceiptOutcome, encode_value};
 use borsh::BorshSerialize;
 use serde::Serialize;
 
-use super::{FillId, LedgerTime, Level, Side, Uint64, json_types};
+use super::{FillId, Int128, LedgerTime, Level, Side, Uint64, json_types};
 use crate::error::get_variant_name;
 
 json_types! {
@@ -38,6 +38,12 @@ json_types! {
         /// rebate: the maker gets it on the atoms that it pays, rounded down.
         pub maker_fee_ppm: i32,
         pub taker_fee_ppm: u32,
+        /// In atoms of `maker_fee_asset`, and negative for a rebate. Only a settled fill pays it. These
+        /// four are null if the gateway does not know the market yet, or the fill's amounts are invalid.
+        pub maker_fee: Option<Int128>,
+        pub maker_fee_asset: Option<u16>,
+        pub taker_fee: Option<Int128>,
+        pub taker_fee_asset: Option<u16>,
         pub epoch: Uint64,
         pub receipt_sequence: Uint64,
         /// The settlement block. Null for `certified` and `void`.

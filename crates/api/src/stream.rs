@@ -8,15 +8,16 @@ use serde_with::{DeserializeFromStr, SerializeDisplay};
 use utoipa::ToSchema;
 
 use crate::{
-    AggregatedTrades, ApiError, BlockSummary, BookSnapshot, BookUpdate, Fill, OrderList,
-    RequestAck, Uint64, json_types,
+    AccountBalances, AggregatedTrades, ApiError, BlockSummary, BookOrders, BookOrdersUpdate,
+    BookSnapshot, BookUpdate, Fill, MarketStatuses, OrderList, RequestAck, Uint64, json_types,
 };
 
 /// The depths of `book:MARKET:DEPTH`.
 pub const BOOK_DEPTHS: [u8; 3] = [5, 20, 100];
 
-/// `book:MARKET`, `book:MARKET:DEPTH` with a `DEPTH` of 5, 20 or 100, `trades:MARKET`,
-/// `aggregated_trades:MARKET`, `orders:ACCOUNT`, `fills:ACCOUNT` or `blocks`.
+/// `book:MARKET`, `book:MARKET:DEPTH` with a `DEPTH` of 5, 20 or 100, `book_orders:MARKET`,
+/// `trades:MARKET`, `aggregated_trades:MARKET`, `orders:ACCOUNT`, `fills:ACCOUNT`, `balances:ACCOUNT`,
+/// `markets` or `blocks`.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, Hash, SerializeDisplay, DeserializeFromStr, ToSchema,
 )]
@@ -28,17 +29,20 @@ pub enum Topic {
     Book(MarketId),
     /// The best levels of each side, up to one of `BOOK_DEPTHS`.
     BookTop(MarketId, u8),
+    BookOrders(MarketId),
     Trades(MarketId),
     AggregatedTrades(MarketId),
     Orders(AccountId),
     Fills(AccountId),
+    Balances(AccountId),
+    Markets,
     Blocks,
 }
 
 impl Topic {
     /// The other topics follow the settlement chain.
     pub fn is_of_order_log(self) -> bool {
-        matches!(self, Self::Book(_) | Self::BookTop(..) | Self::Orders(_))
+        !matches!(self, Self::Trades(_) | Self::AggregatedTrades(_) | Self::Fills(_) | Self::Blocks)
     }
 
     /// Returns the number of the market or the account, or else 0.
@@ -46,16 +50,17 @@ impl Topic {
         match self {
             Self::Book(market)
             | Self::BookTop(market, _)
+            | Self::BookOrders(market)
             | Self::Trades(market)
             | Self::AggregatedTrades(market) => market.0.into(),
-            Self::Orders(account) | Self::Fills(account) => account.0,
-            Self::Blocks => 0,
+            Self::Orders(account) | Self::Fills(account) | Self::Balances(account) => account.0,
+            Self::Markets | Self::Blocks => 0,
         }
     }
 
     /// Returns whether a subscription without a cursor starts with a snapshot.
     pub fn has_snapshots(self) -> bool {
-        matches!(self, Self::Book(_) | Self::BookTop(..) | Self::Orders(_))
+        self.is_of_order_log()
     }
 }
 
@@ -68,6 +73,9 @@ impl fmt::Display for TopicName {
             Topic::Trades(market) => write!(formatter, "trades:{market}"),
             Topic::Orders(account) => write!(formatter, "orders:{account}"),
             Topic::Fills(account) => write!(formatter, "fills:{account}"),
+            Topic::BookOrders(market) => write!(formatter, "book_orders:{market}"),
+            Topic::Balances(account) => write!(formatter, "balances:{account}"),
+            Topic::Markets => formatter.write_str("markets"),
             Topic::Blocks => formatter.write_str("blocks"),
         }
     }
@@ -89,13 +97,16 @@ impl FromStr for TopicName {
             Some(("trades", market)) => market.parse().ok().map(Topic::Trades),
             Some(("orders", account)) => account.parse().ok().map(Topic::Orders),
             Some(("fills", account)) => account.parse().ok().map(Topic::Fills),
+            Some(("book_orders", market)) => market.parse().ok().map(Topic::BookOrders),
+            Some(("balances", account)) => account.parse().ok().map(Topic::Balances),
+            None if text == "markets" => Some(Topic::Markets),
             _ => (text == "blocks").then_some(Topic::Blocks),
         };
         topic.map(Self).ok_or_else(|| {
             format!(
                 "topic {text:?} is not book:MARKET, book:MARKET:DEPTH with a DEPTH in \
-                 {BOOK_DEPTHS:?}, trades:MARKET, aggregated_trades:MARKET, orders:ACCOUNT, \
-                 fills:ACCOUNT or blocks"
+                 {BOOK_DEPTHS:?}, book_orders:MARKET, trades:MARKET, aggregated_trades:MARKET, \
+                 orders:ACCOUNT, fills:ACCOUNT, balances:ACCOUNT, markets or blocks"
             )
         })
     }
@@ -153,6 +164,15 @@ json_types! {
         /// Replaces the client's book.
         BookSnapshot(BookSnapshot),
         BookUpdate(BookUpdate),
+        /// Replaces the client's book of orders.
+        BookOrdersSnapshot(BookOrders),
+        BookOrdersUpdate(BookOrdersUpdate),
+        /// Replaces the client's balances.
+        BalancesSnapshot(AccountBalances),
+        /// Every market.
+        MarketsSnapshot(MarketStatuses),
+        /// The markets that are new, or whose status has changed.
+        MarketsUpdate(MarketStatuses),
         /// Replaces the client's open orders.
         OrdersSnapshot(OrderList),
         /// Each change in one order log block, in order.

@@ -5,7 +5,7 @@
 //! | `gateway-stage` | Reads and stages settlement blocks |
 //! | `gateway-index` | Writes the index |
 //! | `gateway-history`, `gateway-flush` | Write the order history's journal, and its tables |
-//! | `gateway-fills`, `gateway-orders` | Encode and publish the feeds |
+//! | `gateway-fills`, `gateway-orders`, `gateway-state` | Encode and publish the feeds |
 //! | `gateway` | HTTP and WebSocket connections, and submissions |
 //! | `gateway-read` | Every read, at a lower priority |
 

@@ -7,7 +7,7 @@ use std::{
 
 use bexley_api::{ApiError, ApiResult, BookSnapshot, DemoKey, ErrorCode};
 use bexley_types::{
-    AccountId, BlockHeight, ChainId, MarketId, SettlementBlock,
+    AccountId, BlockHeight, ChainId, Market, MarketId, SettlementBlock,
     client_protocol::{CallError, LedgerView, LogPosition, Query, Response, TradingAccountView},
 };
 use futures_util::{StreamExt, future::OptionFuture};
@@ -23,7 +23,7 @@ use crate::{
     api::MemberProbes,
     client_gate::ClientGate,
     feeds::Feeds,
-    index::{Index, IndexError},
+    index::{FillRecord, Index, IndexError},
     limits::Limits,
     order_history::OrderHistory,
 };
@@ -140,7 +140,21 @@ impl GatewayState {
         let ledger: Arc<LedgerView> =
             query_follower!(self, query, Response::Ledger(it) => it.into());
         *self.ledger.lock() = Some(ledger.clone());
+        self.feeds.fills.record_markets(&ledger.markets);
         Ok(ledger)
+    }
+
+    /// Returns the listings of `records`, by market, as far as the follower knows them. Only their
+    /// units and assets are current.
+    pub async fn list_fill_markets(&self, records: &[&[FillRecord]]) -> Arc<[Market]> {
+        let markets = self.feeds.fills.get_markets();
+        let is_known = |record: &FillRecord| usize::from(record.id.market.0) < markets.len();
+        if !records.iter().copied().flatten().all(is_known)
+            && let Response::Ledger(ledger) = self.backend.query(Query::GetLastLedger).await
+        {
+            self.feeds.fills.record_markets(&ledger.markets);
+        }
+        self.feeds.fills.get_markets()
     }
 
     pub async fn check_market(&self, market: u16) -> ApiResult<MarketId> {

@@ -5,7 +5,7 @@
 use bexley_types::{
     AccountId, ActionError, BlockHeight, BookGeneration, Fill, FillId, MarketId, OrderSession,
     Side, Timestamp,
-    client_protocol::{OrderStatus, OrderView},
+    client_protocol::{OrderStatus, OrderView, QueuedOrder},
 };
 
 /// One change to the books. An order leaves them in the block from which it can no longer match,
@@ -18,13 +18,29 @@ pub enum BookEvent {
         side: Side,
         price_ticks: u64,
         quantity_lots: u64,
+        queue: QueueEvent,
     },
     OrderChanged(OrderEvent),
+    /// The account's reserved or pending funds changed without an `OrderChanged`.
+    ClaimChanged {
+        account: AccountId,
+    },
     /// It precedes the `OrderChanged` of its maker and of its taker.
     Filled {
         fill_id: FillId,
         fill: Fill,
     },
+}
+
+/// The change of one order that changed a price level.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct QueueEvent {
+    /// Its `lots` are 0 if it left the level.
+    pub order: QueuedOrder,
+    /// 0 if it joined the end of the level.
+    pub previous_lots: u64,
+    /// `compute_book_checksum` of the market afterwards.
+    pub checksum: u64,
 }
 
 /// Identifies one executed `Place` action, and orders them as the log does.

@@ -16,4 +16,4 @@ pub use engine::{
     AdmissionRule, EngineRestorer, LogBlockResult, MatchingEngine, PayloadResults, PayloadUsage,
     RestoreError,
 };
-pub use feed_events::{BookEvent, CloseReason, OrderEvent, OrderEventKind, OrderId};
+pub use feed_events::{BookEvent, CloseReason, OrderEvent, OrderEventKind, OrderId, QueueEvent};

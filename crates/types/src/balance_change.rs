@@ -137,6 +137,31 @@ impl ReceiptBody {
 }
 
 impl Fill {
+    /// Returns what the maker and what the taker receive before fees, unless an amount overflows.
+    fn compute_proceeds(&self, market: &Market) -> Option<[(AssetId, Amount); 2]> {
+        let base = (market.base_asset, market.compute_base_amount(self.quantity_lots)?);
+        let quote = (
+            market.quote_asset,
+            market.compute_quote_amount(self.price_ticks, self.quantity_lots)?,
+        );
+        Some(if self.taker_side == Side::Buy { [quote, base] } else { [base, quote] })
+    }
+
+    /// Returns the asset and the atoms of the maker's and of the taker's fee. A rebate is negative.
+    pub fn compute_net_fees(
+        &self,
+        market: &Market,
+        fee_rates: FeeRates,
+    ) -> Option<[(AssetId, i128); 2]> {
+        let [to_maker, to_taker] = self.compute_proceeds(market)?;
+        let fees = fee_rates.compute_fees(to_maker.1, to_taker.1);
+        let maker_fee = match fee_rates.maker_ppm < 0 {
+            true => (to_taker.0, -i128::from(fees.maker_rebate.0)),
+            false => (to_maker.0, fees.maker_fee.0.into()),
+        };
+        Some([maker_fee, (to_taker.0, fees.taker_fee.0.into())])
+    }
+
     /// Yields the nonzero changes of a fill that has settled: those of the base asset, and then
     /// those of the quote asset.
     pub fn iter_balance_changes(
@@ -146,12 +171,8 @@ impl Fill {
         fee_rates: FeeRates,
         fee_account: AccountId,
     ) -> impl Iterator<Item = BalanceChange> + use<> {
-        let (base, quote) = (market.compute_base_amount(self.quantity_lots))
-            .zip(market.compute_quote_amount(self.price_ticks, self.quantity_lots))
-            .expect("the amounts of a settled fill do not overflow");
-        let (base, quote) = ((market.base_asset, base), (market.quote_asset, quote));
-        let is_taker_buying = self.taker_side == Side::Buy;
-        let (to_taker, to_maker) = if is_taker_buying { (base, quote) } else { (quote, base) };
+        let [to_maker, to_taker] =
+            self.compute_proceeds(market).expect("the amounts of a settled fill do not overflow");
         let FillFees { maker_fee, taker_fee, maker_rebate } =
             fee_rates.compute_fees(to_maker.1, to_taker.1);
         let (maker, taker) = (self.maker_account, self.taker_account);
@@ -162,7 +183,7 @@ impl Fill {
             (ChangeKind::Fill, (taker, maker), to_maker.0, to_maker.1),
             (ChangeKind::Fee, (maker, fee_account), to_maker.0, maker_fee),
         ];
-        payments.sort_by_key(|(_, _, asset, _)| *asset != base.0);
+        payments.sort_by_key(|(_, _, asset, _)| *asset != market.base_asset);
         (payments.into_iter().filter(|(.., amount)| *amount != Amount::ZERO))
             .flat_map(|(kind, parties, asset, amount)| {
                 BalanceChange::for_payment(kind, parties, asset, amount)

@@ -40,6 +40,7 @@ from .errors import (
     TransactionOutcomeUnknownError,
 )
 from .genesis import GenesisHeader
+from .order_queues import OrderQueues, QueuedOrder
 from .order_stream import OrderStream
 from .receipts import Fill, FillId
 from .session_switch import SessionSwitch
@@ -93,6 +94,7 @@ __all__ = [
     "LockDeadlineError",
     "Message",
     "MoveLocked",
+    "OrderQueues",
     "OrderStream",
     "Place",
     "PlaceWithOptions",
@@ -100,6 +102,7 @@ __all__ = [
     "PostOnly",
     "ProofError",
     "PublicDestinationWarning",
+    "QueuedOrder",
     "RequestOutcomeUnknownError",
     "RevocationUnconfirmedError",
     "RevokeTradingKey",

@@ -14,7 +14,8 @@ use bexley_workload::trace::format_side;
 use crate::history::VerifiedChain;
 
 const HEADER: &str = "market,fill_sequence,maker_account,maker_client_order_id,taker_account,\
-                      taker_client_order_id,taker_side,price_ticks,quantity_lots,book_generation";
+                      taker_client_order_id,taker_side,price_ticks,quantity_lots,book_generation,\
+                      time_us";
 
 /// Returns the row count.
 pub fn export_fills(cluster: &Cluster, path: &Path) -> Result<u64> {
@@ -42,7 +43,7 @@ fn write_fills(output: &mut impl Write, block: &SettlementBlock) -> io::Result<u
         {
             writeln!(
                 output,
-                "{},{fill_sequence},{},{},{},{},{},{},{},{}",
+                "{},{fill_sequence},{},{},{},{},{},{},{},{},{}",
                 receipt.market,
                 fill.maker_account,
                 fill.maker_client_order_id,
@@ -51,7 +52,8 @@ fn write_fills(output: &mut impl Write, block: &SettlementBlock) -> io::Result<u
                 format_side(fill.taker_side),
                 fill.price_ticks,
                 fill.quantity_lots,
-                batch.get_header().book_generation
+                batch.get_header().book_generation,
+                batch.get_header().log_time.0
             )?;
             row_count += 1;
         }

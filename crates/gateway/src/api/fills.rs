@@ -107,10 +107,11 @@ async fn read_page(
     }
     let last_position = page.items.last().map_or(0, |record| record.position);
     certified.retain(|record| record.position > last_position);
+    let markets = state.list_fill_markets(&[&page.items, &certified]).await;
     Ok(Json(FillPage {
-        fills: page.items.iter().map(Fill::from).collect(),
+        fills: page.items.iter().map(|record| record.describe_fill(&markets)).collect(),
         next_cursor: page.next_cursor.map(FillId),
-        certified: certified.iter().map(Fill::from).collect(),
+        certified: certified.iter().map(|record| record.describe_fill(&markets)).collect(),
         indexed_height,
     }))
 }
@@ -202,5 +203,6 @@ pub async fn get_fill(
         }
     };
     let record = state.find_indexed_item(find_fill).await?;
-    Ok(Json((&record.ok_or_else(|| state.describe_missing(format!("fill {id}")))?).into()))
+    let record = record.ok_or_else(|| state.describe_missing(format!("fill {id}")))?;
+    Ok(Json(record.describe_fill(&state.list_fill_markets(&[&[record]]).await)))
 }

@@ -22,6 +22,7 @@ mod withdrawals;
 
 use std::{sync::Arc, time::Duration};
 
+pub use accounts::check_account;
 use axum::{
     Json, Router,
     extract::DefaultBodyLimit,

@@ -5,7 +5,7 @@ use axum::{
     extract::{Path, State},
 };
 use bexley_api::{
-    ApiError, ApiResult, Encoded, ErrorCode, Fill, FillId, FillStatus, LockedMove, Receipt, Uint64,
+    ApiError, ApiResult, Encoded, ErrorCode, FillId, FillStatus, LockedMove, Receipt, Uint64,
     Unlock,
 };
 use bexley_types::{
@@ -66,7 +66,8 @@ fn describe_missing_receipt(market: MarketId, sequence: u64) -> ApiError {
     ApiError::for_missing(format!("final receipt {sequence} of market {market}"))
 }
 
-fn describe_receipt(
+async fn describe_receipt(
+    state: &SharedState,
     block: &SettlementBlock,
     market: MarketId,
     sequence: u64,
@@ -76,6 +77,7 @@ fn describe_receipt(
     let (status, rejection_reason) = FillStatus::describe_outcome(entry.outcome);
     let mut records = BlockEntries::new(block).fills;
     records.retain(|record| (record.id.market, record.receipt_sequence) == (market, sequence));
+    let markets = state.list_fill_markets(&[&records]).await;
     let (unlock, locked_move) = match types::Receipt::decode(entry.bytes)
         .map(|receipt| receipt.body)
     {
@@ -101,7 +103,7 @@ fn describe_receipt(
         deadline_us: Uint64(batch.get_header().deadline.0),
         certified_batch_digest: block.payloads[entry.certified_index].get_digest().to_string(),
         certificate: (&entry.run.certificate).into(),
-        fills: records.iter().map(Fill::from).collect(),
+        fills: records.iter().map(|record| record.describe_fill(&markets)).collect(),
         unlock,
         locked_move,
     })
@@ -146,7 +148,9 @@ pub async fn get_receipt(
     let error = match height {
         // Sequences have no gaps, so a later receipt's block means that this one's key is pruned.
         Some(height) => {
-            match describe_receipt(&*state.read_block(height).await?, market, sequence) {
+            match describe_receipt(&state, &*state.read_block(height).await?, market, sequence)
+                .await
+            {
                 Ok(receipt) => return Ok(Json(receipt)),
                 Err(error) => error,
             }

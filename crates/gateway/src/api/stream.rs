@@ -41,9 +41,10 @@ pub struct PageParameters {
 )]
 pub async fn get_stream_page(
     State(state): State<SharedState>,
+    Extension(client): Extension<Arc<ClientConnection>>,
     Query(PageParameters { topic, after }): Query<PageParameters>,
 ) -> ApiResult<Response> {
-    let page = read_replay_page(&state, topic.0, after.as_deref()).await?;
+    let page = read_replay_page(&state, &client.limits, topic.0, after.as_deref()).await?;
     let height = match page.end_cursor {
         Some(_) => page.min_complete_height.0,
         None => page.min_complete_height.0.max(page.get_end_position()),

@@ -109,7 +109,8 @@ impl Books {
     ) -> Option<BlockHeight> {
         let start_height = self.start_height?;
         for event in events {
-            if let BookEvent::LevelChanged { market, side, price_ticks, quantity_lots } = *event {
+            if let BookEvent::LevelChanged { market, side, price_ticks, quantity_lots, .. } = *event
+            {
                 let book = get_book_mut(&mut self.books, market);
                 let levels = if side == Side::Buy { &mut book.bids } else { &mut book.asks };
                 levels.set_level(price_ticks, quantity_lots);

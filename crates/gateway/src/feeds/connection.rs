@@ -281,7 +281,7 @@ async fn read_limited_page(
     topic: Topic,
     after: Option<String>,
 ) -> ApiResult<LimitedPage> {
-    let page = read_replay_page(&state, topic, after.as_deref()).await?;
+    let page = read_replay_page(&state, &limits, topic, after.as_deref()).await?;
     let byte_count = page.items.iter().map(|item| item.text.len()).sum();
     limits.charge_read_bytes(byte_count);
     Ok((page, limits.reserve_bytes(byte_count)?))

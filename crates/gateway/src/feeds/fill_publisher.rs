@@ -95,9 +95,9 @@ impl Publisher<'_> {
         // A restarted follower certifies batches again that an earlier process indexed as final.
         void_records
             .retain(|record| matches!(self.index.find_fill(record.id), Ok(FillLookup::Void)));
-        publish_fills(&feeds.hub, &entries.fills);
+        publish_fills(feeds, &entries.fills);
         queue_aggregated_trades(feeds, entries);
-        publish_fills(&feeds.hub, &void_records);
+        publish_fills(feeds, &void_records);
         if self.book_generation > previous_generation {
             feeds.hub.publish_to_topics(|topic| {
                 let create_item = || encode_generation_start(topic, self.book_generation);
@@ -119,7 +119,7 @@ impl Publisher<'_> {
         if Some(id) > self.last_batch && id.0 >= self.book_generation {
             let records = FillRecord::list_certified(batch).into();
             if feeds.fills.add_certified_batch(&records) && id.0 == self.book_generation {
-                publish_fills(&feeds.hub, &records);
+                publish_fills(feeds, &records);
             }
         }
     }

@@ -9,10 +9,10 @@ use std::{
 };
 
 use bexley_api::{FillId, MessageBody, Topic};
-use bexley_types::BookGeneration;
+use bexley_types::{BookGeneration, Market};
 use parking_lot::Mutex;
 
-use super::{hub::Hub, item::Item};
+use super::{Feeds, item::Item};
 use crate::index::{FillRecord, FillState};
 
 #[derive(Default)]
@@ -20,6 +20,8 @@ pub struct FillFeed {
     /// Non-empty batches, oldest first. The matchers' `max_unresolved_receipts` bounds them.
     unresolved: Mutex<VecDeque<Arc<[FillRecord]>>>,
     is_synced: AtomicBool,
+    /// By ID. A market's units and assets never change, so a list of any age gives a fill's fees.
+    markets: Mutex<Arc<[Market]>>,
 }
 
 impl FillFeed {
@@ -30,6 +32,17 @@ impl FillFeed {
 
     pub fn set_synced(&self, is_synced: bool) {
         self.is_synced.store(is_synced, Relaxed);
+    }
+
+    pub fn get_markets(&self) -> Arc<[Market]> {
+        self.markets.lock().clone()
+    }
+
+    pub fn record_markets(&self, markets: &[Market]) {
+        let mut known = self.markets.lock();
+        if markets.len() > known.len() {
+            *known = markets.into();
+        }
     }
 
     /// Returns the newest `limit` certified fills that `is_selected` accepts, in match order. A
@@ -80,18 +93,22 @@ impl FillFeed {
     }
 }
 
-pub fn publish_fills(hub: &Hub, records: &[FillRecord]) {
+pub fn publish_fills(Feeds { hub, fills, .. }: &Feeds, records: &[FillRecord]) {
+    let markets = fills.get_markets();
     let entries = records.iter().flat_map(|record| {
         let topics = record.iter_accounts().map(Topic::Fills);
         topics.chain([Topic::Trades(record.id.market)]).map(move |topic| (topic, record))
     });
     for (topic, records) in hub.group_by_topic(entries) {
-        hub.publish_items(topic, records.iter().map(|record| encode_fill(topic, record)).collect());
+        hub.publish_items(
+            topic,
+            records.iter().map(|it| encode_fill(topic, it, &markets)).collect(),
+        );
     }
 }
 
-pub fn encode_fill(topic: Topic, record: &FillRecord) -> Item {
-    let body = MessageBody::Fill(record.into());
+pub fn encode_fill(topic: Topic, record: &FillRecord, markets: &[Market]) -> Item {
+    let body = MessageBody::Fill(record.describe_fill(markets));
     match record.state {
         FillState::Certified => Item::new(Some(topic), record.position, None, body),
         FillState::Final { .. } => {

@@ -61,6 +61,10 @@ impl Hub {
         self.subscribers.read().contains_key(&topic)
     }
 
+    pub fn list_topics(&self, is_selected: impl Fn(&Topic) -> bool) -> Vec<Topic> {
+        self.subscribers.read().keys().copied().filter(is_selected).collect()
+    }
+
     /// Groups the `values` whose topics have subscribers, keeping their order.
     pub fn group_by_topic<T>(
         &self,

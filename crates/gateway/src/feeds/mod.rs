@@ -5,6 +5,8 @@
 //! So a subscription has no gap and no duplicate. Publishing never waits for a connection.
 
 mod aggregated_trades;
+mod balances;
+mod book_orders;
 mod book_side;
 mod books;
 mod connection;
@@ -12,6 +14,7 @@ mod fill_publisher;
 mod fills;
 mod hub;
 mod item;
+mod market_statuses;
 mod order_log;
 mod orders;
 mod phases;
@@ -45,6 +48,8 @@ pub struct Feeds {
     /// The log height of `books`; `None` while they are not readable.
     pub book_height: watch::Sender<Option<BlockHeight>>,
     orders: Mutex<orders::RecentOrders>,
+    lock_deadlines: Mutex<balances::LockDeadlines>,
+    market_statuses: Mutex<market_statuses::StatusCopy>,
     due_trades: Mutex<phases::PhaseQueue<(bexley_api::Topic, Item)>>,
     pub fills: fills::FillFeed,
     /// The index lacks a block that the follower has had for five seconds.

@@ -14,6 +14,7 @@ use tokio::{
 };
 
 use super::{
+    book_orders::publish_queue_changes,
     books::Books,
     hub::Content,
     item::Item,
@@ -60,6 +61,7 @@ impl Publisher<'_> {
         if previous_height.map(BlockHeight::next) != Some(position.log_height) {
             self.restart_feeds(position.log_height.0 - 1);
         }
+        publish_queue_changes(&feeds.hub, position, events);
         self.publish_order_changes(position, events);
         let is_loaded = feeds.books.lock().is_loaded();
         // A follower that is syncing refuses the queries, and the next block repeats them.

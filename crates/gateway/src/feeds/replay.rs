@@ -8,14 +8,18 @@ use tokio::time::timeout;
 
 use super::{
     aggregated_trades::encode_aggregated_trades,
+    balances::read_balances,
+    book_orders::read_book_orders,
     fill_publisher::encode_block,
     fills::{encode_fill, encode_generation_start},
     item::Item,
+    market_statuses::read_market_statuses,
     orders::{OrderChange, encode_changes, encode_update},
 };
 use crate::{
-    api::{START_CURSOR, resolve_fill_cursor},
+    api::{START_CURSOR, check_account, resolve_fill_cursor},
     index::{FillRecord, FillScope, Index, IndexError, PageRange},
+    limits::AddressLimits,
     order_history::HistoryReader,
     state::{CATCH_UP_TIMEOUT, GatewayState, SharedState},
 };
@@ -50,9 +54,12 @@ impl ReplayPage {
 
 pub async fn read_replay_page(
     state: &SharedState,
+    limits: &AddressLimits,
     topic: Topic,
     after: Option<&str>,
 ) -> ApiResult<ReplayPage> {
+    let parse_min_height = || ApiResult::Ok(BlockHeight(parse_height(after)?.unwrap_or(0)));
+    let create_page = |snapshot| ReplayPage { items: vec![snapshot], ..ReplayPage::default() };
     if topic.is_of_order_log() { state.check_log_current() } else { state.check_ledger_current() }?;
     match topic {
         Topic::Book(market) => replay_book(state, market, parse_height(after)?).await,
@@ -70,6 +77,17 @@ pub async fn read_replay_page(
         Topic::Fills(account) => {
             replay_fills(state, topic, FillScope::Account(account, None), after).await
         }
+        Topic::BookOrders(market) => {
+            read_book_orders(state, limits, market, parse_min_height()?).await.map(create_page)
+        }
+        Topic::Balances(account) => {
+            let (snapshot, view) = read_balances(state, account, parse_min_height()?).await?;
+            if view.is_none() {
+                check_account(state, account).await?;
+            }
+            Ok(create_page(snapshot))
+        }
+        Topic::Markets => read_market_statuses(state, parse_min_height()?).await.map(create_page),
         Topic::Blocks => replay_blocks(state, parse_height(after)?).await,
     }
 }
@@ -211,10 +229,10 @@ async fn replay_fills(
         let previous = std::mem::replace(&mut generation, next);
         (previous < next).then(|| encode_generation_start(topic, next))
     };
-    let mut items = Vec::new();
+    let (mut items, markets) = (Vec::new(), state.list_fill_markets(&[&page.items]).await);
     for record in &page.items {
         items.extend(start_generation(record.id.book_generation));
-        items.push(encode_fill(topic, record));
+        items.push(encode_fill(topic, record, &markets));
     }
     if page.next_cursor.is_none() {
         items.extend(start_generation(current_generation));

@@ -4,13 +4,16 @@
 use std::{io, thread};
 
 use bexley_replica::Event;
+use futures_util::{FutureExt, future::join};
 use tokio::{
     runtime::Handle,
     sync::{broadcast, mpsc, watch},
 };
 
 use super::{
-    fill_publisher::follow_fills, order_log::follow_order_log, settlement::follow_settlement,
+    balances::follow_balances, fill_publisher::follow_fills,
+    market_statuses::follow_market_statuses, order_log::follow_order_log,
+    settlement::follow_settlement,
 };
 use crate::{index::IndexError, state::SharedState};
 
@@ -36,11 +39,14 @@ impl FeedThreads {
         let (writer, mut staged_blocks) = mpsc::channel(MAX_STAGED_BLOCK_COUNT);
         let generation = state.index.get_book_generation();
         let orders = follow_order_log(state.clone(), events.resubscribe());
+        let statuses = follow_market_statuses(state.clone());
         let settlement = follow_settlement(state.clone(), events.resubscribe(), publisher, writer);
+        let balances = follow_balances(state.clone(), events.resubscribe());
         // Only this task cannot recover the events that were sent while the index opened.
         let fills = follow_fills(state.clone(), generation, events, blocks);
         threads.spawn_task("gateway-fills", fills)?;
         threads.spawn_task("gateway-orders", orders)?;
+        threads.spawn_task("gateway-state", join(balances, statuses).map(drop))?;
         threads.spawn_task("gateway-stage", settlement)?;
         threads.spawn_thread("gateway-index", move || {
             std::iter::from_fn(|| staged_blocks.blocking_recv())

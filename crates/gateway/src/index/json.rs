@@ -1,6 +1,7 @@
 //! Converts the index's records to the API's types.
 
-use bexley_api::{BlockSummary, Candle, Fill, FillId, FillStatus, Uint64};
+use bexley_api::{BlockSummary, Candle, Fill, FillId, FillStatus, Int128, Uint64};
+use bexley_types::Market;
 use bexley_types::SECOND_US;
 
 use super::{BlockRecord, CandleRecord, FillRecord, FillState};
@@ -23,33 +24,41 @@ impl From<&BlockRecord> for BlockSummary {
     }
 }
 
-impl From<&FillRecord> for Fill {
-    fn from(record: &FillRecord) -> Self {
-        let ((status, rejection_reason), height) = match record.state {
+impl FillRecord {
+    /// `markets` are by ID.
+    pub fn describe_fill(&self, markets: &[Market]) -> Fill {
+        let fees = (markets.get(usize::from(self.id.market.0)))
+            .and_then(|market| self.fill.compute_net_fees(market, self.fee_rates));
+        let [maker_fee, taker_fee] = [0, 1].map(|index| fees.map(|fees| fees[index]));
+        let ((status, rejection_reason), height) = match self.state {
             FillState::Certified => ((FillStatus::Certified, None), None),
             FillState::Void => ((FillStatus::Void, None), None),
             FillState::Final { height, outcome } => {
                 (FillStatus::describe_outcome(outcome), Some(Uint64(height.0)))
             }
         };
-        Self {
-            id: FillId(record.id),
-            market: record.id.market.0,
-            fill_sequence: Uint64(record.id.fill_sequence),
+        Fill {
+            id: FillId(self.id),
+            market: self.id.market.0,
+            fill_sequence: Uint64(self.id.fill_sequence),
             status,
             rejection_reason,
-            time_us: Uint64(record.log_time.0),
-            price_ticks: Uint64(record.fill.price_ticks),
-            quantity_lots: Uint64(record.fill.quantity_lots),
-            taker_side: record.fill.taker_side.into(),
-            maker_account: record.fill.maker_account.0,
-            maker_client_order_id: Uint64(record.fill.maker_client_order_id.0),
-            taker_account: record.fill.taker_account.0,
-            taker_client_order_id: Uint64(record.fill.taker_client_order_id.0),
-            maker_fee_ppm: record.fee_rates.maker_ppm,
-            taker_fee_ppm: record.fee_rates.taker_ppm,
-            epoch: Uint64(record.epoch.0),
-            receipt_sequence: Uint64(record.receipt_sequence),
+            time_us: Uint64(self.log_time.0),
+            price_ticks: Uint64(self.fill.price_ticks),
+            quantity_lots: Uint64(self.fill.quantity_lots),
+            taker_side: self.fill.taker_side.into(),
+            maker_account: self.fill.maker_account.0,
+            maker_client_order_id: Uint64(self.fill.maker_client_order_id.0),
+            taker_account: self.fill.taker_account.0,
+            taker_client_order_id: Uint64(self.fill.taker_client_order_id.0),
+            maker_fee_ppm: self.fee_rates.maker_ppm,
+            taker_fee_ppm: self.fee_rates.taker_ppm,
+            maker_fee: maker_fee.map(|(_, atoms)| Int128(atoms)),
+            maker_fee_asset: maker_fee.map(|(asset, _)| asset.0),
+            taker_fee: taker_fee.map(|(_, atoms)| Int128(atoms)),
+            taker_fee_asset: taker_fee.map(|(asset, _)| asset.0),
+            epoch: Uint64(self.epoch.0),
+            receipt_sequence: Uint64(self.receipt_sequence),
             height,
         }
     }

@@ -138,8 +138,8 @@ impl Channel {
                 let index = items().rposition(|item| item.is_covered_by(height));
                 return Some(create_backlog(index.map_or(0, |index| index + 1), height));
             }
-            // A snapshot loses nothing of a book.
-            Some(_) if matches!(topic, Topic::Book(_) | Topic::BookTop(..)) => {
+            // A snapshot loses nothing but an account's closed orders.
+            Some(_) if topic.has_snapshots() && !matches!(topic, Topic::Orders(_)) => {
                 *progress = Progress::default();
             }
             _ => {}

@@ -209,12 +209,19 @@ impl ClusterState {
                 Response::RequestAck { position, ack: engine.find_retained_ack(&request) }
             }
             Query::GetOrderBook { min_log_height, .. }
+            | Query::GetBookOrders { min_log_height, .. }
+            | Query::GetBalances { min_log_height, .. }
             | Query::GetTradingAccount { min_log_height, .. }
                 if min_log_height > position.log_height =>
             {
                 Response::Error(CallError::Behind { height: position.log_height })
             }
-            Query::GetLedger { .. } => Response::Ledger(Box::new(self.chain.ledger.get_view())),
+            Query::GetBookOrders { .. } | Query::GetBalances { .. } | Query::GetMarketStatuses => {
+                engine.answer_stream_query(&query)
+            }
+            Query::GetLedger { .. } | Query::GetLastLedger => {
+                Response::Ledger(Box::new(self.chain.ledger.get_view()))
+            }
             Query::GetLedgerSettings { .. } => {
                 Response::LedgerSettings(Box::new(self.chain.ledger.get_settings_view()))
             }

@@ -264,9 +264,15 @@ impl TestSocket {
     }
 
     #[track_caller]
-    pub fn read_typed(&mut self, expected_type: &str) -> Value {
+    pub fn read_checked(&mut self) -> Value {
         let message = self.read_unchecked();
         check_component("ServerMessage", &message).unwrap();
+        message
+    }
+
+    #[track_caller]
+    pub fn read_typed(&mut self, expected_type: &str) -> Value {
+        let message = self.read_checked();
         assert_eq!(message["type"], expected_type, "{message}");
         message
     }

@@ -16,5 +16,6 @@ mod public_access;
 mod relay;
 mod reposts;
 mod schema;
+mod state_streams;
 mod submissions;
 mod transactions;

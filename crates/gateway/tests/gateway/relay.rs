@@ -21,7 +21,7 @@ struct Arguments {
     settings: RelaySettings,
 }
 
-fn start_relay(gateways: &[SocketAddr]) -> Relay {
+pub fn start_relay(gateways: &[SocketAddr]) -> Relay {
     let urls = gateways.iter().map(|address| format!("--gateway=http://{address}"));
     let arguments = ["relay", "--listen=127.0.0.1:0", "--threads=2"].map(String::from);
     Relay::start(&Arguments::parse_from(arguments.into_iter().chain(urls)).settings).unwrap()
@@ -33,7 +33,7 @@ fn send_subscription(address: SocketAddr, topic: &str, after: Option<&str>) -> T
     socket
 }
 
-fn subscribe(address: SocketAddr, topic: &str, after: Option<&str>) -> TestSocket {
+pub fn subscribe(address: SocketAddr, topic: &str, after: Option<&str>) -> TestSocket {
     let mut socket = send_subscription(address, topic, after);
     socket.read_typed("subscribed");
     socket

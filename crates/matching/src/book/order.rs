@@ -3,7 +3,7 @@
 use bexley_types::{
     AccountId, BlockHeight, BookGeneration, ClientOrderId, NewOrder, OrderSession, Side,
     TimeInForce, Timestamp,
-    client_protocol::{OrderStatus, OrderView},
+    client_protocol::{OrderStatus, OrderView, QueuedOrder},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -94,6 +94,11 @@ impl Order {
     /// Returns whether the order can stay open after the action that places it.
     pub fn can_rest(&self) -> bool {
         self.is_held || !matches!(self.terms.time_in_force, TimeInForce::Ioc | TimeInForce::Fok)
+    }
+
+    pub fn to_queued(&self) -> QueuedOrder {
+        let (account, client_order_id) = self.get_key();
+        QueuedOrder { priority: self.priority, account, client_order_id, lots: self.remaining_lots }
     }
 
     pub fn to_view(&self, status: OrderStatus) -> OrderView {

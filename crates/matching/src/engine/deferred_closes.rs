@@ -26,12 +26,12 @@ impl MatchingEngine {
 
     fn create_feed(&self) -> Feed {
         let mut feed = Feed::default();
-        if self.has_deferred_work() {
-            let markets = (0..self.risk.ledger.get_markets().len() as u16).map(MarketId);
-            (markets.flat_map(|market| self.books.iter_market_slots(market)))
-                .map(|slot| self.books.get_order(slot))
-                .filter(|order| self.find_close_reason(order).is_some())
-                .for_each(|order| _ = feed.insert_closed_order(order));
+        for (_, order) in self.books.slots.iter_orders() {
+            if self.find_close_reason(order).is_some() {
+                feed.insert_closed_order(order);
+            } else if !order.is_held {
+                feed.update_checksum(order, 0);
+            }
         }
         feed
     }

@@ -29,6 +29,7 @@ mod session_orders;
 mod sessions;
 mod snapshot;
 mod speculation;
+mod stream_reads;
 mod timers;
 mod triggers;
 mod unlocks;

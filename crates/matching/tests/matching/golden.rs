@@ -253,8 +253,9 @@ fn append_events(transcript: &mut Transcript, exchange: &Exchange, profile: Prof
     for event in exchange.history.iter().flat_map(|(_, _, result)| &result.events) {
         match (*event, profile) {
             (BookEvent::Filled { fill_id, fill }, _) => transcript.append_value(&(fill_id, fill)),
-            (BookEvent::LevelChanged { .. }, Profile::Deep) => {}
-            (BookEvent::LevelChanged { market, side, price_ticks, quantity_lots }, _) => {
+            (BookEvent::LevelChanged { .. }, Profile::Deep)
+            | (BookEvent::ClaimChanged { .. }, _) => {}
+            (BookEvent::LevelChanged { market, side, price_ticks, quantity_lots, .. }, _) => {
                 transcript.append_value(&(market, side, price_ticks, quantity_lots));
             }
             (BookEvent::OrderChanged(event), _) if event.is_rejected_repeat() => {}

@@ -18,6 +18,8 @@ type OrderKey = (AccountId, ClientOrderId);
 struct Subscriber {
     orders: BTreeMap<OrderKey, OrderView>,
     levels: BTreeMap<(MarketId, Side, u64), u64>,
+    queues: BTreeMap<(MarketId, Side, u64), Vec<QueuedOrder>>,
+    checksums: BTreeMap<MarketId, u64>,
     /// The lots and quote atoms of the fills that no `OrderChanged` has reported yet.
     unreported_fills: BTreeMap<OrderKey, (u64, u128)>,
     /// Of the resting orders that store one.
@@ -28,11 +30,22 @@ struct Subscriber {
 
 impl Subscriber {
     fn apply_event(&mut self, event: &BookEvent) {
+        if let BookEvent::LevelChanged { market, side, price_ticks, queue: change, .. } = *event {
+            let queue = self.queues.entry((market, side, price_ticks)).or_default();
+            let index = queue.iter().position(|it| it.priority == change.order.priority);
+            assert_eq!(index.map_or(0, |index| queue[index].lots), change.previous_lots);
+            match index {
+                None => queue.push(change.order),
+                Some(index) if change.order.lots == 0 => _ = queue.remove(index),
+                Some(index) => queue[index] = change.order,
+            }
+            self.checksums.insert(market, change.checksum);
+        }
         match *event {
-            BookEvent::LevelChanged { market, side, price_ticks, quantity_lots: 0 } => {
+            BookEvent::LevelChanged { market, side, price_ticks, quantity_lots: 0, .. } => {
                 self.levels.remove(&(market, side, price_ticks)).unwrap();
             }
-            BookEvent::LevelChanged { market, side, price_ticks, quantity_lots } => {
+            BookEvent::LevelChanged { market, side, price_ticks, quantity_lots, .. } => {
                 self.levels.insert((market, side, price_ticks), quantity_lots);
             }
             BookEvent::Filled { fill, .. } => {
@@ -44,6 +57,7 @@ impl Subscriber {
                 }
             }
             BookEvent::OrderChanged(event) => self.apply_order_event(event),
+            BookEvent::ClaimChanged { .. } => {}
         }
     }
 
@@ -73,6 +87,21 @@ impl Subscriber {
         }
     }
 
+    fn assert_equals_queues(&self, exchange: &Exchange) {
+        let mut queues = BTreeMap::new();
+        for market in (0..MARKET_COUNT as u16).map(MarketId) {
+            let book = exchange.engine.get_book_orders(market).unwrap();
+            let checksum = compute_book_checksum(book.bids.iter().chain(&book.asks));
+            assert_eq!(*self.checksums.get(&market).unwrap_or(&0), checksum);
+            for (side, levels) in [(Side::Buy, book.bids), (Side::Sell, book.asks)] {
+                queues.extend(
+                    levels.into_iter().map(|it| ((market, side, it.price_ticks), it.orders)),
+                );
+            }
+        }
+        assert!(self.queues.iter().filter(|(_, orders)| !orders.is_empty()).eq(&queues));
+    }
+
     fn assert_equals_queries(&self, exchange: &Exchange) {
         let (mut orders, mut levels) = (BTreeMap::new(), BTreeMap::new());
         let stores_ids = exchange.engine.get_ledger().get_protocol_config().stores_order_ids;
@@ -95,6 +124,7 @@ impl Subscriber {
                 );
             }
         }
+        self.assert_equals_queues(exchange);
         let mut order_totals = BTreeMap::new();
         for OrderView { order, resting_lots, .. } in
             orders.values().filter(|view| view.status == OrderStatus::Resting)
@@ -109,6 +139,11 @@ impl Subscriber {
     }
 }
 
+fn list_claims(exchange: &Exchange) -> Vec<(AccountId, Vec<TradingFundsView>)> {
+    let get_funds = |id| (id, exchange.engine.get_trading_account(id).unwrap().funds);
+    (0..ACCOUNT_COUNT as u32).map(AccountId).map(get_funds).collect()
+}
+
 fn follow_traffic(profile: Profile, seeds: std::ops::Range<u64>) -> BTreeSet<CloseReason> {
     let mut close_reasons = BTreeSet::new();
     for seed in seeds {
@@ -117,8 +152,19 @@ fn follow_traffic(profile: Profile, seeds: std::ops::Range<u64>) -> BTreeSet<Clo
         let (initial_engine, mut subscriber) =
             (traffic.exchange.engine.clone(), Subscriber::default());
         for _ in 0..100 {
+            let previous_claims = list_claims(&traffic.exchange);
+            let settlement_height = traffic.exchange.engine.get_position().settlement_height;
             traffic.execute_block();
             let events = &traffic.exchange.get_last_result().events;
+            if traffic.exchange.engine.get_position().settlement_height == settlement_height {
+                let claims = list_claims(&traffic.exchange).into_iter().zip(previous_claims);
+                for ((id, _), _) in claims.filter(|(claims, previous)| claims != previous) {
+                    assert!(events.iter().any(|event| match *event {
+                        BookEvent::OrderChanged(event) => event.account == id,
+                        _ => *event == BookEvent::ClaimChanged { account: id },
+                    }));
+                }
+            }
             events.iter().for_each(|event| subscriber.apply_event(event));
             subscriber.assert_equals_queries(&traffic.exchange);
             if seed / 4 % 2 == 1 {
@@ -192,7 +238,8 @@ fn mass_close_reports_its_reason_and_leaves_the_depth_at_once() {
             while exchange.engine.get_next_due_time().is_some() {
                 assert_eq!(exchange.list_levels(Side::Buy), []);
                 assert_eq!(exchange.get_order_status(ALICE, 0), Some(reason.get_status()));
-                assert_eq!(exchange.execute_block(1, Vec::new()).events, []);
+                let events = &exchange.execute_block(1, Vec::new()).events;
+                assert!(events.iter().all(|it| *it == BookEvent::ClaimChanged { account: ALICE }));
             }
             assert_eq!(exchange.get_claims(ALICE, QUOTE), (0, 0));
         }

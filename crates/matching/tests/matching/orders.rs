@@ -41,13 +41,16 @@ fn amend_to_lower_quantity_updates_feed_and_keeps_priority() {
     let mut exchange = Exchange::new();
     exchange.enter_order(ALICE, create_ask(1, 100, 5));
     exchange.enter_order(ALICE, create_amend(1, 100, 3));
-    let expected = BookEvent::LevelChanged {
-        market: MARKET,
-        side: Side::Sell,
-        price_ticks: 100,
-        quantity_lots: 3,
-    };
-    assert_eq!(exchange.get_last_result().events[0], expected);
+    assert!(matches!(
+        exchange.get_last_result().events[0],
+        BookEvent::LevelChanged {
+            market: MARKET,
+            side: Side::Sell,
+            price_ticks: 100,
+            quantity_lots: 3,
+            ..
+        }
+    ));
     exchange.enter_order(BOB, create_ask(1, 100, 5));
     exchange.enter_order(ALICE, create_amend(1, 100, 2));
     exchange.enter_order(CAROL, create_bid(1, 100, 2));

@@ -101,7 +101,8 @@ impl Comparison {
     fn compare_books(&mut self) -> Result<(), String> {
         let exchange = &self.traffic.exchange;
         for event in &exchange.get_last_result().events {
-            if let BookEvent::LevelChanged { market, side, price_ticks, quantity_lots } = *event {
+            if let BookEvent::LevelChanged { market, side, price_ticks, quantity_lots, .. } = *event
+            {
                 self.feed_levels.insert((market, side, price_ticks), quantity_lots);
             }
         }

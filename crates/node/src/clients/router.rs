@@ -272,9 +272,11 @@ fn estimate_cost(query: &Query) -> usize {
         | Query::GetAddresses
         | Query::GetTradingAccount { .. }
         | Query::GetSessions { .. }
+        | Query::GetBalances { .. }
+        | Query::GetMarketStatuses
         | Query::GetOrderBook { .. } => 16,
-        // The response holds a snapshot chunk.
-        Query::GetBalanceProof { .. } => 256,
+        // The response holds a snapshot chunk, or a whole book.
+        Query::GetBalanceProof { .. } | Query::GetBookOrders { .. } => 256,
     }
 }
 

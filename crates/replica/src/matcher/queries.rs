@@ -70,6 +70,16 @@ pub(super) fn answer_matcher_query(
                 Response::OrderBook { position: engine.get_position(), book }
             })
         }
+        Query::GetBookOrders { min_log_height, .. } | Query::GetBalances { min_log_height, .. } => {
+            read_engine(context, chains, caller, min_log_height, move |engine| {
+                engine.answer_stream_query(&query)
+            })
+        }
+        Query::GetMarketStatuses => {
+            read_engine(context, chains, caller, BlockHeight(0), move |engine| {
+                engine.answer_stream_query(&query)
+            })
+        }
         Query::GetFinalHeader { tier: Tier::OrderLog } => {
             chains.order_log.answer_header_query().map(Some)
         }

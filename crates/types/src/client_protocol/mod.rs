@@ -1,10 +1,12 @@
 //! The messages between the SDK and a node. Each frame holds one Borsh value.
 
+mod book_orders;
 mod pages;
 mod views;
 
 use std::sync::Arc;
 
+pub use book_orders::*;
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use pages::*;
 pub use views::*;
@@ -12,9 +14,9 @@ pub use views::*;
 use crate::{
     AccountId, BalanceProof, BlockExtract, BlockHeight, CertifiedBatch, CertifiedExtract,
     ClientOrderId, Ed25519PublicKey, Epoch, FinalHeader, IdempotencyKey, IdempotencyRecord,
-    MarketId, OrderLogBlock, Request, RequestAck, RequestError, RequestIdentity, RequestResult,
-    RequestStatus, Sender, SettlementBlock, SignedAddressRecord, SignedRequest, Tier, Timestamp,
-    Transaction, TransactionOutcome, ValidatorHandover, wire_types,
+    MarketId, MarketStatus, OrderLogBlock, Request, RequestAck, RequestError, RequestIdentity,
+    RequestResult, RequestStatus, Sender, SettlementBlock, SignedAddressRecord, SignedRequest,
+    Tier, Timestamp, Transaction, TransactionOutcome, ValidatorHandover, wire_types,
 };
 
 /// The limit on `predecessor_ids` in `Query::SubmitRequestAfter`.
@@ -153,6 +155,16 @@ pub enum Query {
         assets: IdRange,
         min_height: BlockHeight,
     },
+    /// Gateways only, like the two below.
+    GetBookOrders {
+        market: MarketId,
+        min_log_height: BlockHeight,
+    },
+    GetBalances {
+        account: AccountId,
+        min_log_height: BlockHeight,
+    },
+    GetMarketStatuses,
 }
 
 /// As the last of a request's `predecessor_ids`, this says that an earlier attempt has no answer and
@@ -282,6 +294,21 @@ pub enum Response {
     },
     Regions(Box<RegionsView>),
     LedgerPage(Box<LedgerPage>),
+    /// `None` if the market has over `MAX_BOOK_ORDER_COUNT` orders.
+    BookOrders {
+        position: LogPosition,
+        book: Option<Box<BookOrdersView>>,
+    },
+    /// `None` if the account does not exist.
+    Balances {
+        position: LogPosition,
+        balances: Option<Box<BalancesView>>,
+    },
+    /// By market.
+    MarketStatuses {
+        position: LogPosition,
+        statuses: Vec<MarketStatus>,
+    },
 }
 
 impl Response {

@@ -148,6 +148,14 @@ wire_types! {
         pub locked: Amount,
     }
 
+    /// An account's funds in the matchers' own ledger. Both lists have the same assets.
+    pub struct BalancesView {
+        pub balances: Vec<BalanceView>,
+        pub funds: Vec<TradingFundsView>,
+        pub lock_deadline: LedgerTime,
+        pub open_order_count: u32,
+    }
+
     /// The matchers' view of an account.
     pub struct TradingAccountView {
         pub funds: Vec<TradingFundsView>,

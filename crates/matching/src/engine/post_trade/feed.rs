@@ -2,11 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bexley_types::{FillId, MarketId, NewOrder, client_protocol::OrderStatus};
+use bexley_types::{
+    FillId, MarketId, NewOrder,
+    client_protocol::{OrderStatus, QueuedOrder},
+};
 
 use super::EventContext;
 use crate::{
-    BookEvent, CloseReason, OrderEvent, OrderEventKind, OrderId,
+    BookEvent, CloseReason, OrderEvent, OrderEventKind, OrderId, QueueEvent,
     book::{MatchEvent, Order},
 };
 
@@ -27,6 +30,8 @@ pub struct Feed {
     closed_priorities: BTreeSet<u64>,
     /// Their lots, by market and price.
     closed_lots: BTreeMap<(MarketId, u64), u128>,
+    /// By market, of the orders that it has not reported as closed.
+    checksums: Vec<u64>,
 }
 
 impl Feed {
@@ -55,7 +60,7 @@ impl Feed {
                 let market = order.terms.market;
                 let fill_id = FillId { book_generation, market, fill_sequence };
                 self.events.push(BookEvent::Filled { fill_id, fill });
-                self.report_level(&order, level_lots);
+                self.report_level(&order, order.remaining_lots + fill.quantity_lots, level_lots);
                 let quote = context.ledger.get_markets()[usize::from(market.0)]
                     .compute_quote_amount(fill.price_ticks, fill.quantity_lots)
                     .expect("admission checked the maker's amounts");
@@ -66,7 +71,7 @@ impl Feed {
                 (order, OrderEventKind::Filled, fills, reason)
             }
             MatchEvent::Rested { order, is_amend, level_lots } => {
-                self.report_level(&order, level_lots);
+                self.report_level(&order, 0, level_lots);
                 let (kind, fills) = self.finish_taker(is_amend, order_id);
                 (order, kind, fills, None)
             }
@@ -85,29 +90,32 @@ impl Feed {
                 let (kind, fills) = self.finish_taker(is_amend, order_id);
                 (order, kind, fills, Some(reason))
             }
-            MatchEvent::Reduced { order, level_lots, .. } => {
-                self.report_level(&order, level_lots);
+            MatchEvent::Reduced { order, released_lots, level_lots } => {
+                self.report_level(&order, order.remaining_lots + released_lots, level_lots);
                 (order, OrderEventKind::Amended, no_fills, None)
             }
             MatchEvent::Detached { order, level_lots } => {
                 self.is_taker_triggered = order.is_held;
-                return self.report_level(&order, level_lots);
+                return self.report_removal(&order, level_lots);
             }
             MatchEvent::RemovalDeferred { order, reason, level_lots } => {
                 if !self.insert_closed_order(&order) {
                     return;
                 }
-                self.report_level(&order, level_lots);
+                self.report_removal(&order, level_lots);
                 (order, OrderEventKind::Closed, no_fills, Some(reason))
             }
             MatchEvent::Closed { order, reason, level_lots } => {
                 if self.remove_closed_order(&order) {
-                    return;
+                    return self.events.push(BookEvent::ClaimChanged { account: order.account });
                 }
-                self.report_level(&order, level_lots);
+                self.report_removal(&order, level_lots);
                 (order, OrderEventKind::Closed, no_fills, Some(reason))
             }
-            MatchEvent::ScanFailed { .. } | MatchEvent::Unlocked { .. } => return,
+            MatchEvent::Unlocked { account, .. } => {
+                return self.events.push(BookEvent::ClaimChanged { account });
+            }
+            MatchEvent::ScanFailed { .. } => return,
         };
         self.events.push(BookEvent::OrderChanged(OrderEvent {
             account: order.account,
@@ -131,14 +139,38 @@ impl Feed {
         (kind, std::mem::take(&mut self.taker_fills))
     }
 
-    fn report_level(&mut self, order: &Order, level_lots: u128) {
+    fn report_removal(&mut self, order: &Order, level_lots: u128) {
+        self.report_level(&Order { remaining_lots: 0, ..*order }, order.remaining_lots, level_lots);
+    }
+
+    /// `order` had `previous_lots` in its level.
+    fn report_level(&mut self, order: &Order, previous_lots: u64, level_lots: u128) {
         if order.is_held {
             return;
         }
         let NewOrder { market, side, price_ticks, .. } = order.terms;
         let open_lots = level_lots - self.closed_lots.get(&(market, price_ticks)).unwrap_or(&0);
         let quantity_lots = u64::try_from(open_lots).unwrap_or(u64::MAX);
-        self.events.push(BookEvent::LevelChanged { market, side, price_ticks, quantity_lots });
+        let checksum = self.update_checksum(order, previous_lots);
+        let queue = QueueEvent { order: order.to_queued(), previous_lots, checksum };
+        self.events.push(BookEvent::LevelChanged {
+            market,
+            side,
+            price_ticks,
+            quantity_lots,
+            queue,
+        });
+    }
+
+    /// Returns the market's new checksum.
+    pub fn update_checksum(&mut self, order: &Order, previous_lots: u64) -> u64 {
+        let (index, queued) = (usize::from(order.terms.market.0), order.to_queued());
+        let [previous_term, term] = [QueuedOrder { lots: previous_lots, ..queued }, queued]
+            .map(|it| it.compute_checksum_term(order.terms.price_ticks));
+        self.checksums.resize(self.checksums.len().max(index + 1), 0);
+        let checksum = &mut self.checksums[index];
+        *checksum = checksum.wrapping_add(term).wrapping_sub(previous_term);
+        *checksum
     }
 
     /// Treats a resting order as already reported closed. Returns `false` if it did so before.

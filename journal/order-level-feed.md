@@ -1,0 +1,34 @@
+# The order-level feed, and streams of state
+
+A maker could not compute its queue position: the book was totals by level, every 50 ms. An app had to poll for balances, and no stream announced a halt.
+
+## The book by order
+
+| Option | Cost | Verdict |
+|---|---|---|
+| A second copy of every order in the gateway, as for levels | About 200 MB for 3 million orders, and a tree update for each action at 300,000 a second, with or without subscribers | No |
+| A copy of only the subscribed markets | A third state, loading, between the publisher and each subscription | No |
+| **No copy.** A snapshot is a read of the follower's engine, and the level events carry the order. | The follower executes nothing while it copies, so a snapshot weighs 1 per 100 orders, and has a limit of 500,000. A client that reconnects always gets a snapshot. | Chosen |
+
+A subscription registers before it reads its snapshot, and skips the updates up to the snapshot's height. So the feed needs no history.
+
+**An order's identity is its `priority`,** the engine's counter that orders a level. It is replicated state, so every gateway agrees, and one number gives both the identity and the queue position. An `order_id` would not do: an amend keeps
+it and loses the position, and orders from before rules version 4 have none.
+
+**The checksum is a sum,** so that the engine updates it with six multiplications for each change. A CRC over the best levels, as other venues send, needs a walk after each block and misses deep errors. The snapshot's checksum is
+computed from its orders and the updates' from the events, so a client's comparison also tests the two against each other. It detects mistakes, and not a lying gateway.
+
+Orders that a mass cancel has closed stay in their levels until a later block removes them. The event stream already reports them at the close, and the snapshot filters them by the same rule.
+
+## Balances
+
+The first design sent the answer of `/accounts/N`. That joins the settlement ledger and the matchers' state at two heights, so two different answers can have one log height, and the later one would be skipped as a repeat. Each message
+now comes from the matchers' own ledger alone. It is a function of the log height, and no atom shows twice.
+
+The publisher reads an account again when it has an order event, appears in a settlement block that the log has applied, or passes its lock's deadline. Two changes had no event: an unlock's claim, and the release of funds when a
+mass-cancelled order is finally removed. They now have `ClaimChanged`, and the random test of events asserts that no claim changes without one. Polling every subscribed account was rejected on paper: a read visits all of an account's
+orders, and a relay can subscribe to 100,000 accounts.
+
+## Market statuses
+
+Polling is right here, since all statuses are 10 kB. But a subscriber's own snapshot could see a status that ends before the next poll, and would then keep it. So snapshots come from the poller's copy.
