@@ -17,6 +17,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [ledger-clock](ledger-clock.md) | Why deadlines use a clock that pauses with the validators |
 | [automatic-locks](automatic-locks.md) | Locks that receipt batches renew, with one write for all accounts |
 | [subaccounts](subaccounts.md) | Families under one owner key, and moves as receipts |
+| [guardian](guardian.md) | One key that pauses markets, and the budget that bounds it |
 | [replay-record](replay-record.md) | How 10 billion receipts are kept from settling twice |
 | [bad-receipt-isolation](bad-receipt-isolation.md) | How one forged batch is kept from delaying the others |
 | [state-commitment](state-commitment.md) | What a block header hashes, and why not a Merkle tree |

@@ -351,7 +351,7 @@ impl From<FinalTransaction> for TransactionResult {
             payout_sequence: None,
         };
         match effect {
-            TransactionEffect::Applied => result,
+            TransactionEffect::Applied | TransactionEffect::Paused { .. } => result,
             TransactionEffect::Deposited { account }
             | TransactionEffect::SubaccountCreated { account } => {
                 Self { account: Some(account.0), ..result }

@@ -67,7 +67,7 @@ enum Command {
     /// Set up nodes and genesis, rotate committees, and upgrade the rules
     #[command(subcommand)]
     Admin(AdminCommand),
-    /// Propose, sign and submit governance operations
+    /// Propose, sign and submit governance operations, or pause markets as the guardian
     Governance(GovernanceCommand),
     /// Create traces of trader actions
     #[command(subcommand)]

@@ -16,6 +16,7 @@ mod destinations;
 mod directory;
 mod error;
 mod evidence;
+mod guardian;
 mod heights;
 mod ledger_pages;
 mod log_clock;

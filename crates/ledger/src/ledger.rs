@@ -29,6 +29,7 @@ use crate::{
     idempotency::{IdempotencyKeys, KeyUndoLog},
     listings::Listings,
     open_withdrawals::OpenWithdrawals,
+    pauses::Pauses,
     regions::RegionRegistry,
     subaccounts::Subaccounts,
     tracked_map::TrackedMap,
@@ -79,6 +80,7 @@ pub(crate) struct Globals {
     pub closure_cancels: TrackedMap<AccountId, u64>,
     pub regions: RegionRegistry,
     pub subaccounts: Subaccounts,
+    pub pauses: Pauses,
 }
 
 impl Globals {
@@ -199,6 +201,7 @@ impl Globals {
             closure_cancels,
             regions,
             subaccounts,
+            pauses,
         } = self;
         bytes.extend(encode_value(ledger_lease_us));
         open_withdrawals.flush_writes(bytes);
@@ -206,6 +209,7 @@ impl Globals {
         encryption_keys.flush_writes(bytes);
         closure_cancels.flush_writes(bytes);
         subaccounts.flush_writes(bytes);
+        append_change(pauses, &parent.pauses, bytes);
         if *regions != parent.regions {
             bytes.extend(encode_value(regions));
         }
@@ -232,6 +236,7 @@ impl Globals {
             closure_cancels,
             regions,
             subaccounts,
+            pauses,
         } = self;
         let is_foreign_key = |(asset, key): (&AssetId, &Ed25519PublicKey)| {
             !listings.get_asset(*asset).is_ok_and(|listed| listed.asset.issuer_key == *key)
@@ -245,6 +250,7 @@ impl Globals {
             ),
             ("closure_cancels", !closure_cancels.get_entries().is_empty()),
             ("subaccounts", subaccounts.get_count() != 0),
+            ("guardian", *pauses != Pauses::default()),
             (
                 "regions other than its members'",
                 !regions.is_genesis_state(&genesis.validators, &genesis.matchers.members),

@@ -28,6 +28,7 @@ mod lock_periods;
 mod open_withdrawals;
 mod owner_index;
 mod paged_vector;
+mod pauses;
 mod payouts;
 mod quota;
 mod regions;

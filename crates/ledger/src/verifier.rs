@@ -252,6 +252,9 @@ pub fn append_signature_checks(
                 append_check(approval.public_key, message.clone(), approval.signature);
             }
         }
+        Transaction::Pause { command, guardian_key, signature } => {
+            append_check(*guardian_key, command.create_signing_message(chain_id), *signature);
+        }
         Transaction::Readiness { report, signature } => {
             append_check(report.node_key, report.create_signing_message(chain_id), *signature);
         }

@@ -6,7 +6,7 @@ use bexley_types::{
     AccountId, ArchiveNode, BatchHeader, Block, BlockHeight, Digest, Ed25519PublicKey, Epoch,
     EpochRegions, LedgerTime, MatcherSet, MemberRegions, OwnerOperation, RegionName, RulesVersion,
     Timestamp,
-    client_protocol::{EpochView, IdRange, LedgerView, RegionsView},
+    client_protocol::{EpochView, IdRange, LedgerView, MarketControlsView, RegionsView},
 };
 
 use crate::{
@@ -82,6 +82,10 @@ impl LedgerHead {
             validators: self.get_current_regions().validators.clone(),
             matchers: self.get_matcher_regions().clone(),
         }
+    }
+
+    pub fn get_market_controls(&self, markets: IdRange) -> MarketControlsView {
+        self.globals.pauses.create_view(self.globals.height, markets)
     }
 
     /// Covers the members of the last matcher epoch and of the scheduled set.

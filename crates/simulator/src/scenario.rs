@@ -122,7 +122,7 @@ pub(crate) struct Scenario {
     /// `None` once it has begun.
     pub second_round: Option<SecondRound>,
     pub has_session_clients: bool,
-    /// Whether the clients use automatic locks and sub-accounts.
+    /// Whether the clients use automatic locks, sub-accounts and the guardian.
     pub has_families: bool,
     pub session_faults: SessionFaults,
 }

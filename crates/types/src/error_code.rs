@@ -6,9 +6,9 @@ use crate::{
     MAX_ALLOWANCE_GRANT_COUNT, MAX_ALLOWANCE_MULTIPLIER, MAX_ARCHIVE_COUNT, MAX_ASSET_COUNT,
     MAX_AUTOMATIC_LOCK_ASSET_COUNT, MAX_CIPHERTEXT_BYTES, MAX_CLOSURE_CANCEL_COUNT,
     MAX_DECIMALS_WITHOUT_TERMS, MAX_LIMITS_PER_KEY, MAX_LISTING_CHANGE_COUNT,
-    MAX_LOCK_DURATION_YEARS, MAX_MARKET_COUNT, MAX_REFERENCE_BYTES, MAX_RESOLVED_RUN_COUNT,
-    MAX_SUBACCOUNT_NAME_BYTES, MAX_SUBACCOUNTS_PER_ACCOUNT, MAX_SYMBOL_BYTES,
-    MAX_TIERED_ACCOUNT_COUNT, MAX_TRADING_KEYS_PER_ACCOUNT, MAX_VALIDATOR_COUNT,
+    MAX_LOCK_DURATION_YEARS, MAX_MARKET_COUNT, MAX_PAUSED_MARKET_COUNT, MAX_REFERENCE_BYTES,
+    MAX_RESOLVED_RUN_COUNT, MAX_SUBACCOUNT_NAME_BYTES, MAX_SUBACCOUNTS_PER_ACCOUNT,
+    MAX_SYMBOL_BYTES, MAX_TIERED_ACCOUNT_COUNT, MAX_TRADING_KEYS_PER_ACCOUNT, MAX_VALIDATOR_COUNT,
     MAX_WITHDRAWAL_DESTINATION_BYTES, MIN_CIPHERTEXT_BYTES, MIN_COMMITTEE_SIZE,
     framing::framed_enum,
 };
@@ -180,5 +180,13 @@ framed_enum! {
         SubaccountLimitReached,
         #[error("the account is a sub-account; the operation applies only to its parent")]
         ParentAccountRequired,
+        #[error("a pause's duration is not from 1 second to 12 hours")]
+        InvalidPauseDuration,
+        #[error("markets does not have 1 to {MAX_PAUSED_MARKET_COUNT} elements")]
+        InvalidPausedMarketCount,
+        #[error("the guardian has used its budget; wait, or have governance pass set-guardian again")]
+        PauseBudgetExhausted,
+        #[error("the block already holds a command of the guardian; sign another")]
+        PauseTooFrequent,
     }
 }

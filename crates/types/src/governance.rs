@@ -7,11 +7,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AccountId, ArchiveNode, Asset, AssetId, AssetTerms, ChainId, Ed25519PublicKey,
-    Ed25519Signature, Epoch, EpochStatus, ErrorCode, FeeRates, FeeTier, GovernanceKeys,
+    Ed25519Signature, Epoch, EpochStatus, ErrorCode, FeeRates, FeeTier, GovernanceKeys, Guardian,
     ListingChange, MAX_DECIMALS_WITHOUT_TERMS, MAX_LISTING_CHANGE_COUNT, Market, MarketId,
     MarketLimits, MarketStatus, MatcherSet, MemberRegion, RulesActivation, RulesVersion, SECOND_US,
     SigningDomain, SigningMessage, Tier, Timestamp, ValidatorChange,
     archives::check_archives,
+    check_pause_duration,
     expiry::{deserialize_expiring, serialize_expiring},
     framing::framed_enum,
     wire_types,
@@ -100,6 +101,8 @@ framed_enum! {
         /// Applies `changes` in order, or none if one fails. Only in the final state must no market
         /// that it lists or resumes duplicate another.
         ChangeListings { changes: Vec<ListingChange> },
+        /// Sets or removes the guardian, and refills its budget. Another key than before ends every pause.
+        SetGuardian { guardian: Option<Guardian> },
     }
 }
 
@@ -119,6 +122,7 @@ impl GovernanceProposal {
             ActivateRules(_) => RulesVersion::V1,
             SetLedgerLease { .. }
             | ChangeListings { .. }
+            | SetGuardian { .. }
             | ScheduleMatchersWithRegions { .. }
             | ScheduleValidatorsWithRegions { .. } => RulesVersion::V4,
             ListAsset(_)
@@ -246,6 +250,9 @@ impl GovernanceOperation {
                 changes.iter().try_for_each(|change| change.to_operation().check_arguments(&[]))
             }
             Self::SetLedgerLease { lease_us } => check_ledger_lease(*lease_us),
+            Self::SetGuardian { guardian: Some(guardian) } => {
+                check_pause_duration(guardian.max_pause_us)
+            }
             Self::SetArchives { archives, .. } => check_archives(archives),
             Self::SetLimits { max_open_orders_per_account: 0, .. }
             | Self::SetLimits { max_unresolved_receipts: 0, .. } => Err(ErrorCode::ZeroLimit),

@@ -45,6 +45,8 @@ wire_types! {
     pub enum Sender {
         Account(AccountId),
         Issuer(AssetId),
+        /// It has a nonce, and no idempotency keys.
+        Guardian,
     }
 
     /// The first execution of an idempotency key.

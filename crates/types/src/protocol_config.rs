@@ -72,6 +72,8 @@ define_protocol_config! {
     has_automatic_locks: bool = false, 4 => true;
     /// An account can open sub-accounts, between which a receipt can move locked funds.
     has_subaccounts: bool = false, 4 => true;
+    /// Governance can name a guardian, which can pause markets.
+    has_guardian: bool = false, 4 => true;
 
     // Consensus
 

@@ -26,6 +26,7 @@ pub enum SigningDomain {
     KeyedCommand = 20,
     /// This signature is never published.
     DestinationSecret = 21,
+    PauseCommand = 25,
 }
 
 /// `0x00 || "bexley" || version: u16 || domain: u8 || chain_id || borsh(payload)`.

@@ -9,8 +9,8 @@ use crate::{
     AccountId, AggregateCertificate, Amount, Approval, AssetId, BlockHeight, ChainId, Digest,
     Ed25519PublicKey, Ed25519Signature, EncryptedDestination, EpochSeal, ErrorCode,
     GovernanceProposal, HandoverProof, HashDomain, IssuerCommand, KeyedCommand, KeyedOperation,
-    LedgerTime, MarketId, ReadinessReport, RulesVersion, SECOND_US, Sender, SigningDomain,
-    SigningMessage, Timestamp, TradingKey, check_subaccount_name,
+    LedgerTime, MarketId, PauseCommand, ReadinessReport, RulesVersion, SECOND_US, Sender,
+    SigningDomain, SigningMessage, Timestamp, TradingKey, check_subaccount_name,
     expiry::{deserialize_expiring, serialize_expiring},
     framing::framed_enum,
     hash_value, wire_types,
@@ -57,6 +57,7 @@ framed_enum! {
         Issuer { command: IssuerCommand, issuer_key: Ed25519PublicKey, signature: Ed25519Signature },
         /// `signer_key` is the sender's owner key or issuer key.
         Keyed { command: KeyedCommand, signer_key: Ed25519PublicKey, signature: Ed25519Signature },
+        Pause { command: PauseCommand, guardian_key: Ed25519PublicKey, signature: Ed25519Signature },
     }
 }
 
@@ -112,6 +113,8 @@ framed_enum! {
         /// A withdrawal under rules version 1 has the effect `Applied`.
         Withdrawn { payout_sequence: u64 },
         SubaccountCreated { account: AccountId },
+        /// The markets reopen once the ledger clock passes `ends_at`, unless an earlier pause is longer.
+        Paused { ends_at: LedgerTime },
     }
 }
 
@@ -167,7 +170,7 @@ impl Transaction {
         hash_value(HashDomain::Transaction, self)
     }
 
-    /// Returns the sender of an owner's or issuer's transaction, and the key that signed it.
+    /// Returns the sender of an owner's, issuer's or guardian's transaction, and the key that signed it.
     pub fn get_signer(&self) -> Option<(Sender, &Ed25519PublicKey)> {
         Some(match self {
             Self::Owner { command, owner_key, .. } => (Sender::Account(command.account), owner_key),
@@ -176,6 +179,7 @@ impl Transaction {
             }
             Self::Issuer { command, issuer_key, .. } => (Sender::Issuer(command.asset), issuer_key),
             Self::Keyed { command, signer_key, .. } => (command.get_sender(), signer_key),
+            Self::Pause { guardian_key, .. } => (Sender::Guardian, guardian_key),
             Self::Governance { .. }
             | Self::Seal { .. }
             | Self::Readiness { .. }
@@ -185,11 +189,12 @@ impl Transaction {
         })
     }
 
-    /// Returns the nonce or `deposit_sequence` of an owner's or issuer's transaction, if it has one.
+    /// Returns the nonce or `deposit_sequence` of a transaction with a sender, if it has one.
     pub fn get_sender_sequence(&self) -> Option<u64> {
         match self {
             Self::Owner { command, .. } => Some(command.nonce),
             Self::Keyed { command, .. } => command.sequence,
+            Self::Pause { command, .. } => Some(command.nonce),
             _ => self.get_issuer_authorization().map(|it| it.deposit_sequence),
         }
     }
@@ -285,7 +290,7 @@ impl Transaction {
             Self::Issuer { command, .. } => command.operation.get_required_rules_version(),
             Self::Deposit { .. } | Self::Seal { .. } => RulesVersion::V1,
             Self::Readiness { .. } | Self::Handover(_) => RulesVersion::V2,
-            Self::Keyed { .. } => RulesVersion::V4,
+            Self::Keyed { .. } | Self::Pause { .. } => RulesVersion::V4,
         }
     }
 }

@@ -49,6 +49,7 @@ _ERROR_CODE_NAMES = """
     RefundMismatch OpenWithdrawalLimitReached EncryptionKeyMismatch InvalidCiphertext InvalidLease
     ZeroTimeout ClosureCancelLimitReached InvalidRegions InvalidListingChangeCount
     TooManyAvailableAssets InvalidSubaccountName SubaccountLimitReached ParentAccountRequired
+    InvalidPauseDuration InvalidPausedMarketCount PauseBudgetExhausted PauseTooFrequent
 """
 _ERROR_CODES = _define_variants(52, **{name: [] for name in _ERROR_CODE_NAMES.split()})
 # These errors and codes consume no sequence and no idempotency key.

@@ -22,6 +22,7 @@ use tokio::time::timeout;
 
 use super::{
     operation::{OMITTED_OPTIONS_HINT, OperationOptions},
+    pause::PauseOptions,
     region_shares::{CurrentMembers, summarize_region_share},
     summary::summarize_proposal,
 };
@@ -89,6 +90,8 @@ enum GovernanceAction {
         #[arg(long, value_name = "FILE", num_args = 1.., required = true)]
         approvals: Vec<PathBuf>,
     },
+    /// As the guardian: make markets cancel-only for a limited time, and wait until they match no order
+    Pause(PauseOptions),
 }
 
 /// Asks the matchers only if the validators are down, since a proposal may replace a compromised set.
@@ -201,6 +204,9 @@ impl GovernanceCommand {
                 }
                 create_versioned_file(&path, &file)?;
                 file
+            }
+            GovernanceAction::Pause(options) => {
+                return options.run_command(&self.chain.connect_client().await?, output).await;
             }
             GovernanceAction::Show { proposal, online } => {
                 if online {

@@ -5,6 +5,7 @@
 
 mod command;
 mod operation;
+mod pause;
 mod region_shares;
 mod summary;
 

@@ -12,12 +12,14 @@ use bexley_cluster::{
 };
 use bexley_types::{
     AccountId, Amount, Asset, AssetId, AssetTerms, BlockHeight, Ed25519PublicKey, Epoch,
-    EpochStatus, FeeRates, FeeTier, GovernanceKeys, GovernanceOperation, ListingChange,
+    EpochStatus, FeeRates, FeeTier, GovernanceKeys, GovernanceOperation, Guardian, ListingChange,
     MAX_ALLOWANCE_MULTIPLIER, MAX_DECIMALS_WITHOUT_TERMS, MILLISECOND_US, Market, MarketId,
-    MarketLimits, MarketStatus, MatcherSet, MemberRegion, RulesActivation, RulesVersion, Tier,
-    ValidatorChange, client_protocol::LedgerView,
+    MarketLimits, MarketStatus, MatcherSet, MemberRegion, RulesActivation, RulesVersion, SECOND_US,
+    Tier, ValidatorChange, client_protocol::LedgerView,
 };
 use clap::{Args, CommandFactory, FromArgMatches, Parser, Subcommand, ValueEnum, value_parser};
+
+use super::pause::create_pause_parser;
 
 #[derive(Subcommand)]
 pub enum OperationOptions {
@@ -141,6 +143,18 @@ pub enum OperationOptions {
         /// The approvals that a proposal needs
         #[arg(long)]
         threshold: u16,
+    },
+    /// Set the key that can pause markets by itself, and refill its budget. Another key ends every pause
+    SetGuardian {
+        /// The guardian's public key
+        #[arg(long, value_name = "HEX", value_parser = parse_public_key, required_unless_present = "remove")]
+        public_key: Option<Ed25519PublicKey>,
+        /// Its budget, which refills in a day: the longest time during which any market is paused
+        #[arg(long, default_value_t = 3_600, value_parser = create_pause_parser())]
+        max_pause_s: u64,
+        /// Remove the guardian
+        #[arg(long, conflicts_with_all = ["public_key", "max_pause_s"])]
+        remove: bool,
     },
     /// Replace the key that signs an asset's deposits, and any encryption key, and end any freeze
     SetIssuer {
@@ -413,6 +427,12 @@ impl OperationOptions {
             }
             Self::SetGovernors { keys, threshold } => {
                 GovernanceOperation::SetGovernors(GovernanceKeys { keys, threshold })
+            }
+            Self::SetGuardian { public_key, max_pause_s, .. } => {
+                let max_pause_us = max_pause_s * SECOND_US;
+                GovernanceOperation::SetGuardian {
+                    guardian: public_key.map(|public_key| Guardian { public_key, max_pause_us }),
+                }
             }
             Self::SetIssuer { asset, issuer_key } => {
                 GovernanceOperation::SetIssuer { asset, issuer_key: Some(issuer_key) }

@@ -69,6 +69,12 @@ fn summarize_operation(
         GovernanceOperation::SetLedgerLease { lease_us } => {
             vec![format!("Ledger lease: {} s", format_decimal(*lease_us, 6))]
         }
+        GovernanceOperation::SetGuardian { guardian: Some(guardian) } => {
+            vec![format!(
+                "The key alone can pause every market for {} s a day",
+                format_decimal(guardian.max_pause_us, 6)
+            )]
+        }
         GovernanceOperation::SetIssuer { asset, .. } => {
             Vec::from_iter(find_symbol(assets, *asset).map(|symbol| format!("Asset: {symbol}")))
         }

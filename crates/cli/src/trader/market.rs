@@ -16,8 +16,8 @@ use tokio::time::timeout;
 use super::{
     account::SETTING_READ_TIMEOUT,
     text::{
-        LedgerSettings, describe_staleness, format_book, format_fill, format_ledger, format_name,
-        format_regions,
+        LedgerSettings, describe_staleness, format_book, format_fill, format_ledger,
+        format_market_controls, format_name, format_regions,
     },
 };
 use crate::chain::ChainOptions;
@@ -45,9 +45,10 @@ impl LedgerCommand {
     pub async fn run_command(self, output: Output) -> Result<()> {
         let client = self.chain.connect_client().await?;
         let ids = IdRange { first: self.from_id, count: self.limit };
-        let (ledger, settings, regions) = tokio::join!(
+        let (ledger, settings, controls, regions) = tokio::join!(
             client.get_ledger(),
             timeout(SETTING_READ_TIMEOUT, client.get_ledger_settings_page(ids)),
+            timeout(SETTING_READ_TIMEOUT, client.get_market_controls(ids)),
             timeout(SETTING_READ_TIMEOUT, client.get_regions())
         );
         let LedgerPage { view: ledger, asset_count, market_count, .. } =
@@ -66,6 +67,8 @@ impl LedgerCommand {
         report["is_stale"] = staleness.is_some().into();
         (report["asset_count"], report["market_count"]) = (asset_count.into(), market_count.into());
         report["settings"] = json!(settings);
+        let controls = controls.ok().and_then(Result::ok);
+        report["market_controls"] = json!(controls);
         let regions = regions.ok().and_then(Result::ok);
         report["regions"] = json!(regions);
         let next_id =
@@ -76,6 +79,9 @@ impl LedgerCommand {
         let text = staleness.unwrap_or_default()
             + &format_ledger(&ledger, ids.first, settings.as_ref())
             + &next_page.unwrap_or_default()
+            + &controls
+                .map(|it| format_market_controls(&it, ledger.ledger_clock))
+                .unwrap_or_default()
             + &regions.as_ref().map(format_regions).unwrap_or_default();
         output.print_result(&report, text)
     }

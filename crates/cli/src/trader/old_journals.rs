@@ -53,7 +53,7 @@ fn find_issuer(bytes: &[u8]) -> Option<(AssetId, Ed25519PublicKey)> {
         match serde_json::from_slice::<Record<TransactionStage>>(line).ok()?.stage {
             Stage::Pending(pending) => match pending.payment.transaction.get_signer()? {
                 (Sender::Issuer(asset), issuer_key) => Some((asset, *issuer_key)),
-                (Sender::Account(_), _) => None,
+                (Sender::Account(_) | Sender::Guardian, _) => None,
             },
             _ => None,
         }

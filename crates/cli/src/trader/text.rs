@@ -5,10 +5,10 @@ use std::{collections::BTreeSet, time::Duration};
 use bexley_client::{FinalTransaction, get_wall_time};
 use bexley_terminal::output::{format_table, list_cells};
 use bexley_types::{
-    Ed25519PublicKey, FeeRates, FeeTier, Fill, FillId, SECOND_US, TransactionEffect,
+    Ed25519PublicKey, FeeRates, FeeTier, Fill, FillId, LedgerTime, SECOND_US, TransactionEffect,
     client_protocol::{
-        AccountSettingsView, AccountView, LedgerView, MAX_BLOCK_AGE_US, OrderBookView, OrderStatus,
-        OrderView, RegionsView, TradingAccountView,
+        AccountSettingsView, AccountView, LedgerView, MAX_BLOCK_AGE_US, MarketControlsView,
+        OrderBookView, OrderStatus, OrderView, RegionsView, TradingAccountView,
     },
 };
 use serde::Serialize;
@@ -43,6 +43,21 @@ pub fn format_account_settings(settings: &AccountSettingsView) -> String {
     [lock, closure, parent].into_iter().flatten().chain(subaccounts).collect()
 }
 
+/// Each line starts with a newline.
+pub fn format_market_controls(view: &MarketControlsView, clock: LedgerTime) -> String {
+    let guardian = view.guardian.map(|it| {
+        format!(
+            "\n\nGuardian {}, with a budget of {} s",
+            it.public_key,
+            it.max_pause_us / SECOND_US
+        )
+    });
+    let pauses = view.pauses.iter().map(|(market, end)| {
+        format!("\nMarket {market} is paused for {} s", end.get_us_since(clock).div_ceil(SECOND_US))
+    });
+    guardian.into_iter().chain(pauses).collect()
+}
+
 pub fn format_transaction(FinalTransaction { height, effect }: &FinalTransaction) -> String {
     let description = match effect {
         TransactionEffect::Applied => "Applied".into(),
@@ -50,6 +65,7 @@ pub fn format_transaction(FinalTransaction { height, effect }: &FinalTransaction
         TransactionEffect::SubaccountCreated { account } => {
             format!("Created sub-account {account}")
         }
+        TransactionEffect::Paused { ends_at } => format!("Paused until ledger time {ends_at}"),
         TransactionEffect::AssetListed { asset } => format!("Listed asset {asset}"),
         TransactionEffect::MarketListed { market } => format!("Listed market {market}"),
         TransactionEffect::Withdrawn { payout_sequence } => {

@@ -152,6 +152,7 @@ impl PaymentCall<'_> {
                 return Ok(self.read_account_credentials(account).await?.next_nonce);
             }
             (Sender::Issuer(asset), _) => asset,
+            (Sender::Guardian, _) => unreachable!("no keyed operation is the guardian's"),
         };
         let credentials = (self.client.get_issuer_credentials(asset).await?)
             .ok_or_else(|| refuse_transaction(TransactionError::UnknownAsset { asset }))?;

@@ -5,7 +5,7 @@ use std::{ops::Range, pin::pin, sync::atomic::Ordering::Relaxed};
 
 use bexley_types::{
     Block, BlockHeight, Digest, ErrorCode, Sender, Timestamp, Transaction, TransactionError,
-    client_protocol::AccountSelector,
+    client_protocol::{AccountSelector, IdRange},
 };
 use futures_util::StreamExt;
 use tokio::time::timeout;
@@ -201,6 +201,9 @@ impl Client {
             Sender::Account(account) => {
                 let account = self.get_account_credentials(AccountSelector::Id(account)).await?;
                 Ok(account.is_some_and(|account| account.next_nonce > sequence))
+            }
+            Sender::Guardian => {
+                Ok(self.get_market_controls(IdRange::NONE).await?.next_guardian_nonce > sequence)
             }
             Sender::Issuer(asset) => {
                 self.check_ledger_condition(PageRead::for_asset(asset), |ledger| {

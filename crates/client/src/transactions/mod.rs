@@ -206,6 +206,9 @@ impl Client {
             Transaction::Keyed { command, signer_key, signature } => {
                 (command.create_signing_message(chain_id), vec![(*signer_key, *signature)])
             }
+            Transaction::Pause { command, guardian_key, signature } => {
+                (command.create_signing_message(chain_id), vec![(*guardian_key, *signature)])
+            }
             Transaction::Governance { proposal, approvals } => {
                 let signatures = approvals.iter().map(|it| (it.public_key, it.signature));
                 (proposal.create_signing_message(chain_id), signatures.collect())

@@ -162,7 +162,7 @@ pub fn has_same_sequence(transaction: &Transaction, other: &Transaction) -> bool
 /// Returns whether the outcome of `executed`, which has the same slot, is that of `transaction`.
 /// Signatures do not count: anyone can resubmit a proposal with a subset of its approvals.
 fn is_equivalent(transaction: &Transaction, executed: &Transaction) -> bool {
-    use Transaction::{Deposit, Governance, Issuer, Keyed, Owner, Seal};
+    use Transaction::{Deposit, Governance, Issuer, Keyed, Owner, Pause, Seal};
     match (transaction, executed) {
         (Keyed { command, .. }, Keyed { command: other, .. }) => {
             command == other || command.compute_intent_digest() == other.compute_intent_digest()
@@ -176,6 +176,7 @@ fn is_equivalent(transaction: &Transaction, executed: &Transaction) -> bool {
         }
         (Owner { command, .. }, Owner { command: other, .. }) => command == other,
         (Governance { proposal, .. }, Governance { proposal: other, .. }) => proposal == other,
+        (Pause { command, .. }, Pause { command: other, .. }) => command == other,
         (Seal { seal, .. }, Seal { seal: other, .. }) => seal == other,
         _ => false,
     }

@@ -145,7 +145,7 @@ fn describe_transaction(chain_id: &ChainId, transaction: &Transaction) -> Value 
         Transaction::Keyed { command, .. } => {
             let seed = match command.get_sender() {
                 Sender::Account(account) => derive_test_seed(0, account),
-                Sender::Issuer(_) => derive_fixture_seed("issuer", 0),
+                Sender::Issuer(_) | Sender::Guardian => derive_fixture_seed("issuer", 0),
             };
             vec![describe_signature(seed, command, command.create_signing_message(chain_id))]
         }

@@ -14,7 +14,7 @@ mod payments;
 mod receipts;
 mod rejections;
 mod relay;
-mod settings;
+pub mod settings;
 mod statements;
 mod stream;
 mod transactions;
@@ -72,6 +72,7 @@ fn create_api() -> OpenApiRouter<SharedState> {
     OpenApiRouter::with_openapi(ApiDocument::openapi())
         .routes(routes!(chain::get_status))
         .routes(routes!(settings::get_rules))
+        .routes(routes!(settings::get_market_controls))
         .routes(routes!(chain::get_genesis))
         .routes(routes!(chain::list_validators))
         .routes(routes!(chain::list_validator_handovers))

@@ -4,14 +4,14 @@ use axum::{
     Json,
     extract::{Path, State},
 };
-use bexley_api::{AccountSettings, ApiResult, Rules, Subaccount, Uint64};
+use bexley_api::{AccountSettings, ApiResult, MarketControls, Rules, Subaccount, Uint64};
 use bexley_types::{
     AccountId, BlockHeight,
-    client_protocol::{IdRange, LedgerSettingsView, Query, Response},
+    client_protocol::{IdRange, LedgerSettingsView, MarketControlsView, Query, Response},
 };
 
 use super::JsonResult;
-use crate::state::{SharedState, query_follower};
+use crate::state::{GatewayState, SharedState, query_follower};
 
 pub(super) async fn read_ledger_settings(
     state: &SharedState,
@@ -20,6 +20,23 @@ pub(super) async fn read_ledger_settings(
 ) -> ApiResult<Box<LedgerSettingsView>> {
     let query = Query::GetLedgerSettings { assets, min_height };
     Ok(query_follower!(state, query, Response::LedgerSettings(settings) => settings))
+}
+
+pub async fn read_market_controls(
+    state: &GatewayState,
+    markets: IdRange,
+) -> ApiResult<Box<MarketControlsView>> {
+    let query = Query::GetMarketControls { markets, min_height: BlockHeight(0) };
+    Ok(query_follower!(state, query, Response::MarketControls(view) => view))
+}
+
+/// The guardian, and the markets that it has paused
+#[utoipa::path(
+    get, path = "/v1/market-controls", tag = "markets", responses((status = OK, body = MarketControls))
+)]
+pub async fn get_market_controls(State(state): State<SharedState>) -> JsonResult<MarketControls> {
+    state.check_ledger_current()?;
+    Ok(Json((*read_market_controls(&state, IdRange::ALL).await?).into()))
 }
 
 /// The rules under which the settlement chain executes

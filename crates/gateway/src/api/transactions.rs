@@ -11,7 +11,7 @@ use bexley_client::{ClientError, FinalTransaction};
 use bexley_types::{
     BlockHeight, Digest, ExecutedTransaction, IssuerOperation, KeyedCommand, OwnerOperation,
     Sender, SettlementBlock, Transaction, TransactionEffect, TransactionError, TransactionOutcome,
-    client_protocol::{AccountSelector, Query, Response},
+    client_protocol::{AccountSelector, IdRange, Query, Response},
     encode_value,
 };
 use std::{sync::Arc, time::Duration};
@@ -109,6 +109,10 @@ async fn find_permanent_error(
             let ledger = state.get_ledger().await?;
             let view = ledger.assets.get(usize::from(asset.0));
             (ledger.height, view.map(|view| view.next_deposit_sequence))
+        }
+        Sender::Guardian => {
+            let view = super::settings::read_market_controls(state, IdRange::NONE).await?;
+            (view.height, Some(view.next_guardian_nonce))
         }
     };
     let used = next_sequence.filter(|expected| sequence < *expected);

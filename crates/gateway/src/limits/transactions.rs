@@ -11,7 +11,7 @@ use std::{
 use bexley_api::{ApiError, ApiResult, ErrorCode};
 use bexley_types::{
     AccountId, AssetId, BlockHeight, Sender, Transaction,
-    client_protocol::{AccountSelector, Query, Response},
+    client_protocol::{AccountSelector, IdRange, Query, Response},
 };
 use tokio::{
     sync::{Semaphore, SemaphorePermit},
@@ -35,6 +35,7 @@ pub enum Signer {
     Owner(AccountId),
     Issuer(AssetId),
     Governance,
+    Guardian,
 }
 
 pub struct TransactionLimit {
@@ -130,6 +131,11 @@ async fn find_next_signer(
                     is_next(it.next_deposit_sequence) && it.asset.issuer_key == *issuer_key
                 })
                 .map(|_| Signer::Issuer(asset))
+        }
+        (_, Some((Sender::Guardian, key))) => {
+            let view = crate::api::settings::read_market_controls(state, IdRange::NONE).await?;
+            let is_guardian = view.guardian.is_some_and(|it| it.public_key == *key);
+            (is_guardian && is_next(view.next_guardian_nonce)).then_some(Signer::Guardian)
         }
         (Transaction::Governance { proposal, approvals }, _) => {
             let ledger = state.get_ledger().await?;

@@ -225,6 +225,9 @@ impl ClusterState {
             Query::GetLedgerSettings { .. } => {
                 Response::LedgerSettings(Box::new(self.chain.ledger.get_settings_view()))
             }
+            Query::GetMarketControls { markets, .. } => Response::MarketControls(Box::new(
+                self.chain.ledger.create_finalized_head().get_market_controls(markets),
+            )),
             Query::GetAccountSettings { account, .. } => Response::AccountSettings {
                 height: self.chain.header.height,
                 settings: self.chain.ledger.get_account_settings(account),

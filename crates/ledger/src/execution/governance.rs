@@ -44,6 +44,7 @@ impl Executor<'_> {
                     return Err(ErrorCode::MarketDelisted.into());
                 }
                 self.globals.listings.get_market_mut(market)?.status = status;
+                self.globals.pauses.forget_market(market);
             }
             GovernanceOperation::ScheduleMatchers(ref set) => self.schedule_matchers(set, &[])?,
             GovernanceOperation::ScheduleMatchersWithRegions { ref set, ref regions } => {
@@ -110,6 +111,7 @@ impl Executor<'_> {
             GovernanceOperation::DelistMarket { market } => {
                 self.globals.listings.get_market_mut(market)?.status = MarketStatus::Halted;
                 self.get_settings_mut().delisted_markets.insert(market);
+                self.globals.pauses.forget_market(market);
             }
             GovernanceOperation::SetArchives { tier, ref archives } => {
                 self.get_settings_mut().archives[tier as usize] = archives.clone();
@@ -139,6 +141,12 @@ impl Executor<'_> {
                     .try_for_each(|it| self.apply_listing_change(it, proposal.nonce)))
                 .and_then(|()| Ok(self.globals.listings.check_duplicates(&earlier.listings)?));
                 result.inspect_err(|_| *self.globals = earlier)?;
+            }
+            GovernanceOperation::SetGuardian { guardian } => {
+                guardian
+                    .map(|it| self.check_public_key("public_key", &it.public_key))
+                    .transpose()?;
+                self.globals.pauses.set_guardian(guardian, &mut self.globals.listings);
             }
             GovernanceOperation::SetLedgerLease { lease_us } => {
                 self.globals.ledger_lease_us = Some(lease_us);

@@ -46,6 +46,7 @@ impl Ledger {
         let multiplier = match sender {
             Sender::Account(account) => globals.get_multiplier(account),
             Sender::Issuer(_) => ISSUER_KEY_MULTIPLIER,
+            Sender::Guardian => unreachable!("no keyed operation is the guardian's"),
         };
         Ok(self.idempotency_keys.check_capacity(sender, multiplier, retention_us)?)
     }

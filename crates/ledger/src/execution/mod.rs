@@ -169,6 +169,7 @@ impl Ledger {
         self.globals.extended.activate_due_rules(self.globals.height, self.globals.clock)?;
         self.globals.initialize_new_rules(parent_globals.get_protocol_config());
         self.idempotency_keys.remove_expired_records(self.globals.clock);
+        self.globals.pauses.reopen_markets(self.globals.clock, &mut self.globals.listings);
         self.end_lapsed_period(log);
         self.revert_stale_batches(&input, parent_globals);
         let outcomes = self.run_transactions(input.transactions, verifier.as_deref_mut(), log)?;

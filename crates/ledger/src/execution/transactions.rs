@@ -9,8 +9,9 @@ use std::{cmp::Ordering, sync::Arc};
 use bexley_types::{
     AccountId, Amount, Approval, AssetId, Ed25519PublicKey, ErrorCode, GovernanceKeys,
     GovernanceOperation, MAX_CLOSURE_CANCEL_COUNT, MAX_TRADING_KEYS_PER_ACCOUNT,
-    MAX_WITHDRAWAL_DESTINATION_BYTES, OwnerOperation, Sender, Timestamp, TradingKey, Transaction,
-    TransactionEffect, TransactionError, TransactionOutcome, check_reference,
+    MAX_WITHDRAWAL_DESTINATION_BYTES, OwnerCommand, OwnerOperation, PauseCommand, Sender,
+    Timestamp, TradingKey, Transaction, TransactionEffect, TransactionError, TransactionOutcome,
+    check_reference,
 };
 
 use crate::{
@@ -34,10 +35,11 @@ impl Ledger {
                 let sender = self.authorize_sender(transaction)?;
                 self.check_sender_sequence(sender, transaction.get_sender_sequence())
             }
-            Transaction::Owner { command, .. } => {
+            &Transaction::Owner { command: OwnerCommand { nonce, expires_at, .. }, .. }
+            | &Transaction::Pause { command: PauseCommand { nonce, expires_at, .. }, .. } => {
                 let sender = self.authorize_sender(transaction)?;
-                self.check_sender_sequence(sender, Some(command.nonce))?;
-                self.check_expiry(command.expires_at)
+                self.check_sender_sequence(sender, Some(nonce))?;
+                self.check_expiry(expires_at)
             }
             Transaction::Keyed { command, .. } => self.check_keyed_command(transaction, command),
             Transaction::Governance { proposal, approvals } => {
@@ -60,7 +62,7 @@ impl Ledger {
         }
     }
 
-    /// Requires that the sender's current owner key or issuer key is the signer's, in the newest state.
+    /// Requires that the sender's current key is the signer's, in the newest state.
     pub fn authorize_sender(&self, transaction: &Transaction) -> Result<Sender, TransactionError> {
         let (sender, signer_key) =
             transaction.get_signer().ok_or(TransactionError::Unauthorized)?;
@@ -72,6 +74,9 @@ impl Ledger {
             Sender::Issuer(asset) => {
                 self.globals.listings.get_asset(asset)?.asset.issuer_key == *signer_key
                     && !self.globals.extended.settings.frozen_assets.contains(&asset)
+            }
+            Sender::Guardian => {
+                self.globals.pauses.guardian.is_some_and(|it| it.public_key == *signer_key)
             }
         })?;
         Ok(sender)
@@ -89,6 +94,7 @@ impl Ledger {
                 self.accounts.get_row(account).expect("it exists").get_next_nonce()
             }
             Sender::Issuer(asset) => self.globals.listings.get_asset(asset)?.next_deposit_sequence,
+            Sender::Guardian => self.globals.pauses.next_nonce,
         };
         check_sequence(sequence, expected)
     }
@@ -193,6 +199,8 @@ fn check_arguments(globals: &Globals, transaction: &Transaction) -> Result<(), E
         check_reference(reference)
     } else if let Transaction::Governance { proposal, .. } = transaction {
         proposal.operation.check_arguments(&globals.listings.markets)
+    } else if let Transaction::Pause { command, .. } = transaction {
+        command.check_arguments()
     } else {
         Ok(())
     }
@@ -233,6 +241,11 @@ impl Executor<'_> {
                 self.globals.next_governance_nonce += 1;
                 self.check_arguments(transaction)?;
                 self.run_governance_operation(proposal)
+            }
+            Transaction::Pause { command, .. } => {
+                let Globals { height, clock, pauses, listings, .. } = self.globals;
+                let ends_at = pauses.run_command(command, (*height, *clock), listings)?;
+                Ok(TransactionEffect::Paused { ends_at })
             }
             Transaction::Readiness { report, .. } => {
                 self.globals.extended.validators.record_report(report);

@@ -236,6 +236,9 @@ fn check_globals(globals: &Globals, genesis: &GenesisHeader) -> Result<(), Snaps
     })?;
     (globals.ledger_lease_us.map_or(Ok(()), check_ledger_lease))
         .map_err(|code| create_error(code.to_string()))?;
+    require_state(globals.pauses.is_well_formed(&globals.listings), || {
+        "max_pause_us is 0, or a paused market is not cancel-only".to_owned()
+    })?;
     require_state(globals.epoch_registry.is_well_formed(), || {
         "the matcher epochs do not count from 0".to_owned()
     })

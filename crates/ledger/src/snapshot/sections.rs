@@ -95,6 +95,7 @@ fn list_sections<'a>(
         closure_cancels,
         regions,
         subaccounts,
+        pauses,
     } = globals;
     vec![
         (SectionId::new(1, 1), assets),
@@ -118,6 +119,7 @@ fn list_sections<'a>(
         (SectionId::new(19, 1), closure_cancels),
         (SectionId::new(20, 1), open_period),
         (SectionId::new(21, 1), subaccounts),
+        (SectionId::new(22, 1), pauses),
         (SectionId::new(30, 1), regions),
     ]
 }

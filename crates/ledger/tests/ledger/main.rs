@@ -7,6 +7,7 @@ mod fill_sequences;
 mod forgeries;
 mod golden;
 mod governance;
+mod guardian;
 mod idempotency;
 mod key_changes;
 mod limits;

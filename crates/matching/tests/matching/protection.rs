@@ -399,3 +399,17 @@ fn cancel_only_market_accepts_only_reductions() {
         assert_eq!(exchange.get_claims(ALICE, QUOTE), (100 * expected_lots, 0));
     }
 }
+
+#[test]
+fn a_guardians_pause_keeps_the_book_and_refuses_orders_until_it_ends() {
+    let mut exchange = Exchange::new();
+    exchange.commit_proposal(exchange.chain.genesis.create_guardian_operation(60 * SECOND_US));
+    exchange.submit_actions(ALICE, [create_ask(1, 10, 1), create_ask(2, 10, 1)]);
+    exchange.commit_transaction(exchange.chain.create_pause(None, SECOND_US)).unwrap();
+    exchange.restart_engine();
+    let result = exchange.submit_action(BOB, create_bid(1, 10, 2));
+    assert_eq!(result, Err(ActionError::MarketNotOpen { market: MARKET }));
+    exchange.submit_action(ALICE, create_cancel(2)).unwrap();
+    exchange.advance_settlement(SECOND_US + 1, &[], 0);
+    assert_eq!(exchange.enter_order(BOB, create_bid(1, 10, 2)).filled_lots, 1);
+}

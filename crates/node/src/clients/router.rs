@@ -268,6 +268,7 @@ fn estimate_cost(query: &Query) -> usize {
         | Query::GetLedgerPage { .. }
         | Query::GetLedgerSettings { .. }
         | Query::GetRegions { .. }
+        | Query::GetMarketControls { .. }
         | Query::GetHandovers { .. }
         | Query::GetAddresses
         | Query::GetTradingAccount { .. }

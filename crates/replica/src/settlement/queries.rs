@@ -130,6 +130,11 @@ pub(crate) fn answer_ledger_query(
             chain.check_readable(ledger, min_height)?;
             Ok(Some(Response::Regions(Box::new(ledger.get_view().finalized.get_regions_view()))))
         }
+        Query::GetMarketControls { markets, min_height } => {
+            chain.check_readable(ledger, min_height)?;
+            let view = ledger.get_view().finalized.get_market_controls(markets);
+            Ok(Some(Response::MarketControls(Box::new(view))))
+        }
         Query::GetAccountSettings { account, min_height } => {
             chain.check_readable(ledger, min_height)?;
             executor.submit_read(context, caller, move |machine| {

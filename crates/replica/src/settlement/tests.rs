@@ -5,7 +5,8 @@ use bexley_ledger::{
 use bexley_types::{
     AccountId, AssetId, BatchHeader, Digest, Ed25519PublicKey, ErrorCode, GovernanceKeys,
     GovernanceOperation, GovernanceProposal, LedgerTime, Market, MonotonicTime, OwnerCommand,
-    OwnerOperation, Payload, ReceiptBatch, RulesVersion, SECOND_US, Transaction, TransactionError,
+    OwnerOperation, PauseCommand, Payload, ReceiptBatch, RulesVersion, SECOND_US, Transaction,
+    TransactionError,
     client_protocol::{CallError, Response},
 };
 
@@ -171,6 +172,29 @@ fn nonces_that_are_ahead_cannot_fill_the_transaction_pool() {
     let refusal = commands.find_map(|(account, nonce)| pools.add_command(account, nonce).err());
     assert_eq!(refusal, Some(Response::Error(CallError::Overloaded)));
     assert_eq!(pools.add_command(0, 0), Ok(()));
+}
+
+#[test]
+fn the_guardian_gets_few_entries_and_one_transaction_in_a_block() {
+    let mut pools = Pools::new();
+    let mut chain = TestChain::from_genesis(pools.fixture.genesis.clone());
+    let operation = chain.genesis.create_guardian_operation(SECOND_US);
+    chain.commit_transaction(chain.create_proposal(operation)).unwrap();
+    pools.ledger = chain.ledger.clone();
+    let create_pause = |nonce| {
+        let command =
+            PauseCommand { nonce, expires_at: None, markets: None, duration_us: SECOND_US };
+        chain.genesis.sign_pause(command)
+    };
+    let is_admitted = |nonce: &u64| {
+        let (state, submission) =
+            ((&pools.ledger, &mut pools.verifier), create_submission(create_pause(*nonce), None));
+        pools.transactions.admit_transaction(START, state, &submission).is_ok()
+    };
+    assert_eq!((0..100).filter(is_admitted).count(), 5);
+    assert_eq!(pools.add_command(1, 0), Ok(()));
+    let selected = pools.transactions.select_transactions(&pools.ledger);
+    assert_eq!(selected, [create_pause(0), pools.sign_command(1, 0)]);
 }
 
 #[test]

@@ -18,6 +18,8 @@ const MAX_POOL_BYTES: usize = 16 << 20;
 const MAX_CALLERS_PER_ENTRY: usize = 16;
 /// Limits what one account or issuer can occupy with sequences that are ahead.
 const MAX_SEQUENCE_LEAD: u64 = 512;
+/// The same for the guardian, whose commands have no allowance and enter a full pool.
+const MAX_GUARDIAN_LEAD: usize = 4;
 /// Limits what one sender can occupy with commands that have no sequence. It fills two blocks.
 const MAX_UNORDERED_COUNT: u64 = 2 * MAX_TRANSACTIONS_PER_BLOCK as u64;
 /// At most one of them can execute.
@@ -54,11 +56,12 @@ pub(crate) enum Admission {
     Unverified(Digest),
 }
 
-/// The counter that orders a transaction. Seals, reports and governance sort first.
+/// The counter that orders a transaction. Seals, reports, pauses and governance sort first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Counter {
     Seal,
     Readiness(bexley_types::NodeKey),
+    Guardian,
     Governance,
     Deposits(bexley_types::AssetId),
     Account(bexley_types::AccountId),
@@ -76,6 +79,7 @@ fn create_key(transaction: &Transaction) -> EntryKey {
             (Counter::Readiness(report.node_key), report.governance_nonce)
         }
         Transaction::Governance { proposal, .. } => (Counter::Governance, proposal.nonce),
+        Transaction::Pause { command, .. } => (Counter::Guardian, command.nonce),
         Transaction::Deposit { deposit, .. } => {
             (Counter::Deposits(deposit.asset), deposit.deposit_sequence)
         }
@@ -86,6 +90,7 @@ fn create_key(transaction: &Transaction) -> EntryKey {
         Transaction::Keyed { command, .. } => match (command.get_sender(), command.sequence) {
             (Sender::Issuer(asset), Some(sequence)) => (Counter::Deposits(asset), sequence),
             (Sender::Account(account), Some(nonce)) => (Counter::Account(account), nonce),
+            (Sender::Guardian, Some(nonce)) => (Counter::Guardian, nonce),
             (sender, None) => {
                 let key = u128::from_be_bytes(command.idempotency_key.0);
                 return (Counter::Unordered(sender), key, transaction.compute_digest());
@@ -246,9 +251,10 @@ impl TransactionPool {
             }
             Counter::Seal
             | Counter::Readiness(_)
+            | Counter::Guardian
             | Counter::Governance
             | Counter::Deposits(_)
-            | Counter::Unordered(Sender::Issuer(_)) => 0,
+            | Counter::Unordered(Sender::Issuer(_) | Sender::Guardian) => 0,
         }
     }
 
@@ -261,6 +267,7 @@ impl TransactionPool {
         count_entries(sequence, sequence) >= MAX_ENTRIES_PER_SEQUENCE
             || match counter {
                 Counter::Unordered(sender) => self.count_unordered(sender) >= MAX_UNORDERED_COUNT,
+                Counter::Guardian => !is_next && count_entries(0, u128::MAX) > MAX_GUARDIAN_LEAD,
                 _ => !is_next && count_entries(0, u128::MAX) as u64 > MAX_SEQUENCE_LEAD,
             }
     }
@@ -277,7 +284,7 @@ impl TransactionPool {
         for (key @ &(counter, sequence, _), entry) in &self.entries {
             let is_executable = || check_next(ledger, &entry.transaction).is_ok();
             let (is_next, depth) = match previous.filter(|previous| previous.0 == counter) {
-                Some((Counter::Seal | Counter::Governance, ..)) => (false, 0),
+                Some((Counter::Seal | Counter::Guardian | Counter::Governance, ..)) => (false, 0),
                 Some((Counter::Unordered(_), last, _)) => (sequence != last && is_executable(), 0),
                 Some((_, last, depth)) => (sequence == last + 1, depth + 1),
                 None => (is_executable(), 0),
@@ -298,7 +305,8 @@ impl TransactionPool {
     }
 
     /// If the candidates exceed a block, every counter's first goes before any counter's second,
-    /// oldest first. A block takes one proposal, so that the next is checked against its result.
+    /// oldest first. A block takes one proposal, so that the next is checked against its result, and one
+    /// command of the guardian.
     pub fn select_transactions(&self, ledger: &Ledger) -> Vec<Transaction> {
         let mut candidates = self.list_candidates(ledger);
         candidates.sort_by_key(|(depth, key, entry)| {

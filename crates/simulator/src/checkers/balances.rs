@@ -238,6 +238,14 @@ impl BalanceModel {
         }
         let next_sequence = match sender {
             Sender::Issuer(asset) => &mut self.next_deposit_sequences[usize::from(asset.0)],
+            Sender::Guardian => {
+                coverage.record_path(if outcome.is_ok() {
+                    "ledger.pause"
+                } else {
+                    "ledger.pause_failed"
+                });
+                return Ok(());
+            }
             Sender::Account(account) => &mut self.accounts[account.0 as usize].next_nonce,
         };
         if let Some(sequence) = transaction.get_sender_sequence() {

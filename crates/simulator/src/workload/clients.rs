@@ -288,6 +288,9 @@ impl Simulation {
     }
 
     fn generate_transaction(&mut self) -> Transaction {
+        if let Some(pause) = self.draw_pause() {
+            return pause;
+        }
         let (account, (asset, amount)) = (self.draw_trader(), self.draw_funds());
         let lock_duration_us =
             self.genesis.header.parameters.receipt_ttl_us * self.random.draw_integer(0..12) / 4;

@@ -1,6 +1,9 @@
-//! The clients' automatic locks, sub-accounts and moves.
+//! The clients' automatic locks, sub-accounts and moves, and the guardian's pauses.
 
-use bexley_types::{AccountId, Action, Amount, OwnerOperation};
+use bexley_types::{
+    AccountId, Action, Amount, MarketId, OwnerOperation, PauseCommand, SECOND_US, Transaction,
+    client_protocol::IdRange,
+};
 
 use crate::simulation::Simulation;
 
@@ -23,6 +26,16 @@ impl Simulation {
                     OwnerOperation::Transfer { recipient, asset, amount }
                 }
             }
+        })
+    }
+
+    pub(super) fn draw_pause(&mut self) -> Option<Transaction> {
+        (self.has_families() && self.random.draw_bool(10)).then(|| {
+            let view =
+                self.checkers.ledger.create_finalized_head().get_market_controls(IdRange::NONE);
+            let markets = self.random.draw_bool(70).then(|| vec![MarketId(1)]);
+            let (nonce, duration_us) = (view.next_guardian_nonce, SECOND_US);
+            self.genesis.sign_pause(PauseCommand { nonce, expires_at: None, markets, duration_us })
         })
     }
 

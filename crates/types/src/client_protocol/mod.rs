@@ -165,6 +165,10 @@ pub enum Query {
         min_log_height: BlockHeight,
     },
     GetMarketStatuses,
+    GetMarketControls {
+        markets: IdRange,
+        min_height: BlockHeight,
+    },
 }
 
 /// As the last of a request's `predecessor_ids`, this says that an earlier attempt has no answer and
@@ -309,6 +313,7 @@ pub enum Response {
         position: LogPosition,
         statuses: Vec<MarketStatus>,
     },
+    MarketControls(Box<MarketControlsView>),
 }
 
 impl Response {

@@ -3,9 +3,9 @@
 use crate::{
     AccountId, Amount, ArchiveNode, Asset, AssetId, AssetTerms, BlockHeight, BookGeneration,
     ChainParameters, ClientOrderId, Digest, Ed25519PublicKey, Epoch, FeeTier, GovernanceKeys,
-    LedgerTime, Market, MarketId, MarketLimits, MatcherSet, MemberRegions, NewOrder, OrderSession,
-    RulesActivation, RulesVersion, SECOND_US, SessionId, Subaccount, Timestamp, TradingKey,
-    Trigger, View, framing::framed_enum, wire_types,
+    Guardian, LedgerTime, Market, MarketId, MarketLimits, MatcherSet, MemberRegions, NewOrder,
+    OrderSession, RulesActivation, RulesVersion, SECOND_US, SessionId, Subaccount, Timestamp,
+    TradingKey, Trigger, View, framing::framed_enum, wire_types,
 };
 pub use crate::{EpochRecord as EpochView, EpochStart};
 
@@ -106,6 +106,16 @@ wire_types! {
         pub ledger_lease_us: Option<u64>,
         /// Those of the requested assets, from the first. Without one, a withdrawal's destination is public.
         pub encryption_keys: Vec<Option<Ed25519PublicKey>>,
+    }
+
+    /// What can stop a market besides governance. Its lists have only the requested markets, ascending.
+    #[derive(Default)]
+    pub struct MarketControlsView {
+        pub height: BlockHeight,
+        pub guardian: Option<Guardian>,
+        pub next_guardian_nonce: u64,
+        /// Each paused market, with the ledger time after which it reopens.
+        pub pauses: Vec<(MarketId, LedgerTime)>,
     }
 
     /// A member that declares no region has no entry.

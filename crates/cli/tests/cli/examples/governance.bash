@@ -73,6 +73,16 @@ bexley account lock --asset 0 --amount 1000000 --key buyer.key
 place_order trader sell 30
 place_order buyer buy 10
 
+GUARDIAN_KEY=$(bexley key create --output guardian.key)
+# include governance.md: set-guardian
+pass_proposals guardian
+# include governance.md: governance pause
+is_order_rejected
+check_json '.market_controls.pauses[0][0] == 0' ledger
+bexley governance propose set-guardian --remove --output no-guardian.json
+pass_proposals no-guardian
+wait_until place_order trader sell 1 --time-in-force ioc
+
 # include governance.md: --status cancel-only
 pass_proposals cancel-only
 wait_until is_order_rejected

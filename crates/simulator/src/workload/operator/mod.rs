@@ -40,6 +40,7 @@ enum Step {
     /// Schedules the newest rules a few blocks ahead, so that they can start during later steps.
     ScheduleRules,
     WaitForRules,
+    SetGuardian,
     ScheduleValidators {
         is_deployed: bool,
     },
@@ -72,6 +73,9 @@ impl Operator {
     pub fn new(scenario: &Scenario, random: &mut Random) -> Self {
         use Step::*;
         let mut steps = VecDeque::new();
+        if scenario.has_families && scenario.first_rules_version.get_config().has_guardian {
+            steps.extend([SetGuardian, WaitForProposal]);
+        }
         let upgrade = scenario.upgrade_at_us.map(|time_us| {
             (random.draw_integer(0..scenario.rotation_count + 1), WaitUntil { time_us })
         });
@@ -324,6 +328,9 @@ impl Simulation {
             Step::UnlistOldArchives(tier) => self.unlist_old_archives(tier),
             Step::RetireOldArchives(tier) => self.retire_old_archives(tier),
             Step::ScheduleRules => self.propose_rules(),
+            Step::SetGuardian => {
+                self.set_proposal(self.genesis.create_guardian_operation(4 * SECOND_US))
+            }
             Step::WaitForRules
                 if self.checkers.ledger.get_rules_version() < RulesVersion::NEWEST =>
             {
