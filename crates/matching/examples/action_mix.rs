@@ -1,10 +1,11 @@
 //! Executes a seeded mix of actions, for instruction counts that compare two commits:
 //! `valgrind --tool=callgrind --toggle-collect='*execute_block_requests' action_mix TAKER_PERCENT`.
+//! With `--family` after that, an account that does not trade has a sub-account.
 
 use std::time::{Duration, Instant};
 
 use bexley_crypto::FakeCrypto;
-use bexley_ledger::fixtures::{TestConfig, TestGenesis};
+use bexley_ledger::fixtures::{TestChain, TestConfig, TestGenesis};
 use bexley_matching::MatchingEngine;
 use bexley_types::*;
 use rand::{Rng, SeedableRng};
@@ -62,7 +63,15 @@ fn main() {
     let genesis = TestGenesis::new(FakeCrypto::new_shared(), config);
     let mut header =
         BlockHeader::create_order_log_anchor(&BlockHeader::from_genesis(&genesis.header), Epoch(0));
-    let mut engine = MatchingEngine::new(genesis.create_ledger(), &header);
+    let mut chain = TestChain::from_genesis(genesis.clone());
+    if std::env::args().nth(2).is_some_and(|it| it == "--family") {
+        let parent = AccountId(ACCOUNT_COUNT);
+        chain
+            .commit_transaction(chain.create_deposit(parent, AssetId(0), Amount(1)))
+            .expect("it is valid");
+        chain.create_subaccount(parent, "a");
+    }
+    let mut engine = MatchingEngine::new(chain.ledger, &header);
     let (mut rng, mut elapsed, mut fill_count) = (ChaCha8Rng::seed_from_u64(1), Duration::ZERO, 0);
     for block_index in 0..BLOCK_COUNT {
         header.timestamp = header.timestamp.add_us(5 * MILLISECOND_US);

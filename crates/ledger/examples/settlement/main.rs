@@ -19,8 +19,8 @@ use bexley_ledger::{
     },
 };
 use bexley_types::{
-    Amount, AssetId, Ed25519PublicKey, Fill, MarketId, ReceiptBatch, client_protocol::BalanceView,
-    merkle::hash_leaf,
+    AccountId, Amount, AssetId, Ed25519PublicKey, Fill, MarketId, ReceiptBatch,
+    client_protocol::BalanceView, merkle::hash_leaf,
 };
 use clap::Parser;
 use rand::{Rng, SeedableRng};
@@ -44,6 +44,9 @@ struct Options {
     /// Measure checkpoints in real time, with scans of this duration
     #[arg(long)]
     scan_ms: Option<u64>,
+    /// Open one more account with a sub-account, so that the others' traffic meets both features' lookups
+    #[arg(long)]
+    family: bool,
 }
 
 impl Options {
@@ -266,6 +269,15 @@ fn main() {
         next_fill_sequences: vec![1; options.markets.into()],
         next_sequences: vec![0; options.markets.into()],
     };
+    if options.family {
+        let (chain, parent) = (&mut workload.chain, AccountId(options.accounts));
+        chain
+            .commit_transaction(chain.create_deposit(parent, AssetId(0), Amount(1)))
+            .expect("it is valid");
+        chain.create_subaccount(parent, "a");
+        let clone = chain.ledger.clone_finalized();
+        report_duration("list the automatic locks", || clone.into_chunks().next());
+    }
     workload.report_apply_cost("apply", BLOCK_COUNT);
     workload.report_fixed_costs();
     if let Some(scan_ms) = options.scan_ms {
