@@ -54,7 +54,7 @@ fn every_documented_route_answers_by_its_schema_and_refuses_an_unknown_parameter
          accounts/{BUYER} accounts/{SELLER}/orders accounts/{BUYER}/orders/1 owners/{owner_key} \
          accounts/{BUYER}/fills accounts/{BUYER}/markets/0/fills accounts/{BUYER}/statement \
          accounts/1/order-history accounts/1/sessions accounts/1/requests/1?book_generation=0&expires_at_us=0 \
-         accounts/1/settings accounts/1/payments/{key} assets/0/payments/{key} \
+         market-controls accounts/1/settings accounts/1/payments/{key} assets/0/payments/{key} \
          withdrawals stream/page?topic=trades:0&after=start time/proof headers/1/proof",
         key = "0".repeat(32)
     );
