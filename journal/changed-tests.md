@@ -169,3 +169,9 @@ chain's last state, and [`mix_faults` halts the chain](stalls-across-regions.md)
 
 `colluding_near_leaders_cannot_censor_a_withdrawal` now waits until its validator is ready. In seed 55, that validator answered `Syncing`, and the test timed another client's transaction. No limit, fault or seed changed in either test,
 and an independent model reviewed both changes.
+
+## A crash step names its epoch
+
+`scripts/scenario rotation` failed once in CI, with no cause in the kept output, and once in 246 runs on a loaded machine: a restarted matcher closed its connection while the scenario armed its crash. The crash was armed for a
+step of *any* handover, and a restarted node first repeats the steps of the handover that it slept through. So it could kill itself early, and the scenario could also test a crash in the wrong handover. The command now names the
+epoch. No limit or timing changed. The cause is inferred from the code, because the run deleted the node's log; the error now quotes that log.

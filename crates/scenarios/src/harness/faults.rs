@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result};
 use bexley_client::{ClientError, NodeConnection};
-use bexley_cluster::NodeEntry;
+use bexley_cluster::{NodeEntry, read_log_tail};
 use bexley_node::NodeRole;
 use bexley_types::{
     CertifiedBatch,
@@ -40,10 +40,11 @@ impl Harness {
         Ok(())
     }
 
-    /// Makes each of `nodes` kill itself right after it performs `step`.
+    /// Makes each of `nodes` kill itself right after it performs `step` in the next handover.
     pub async fn arm_crash(&self, nodes: &[&NodeEntry], step: HandoverStep) -> Result<()> {
+        let epoch = self.get_active_set().await?.epoch;
         self.mark_stopped(nodes);
-        self.send_command(nodes, FaultCommand::CrashAfter(step)).await.map(drop)
+        self.send_command(nodes, FaultCommand::CrashAfter(step, epoch)).await.map(drop)
     }
 
     /// Waits for the first of the armed `nodes` to crash, and kills the others.
@@ -74,9 +75,10 @@ impl Harness {
     ) -> Result<Vec<FaultReport>> {
         let send_to = async |node: &&NodeEntry| {
             let response = self.send_query(&self.open_connection(node), command.to_query()).await?;
-            FaultReport::from_response(
-                response.with_context(|| format!("{} refused a fault command", node.name))?,
-            )
+            FaultReport::from_response(response.with_context(|| {
+                let log_tail = read_log_tail(&self.get_cluster().get_node_directory(node));
+                format!("{} refused a fault command; its log ends with:\n{log_tail}", node.name)
+            })?)
         };
         try_join_all(nodes.iter().map(send_to)).await
     }

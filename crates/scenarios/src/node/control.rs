@@ -7,9 +7,9 @@ use std::ops::Range;
 
 use anyhow::{Result, bail};
 use bexley_types::{
-    AccountId, Amount, AssetId, CertifiedBatch, Ed25519PublicKey, Ed25519Signature, Fill, MarketId,
-    MatcherSet, NodeKey, OwnerCommand, OwnerOperation, RequestBatch, Timestamp, Transaction,
-    TransactionError,
+    AccountId, Amount, AssetId, CertifiedBatch, Ed25519PublicKey, Ed25519Signature, Epoch, Fill,
+    MarketId, MatcherSet, NodeKey, OwnerCommand, OwnerOperation, RequestBatch, Timestamp,
+    Transaction, TransactionError,
     client_protocol::{Query, Response},
     decode_value, encode_value,
 };
@@ -24,7 +24,8 @@ pub enum FaultCommand {
     HoldFrom(Option<u64>),
     /// Sends the batch to every validator as this peer's delivery, whatever is held.
     Deliver(CertifiedBatch),
-    CrashAfter(HandoverStep),
+    /// In the handover that ends this epoch.
+    CrashAfter(HandoverStep, Epoch),
     Forge(ForgeryPlan),
     Rewrite(RewritePlan),
     /// Sends the batch to these matchers as the node's own, without admitting its requests.

@@ -1,7 +1,7 @@
 //! Recognizes the steps of a handover in a replica's outputs.
 
 use bexley_replica::{Event, MatcherMessage, Output, PeerMessage};
-use bexley_types::{OrderLogBlock, Tier, Transaction, decode_value};
+use bexley_types::{Epoch, OrderLogBlock, Tier, Transaction, decode_value};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -20,13 +20,13 @@ pub enum HandoverStep {
     SealFinalized,
 }
 
-fn is_seal(transaction: &Transaction) -> bool {
-    matches!(transaction, Transaction::Seal { .. })
-}
-
-pub fn find_step(output: &Output) -> Option<HandoverStep> {
+/// Returns the step if it belongs to the handover that ends `epoch`. A restarted node first repeats
+/// the steps of earlier handovers. `node_epoch` is the active epoch in the node's ledger.
+pub fn find_step(output: &Output, epoch: Epoch, node_epoch: Epoch) -> Option<HandoverStep> {
+    let is_seal = |transaction: &Transaction| matches!(transaction, Transaction::Seal { seal, .. } if seal.epoch == epoch);
     match output {
         Output::SendFrame { frame, .. } => match decode_value(frame).ok()? {
+            PeerMessage::Matcher(_) if node_epoch < epoch => None,
             PeerMessage::Matcher(MatcherMessage::CaughtUp { .. }) => Some(HandoverStep::CaughtUp),
             PeerMessage::Matcher(MatcherMessage::ReadyForSeal { .. }) => {
                 Some(HandoverStep::ReadyForSeal)
@@ -41,7 +41,8 @@ pub fn find_step(output: &Output) -> Option<HandoverStep> {
         },
         Output::AppendBlock { tier: Tier::OrderLog, encoded_block, .. } => {
             let finalized: OrderLogBlock = decode_value(encoded_block).ok()?;
-            finalized.block.get_header().ends_epoch().then_some(HandoverStep::LogEnded)
+            let header = finalized.block.get_header();
+            (header.ends_epoch() && header.epoch == epoch).then_some(HandoverStep::LogEnded)
         }
         Output::Publish(Event::SettlementFinalized(finalized)) => {
             let mut executed = finalized.block.get_transactions().iter();

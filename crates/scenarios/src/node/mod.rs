@@ -17,7 +17,7 @@ use bexley_node::{NodeConfig, NodeOptions, read_genesis};
 use bexley_replica::{
     Input, MatcherMessage, Now, Output, PeerMessage, Replica, ReplicaSetup, Role, create_replica,
 };
-use bexley_types::{MonotonicTime, client_protocol::NodeStatus, decode_value, encode_value};
+use bexley_types::{Epoch, MonotonicTime, client_protocol::NodeStatus, decode_value, encode_value};
 
 use self::{
     control::FaultCommand, deliveries::DeliveryFilter, reorderer::Reorderer, rewriter::Rewriter,
@@ -38,7 +38,7 @@ struct FaultyReplica {
     is_matcher: bool,
     deliveries: DeliveryFilter,
     reorderer: Option<Reorderer>,
-    crash_step: Option<HandoverStep>,
+    crash_step: Option<(HandoverStep, Epoch)>,
     /// Set at the step. The crash follows one poll later, so that the step's frames leave.
     should_crash: bool,
 }
@@ -94,7 +94,7 @@ impl FaultyReplica {
                 outputs.push(Output::SendFrame { recipients, frame });
             }
             FaultCommand::ReorderRequests => _ = self.reorderer.get_or_insert_default(),
-            FaultCommand::CrashAfter(step) => self.crash_step = Some(step),
+            FaultCommand::CrashAfter(step, epoch) => self.crash_step = Some((step, epoch)),
             FaultCommand::Forge(plan) => {
                 (self.deliveries.forger.plan, self.deliveries.forger.counts) =
                     (plan, Default::default());
@@ -123,8 +123,9 @@ impl FaultyReplica {
         let mut unfiltered = Vec::new();
         run_replica(&mut *self.replica, &mut unfiltered);
         for output in unfiltered {
-            self.should_crash |=
-                self.crash_step.is_some_and(|step| crash::find_step(&output) == Some(step));
+            self.should_crash |= self.crash_step.is_some_and(|(step, epoch)| {
+                crash::find_step(&output, epoch, self.get_status().matcher_epoch) == Some(step)
+            });
             if self.is_matcher {
                 self.deliveries.filter_output(now.wall, output, outputs);
             } else {
