@@ -221,9 +221,19 @@ was 344 to 387 ms. The tail came after the region returned, and had not ended wi
 **Question for the cluster.** Twelve matchers at 450,000 actions a second need about 54 cores, so one machine cannot show which of four limits refuses them: the block's size, an origin's share of it, the number of concurrent signature checks, or the
 admission window. And in which queue does a cancel wait there? It takes 12 machines, one for the validators and two for the load.
 
+One run each, near `b056157d`, on processors without AVX-512. At 60,000 a second, an ack took 32 / 135 ms at p50 / p99. `quote-heavy` at 450,000 had 269,000 acks a second, and 303,000 with blocks of 6 MB. `fill-heavy` at 330,000 had
+191,000. A cancel's p99 was 183 ms in `bursty`, and 270 in the `peak`, which refused 137,000 orders. [The order log's throughput](order-log-throughput.md) has the analysis.
+
 ## What the machines add to a block
 
 **Question for the cluster.** On one machine, validators that share two cores in groups of eight finalize a block in 165 ms at 10 blocks a second. Where do the other 100 to 200 ms go with 1,000 of them on virtual machines? Does pacing by
 the measured delay find the best interval there? And which stage grows in a `crash`, and with 5,000 transactions a second? Only the target's own layout has those rows and links.
 
+**These runs answered only half of it, by my mistakes.** My schedule ended each run before `bench` wrote its report, so there is no order-to-final figure and no audit. The run with transactions never started, because `bench` spent 89 s deriving
+keys. The validators' traces of `194c00ee` survived. The chain made 7.1 blocks a second. Half of the validators had committed a block 275 ms after its proposal, and 90% after 332. The network took 88% of that: 50 ms for the proposal, 88 for
+the notarization and 112 for the finalization. The validators' machines were 51% busy, and 21 points of that were the kernel, because the machines' tunnel costs about 125 µs a packet. So packets count there, more than bytes or signatures.
+
 **A second question for twelve matchers.** Their traces showed slow leaders, and votes that queue behind data in the machines' tunnels. One machine has neither. Which of the fixes for them shorten the acks' tail there?
+
+One run of 20 to 25 s each, on machines with IFMA, so none spans a checkpoint. With 200,000 accounts, the `peak` at 280,000 a second refused nothing, and a cancel took 31 / 55 ms. At 60,000 a second, an ack took 21 / 38 to 44. With 2 million
+accounts and `94aad131`, `fill-heavy` at 320,000 refused nothing and was final in 73 / 152 ms, but the schedule cut its audit short. `quote-heavy` at 450,000 had 444,000 acks a second and 58,135 refusals, and passed its audit.
