@@ -20,6 +20,18 @@ computed from its orders and the updates' from the events, so a client's compari
 
 Orders that a mass cancel has closed stay in their levels until a later block removes them. The event stream already reports them at the close, and the snapshot filters them by the same rule.
 
+## Lag
+
+One run of `fill-heavy` at 60,000 a second, with 200,000 accounts, 300 markets, 4 matchers, 4 validators and a gateway, on a 32-core machine that builds kept busy at a lower priority. A Python client recorded the arrival of each update for 18 s.
+The matchers' trace logs gave the median time at which they committed that block, which I found by its timestamp.
+
+| ms after the commit | Updates | Mean bytes | p50 | p90 | p99 |
+|---|--:|--:|--:|--:|--:|
+| The busiest market | 4,934 | 3,918 | 2.9 | 4.9 | 7.8 |
+| The 41st | 2,729 | 338 | 3.0 | 5.1 | 7.8 |
+
+I did not measure the peak, many subscribers, or the other two streams.
+
 ## Balances
 
 The first design sent the answer of `/accounts/N`. That joins the settlement ledger and the matchers' state at two heights, so two different answers can have one log height, and the later one would be skipped as a repeat. Each message
