@@ -16,7 +16,12 @@ pub(crate) fn configure_stream(stream: &impl AsFd, silence_timeout: Duration) ->
     let keepalive = TcpKeepalive::new().with_time(idle_time).with_interval(Duration::from_secs(1));
     socket.set_tcp_nodelay(true)?;
     socket.set_tcp_keepalive(&keepalive)?;
-    socket.set_tcp_user_timeout(Some(silence_timeout))
+    set_silence_timeout(stream, silence_timeout)
+}
+
+/// Replaces the `silence_timeout` of `configure_stream`, but not the time of the first keepalive probe.
+pub(crate) fn set_silence_timeout(stream: &impl AsFd, silence_timeout: Duration) -> io::Result<()> {
+    SockRef::from(stream).set_tcp_user_timeout(Some(silence_timeout))
 }
 
 /// Peers exchange bursts far below a link's capacity. BBR paces each one over a third of the round

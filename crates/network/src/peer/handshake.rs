@@ -25,7 +25,7 @@ impl PeerTransport {
     pub(super) fn register_link(&mut self, mut link: Link) -> Result<LinkId, NetworkError> {
         let link_id = self.next_link_id;
         self.next_link_id = Token(link_id.0 + 1);
-        configure_stream(&link.stream, self.limits.silence_timeout)?;
+        configure_stream(&link.stream, self.limits.idle_silence_timeout)?;
         let interest = Interest::READABLE | Interest::WRITABLE;
         self.poller.get_registry().register(&mut link.stream, link_id, interest)?;
         self.schedule_maintenance(link.phase_start + self.limits.handshake_timeout);

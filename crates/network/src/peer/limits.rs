@@ -39,8 +39,11 @@ pub struct PeerLimits {
     /// The time in which a peer must complete a frame that it has started. A registered peer renews
     /// it with every 128 KiB, so that a large block passes a slow link.
     pub frame_timeout: Duration,
-    /// A link fails once the remote host has acknowledged nothing for this long.
+    /// A link fails once the remote host has not acknowledged a frame for this long.
     pub silence_timeout: Duration,
+    /// The same for a link without frames, which the kernel probes after 60% of this time. With 5 s, the
+    /// probes were a sixth of a validator's packets. See `journal/packets-per-validator.md`.
+    pub idle_silence_timeout: Duration,
     /// The dialer closes a link that is not persistent after this long without a frame.
     pub idle_timeout: Duration,
 }
@@ -58,6 +61,7 @@ impl Default for PeerLimits {
             handshake_timeout: HANDSHAKE_TIMEOUT,
             frame_timeout: Duration::from_secs(30),
             silence_timeout: Duration::from_secs(5),
+            idle_silence_timeout: Duration::from_secs(20),
             idle_timeout: Duration::from_secs(60),
         }
     }

@@ -1,12 +1,15 @@
 //! Timeouts, redials and memory budgets. Each scans all links, so each runs rarely.
 
-use std::time::{Duration, Instant};
+use std::{
+    io,
+    time::{Duration, Instant},
+};
 
 use super::{
-    PeerTransport,
+    PeerLimits, PeerTransport,
     state::{Link, LinkId, LinkPhase, Peer},
 };
-use crate::NetworkError;
+use crate::{NetworkError, socket::set_silence_timeout};
 
 const MIN_MAINTENANCE_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
@@ -43,6 +46,10 @@ impl PeerTransport {
             (LinkPhase::Closing, _) => ("close", link.phase_start, self.limits.frame_timeout),
             (LinkPhase::Established, Some(start)) => ("frame", start, self.limits.frame_timeout),
             (LinkPhase::Established, None) => {
+                if let Err(error) = self.relax_silence_timeout(link_id, now) {
+                    return self.fail_link(link_id, error.into());
+                }
+                let link = &self.links[&link_id];
                 if let Some(peer_key) = link.peer_key.filter(|_| self.is_link_idle(link, now)) {
                     self.close_idle_link(link_id, peer_key, now);
                 }
@@ -53,6 +60,17 @@ impl PeerTransport {
             self.fail_link(link_id, NetworkError::Timeout { operation, timeout });
         } else {
             self.schedule_maintenance(start + timeout);
+        }
+    }
+
+    /// The remote host has acknowledged the last write, or the link would have failed by now.
+    fn relax_silence_timeout(&mut self, link_id: LinkId, now: Instant) -> io::Result<()> {
+        let PeerLimits { silence_timeout, idle_silence_timeout, .. } = self.limits;
+        let link = self.get_link(link_id);
+        let is_acknowledged = |time: &mut Instant| now >= *time + silence_timeout * 3 / 2;
+        match link.is_write_blocked || link.last_write_time.take_if(is_acknowledged).is_none() {
+            true => Ok(()),
+            false => set_silence_timeout(&link.stream, idle_silence_timeout),
         }
     }
 
@@ -93,5 +111,43 @@ impl PeerTransport {
     fn get_buffered_bytes(&self, peer: &Peer) -> usize {
         let decoder = peer.link_id.map(|link_id| self.links[&link_id].session.get_decoder());
         peer.send_queue.get_buffered_bytes() + decoder.map_or(0, |it| it.get_buffered_bytes())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bexley_crypto::SecretSeed;
+    use bexley_types::ChainId;
+    use socket2::SockRef;
+
+    use super::*;
+
+    #[test]
+    fn a_link_has_the_short_silence_timeout_only_after_a_write() {
+        let limits = PeerLimits::default();
+        let [mut sender, mut recipient] = [1, 2].map(|seed| {
+            let (address, seed) = (([127, 0, 0, 1], 0).into(), SecretSeed([seed; 32]));
+            PeerTransport::bind(address, &seed, ChainId::ZERO, limits.clone()).unwrap()
+        });
+        let peer_key = recipient.get_node_key();
+        sender.add_peer(peer_key, recipient.get_local_address().to_string(), true);
+        while sender.statistics.link_count == 0 {
+            for transport in [&mut sender, &mut recipient] {
+                transport.poll(Duration::from_millis(1), &mut Vec::new()).unwrap();
+            }
+        }
+        for _ in 0..2 {
+            let start_time = Instant::now();
+            sender.send_frame(&peer_key, vec![1].into());
+            sender.flush();
+            for (time, expected) in [
+                (start_time + limits.silence_timeout, limits.silence_timeout),
+                (Instant::now() + 2 * limits.silence_timeout, limits.idle_silence_timeout),
+            ] {
+                sender.run_maintenance(time);
+                let socket = SockRef::from(&sender.links.values().next().unwrap().stream);
+                assert_eq!(socket.tcp_user_timeout().unwrap(), Some(expected));
+            }
+        }
     }
 }

@@ -64,6 +64,8 @@ pub(super) struct Link {
     pub phase: LinkPhase,
     pub phase_start: Instant,
     pub last_frame_time: Instant,
+    /// The last write, while the socket has `silence_timeout` instead of `idle_silence_timeout`.
+    pub last_write_time: Option<Instant>,
     pub partial_frame_start: Option<Instant>,
     /// The ciphertext since `partial_frame_start`.
     pub partial_frame_bytes: usize,
@@ -94,6 +96,7 @@ impl Link {
             phase: LinkPhase::Handshaking,
             phase_start: now,
             last_frame_time: now,
+            last_write_time: None,
             partial_frame_start: None,
             partial_frame_bytes: 0,
             is_read_queued: false,

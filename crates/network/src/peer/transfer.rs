@@ -15,7 +15,11 @@ use super::{
     poller::LISTENER_TOKEN,
     state::{Link, LinkId, LinkPhase},
 };
-use crate::{NetworkError, frame::PREFIX_BYTES, socket::select_bulk_congestion_control};
+use crate::{
+    NetworkError,
+    frame::PREFIX_BYTES,
+    socket::{select_bulk_congestion_control, set_silence_timeout},
+};
 
 pub(super) const READ_BUFFER_BYTES: usize = 128 << 10;
 /// The plaintext per system call, which also bounds the ciphertext that a blocked link holds.
@@ -198,6 +202,9 @@ impl PeerTransport {
             link.last_frame_time = Instant::now();
             link.session.encrypt_bytes(&self.write_buffer)?;
             link.write_ciphertext()?;
+            if link.last_write_time.replace(link.last_frame_time).is_none() {
+                set_silence_timeout(&link.stream, self.limits.silence_timeout)?;
+            }
         }
         if peer.send_queue.get_buffered_bytes() >= MIN_BULK_BACKLOG_BYTES
             && !std::mem::replace(&mut link.is_bulk, true)
