@@ -237,6 +237,11 @@ impl Certifier {
         iter_rotation(matchers, batch_sequence).filter(is_live).take(DISSEMINATOR_COUNT).collect()
     }
 
+    /// Returns whether `member` has signed a batch after `batch_sequence`.
+    pub fn has_later_share(&self, member: &NodeKey, batch_sequence: u64) -> bool {
+        self.last_share_sequences.get(member).is_some_and(|last| *last > batch_sequence)
+    }
+
     fn find_open_slot(&mut self, batch_sequence: u64) -> Option<&mut Slot> {
         let is_in_window =
             (self.resolved_end..self.closed_end + MAX_SEQUENCE_LEAD).contains(&batch_sequence);

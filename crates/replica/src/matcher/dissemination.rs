@@ -1,22 +1,35 @@
 //! Sends certified batches to the validators, until the ledger resolves them.
 //!
 //! One matcher per batch sends it to the leader and to one validator in each grid row, which relays
-//! it to its row. A second matcher sends it to the leader and its successor. A leader pulls a batch
-//! that still does not reach it. All matchers together resend a backlog.
+//! it to its row. A second matcher sends it to the leader and its successor, and to the rows if the
+//! first is late. Whichever sends it to the rows notifies the other with its certificate. A leader
+//! pulls a batch that still does not reach it. All matchers together resend a backlog.
 
-use std::{ops::Range, sync::Arc};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::Range,
+    sync::Arc,
+};
 
 use bexley_consensus::Topology;
 use bexley_crypto::Committee;
-use bexley_types::{CertifiedBatch, MILLISECOND_US, MonotonicTime, NodeKey, Payload, Timestamp};
+use bexley_types::{
+    CertifiedBatch, MILLISECOND_US, MonotonicTime, NodeKey, Payload, RulesVersion, Timestamp,
+};
 
 use super::{
     batch_routes::{BatchRoutes, SenderRank},
-    certifier::{Certifier, iter_rotation},
+    certifier::{Certifier, EpochCommittees, iter_rotation},
     chains::Chains,
 };
-use crate::{BatchDelivery, MAX_PULLED_BATCH_COUNT, PeerMessage, budget::Budget, context::Context};
+use crate::{
+    BatchDelivery, MAX_PULLED_BATCH_COUNT, MatcherMessage, PeerMessage, budget::Budget,
+    context::Context,
+};
 
+/// The second matcher's wait for the first. The leader may already have proposed its copy, and no
+/// validator can then vote. See `journal/hedged-dissemination.md`.
+const HEDGE_DELAY_US: u64 = 8 * MILLISECOND_US;
 const MIN_RESEND_INTERVAL_US: u64 = 250 * MILLISECOND_US;
 /// The limit on how long a difference between the tiers' clocks delays a resend.
 const MAX_CLOCK_LEAD_US: u64 = 2_000 * MILLISECOND_US;
@@ -38,6 +51,17 @@ pub(super) struct Disseminator {
     earliest_resend_at: MonotonicTime,
     resend: Option<Resend>,
     pulled_bytes: Budget<NodeKey>,
+    /// By matcher: the last batch that it claims to have sent to the rows.
+    notified_sequences: BTreeMap<NodeKey, u64>,
+    /// Oldest first.
+    hedges: VecDeque<Hedge>,
+}
+
+/// A batch that this node sends to the rows at `due_at`, unless `first_sender` has.
+struct Hedge {
+    certified: CertifiedBatch,
+    first_sender: NodeKey,
+    due_at: MonotonicTime,
 }
 
 /// The resend of a backlog. Its window slides and grows as the ledger consumes it.
@@ -57,6 +81,8 @@ impl Disseminator {
             earliest_resend_at: MonotonicTime(0),
             resend: None,
             pulled_bytes: Budget::new(PULLED_BYTES_PER_SECOND),
+            notified_sequences: BTreeMap::new(),
+            hedges: VecDeque::new(),
         }
     }
 
@@ -77,11 +103,58 @@ impl Disseminator {
         self.update_routes(chains);
         let sequence = get_sequence(certified);
         let disseminators = certifier.list_disseminators(context, matchers, sequence);
+        // An earlier release notifies nobody.
+        let rules_version = chains.settlement_application.get_view().finalized.get_rules_version();
+        let is_notified_by = |sender| self.notified_sequences.get(sender) == Some(&sequence);
         match disseminators.iter().position(|member| *member == context.environment.node_key) {
-            Some(0) => self.send_to_rows(context, matchers, certified, sequence),
-            Some(1) => send_directly(context, self.routes.list_leaders(), certified),
+            Some(0) if !disseminators.get(1).is_some_and(is_notified_by) => {
+                self.notify_and_send(context, matchers, certified, disseminators.get(1).copied());
+            }
+            Some(1) => {
+                send_directly(context, self.routes.list_leaders(), certified);
+                let is_hedged = rules_version >= RulesVersion::V4
+                    && !is_notified_by(&disseminators[0])
+                    && !certifier.has_later_share(&disseminators[0], sequence);
+                self.hedges.extend(is_hedged.then(|| Hedge {
+                    certified: certified.clone(),
+                    first_sender: disseminators[0],
+                    due_at: context.now.add_us(HEDGE_DELAY_US),
+                }));
+            }
             _ => {}
         }
+    }
+
+    /// The matcher `sender` has sent this node the certificate of `batch_sequence`.
+    pub fn record_notification(&mut self, sender: NodeKey, batch_sequence: u64) {
+        self.notified_sequences.insert(sender, batch_sequence);
+        self.hedges.retain(|it| {
+            (it.first_sender, get_sequence(&it.certified)) != (sender, batch_sequence)
+        });
+    }
+
+    pub fn send_due_hedges(&mut self, context: &mut Context<'_>, epochs: &EpochCommittees) {
+        while let Some(hedge) = self.hedges.pop_front_if(|it| context.is_due(it.due_at)) {
+            let Hedge { certified, first_sender, .. } = hedge;
+            if let Some(epoch) = epochs.get(&certified.batch.get_header().epoch) {
+                self.notify_and_send(context, &epoch.committee, &certified, Some(first_sender));
+                context.increment_counter("batch_hedges_total", 1);
+            }
+        }
+    }
+
+    fn notify_and_send(
+        &self,
+        context: &mut Context<'_>,
+        matchers: &Committee,
+        certified: &CertifiedBatch,
+        other_sender: Option<NodeKey>,
+    ) {
+        let (batch_sequence, certificate) =
+            (get_sequence(certified), certified.certificate.clone());
+        let notification = MatcherMessage::BatchCertificate { batch_sequence, certificate };
+        context.send_message(other_sender, &PeerMessage::Matcher(notification));
+        self.send_to_rows(context, matchers, certified, batch_sequence);
     }
 
     fn update_routes(&mut self, chains: &Chains) {

@@ -117,6 +117,7 @@ impl Matcher {
             MatcherMessage::BatchCertificate { batch_sequence, certificate }
                 if is_matcher || self.chains.order_log.list_archive_keys().contains(&sender) =>
             {
+                self.disseminator.record_notification(sender, batch_sequence);
                 self.certifier.add_certificate(context.now, sender, batch_sequence, certificate);
             }
             MatcherMessage::DiskSpaceLow => {

@@ -210,8 +210,10 @@ impl Matcher {
             .send_message(self.chains.order_log.list_subscribers(), &PeerMessage::Matcher(message));
     }
 
-    /// Disseminate: resends the batches that the ledger has not resolved in time.
+    /// Disseminate: sends the batches whose first matcher is late, and resends those that the ledger has
+    /// not resolved in time.
     pub(super) fn resend_overdue_batches(&mut self, context: &mut Context<'_>) {
+        self.disseminator.send_due_hedges(context, self.membership.get_epochs());
         let book_generation = self.chains.order_log_application.get_view().position.book_generation;
         if let Some(committee) = self.membership.find_resending_committee(&self.chains)
             && book_generation == create_status(&self.chains.settlement).book_generation

@@ -158,6 +158,32 @@ fn a_row_pulls_a_delayed_batch_from_its_own_region() {
     );
 }
 
+/// The leader proposes the second matcher's copy, and a pull from the leader's row crosses an ocean twice.
+#[test]
+fn a_paused_matcher_delays_no_block_and_only_its_batches_are_hedged() {
+    run_regional_script(
+        |_| {},
+        |simulation| {
+            let count_hedges = |it: &Simulation| it.coverage.get_count("batch_hedges_total");
+            let initial_count = count_hedges(simulation);
+            simulation.advance_time(SECOND_US);
+            assert_eq!(count_hedges(simulation), initial_count);
+            simulation.measure_script_latency_ms(|it| {
+                for _ in 0..10 {
+                    let leaders = it.list_leaders();
+                    let matcher = MATCHERS.clone().find(|it| !leaders.contains(it)).unwrap();
+                    it.pause_nodes(&[matcher], it.get_now_us() + 100 * MILLISECOND_US);
+                    it.advance_time(205 * MILLISECOND_US);
+                }
+            });
+            let samples_us = &simulation.latency.as_ref().unwrap().report.samples_us;
+            let max_us = samples_us[&Stage::FillProposedToFinal].iter().max().unwrap();
+            assert!(*max_us < 180 * MILLISECOND_US, "max_us is {max_us}");
+            assert!(count_hedges(simulation) > initial_count);
+        },
+    );
+}
+
 /// A matcher sends no batch on a link that is down, so only its redial restores the link.
 #[test]
 fn a_region_that_returns_receives_batches_again() {
