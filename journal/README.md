@@ -23,6 +23,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [state-commitment](state-commitment.md) | What a block header hashes, and why not a Merkle tree |
 | [dissemination](dissemination.md) | Whole batches against chunks and erasure coding |
 | [payload-under-stress](payload-under-stress.md) | How batches get around dead relays, and what a crash and a backlog cost |
+| [hedged-dissemination](hedged-dissemination.md) | A second matcher sends a batch whose first sender is late |
 | [pacing](pacing.md) | How validators choose the block interval |
 | [ledger-idempotency-keys](ledger-idempotency-keys.md) | How the ledger executes an idempotency key once |
 | [open-withdrawals](open-withdrawals.md) | Why the ledger stores unresolved withdrawals |
@@ -77,6 +78,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [near-leaders](near-leaders.md) | Leaders from the matchers' region, and how voters end an omission |
 | [wide-area-failover](wide-area-failover.md) | What a failed leader costs across regions |
 | [pipelined-blocks](pipelined-blocks.md) | Votes ahead of the notarization, their model checks, and the leaderless alternative |
+| [packets-per-validator](packets-per-validator.md) | What a packet costs on shared machines, and idle links' keepalives |
 | [block-cost-across-regions](block-cost-across-regions.md) | A block's CPU time on a quarter core, and the cuts that do not pay |
 | [where-the-time-goes](where-the-time-goes.md) | Each phase with 1,000 validators in five regions, against the limit |
 
