@@ -56,7 +56,9 @@ export function showBook({ stream, openOrders, signal }, { market, tick, lot }, 
   };
   const lists = [createList("bids", "buy"), createList("asks", "sell")];
   const renderBook = () => {
-    const ownOrders = openOrders.list.filter((order) => order.market === market);
+    const ownOrders = openOrders.list.filter(
+      (it) => it.market === market && it.status === "resting",
+    );
     const bids = listBestLevels(book.bids, "buy", ownOrders);
     const asks = listBestLevels(book.asks, "sell", ownOrders);
     maxTotal = Math.max(1, ...[bids, asks].map((levels) => Number(levels.at(-1)?.total ?? 0)));

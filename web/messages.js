@@ -43,6 +43,12 @@ function describeOrderError({ reason, details }, { base, quote, symbol, tick, lo
       return details.max_quantity_lots === "0"
         ? `this key may not trade ${symbol}`
         : `this key may trade at most ${formatSize(details.max_quantity_lots)} per order`;
+    case "trigger_already_reached":
+      return "the market has already reached the stop";
+    case "max_quote_too_small":
+      return `the amount must be at least ${formatAmount(details.lot_quote_atoms, quote)}`;
+    case "order_not_resting":
+      return "its stop is not open";
     case "market_not_open":
       return `${symbol} takes no new orders`;
     case "post_only_would_cross":

@@ -10,13 +10,13 @@ import {
   renderTable,
   setText,
 } from "./dom.js";
+import { cancelOrder } from "./placement.js";
 import { RowList } from "./rows.js";
-import { cancelOrder } from "./ticket.js";
 import { isOpen } from "./vendor/bexley.js";
 
 const SIZE_COLUMN_INDEX = 3;
 
-/** The resting orders of the shown account. It dispatches `change`. */
+/** The open orders of the shown account. It dispatches `change`. */
 export class OpenOrders extends EventTarget {
   /** @type {Order[]} */
   list = [];
@@ -37,7 +37,9 @@ const compareOrders = (left, right) =>
 
 /** @param {Order} order @param {Market} market @param {Trader} [trader] */
 function createOrderRow(order, { symbol, tick }, trader) {
-  const price = tick.formatCount(order.price_ticks);
+  const stop = order.trigger ? `, stop ${tick.formatCount(order.trigger.price_ticks)}` : "";
+  const price =
+    tick.formatCount(order.price_ticks) + (order.status === "triggered" ? ", triggered" : stop);
   const subject = `${order.side} ${symbol} at ${price}`;
   const properties = { disabled: !trader, ariaLabel: `Cancel ${subject}` };
   const button = createElement("button", properties, "Cancel");
@@ -59,7 +61,7 @@ export function showOrders({ stream, catalog, openOrders, signal }, account, tra
   const orders = new Map();
   /** @param {Order} order */
   const getKey = (order) =>
-    [order.client_order_id, order.market, order.side, order.price_ticks].join();
+    [order.client_order_id, order.market, order.side, order.price_ticks, order.status].join();
   const scheduleRender = createScheduler(() => {
     const listed = [...orders.values()].filter(({ market }) => catalog.markets[market]);
     openOrders.replaceOrders(listed.sort(compareOrders));

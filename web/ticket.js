@@ -1,14 +1,17 @@
-// The order form, and cancels.
+// The order form.
 
-import { client, sleep } from "./api.js";
+import { sleep } from "./api.js";
 import { DOUBLE_CLICK_MS, getElement, getField, ignoreRepeatedInput } from "./dom.js";
-import { rewordError } from "./messages.js";
-import { createRetryHandler, reportOutcome } from "./outcomes.js";
-import { lookUpOrder, submitActions } from "./requests.js";
-import { formatAmount } from "./units.js";
-import { ActionError, createPlaceAction, getResult, isOpen } from "./vendor/bexley.js";
+import { reportOutcome } from "./outcomes.js";
+import { placeOrders } from "./placement.js";
+import { Unit, formatAmount } from "./units.js";
+import { createPlaceAction } from "./vendor/bexley.js";
 
-const HISTORY_TIMEOUT_MS = 3000;
+/** An order for an amount has no other bound on its size. */
+const UNLIMITED_LOTS = 2n ** 64n - 1n;
+
+/** @param {string} name */
+const getValue = (name) => getField("ticket", name).value;
 
 /** Sends one order at a time, with the values that the form has when it is submitted. */
 export class Ticket {
@@ -17,6 +20,7 @@ export class Ticket {
   /** @type {Market | undefined} */
   #market;
   #isBusy = false;
+  #isForAmount = false;
 
   /** @param {import("./orders.js").OpenOrders} openOrders */
   constructor(openOrders) {
@@ -31,7 +35,7 @@ export class Ticket {
       if (this.#isBusy || !trader || !market) return;
       this.#setBusy(true);
       const placement = reportOutcome((showProgress) =>
-        placeOrder(trader, market, openOrders.list, showProgress).catch(rewordError({ market })),
+        placeOrders(trader, market, parseOrders(market), openOrders.list, showProgress),
       );
       await Promise.all([placement, sleep(DOUBLE_CLICK_MS)]);
       this.#setBusy(false);
@@ -47,9 +51,10 @@ export class Ticket {
   /** @param {Market} market */
   setMarket(market) {
     this.#market = market;
+    for (const name of ["trigger", "takeProfit"]) getField("ticket", name).value = "";
     this.setPrice("");
-    getElement("price-unit").textContent = market.quote.symbol;
-    getElement("quantity-unit").textContent = market.base.symbol;
+    for (const unit of document.querySelectorAll(".price-unit"))
+      unit.textContent = market.quote.symbol;
     this.#renderButton();
   }
 
@@ -60,13 +65,23 @@ export class Ticket {
   }
 
   #renderEstimate() {
+    const market = this.#market;
+    if (!market) return;
+    const isForAmount = getValue("timeInForce") === "amount";
+    // A size in one asset must not become one in the other.
+    if (this.#isForAmount !== isForAmount) getField("ticket", "quantity").value = "";
+    this.#isForAmount = isForAmount;
+    getElement("quantity-unit").textContent = (isForAmount ? market.quote : market.base).symbol;
     let text = "";
     try {
-      if (this.#market) {
-        const { priceTicks, quantityLots } = parseTerms(this.#market);
-        const atoms = priceTicks * quantityLots * BigInt(this.#market.quote_atoms_per_tick_lot);
-        text = `Value ${formatAmount(atoms, this.#market.quote)}`;
-      }
+      const [{ action }] = parseOrders(market);
+      const atoms =
+        action.price_ticks * action.quantity_lots * BigInt(market.quote_atoms_per_tick_lot);
+      text = this.#isForAmount
+        ? "At this price or better"
+        : `Value ${formatAmount(atoms, market.quote)}`;
+      if (getValue("timeInForce") === "stop")
+        text += ". At the stop, it becomes a limit order at the price";
     } catch {
       // The submission reports an invalid field.
     }
@@ -89,83 +104,37 @@ export class Ticket {
   }
 }
 
-/** @param {Market} market */
-function parseTerms({ tick, lot }) {
-  return {
-    priceTicks: tick.parseCount("price", getField("ticket", "price").value),
-    quantityLots: lot.parseCount("size", getField("ticket", "quantity").value),
-  };
-}
-
-/** Returns how many of the account's orders in `market` a self-trade closed in the block `logHeight`.
- * @param {number} account @param {bigint} logHeight @param {number} market */
-async function countSelfTrades(account, logHeight, market) {
-  const query = { updated_after: logHeight - 1n, limit: 1 };
-  const signal = AbortSignal.timeout(HISTORY_TIMEOUT_MS);
-  const { orders } = await client.getOrderHistory(account, query, { signal });
-  return orders.filter(
-    (it) => it.sequence === logHeight && it.market === market && it.close_reason === "self_trade",
-  ).length;
-}
-
-/** @param {Trader} trader @param {Market} listing @param {Order[]} restingOrders
- * @param {(text: string) => void} showProgress */
-async function placeOrder(trader, listing, restingOrders, showProgress) {
-  const { market, symbol, tick, lot } = listing;
-  const side = /** @type {Side} */ (getField("ticket", "side").value);
-  const type = /** @type {"gtc"} */ (getField("ticket", "timeInForce").value);
-  const { priceTicks, quantityLots } = parseTerms(listing);
-  const terms = { market, side, price_ticks: priceTicks, quantity_lots: quantityLots };
-  const action = createPlaceAction({ ...terms, time_in_force: { type } });
-  const subject = `${side} ${lot.formatCount(quantityLots)} ${symbol} at ${tick.formatCount(priceTicks)}`;
-  showProgress(`Sending: ${subject}`);
-  const onRetry = createRetryHandler(showProgress, subject);
-  const { ack, hasExpired, status, refusal } = await submitActions(trader, [action], onRetry);
-  const lookup =
-    ack || hasExpired ? undefined : await lookUpOrder(trader, action.client_order_id, status);
-  if (lookup && !lookup.order && !lookup.isComplete) {
-    throw new Error(
-      `Outcome unknown: ${subject}. It is not open; check My fills before you repeat it`,
-    );
+/** Returns the form's order, and after a stop its take-profit if it has one.
+ * @param {Market} listing @returns {TicketOrder[]} */
+function parseOrders({ market, symbol, tick, lot, quote }) {
+  const [side, type] = [/** @type {Side} */ (getValue("side")), getValue("timeInForce")];
+  const price_ticks = tick.parseCount("price", getValue("price"));
+  /** @param {string} size @param {bigint} ticks */
+  const describeOrder = (size, ticks) => `${side} ${size} at ${tick.formatCount(ticks)}`;
+  if (type === "amount") {
+    const max_quote_atoms = Unit.forAsset(quote).parseCount("size", getValue("quantity"));
+    const terms = { market, side, price_ticks, quantity_lots: UNLIMITED_LOTS, max_quote_atoms };
+    const action = createPlaceAction({ ...terms, time_in_force: { type: "ioc" } });
+    const size = `${symbol} for up to ${formatAmount(max_quote_atoms, quote)}`;
+    return [{ action, subject: describeOrder(size, price_ticks) }];
   }
-  const order = ack ? getResult(ack) : lookup?.order?.status !== "rejected" && lookup?.order;
-  if (!order || !("filled_lots" in order)) throw new Error(`Not placed: ${subject}${refusal}`);
-  const [filled, resting] = [order.filled_lots, order.resting_lots].map((lots) =>
-    lot.formatCount(lots),
-  );
-  /** @param {Order} own */
-  const isCrossed = (own) =>
-    own.market === market &&
-    own.side !== side &&
-    (side === "buy" ? own.price_ticks <= priceTicks : own.price_ticks >= priceTicks);
-  // The order's outcome is known, so a failed read only omits the note.
-  const cancelledCount =
-    ack && restingOrders.some(isCrossed)
-      ? await countSelfTrades(trader.account, ack.log_height, market).catch(console.warn)
-      : 0;
-  const note = cancelledCount ? `. It cancelled ${cancelledCount} of your own orders` : "";
-  if (order.filled_lots === 0n && order.resting_lots === 0n)
-    return `Not filled: ${subject} traded nothing, and is not open${note}`;
-  return `Accepted: ${filled} filled, ${resting} resting (${subject})${note}`;
-}
-
-/** @param {Trader} trader @param {Order} order @param {string} subject */
-export function cancelOrder(trader, order, subject) {
-  return reportOutcome(async (showProgress) => {
-    const { client_order_id, market } = order;
-    showProgress(`Cancelling: ${subject}`);
-    const onRetry = createRetryHandler(showProgress, `cancel ${subject}`);
-    /** @type {Action} */
-    const action = { type: "cancel", client_order_id, market };
-    const { ack, status, refusal } = await submitActions(trader, [action], onRetry);
-    if (!ack) {
-      const { order } = await lookUpOrder(trader, client_order_id, status);
-      if (order && isOpen(order)) throw new Error(`Still open: ${subject}${refusal}`);
-      return `${order?.status === "cancelled" ? "Cancelled" : "No longer open"}: ${subject}`;
-    }
-    const [result] = ack.results;
-    if (result.type !== "error") return `Cancelled: ${subject}`;
-    if (result.reason !== "order_not_resting") rewordError({})(new ActionError(result));
-    throw new Error(`No longer open: ${subject} had already filled or been cancelled`);
-  });
+  const quantity_lots = lot.parseCount("size", getValue("quantity"));
+  const terms = { market, side, price_ticks, quantity_lots };
+  const size = `${lot.formatCount(quantity_lots)} ${symbol}`;
+  const subject = describeOrder(size, price_ticks);
+  if (type !== "stop") {
+    const time_in_force = { type: /** @type {"gtc"} */ (type) };
+    return [{ action: createPlaceAction({ ...terms, time_in_force }), subject }];
+  }
+  const stopTicks = tick.parseCount("stop", getValue("trigger"));
+  const direction = side === "sell" ? "below" : "above";
+  const action = createPlaceAction({ ...terms, trigger: { direction, price_ticks: stopTicks } });
+  const stop = { action, subject: `${subject}, stop ${tick.formatCount(stopTicks)}` };
+  if (getValue("takeProfit").trim() === "") return [stop];
+  const profitTicks = tick.parseCount("take-profit", getValue("takeProfit"));
+  if (side === "sell" ? profitTicks <= stopTicks : profitTicks >= stopTicks)
+    throw new Error(`the stop of a ${side} must be ${direction} its take-profit`);
+  const profit = { ...terms, price_ticks: profitTicks, oco_with: action.client_order_id };
+  const profitSubject = `${describeOrder(size, profitTicks)}, take-profit`;
+  return [stop, { action: createPlaceAction(profit), subject: profitSubject }];
 }

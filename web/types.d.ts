@@ -106,6 +106,11 @@ type Market = ReturnType<typeof import("./units.js").describeMarket>;
 type Catalog = import("./catalog.js").Catalog;
 type Stream = import("./stream.js").Stream;
 
+interface TicketOrder {
+  action: ReturnType<typeof import("./vendor/bexley.js").createPlaceAction>;
+  subject: string;
+}
+
 /** A signed lock or withdrawal, which the browser stores until it has an outcome. */
 interface PendingCommand {
   storageKey: string;

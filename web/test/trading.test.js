@@ -91,3 +91,36 @@ test("shows no price of the previous market while the next one loads", async (co
   assert.equal(await tab.page.textContent("#last-price"), "–");
   assert.equal(await tab.page.getAttribute("#chart", "data-candle-count"), null);
 });
+
+test("places a stop with a take-profit, and buys for an amount", async (context) => {
+  const { trader, tab, page } = await cluster.openTraderTab(context);
+  await page.selectOption("#market", "COIN1/USD");
+  await page.click(".sides label:has([value=sell])");
+  await page.selectOption("[name=timeInForce]", "stop");
+  await page.fill("[name=trigger]", "95");
+  for (const [takeProfit, expectedText] of [
+    ["94", /the stop of a sell must be below its take-profit/],
+    ["20000", /Accepted: 0.000 filled, 1.000 waiting[^]*price must be from.*take-profit\)/],
+    ["110", /waiting \(sell 1.000 COIN1.USD at 90.000, stop 95.000\)\sAccepted.*take-profit/],
+  ]) {
+    await page.fill("[name=takeProfit]", takeProfit);
+    await tab.placeOrder("90");
+    await tab.waitForText("#ticket-result", expectedText);
+  }
+  assert.equal(cluster.countOpenOrders(trader), 3);
+  const stops = page.locator("#orders tr", { hasText: "90.000, stop 95.000" });
+  await stops.nth(1).waitFor();
+
+  const buyer = await cluster.openTraderTab(context);
+  await buyer.page.selectOption("#market", "COIN1/USD");
+  await buyer.page.selectOption("[name=timeInForce]", "amount");
+  assert.equal(await buyer.page.inputValue("[name=quantity]"), "");
+  await buyer.page.fill("[name=quantity]", "55.1");
+  await buyer.tab.placeOrder("110");
+  await buyer.tab.waitForText("#ticket-result", "Accepted: 0.500 filled for 55 USD");
+  await tab.movePointerAway();
+  await stops.nth(1).waitFor({ state: "detached" });
+  await stops.getByRole("button").click();
+  await tab.waitForText("#ticket-result", "Cancelled: sell COIN1/USD at 90.000, stop 95.000");
+  assert.equal(cluster.countOpenOrders(trader), 1);
+});

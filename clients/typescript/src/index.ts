@@ -15,6 +15,7 @@ export type { CallOptions } from "./gateway/gateways.js";
 export type { Message, Subscription } from "./gateway/subscription.js";
 export type {
   Account,
+  AccountSettings,
   ActionResult,
   Asset,
   BlockSummary,

@@ -11,22 +11,34 @@ import { Session } from "./session.js";
 import { waitForMatchers } from "./transactions.js";
 
 const MAX_ACTION_COUNT = 256;
+const OPTION_NAMES = ["trigger", "oco_with", "replaces", "max_quote_atoms"];
 const REQUEST_LIFETIME_US = 10_000_000n;
 
-type Place = Omit<Extract<Action, { type: "place" }>, "type">;
-type Defaulted = "client_order_id" | "time_in_force" | "self_trade_mode";
-/** By default it has a random ID, rests until it is cancelled, and cancels own orders that it reaches. */
-export type NewOrder = Omit<Place, Defaulted> & Partial<Pick<Place, Defaulted>>;
+type Place = Extract<Action, { type: "place" | "place_with_options" }>;
+type OrderFields = Omit<Extract<Place, { type: "place_with_options" }>, "type">;
+/** By default it has a random ID, rests until it is cancelled, cancels own orders that it reaches, and
+ * has no options. See "Order options" in docs/trading-rules.md. */
+export type NewOrder = Pick<OrderFields, "market" | "side" | "price_ticks" | "quantity_lots"> &
+  Partial<OrderFields>;
 
 export type PlacedOrder = Extract<ActionResult, { type: "order" }> & {
   client_order_id: bigint;
   fill_ids: string[];
 };
 
-export function createPlaceAction(order: NewOrder) {
-  const { client_order_id = generateId(), self_trade_mode = "cancel_maker" } = order;
-  const time_in_force = order.time_in_force ?? { type: "gtc" };
-  return { ...order, type: "place", client_order_id, time_in_force, self_trade_mode } as const;
+/** It refuses an unknown field, since a stop with a misspelled `trigger` would trade at once. */
+export function createPlaceAction(order: NewOrder): Place {
+  const { market, side, price_ticks, quantity_lots, client_order_id = generateId() } = order;
+  const { time_in_force = { type: "gtc" }, self_trade_mode = "cancel_maker" } = order;
+  const { trigger = null, oco_with = null, replaces = null, max_quote_atoms = null } = order;
+  const terms = { market, side, price_ticks, quantity_lots, time_in_force, self_trade_mode };
+  const options = { trigger, oco_with, replaces, max_quote_atoms };
+  const fields = { client_order_id, ...terms, ...options };
+  const unknownName = Object.keys(order).find((name) => !(name in fields));
+  if (unknownName) throw new CodecError(`an order has no field ${unknownName}`);
+  return Object.values(options).some((value) => value !== null)
+    ? { type: "place_with_options", ...fields }
+    : { type: "place", client_order_id, ...terms };
 }
 
 /** Returns the first result of `ack`, or throws `ActionError`. */
@@ -79,6 +91,8 @@ export class Trader {
       throw new CodecError(
         `actions has ${actions.length} items; expected 1 to ${MAX_ACTION_COUNT}`,
       );
+    if (actions.some((it) => it.type === "place" && OPTION_NAMES.some((name) => name in it)))
+      throw new CodecError("a place action has no options; use createPlaceAction");
     const chain = this.#chain;
     await chain.refreshOldStatus();
     options.signal?.throwIfAborted();

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
 
-import { OutcomeUnknownError, SigningKey, generateSeed } from "bexley";
+import { OutcomeUnknownError, SigningKey, createPlaceAction, generateSeed, isOpen } from "bexley";
 
 import { decode } from "../dist/protocol/borsh.js";
 import { SignedRequest } from "../dist/protocol/requests.js";
@@ -11,7 +11,7 @@ import { ClientCluster, RESPONSE_FAULTS, patchJson, startProxy } from "./support
 
 const RELAY = /v1\/requests$/;
 const BID = { market: 0, side: "buy", price_ticks: 5n, quantity_lots: 1n };
-const cluster = new ClientCluster(" --gateways 2");
+const cluster = new ClientCluster(" --gateways 2 --markets 3");
 
 async function connectThroughProxy(context, otherUrls = []) {
   const proxy = await startProxy(context, cluster.url);
@@ -44,6 +44,31 @@ describe("requests", { concurrency: true }, () => {
     });
     await assert.rejects(trader.submitActions([]), /expected 1 to 256/);
     assert.equal((await client.listMarkets({ after: 0 }))[0].symbol, "COIN1/USD");
+  });
+
+  test("places a stop with a take-profit, replaces one, and buys for an amount", async (context) => {
+    const { proxy, client, trader } = await connectThroughProxy(context);
+    const ask = { market: 2, side: "sell", quantity_lots: 10n };
+    const trigger = { direction: "below", price_ticks: 95n };
+    const stop = createPlaceAction({ ...ask, price_ticks: 90n, trigger });
+    const oco_with = stop.client_order_id;
+    const profit = createPlaceAction({ ...ask, price_ticks: 120n, oco_with });
+    await assert.rejects(trader.submitAction({ ...stop, type: "place" }), /has no options/);
+    proxy.addRule(RELAY, RESPONSE_FAULTS.lost, 1);
+    await trader.submitActions([stop, profit]);
+    const replaces = profit.client_order_id;
+    await trader.placeOrder({ ...ask, price_ticks: 110n, oco_with, replaces });
+    const lookUpStop = async () => (await client.lookUpOrder(trader.account, oco_with)).order;
+    const order = await lookUpStop();
+    assert.deepEqual([order.status, order.trigger, isOpen(order)], ["untriggered", trigger, true]);
+
+    const [, , { quote_atoms_per_tick_lot }] = await client.listMarkets();
+    const lotAtoms = 110n * quote_atoms_per_tick_lot;
+    const buyer = await cluster.createFundedTrader(client);
+    const bid = { ...ask, side: "buy", price_ticks: 110n, time_in_force: { type: "ioc" } };
+    const bought = await buyer.placeOrder({ ...bid, max_quote_atoms: 4n * lotAtoms - 1n });
+    assert.deepEqual([bought.filled_lots, bought.filled_quote], [3n, 3n * lotAtoms]);
+    assert.equal((await lookUpStop()).status, "cancelled");
   });
 
   test("tells an absent account from an unavailable one", async (context) => {

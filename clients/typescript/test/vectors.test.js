@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
-import { CodecError, SigningKey, Verifier, parseGenesis } from "bexley";
+import { CodecError, SigningKey, Verifier, createPlaceAction, parseGenesis } from "bexley";
 
 import { deriveIdempotencyKey } from "../dist/payments.js";
 import { decode, encode, encodeHex } from "../dist/protocol/borsh.js";
@@ -89,6 +89,15 @@ test("signs a request of a session", () => {
   const request = createRequest(actions, vector);
   checkSignature(vector, "request", encode(Request, request));
   assert.deepEqual(decode(Request, encode(Request, request)), request);
+});
+
+test("signs an order with options, and refuses a misspelled one", () => {
+  const { type, ...order } = ACTIONS[1];
+  const trigger = { direction: "below", price_ticks: 95_000n };
+  const action = createPlaceAction({ ...order, trigger, oco_with: 5n, max_quote_atoms: 100n });
+  checkSignature(vectors.options_request, "request", encode(Request, createRequest([action])));
+  assert.deepEqual(createPlaceAction(order), { type, ...order });
+  assert.throws(() => createPlaceAction({ ...order, triger: trigger }), /no field triger/);
 });
 
 test("refuses a value that it would have to round or to guess", () => {

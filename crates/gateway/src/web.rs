@@ -25,8 +25,8 @@ const FILES: &[(&str, &str, &str)] = embed_files! {
     "text/javascript; charset=utf-8": "account.js", "api.js", "book.js", "catalog.js", "chart.js",
         "cluster.js", "demo.js", "dom.js", "explorer.js", "fills.js", "funds.js", "health.js",
         "keys.js", "legs.js", "main.js", "market.js", "messages.js", "orders.js", "outcomes.js",
-        "polling.js", "proofs.js", "receipts.js", "records.js", "requests.js", "rows.js",
-        "stream.js", "ticket.js", "transactions.js", "units.js", "vendor/bexley.js",
+        "placement.js", "polling.js", "proofs.js", "receipts.js", "records.js", "requests.js",
+        "rows.js", "stream.js", "ticket.js", "transactions.js", "units.js", "vendor/bexley.js",
         "vendor/lightweight-charts.js";
 };
 

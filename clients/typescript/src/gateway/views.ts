@@ -88,13 +88,24 @@ export const Account = struct({
 });
 export type Account = ReturnType<typeof Account>;
 
+export const AccountSettings = struct({
+  cancel_after_closure_us: option(integer),
+  has_automatic_lock: option(boolean),
+  parent: option(number),
+  subaccounts: option(list(struct({ account: number, name: string }))),
+});
+export type AccountSettings = ReturnType<typeof AccountSettings>;
+
 /** Each level is `[price_ticks, quantity_lots]`. */
 const levels = list(list(integer));
 const BOOK_FIELDS = { market: number, ...POSITION_FIELDS, bids: levels, asks: levels };
 export const Book = struct(BOOK_FIELDS);
 export type Book = ReturnType<typeof Book>;
 
-const orderStatus = oneOf<"resting" | "filled" | "cancelled" | "expired" | "rejected">();
+const OPEN_STATUSES = ["resting", "untriggered", "triggered"] as const;
+const orderStatus = oneOf<
+  (typeof OPEN_STATUSES)[number] | "filled" | "cancelled" | "expired" | "rejected"
+>();
 const ORDER_FIELDS = {
   client_order_id: integer,
   market: number,
@@ -106,12 +117,15 @@ const ORDER_FIELDS = {
   filled_lots: integer,
   resting_lots: integer,
   close_reason: option(string),
+  trigger: option(struct({ direction: oneOf<"above" | "below">(), price_ticks: integer })),
+  oco_with: option(integer),
 };
 const Order = struct({ ...ORDER_FIELDS, status: orderStatus });
 export type Order = ReturnType<typeof Order>;
 
 /** Returns whether the order can still fill. */
-export const isOpen = ({ status }: Pick<Order, "status">) => status === "resting";
+export const isOpen = ({ status }: Pick<Order, "status">) =>
+  OPEN_STATUSES.some((open) => open === status);
 
 export const OrderList = struct({ ...POSITION_FIELDS, orders: list(Order) });
 
@@ -191,6 +205,8 @@ const ActionResult = union({
     resting_lots: integer,
     first_fill_sequence: integer,
     fill_count: number,
+    filled_quote: option(integer),
+    replaced_filled_lots: option(integer),
   },
   cancelled: { order_count: number },
   cancel_scheduled: {},

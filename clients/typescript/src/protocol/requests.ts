@@ -35,6 +35,13 @@ const AnyAction = union(
     fence_account: {},
     suspend_key: { public_key: bytes32, next_nonce: u64 },
     move_locked: { recipient: u32, asset: u16, amount: u64 },
+    place_with_options: {
+      ...NEW_ORDER_FIELDS,
+      trigger: option(struct({ direction: enumeration("above", "below"), price_ticks: u64 })),
+      oco_with: option(u64),
+      replaces: option(u64),
+      max_quote_atoms: option(u64),
+    },
   },
   7,
 );
