@@ -1,6 +1,6 @@
 // The account's balances, open orders and fills.
 
-import { getJson } from "./api.js";
+import { client, getJson } from "./api.js";
 import { createRow, getElement, renderTable, setLink, setText } from "./dom.js";
 import { createAccountColumns, showFills } from "./fills.js";
 import { showOrders } from "./orders.js";
@@ -8,6 +8,7 @@ import { startPolling } from "./polling.js";
 import { Unit, convertLedgerTime, formatTime } from "./units.js";
 
 const MIN_BALANCE_DECIMALS = 3;
+const FIRST_RULES_VERSION_WITH_AUTOMATIC_LOCKS = 4;
 
 /** Returns the atoms that a new order or an unlock can use.
  * @param {Record<"locked" | "reserved" | "pending", Uint64 | bigint>} balance */
@@ -52,13 +53,33 @@ export function clearAccount() {
   setLink("older-fills");
 }
 
-/** @param {PanelContext} context @param {number} account @param {Trader} [trader] */
-export function showAccount(context, account, trader) {
+/** @param {Account} view @param {AbortSignal} signal @returns {Promise<LockState>} */
+async function fetchLockState({ account, balances }, signal) {
+  /** @param {"available" | "locked"} column */
+  const hasFunds = (column) => balances.some((balance) => balance[column] !== "0");
+  const settings = await client.getAccountSettings(account, { signal, timeoutMs: 0 });
+  const hasAutomaticLock = Boolean(settings.has_automatic_lock);
+  const needsLock =
+    !hasFunds("locked") &&
+    hasFunds("available") &&
+    (await getJson("rules", signal)).rules_version >= FIRST_RULES_VERSION_WITH_AUTOMATIC_LOCKS;
+  return { hasAutomaticLock, needsLock };
+}
+
+/** @param {PanelContext} context @param {number} account @param {Trader | undefined} trader
+ * @param {(state: LockState) => void} onLockState */
+export function showAccount(context, account, trader, onLockState) {
   const { catalog, signal } = context;
   const refreshBalances = async () => {
     const view = await fetchAccount(`accounts/${account}`, catalog, signal);
     renderBalances(getElement("balances"), view, catalog);
-    setText(getElement("lock-deadline"), view.lockText);
+    const state = await fetchLockState(view, signal);
+    signal.throwIfAborted();
+    setText(
+      getElement("lock-deadline"),
+      state.hasAutomaticLock ? "Locked automatically" : view.lockText,
+    );
+    onLockState(state);
   };
   startPolling(getElement("balances"), refreshBalances, signal);
   setLink("older-fills", `accounts/${account}`);

@@ -1,7 +1,7 @@
 // The dialog that locks, unlocks and withdraws funds. Each needs the owner key.
 
 import { getTradableAtoms } from "./account.js";
-import { RETRY_DELAY_MS, client, getErrorCode, getErrorMessage, getJson, sleep } from "./api.js";
+import { client, getErrorMessage, retryCall } from "./api.js";
 import { createElement, getElement, getField, ignoreRepeatedInput } from "./dom.js";
 import { describeError, describeShortfall, rewordError } from "./messages.js";
 import { createRetryHandler, reportOutcome } from "./outcomes.js";
@@ -19,46 +19,50 @@ import { checkDestination, getResult } from "./vendor/bexley.js";
 const DAY_US = 86_400_000_000n;
 const MAX_LOCK_DAYS = 3650n;
 const BALANCE_TIMEOUT_MS = 3000;
+const END_LOCK_TEXT =
+  "Trading stops and your open orders expire. All funds are then unlocked, by default in 10 minutes.";
 const PUBLIC_DESTINATION_TEXT =
   "This asset has no encryption key, so the destination will be public for ever.";
-const UNLOCK_MARKET = 65535;
 
 /** @typedef {{trader: Trader, asset: Asset, atoms: bigint, onRetry: (refusal?: string) => void}} Payment */
-
-/** Returns the final receipt, or undefined once a forced closure has made it void.
- * @param {bigint} sequence @param {number} bookGeneration @returns {Promise<any>} */
-async function waitForUnlockReceipt(sequence, bookGeneration) {
-  /** @type {bigint | undefined} A height at which `bookGeneration` has ended. */
-  let endHeight;
-  for (; ; await sleep(RETRY_DELAY_MS)) {
-    const status = await client.getStatus({ timeoutMs: Infinity });
-    if (status.book_generation > bookGeneration) endHeight ??= status.height;
-    try {
-      return await getJson(`receipts/${UNLOCK_MARKET}/${sequence}`);
-    } catch (error) {
-      const hasEnded = endHeight !== undefined && status.indexed_height >= endHeight;
-      if (hasEnded && getErrorCode(error) === "not_found") return undefined;
-    }
-  }
-}
 
 /** Returns once the unlock's receipt has settled.
  * @param {Payment} payment @param {string} subject */
 async function unlockFunds({ trader, asset, atoms, onRetry }, subject) {
-  /** @type {Action} */
-  const action = { type: "unlock", asset: asset.asset, amount: atoms };
-  const { ack, hasExpired, status } = await submitActions(trader, [action], onRetry);
+  const action = /** @type {const} */ ({ type: "unlock", asset: asset.asset, amount: atoms });
+  const { ack, hasExpired } = await submitActions(trader, [action], onRetry);
   if (hasExpired) throw new Error(`Not unlocked: ${subject}`);
-  const result = ack && getResult(ack);
-  if (result?.type !== "unlock_issued")
-    throw new Error(`Outcome unknown: unlock ${subject}. Check the balances`);
+  if (!ack) throw new Error(`Outcome unknown: unlock ${subject}. Check the balances`);
+  getResult(ack);
   const timer = setTimeout(onRetry, STALE_AFTER_MS);
-  const receipt = await waitForUnlockReceipt(result.receipt_sequence, status.book_generation);
+  const hasSettled = await retryCall(() =>
+    trader.waitForReceipt(action, ack, { timeoutMs: Infinity }),
+  );
   clearTimeout(timer);
-  // A forced closure voids a receipt, and a later one takes its sequence.
-  const { account, amount } = receipt?.unlock ?? {};
-  if (receipt?.status !== "settled" || account !== trader.account || BigInt(amount) !== atoms)
-    throw new Error(`Not unlocked: ${subject}; its receipt did not settle`);
+  if (!hasSettled) throw new Error(`Not unlocked: ${subject}; its receipt did not settle`);
+}
+
+/** Locks all of the account's funds, and those that arrive later.
+ * @param {Trader} trader @param {(text: string) => void} showProgress */
+export async function enableAutomaticLock(trader, showProgress) {
+  const description = "lock the funds for trading";
+  showProgress(`Sending: ${description}`);
+  const onRetry = createRetryHandler(showProgress, description);
+  await submitOperation(trader, { type: "enable_automatic_lock" }, onRetry, description).catch(
+    rewordError({}),
+  );
+}
+
+/** It needs no matcher, unlike an unlock.
+ * @param {Trader} trader */
+function endAutomaticLock(trader) {
+  const description = "end the automatic lock";
+  return reportOutcome(async (showProgress) => {
+    const operation = /** @type {const} */ ({ type: "set_lock_deadline", duration_us: 0n });
+    const onRetry = createRetryHandler(showProgress, description);
+    await submitOperation(trader, operation, onRetry, description).catch(rewordError({}));
+    return "Ended the automatic lock";
+  });
 }
 
 /** Reports the outcome of a lock or a withdrawal from before a reload, or from another tab.
@@ -134,6 +138,9 @@ export class FundsDialog {
     for (const button of this.#buttons) button.onclick = () => this.#openDialog(button);
     ignoreRepeatedInput(this.#form, "button");
     getElement("funds-all").onclick = () => this.#selectAll().catch(this.#showError);
+    getElement("end-lock").onclick = () => {
+      if (this.#trader && confirm(END_LOCK_TEXT)) endAutomaticLock(this.#trader);
+    };
     this.#form.oninput = ({ target }) => {
       if (target === getElement("funds-amount")) this.#readController.abort();
       // An amount of one asset means nothing for another.
@@ -150,10 +157,16 @@ export class FundsDialog {
     addEventListener("beforeunload", (event) => this.#busyTiers.size > 0 && event.preventDefault());
   }
 
+  /** @param {boolean} hasAutomaticLock */
+  setAutomaticLock(hasAutomaticLock) {
+    getElement("end-lock").hidden = !hasAutomaticLock || !this.#trader;
+  }
+
   /** @param {Trader | undefined} trader */
   setTrader(trader) {
     this.#trader = trader?.isOwner ? trader : undefined;
     this.#dialog.close();
+    this.setAutomaticLock(false);
     this.#renderButtons();
     getElement("funds-note").hidden = !trader || trader.isOwner;
   }
@@ -196,25 +209,34 @@ export class FundsDialog {
     return this.#catalog.assets[Number(getField(this.#form.id, "asset").value)];
   }
 
-  /** Returns the atoms that the operation can move, or undefined if the input changed meanwhile. */
+  /** Returns the `atoms` that the operation can move, or undefined if the input changed meanwhile. A
+   * withdrawal under an automatic lock can also move `lockedAtoms` of them, by unlocking those. */
   async #readMovableAtoms() {
     this.#readController.abort();
     const { signal } = (this.#readController = new AbortController());
     const options = { signal: AbortSignal.timeout(BALANCE_TIMEOUT_MS), timeoutMs: 0 };
-    const account = await client.findAccount(Number(this.#trader?.account), options);
+    const id = Number(this.#trader?.account);
+    const [account, settings] = await Promise.all([
+      client.findAccount(id, options),
+      this.#operation === "withdraw" ? client.getAccountSettings(id, options) : undefined,
+    ]);
     if (signal.aborted || !account) return undefined;
-    const { balances, log_height } = account;
-    const balance = balances.find(({ asset }) => asset === this.#getAsset().asset);
-    if (this.#operation !== "unlock") return balance?.available ?? 0n;
-    if (log_height === 0n) throw new Error("the tradable amount is unknown without the matchers");
-    return balance ? getTradableAtoms(balance) : 0n;
+    const balance = account.balances.find(({ asset }) => asset === this.#getAsset().asset);
+    const tradableAtoms = balance ? getTradableAtoms(balance) : 0n;
+    if (this.#operation !== "unlock") {
+      const lockedAtoms = settings?.has_automatic_lock ? tradableAtoms : 0n;
+      return { atoms: (balance?.available ?? 0n) + lockedAtoms, lockedAtoms };
+    }
+    if (account.log_height === 0n)
+      throw new Error("the tradable amount is unknown without the matchers");
+    return { atoms: tradableAtoms, lockedAtoms: 0n };
   }
 
   async #selectAll() {
     const field = getField(this.#form.id, "amount");
     field.value = "";
-    const atoms = await this.#readMovableAtoms();
-    if (atoms !== undefined) field.value = Unit.forAsset(this.#getAsset()).formatTrimmed(atoms, 1);
+    const movable = await this.#readMovableAtoms();
+    if (movable) field.value = Unit.forAsset(this.#getAsset()).formatTrimmed(movable.atoms, 1);
   }
 
   async #submitForm() {
@@ -243,17 +265,26 @@ export class FundsDialog {
     // The ledger checks the amount too, so a failed read does not stop the operation.
     const read = this.#readMovableAtoms();
     const { signal } = this.#readController;
-    const movableAtoms = await read.catch(() => undefined);
+    const movable = await read.catch(() => undefined);
     if (signal.aborted || !this.#dialog.open) return;
-    if (movableAtoms !== undefined && movableAtoms < atoms) {
-      const column = operation === "unlock" ? "tradable" : "unlocked";
-      throw new Error(describeShortfall(atoms, movableAtoms, column, asset));
+    if (movable && movable.atoms < atoms) {
+      const column =
+        operation === "unlock" ? "tradable" : movable.lockedAtoms ? "free" : "unlocked";
+      throw new Error(describeShortfall(atoms, movable.atoms, column, asset));
     }
     this.#dialog.close();
+    const shortfall = movable ? atoms - (movable.atoms - movable.lockedAtoms) : 0n;
     this.#busyTiers.add(getTier(operation));
     this.#renderButtons();
-    await reportOutcome((showProgress) => {
+    await reportOutcome(async (showProgress) => {
       showProgress(`Sending: ${operation} ${subject}`);
+      if (shortfall > 0n) {
+        const part = formatAmount(shortfall, asset);
+        const onRetry = createRetryHandler(showProgress, `unlock ${part}`);
+        await unlockFunds({ trader, asset, atoms: shortfall, onRetry }, part).catch((error) => {
+          throw new Error(`Not withdrawn: ${subject}. ${describeError(error)}`);
+        });
+      }
       onRetry = createRetryHandler(showProgress, `${operation} ${subject}`);
       return execute().catch(rewordError({ asset }));
     });

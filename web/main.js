@@ -56,7 +56,10 @@ function selectAccount(account, trader, isDemo) {
   resumePendingCommand(account);
   const note = isDemo ? ", demo" : trader ? "" : ", read-only";
   getElement("account-name").textContent = `Account ${account}${note}`;
-  showAccount({ ...sources, signal: accountController.signal }, account, trader);
+  showAccount({ ...sources, signal: accountController.signal }, account, trader, (state) => {
+    ticket.setNeedsLock(state.needsLock);
+    funds.setAutomaticLock(state.hasAutomaticLock);
+  });
 }
 
 marketMenu.onchange = selectMarket;

@@ -1,7 +1,8 @@
 // The order form.
 
 import { sleep } from "./api.js";
-import { DOUBLE_CLICK_MS, getElement, getField, ignoreRepeatedInput } from "./dom.js";
+import { DOUBLE_CLICK_MS, getElement, getField, ignoreRepeatedInput, setText } from "./dom.js";
+import { enableAutomaticLock } from "./funds.js";
 import { reportOutcome } from "./outcomes.js";
 import { placeOrders } from "./placement.js";
 import { Unit, formatAmount } from "./units.js";
@@ -21,6 +22,8 @@ export class Ticket {
   #market;
   #isBusy = false;
   #isForAmount = false;
+  /** While it is set, the button says that an order first locks the funds. */
+  #needsLock = false;
 
   /** @param {import("./orders.js").OpenOrders} openOrders */
   constructor(openOrders) {
@@ -34,9 +37,12 @@ export class Ticket {
       const [trader, market] = [this.#trader, this.#market];
       if (this.#isBusy || !trader || !market) return;
       this.#setBusy(true);
-      const placement = reportOutcome((showProgress) =>
-        placeOrders(trader, market, parseOrders(market), openOrders.list, showProgress),
-      );
+      const placement = reportOutcome(async (showProgress) => {
+        const orders = parseOrders(market);
+        if (this.#needsLock) await enableAutomaticLock(trader, showProgress);
+        this.setNeedsLock(false);
+        return placeOrders(trader, market, orders, openOrders.list, showProgress);
+      });
       await Promise.all([placement, sleep(DOUBLE_CLICK_MS)]);
       this.#setBusy(false);
     };
@@ -45,6 +51,12 @@ export class Ticket {
   /** @param {Trader | undefined} trader */
   setTrader(trader) {
     this.#trader = trader;
+    this.setNeedsLock(false);
+  }
+
+  /** @param {boolean} needsLock */
+  setNeedsLock(needsLock) {
+    this.#needsLock = needsLock && Boolean(this.#trader?.isOwner);
     this.#renderButton();
   }
 
@@ -99,8 +111,9 @@ export class Ticket {
       disabled: !this.#trader || !this.#market,
       // A disabled button would lose the keyboard focus.
       ariaDisabled: this.#isBusy ? "true" : null,
-      textContent: this.#trader ? "Sign and place order" : "Load a key to trade",
     });
+    const text = this.#needsLock ? "Lock my funds and place order" : "Sign and place order";
+    setText(getElement("submit"), this.#trader ? text : "Load a key to trade");
   }
 }
 

@@ -106,6 +106,12 @@ type Market = ReturnType<typeof import("./units.js").describeMarket>;
 type Catalog = import("./catalog.js").Catalog;
 type Stream = import("./stream.js").Stream;
 
+interface LockState {
+  hasAutomaticLock: boolean;
+  /** The account has funds, and none of them are locked. */
+  needsLock: boolean;
+}
+
 interface TicketOrder {
   action: ReturnType<typeof import("./vendor/bexley.js").createPlaceAction>;
   subject: string;

@@ -31,12 +31,11 @@ function waitForLockEnd(tab, dayCount) {
 
 test("locks, trades, unlocks and withdraws", async (context) => {
   const { trader, tab, page } = await openOwnerTab(context);
-  await tab.placeOrder("1");
-  await tab.waitForText("#ticket-result.failure", /Lock|tradable/);
   await tab.moveFunds("Lock", { amount: "60.5", days: "3" });
   await tab.waitForText("#ticket-result", "Locked 60.5 USD");
   await tab.waitForText("#balances", "USD60.5000.00039.500");
   await waitForLockEnd(tab, 3);
+  await tab.waitForText("#submit", "Sign and place order");
   await cluster.waitForMatchers();
   await tab.placeOrder("135");
   await tab.waitForText("#ticket-result", "it needs 135 USD, but only 60.5 USD is tradable");
@@ -69,6 +68,37 @@ test("locks, trades, unlocks and withdraws", async (context) => {
   await tab.moveFunds("Lock", { amount: "0", days: "800" });
   await tab.waitForText("#ticket-result", "Extended the lock");
   await waitForLockEnd(tab, 800);
+});
+
+test("a first order locks the funds, and a withdrawal unlocks what it needs", async (context) => {
+  const { trader, tab, page } = await openOwnerTab(context);
+  await tab.waitForText("#submit", "Lock my funds and place order");
+  await page.route(RELAY, (route) => route.fetch().then(() => route.abort()), { times: 1 });
+  await tab.placeOrder("10");
+  await tab.waitForText("#ticket-result", "Accepted: 0.000 filled, 1.000 resting");
+  await tab.waitForText("#lock-deadline", "Locked automatically");
+  await tab.moveFunds("Withdraw", { amount: "91", destination: "bank" });
+  await tab.waitForText("#funds[open] #funds-error", "it needs 91 USD, but only 90 USD is free");
+  await page.keyboard.press("Escape");
+  await tab.moveFunds("Withdraw", { amount: "30", destination: "bank" });
+  await tab.waitForText("#ticket-result", "Withdrew 30 USD");
+  await tab.waitForText("#balances", "USD60.00010.0000.000");
+  page.on("dialog", (dialog) => dialog.accept());
+  await cluster.runWhilePaused("matcher", async () => {
+    await page.click("#end-lock");
+    await tab.waitForText("#ticket-result", "Ended the automatic lock");
+  });
+  await tab.waitForText("#lock-deadline", "Locked until about");
+  assert.equal(getAvailableAtoms(trader), "0");
+});
+
+test("a trading key is told that its account has no locked funds", async (context) => {
+  const [owner, key] = [await cluster.createOwner(), cluster.createKey()];
+  cluster.runCommand(`account add-key --key ${owner.file} --public-key ${key.publicKey}`);
+  await cluster.waitForJson(`accounts/${owner.account}`, (it) => it.trading_keys?.length);
+  const { tab } = await cluster.openTraderTab(context, { ...key, account: owner.account });
+  await tab.placeOrder("1");
+  await tab.waitForText("#ticket-result.failure", /Lock|tradable/);
 });
 
 test("keeps the dialog open on invalid input, and sends nothing", async (context) => {

@@ -97,6 +97,10 @@ export class Client {
     });
   }
 
+  getAccountSettings(account: number, options: CallOptions = {}): Promise<views.AccountSettings> {
+    return this.#read(`accounts/${account}/settings`, {}, views.AccountSettings, options);
+  }
+
   async listOrders(account: number, options: CallOptions = {}): Promise<views.Order[]> {
     return (await this.#readLog(`accounts/${account}/orders`, {}, views.OrderList, options)).orders;
   }

@@ -38,7 +38,9 @@ export type Operation =
   /** The destination is encrypted to the issuer. `allow_public` is needed if it has no key. */
   | (Select<"withdraw"> & { allow_public?: boolean })
   /** Extends the account's lock to at least `duration_us` from now. */
-  | { type: "lock"; asset: number; amount: bigint; duration_us: bigint };
+  | { type: "lock"; asset: number; amount: bigint; duration_us: bigint }
+  /** Ends the lock, even an automatic one, after `duration_us` or at least the receipts' lifetime. */
+  | { type: "set_lock_deadline"; duration_us: bigint };
 
 export type Deposit = { asset: number; amount: bigint; reference?: string } & (
   { account: number } | { owner_key: Hex }
@@ -66,7 +68,7 @@ async function createOperation(
   idempotency_key: Hex,
   options: CallOptions,
 ): Promise<OwnerOperation> {
-  if (operation.type === "lock") {
+  if (operation.type === "lock" || operation.type === "set_lock_deadline") {
     const { duration_us } = operation;
     if (!(duration_us >= 0n && duration_us <= MAX_LOCK_DURATION_US))
       throw new CodecError(`duration_us is ${duration_us}; expected 0 to 20 years`);

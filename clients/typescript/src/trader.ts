@@ -1,16 +1,24 @@
 import { type Chain, SESSION_RULES_VERSION } from "./chain.js";
-import { ActionError, BexleyError, CodecError } from "./errors.js";
+import { ActionError, BexleyError, CodecError, TransactionFailedError } from "./errors.js";
 import type { CallOptions } from "./gateway/gateways.js";
-import { type ActionResult, type RequestAck, getBookGeneration } from "./gateway/views.js";
+import {
+  AccountSettings,
+  type ActionResult,
+  type RequestAck,
+  getBookGeneration,
+} from "./gateway/views.js";
 import { type Operation, type PaymentOptions, executePayment, signOperation } from "./payments.js";
 import { type Hex, encode, encodeHex } from "./protocol/borsh.js";
 import { type Action, Request, SignedRequest, hasOrder } from "./protocol/requests.js";
 import { type SigningKey, generateId } from "./protocol/signing.js";
+import { type FundsAction, waitForReceipt } from "./receipts.js";
 import { type SubmitOptions, relayRequest } from "./requests.js";
 import { Session } from "./session.js";
 import { waitForMatchers } from "./transactions.js";
 
 const MAX_ACTION_COUNT = 256;
+/** Concurrent payments can spend each other's unlocked funds. */
+const MAX_UNLOCK_COUNT = 8;
 const OPTION_NAMES = ["trigger", "oco_with", "replaces", "max_quote_atoms"];
 const REQUEST_LIFETIME_US = 10_000_000n;
 
@@ -121,18 +129,48 @@ export class Trader {
     }
   }
 
+  /** Returns whether the unlock or the move `action`, which got `ack`, has settled. The answer is the
+   * gateway's claim, and false is final. */
+  waitForReceipt(action: FundsAction, ack: RequestAck, options: CallOptions = {}) {
+    return waitForReceipt(this.#chain, this.account, action, ack, options);
+  }
+
   /** Executes `operation` once for `idempotencyKey`. After any error but `TransactionFailedError`,
-   * repeat the call. A revocation returns once the matchers have it. */
+   * repeat the call. Under an automatic lock, it unlocks what a payment lacks. A revocation returns
+   * once the matchers have it. */
   async executeOperation(operation: Operation, options: PaymentOptions) {
-    const verified = await executePayment(this.#chain, this.#createPayment(operation), options);
-    await waitForMatchers(this.#chain, verified, options);
-    return verified;
+    for (let unlockCount = 0; ; unlockCount++) {
+      try {
+        const verified = await executePayment(this.#chain, this.#createPayment(operation), options);
+        await waitForMatchers(this.#chain, verified, options);
+        return verified;
+      } catch (error) {
+        const isShort =
+          error instanceof TransactionFailedError && error.reason === "insufficient_funds";
+        const isPayment = operation.type === "transfer" || operation.type === "withdraw";
+        if (!isShort || !isPayment || unlockCount === MAX_UNLOCK_COUNT) throw error;
+        const amount = BigInt(error.details.required) - BigInt(error.details.available);
+        // The payment has failed whatever happens to the unlock, which moves no funds out.
+        const action = { type: "unlock", asset: operation.asset, amount } as const;
+        if (!(await this.#unlockShortfall(action, options).catch(() => false))) throw error;
+      }
+    }
   }
 
   /** Returns a transaction to store and then pass to `Client.submitTransaction`, any number of times.
    * It expires after a minute. */
   async signOperation(operation: Operation, options: CallOptions = {}): Promise<Hex> {
     return signOperation(this.#chain, this.#createPayment(operation), options);
+  }
+
+  /** An unlock before the payment's failure would be repeated with each repetition of the call. */
+  async #unlockShortfall(action: FundsAction, options: CallOptions) {
+    const path = `accounts/${this.account}/settings`;
+    const { has_automatic_lock } = await this.#chain.gateways.read(path, AccountSettings, options);
+    if (!has_automatic_lock) return false;
+    // It waits for the matchers, since the funds may have arrived in the block of the failure.
+    await this.#chain.readLedgerAccount(this.account, options);
+    return this.waitForReceipt(action, await this.submitActions([action], options), options);
   }
 
   /** Validators refuse another key without a block, so nothing would prove the failure. */

@@ -151,6 +151,36 @@ describe("payments", { concurrency: true }, () => {
     assert.equal(transaction.command.expires_at, retain_until);
   });
 
+  test("under an automatic lock, a repeated payment unlocks and pays once", async (context) => {
+    const { client, trader, execute } = await openAccount(context);
+    await execute({ type: "enable_automatic_lock" }, "enable");
+    assert.ok((await client.getAccountSettings(trader.account)).has_automatic_lock);
+    const first = await execute(WITHDRAWAL, "a");
+    assert.deepEqual(await execute(WITHDRAWAL, "a"), first);
+    const excess = execute({ ...TRANSFER, amount: 91n }, "b");
+    await assert.rejects(excess, { name: "TransactionFailedError", reason: "insufficient_funds" });
+    const [{ available, locked }] = (await client.findAccount(trader.account)).balances;
+    assert.deepEqual([available, locked], [0n, 90n]);
+    await execute({ type: "set_lock_deadline", duration_us: 0n }, "end");
+    assert.equal((await client.getAccountSettings(trader.account)).has_automatic_lock, false);
+  });
+
+  test("creates a sub-account once, and moves locked funds to it", async (context) => {
+    const { client, key, trader, execute } = await openAccount(context);
+    await execute({ type: "enable_automatic_lock" }, "enable");
+    const operation = { type: "create_subaccount", name: "maker" };
+    const { account } = (await execute(operation, "a")).effect;
+    assert.equal((await execute(operation, "b")).effect.account, account);
+    const { subaccounts } = await client.getAccountSettings(trader.account);
+    assert.deepEqual(subaccounts, [{ account, name: "maker" }]);
+    const move = { type: "move_locked", recipient: account, asset: 0, amount: 30n };
+    const ack = await trader.submitActions([move]);
+    assert.equal(await trader.waitForReceipt(move, ack), true);
+    assert.equal(await trader.waitForReceipt({ ...move, recipient: 0 }, ack), false);
+    const maker = await client.createTrader(key, account);
+    await maker.executeOperation({ ...TRANSFER, amount: 30n }, { idempotencyKey: "a" });
+  });
+
   test("stored bytes execute once", async (context) => {
     const { client, trader, getAvailable } = await openAccount(context);
     const signed = await trader.signOperation(WITHDRAWAL);
