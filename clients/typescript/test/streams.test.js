@@ -58,6 +58,32 @@ test("subscriptions to one topic have their own cursors", async (context) => {
   }
 });
 
+test("parses each topic's messages", async (context) => {
+  const client = cluster.createClient();
+  const expectedTypes = {
+    "book:0": "book_update",
+    "book:0:5": "book_snapshot",
+    "book_orders:0": "book_orders_update",
+    "aggregated_trades:0": "aggregated_trades",
+    "orders:90": "orders_update",
+    "balances:90": "balances_snapshot",
+    "fills:90": "fill",
+    markets: "markets_snapshot",
+    blocks: "block",
+  };
+  const topics = Object.keys(expectedTypes);
+  const subscriptions = await Promise.all(topics.map((topic) => client.subscribe(topic)));
+  subscriptions.forEach(({ close }) => context.after(close));
+  await cluster.createFill(client);
+  await (await cluster.createFundedTrader(client)).placeOrder(BID);
+  for (const subscription of subscriptions) {
+    const isExpected = ({ type }) => type === expectedTypes[subscription.topic];
+    const { data } = (await readUntil(subscription[Symbol.asyncIterator](), isExpected)).at(-1);
+    const text = JSON.stringify(data, (_, value) => (typeof value === "bigint" ? 0 : value));
+    assert.doesNotMatch(text, /(?<!"signer_bitmap":)"\d+"/, subscription.topic);
+  }
+});
+
 test("refuses an invalid topic or cursor, and ends at an abort", async (context) => {
   const client = cluster.createClient();
   for (const topic of ["book:0:7", "book:70000", "book:00", "trade:0"])

@@ -15,12 +15,12 @@ const HEARTBEAT_TOPIC = "book:65535";
 const Envelope = struct({ topic: option(string), cursor: option(string) });
 
 const TOPIC_PATTERN =
-  /^(?:blocks|book:(\d+)(?::(?:5|20|100))?|(?:aggregated_)?trades:(\d+)|(?:orders|fills):(\d+))$/;
+  /^(?:blocks|markets|book:(\d+)(?::(?:5|20|100))?|(?:book_orders|trades|aggregated_trades):(\d+)|(?:orders|fills|balances):(\d+))$/;
 
 /** The gateway's error for such a topic does not name its subscription. */
 export function checkTopic(topic: string) {
-  const [match, book, trades, account] = TOPIC_PATTERN.exec(topic) ?? [];
-  const isInRange = Number(book ?? trades ?? 0) < 0xffff && Number(account ?? 0) < 2 ** 32;
+  const [match, book, market, account] = TOPIC_PATTERN.exec(topic) ?? [];
+  const isInRange = Number(book ?? market ?? 0) < 0xffff && Number(account ?? 0) < 2 ** 32;
   if (!match || !isInRange || /:0\d/.test(topic))
     throw new GatewayError({ code: "invalid_argument", message: `topic "${topic}" is invalid` });
 }

@@ -68,6 +68,16 @@ export const Market = struct({
 });
 export type Market = ReturnType<typeof Market>;
 
+const balances = list(
+  struct({
+    asset: number,
+    available: integer,
+    locked: integer,
+    reserved: integer,
+    pending: integer,
+  }),
+);
+
 export const Account = struct({
   account: number,
   owner_key: string,
@@ -76,15 +86,7 @@ export const Account = struct({
   log_height: integer,
   lock_deadline_ledger_us: integer,
   trading_keys: list(struct({ public_key: string, expires_at_us: option(integer) })),
-  balances: list(
-    struct({
-      asset: number,
-      available: integer,
-      locked: integer,
-      reserved: integer,
-      pending: integer,
-    }),
-  ),
+  balances,
 });
 export type Account = ReturnType<typeof Account>;
 
@@ -98,7 +100,13 @@ export type AccountSettings = ReturnType<typeof AccountSettings>;
 
 /** Each level is `[price_ticks, quantity_lots]`. */
 const levels = list(list(integer));
-const BOOK_FIELDS = { market: number, ...POSITION_FIELDS, bids: levels, asks: levels };
+const BOOK_FIELDS = {
+  market: number,
+  ...POSITION_FIELDS,
+  first_time_us: option(integer),
+  bids: levels,
+  asks: levels,
+};
 export const Book = struct(BOOK_FIELDS);
 export type Book = ReturnType<typeof Book>;
 
@@ -177,6 +185,10 @@ export const Fill = struct({
   maker_account: number,
   maker_client_order_id: integer,
   maker_fee_ppm: number,
+  taker_fee: option(integer),
+  taker_fee_asset: option(number),
+  maker_fee: option(integer),
+  maker_fee_asset: option(number),
 });
 export type Fill = ReturnType<typeof Fill>;
 
@@ -190,6 +202,7 @@ export type FillPage = ReturnType<typeof FillPage>;
 export const BlockSummary = struct({
   height: integer,
   digest: string,
+  matcher_epoch: integer,
   time_us: integer,
   ledger_clock_us: integer,
   proposer: number,
@@ -233,12 +246,35 @@ export const FundsReceipt = struct({ status: string, unlock: funds, locked_move:
 export const PaymentLookup = struct({ payment: option(struct({ digest: string })) });
 export const TransactionLookup = struct({ proof: string });
 
+const QUEUED_FIELDS = {
+  priority: integer,
+  account: number,
+  client_order_id: integer,
+  lots: integer,
+};
+const queues = list(struct({ price_ticks: integer, orders: list(struct(QUEUED_FIELDS)) }));
+const QueueChange = union({
+  add: { ...QUEUED_FIELDS, side, price_ticks: integer },
+  reduce: { priority: integer, lots: integer },
+  remove: { priority: integer },
+});
+const BOOK_ORDERS_FIELDS = { market: number, ...POSITION_FIELDS, checksum: integer };
+const MarketStatuses = struct({
+  ...POSITION_FIELDS,
+  markets: list(struct({ market: number, status: string })),
+});
+
 export const MessageBody = union({
   subscribed: {},
   unsubscribed: {},
   error: { data: ApiError },
   book_snapshot: { data: Book },
   book_update: { data: struct({ ...BOOK_FIELDS, previous_sequence: integer }) },
+  book_orders_snapshot: { data: struct({ ...BOOK_ORDERS_FIELDS, bids: queues, asks: queues }) },
+  book_orders_update: { data: struct({ ...BOOK_ORDERS_FIELDS, changes: list(QueueChange) }) },
+  balances_snapshot: { data: struct({ ...POSITION_FIELDS, settlement_height: integer, balances }) },
+  markets_snapshot: { data: MarketStatuses },
+  markets_update: { data: MarketStatuses },
   orders_snapshot: { data: OrderList },
   orders_update: { data: OrderList },
   fill: { data: Fill },
@@ -247,6 +283,7 @@ export const MessageBody = union({
     data: struct({
       height: integer,
       time_us: integer,
+      first_time_us: integer,
       last_price_ticks: integer,
       buys: levels,
       sells: levels,
