@@ -22,7 +22,8 @@ use crate::{
     evidence::SAMPLE_SIZE,
 };
 
-const MAX_FETCHED_BLOCK_COUNT: u64 = 16;
+/// Over 1.5 s of a pipelined chain, since a fetch from a distant validator takes 0.5 s.
+const MAX_FETCHED_BLOCK_COUNT: u64 = 64;
 const UNPROVEN_OUTCOME: ClientError =
     ClientError::UnexpectedResponse { expected: "an outcome in a final block" };
 

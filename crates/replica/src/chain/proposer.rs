@@ -1,7 +1,8 @@
 //! Builds this node's proposals and verifies other leaders', when consensus asks.
 
 use bexley_types::{
-    Block, BlockHeader, BlockReference, Digest, Epoch, MemberIndex, MonotonicTime, Timestamp, View,
+    Block, BlockHeader, BlockReference, Digest, Epoch, MAX_BLOCK_BATCH_BYTES,
+    MAX_TRANSACTIONS_PER_BLOCK, MemberIndex, MonotonicTime, Payload, Timestamp, View,
 };
 
 use super::{
@@ -60,6 +61,8 @@ pub(super) struct Proposer {
     build_started_at: Option<MonotonicTime>,
     /// When the last proposal was begun.
     proposed_at: MonotonicTime,
+    /// Whether that proposal left content waiting, which halves the next block interval.
+    was_full: bool,
     verification_request: Option<VerificationRequest>,
     /// Whether a `Review` has held the requested block.
     is_request_logged: bool,
@@ -94,14 +97,15 @@ impl Proposer {
         let request = self.build_request.as_ref()?;
         let ChainState { config, pace, .. } = inputs.state;
         let previous_at = request.term_ended_at.unwrap_or(self.proposed_at);
-        let paced_at = previous_at.add_us(pace.block_interval_us).min(request.due_at);
+        let interval_us = pace.block_interval_us / if self.was_full { 2 } else { 1 };
+        let paced_at = previous_at.add_us(interval_us).min(request.due_at);
         if !context.is_due(paced_at.max(self.proposed_at.add_us(config.min_block_interval_us))) {
             return None;
         }
         match inputs.build_block(context, request)? {
             Build::Finished(complete) => {
                 self.proposed_at = self.build_started_at.unwrap_or(context.now);
-                self.build_request = None;
+                (self.build_request, self.was_full) = (None, is_full(&complete));
                 return Some(complete);
             }
             Build::Running => _ = self.build_started_at.get_or_insert(context.now),
@@ -139,6 +143,14 @@ impl Proposer {
         self.verification_request.take_if(|_| is_valid.is_some());
         Some(Review { block, unlogged, is_valid })
     }
+}
+
+/// A batch can take a quarter of a block.
+fn is_full<P: Payload>(CompleteBlock { block, payloads }: &CompleteBlock<P>) -> bool {
+    let payload_bytes: usize = payloads.iter().map(Payload::count_bytes).sum();
+    block.get_header().as_settlement().is_some()
+        && (block.get_transactions().len() == MAX_TRANSACTIONS_PER_BLOCK
+            || payload_bytes > MAX_BLOCK_BATCH_BYTES * 3 / 4)
 }
 
 fn get_parent_view(parent: &BlockHeader, epoch: Epoch) -> View {
