@@ -144,6 +144,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [compact-accounts](compact-accounts.md) | An account in 87 bytes, the allocator's padding, and the restore on three threads |
 | [ten-thousand-markets](ten-thousand-markets.md) | Split chunks, no cost for an idle market, paged reads and bulk listings |
 | [transactions-at-the-peak](transactions-at-the-peak.md) | Batched admission, conflicts with pre-executed batches, and the limits across regions |
+| [transaction-bundles](transaction-bundles.md) | 5,000 transactions a second across regions, without slowing the proposals |
 | [checkpoint-pacing](checkpoint-pacing.md) | How checkpoints are kept from delaying trading |
 | [settlement-ahead-of-the-proposal](settlement-ahead-of-the-proposal.md) | Executing batches before their block, and what did not shorten a view or a checkpoint |
 | [validator-cost-per-block](validator-cost-per-block.md) | What a block costs a validator, and what was taken off it |

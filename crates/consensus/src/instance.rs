@@ -133,6 +133,17 @@ impl Consensus {
         Some((stored.block.get_header(), stored.received_at))
     }
 
+    /// Returns the leader of the next term.
+    pub fn find_successor(&self) -> Option<MemberIndex> {
+        self.simplex.find_successor(1)
+    }
+
+    /// Returns the member of each row through which this node's next proposal probably travels. In a mesh,
+    /// that is this node.
+    pub fn list_relays(&self) -> Vec<MemberIndex> {
+        self.router.list_relays(&self.context, &self.simplex)
+    }
+
     pub fn get_matcher_region(&self) -> Option<RegionIndex> {
         self.simplex.get_matcher_region()
     }

@@ -171,7 +171,7 @@ impl SignatureVerifier {
 
     /// Checks the governors against the state before `transactions`, and all signatures in one batch.
     /// Fails with the index of an invalid transaction.
-    pub(crate) fn verify_signatures(
+    pub fn verify_signatures(
         &mut self,
         ledger: &Ledger,
         transactions: &[Transaction],

@@ -13,6 +13,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::{
     Caller, EpochKey, JobPriority, JobResult, KeySource, Metric, Now, Output, PeerMessage, Record,
     ReplicaConfig, ReplicaSetup, Role,
+    bundles::BundleStore,
     clock::{TimestampTrend, WallClock},
     completion::Completion,
 };
@@ -88,6 +89,7 @@ pub(crate) struct Environment {
     pub deadline: MonotonicTime,
     /// The peer that was last asked for handovers. It may answer once, even if it is unregistered.
     pub handover_source: Option<NodeKey>,
+    pub bundles: BundleStore,
     peers: BTreeMap<NodeKey, Peer>,
     /// Of the unregistered peers with an open link.
     sources: BTreeMap<NodeKey, IpAddr>,
@@ -111,6 +113,7 @@ impl Environment {
             synced_record_count: 0,
             deadline: MonotonicTime(0),
             handover_source: None,
+            bundles: BundleStore::default(),
             peers: BTreeMap::new(),
             sources: BTreeMap::new(),
         }

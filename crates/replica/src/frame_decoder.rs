@@ -142,6 +142,8 @@ fn count_items(message: &PeerMessage) -> usize {
         PeerMessage::Transactions(transactions)
         | PeerMessage::OverdueTransactions { transactions, .. } => transactions.len(),
         PeerMessage::Matcher(MatcherMessage::Requests { batch, .. }) => batch.count_actions(),
+        PeerMessage::TransactionBundle { transactions, .. } => transactions.len(),
+        PeerMessage::CompactProposal(proposal) => proposal.body.count_transactions(),
         PeerMessage::Handovers(handovers) => handovers.len(),
         PeerMessage::Addresses(records) => records.len(),
         PeerMessage::Matcher(_)

@@ -4,6 +4,7 @@
 
 mod addresses;
 mod budget;
+mod bundles;
 mod chain;
 mod clock;
 mod completion;

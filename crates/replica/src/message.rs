@@ -9,7 +9,10 @@ use bexley_types::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::list_limits::{decode_payloads, decode_short_list};
+use crate::{
+    bundles::CompactProposal,
+    list_limits::{decode_payloads, decode_shared_list, decode_short_list},
+};
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum PeerMessage {
@@ -41,6 +44,14 @@ pub enum PeerMessage {
         #[borsh(deserialize_with = "decode_short_list")]
         transactions: Vec<Transaction>,
     },
+    /// Down the tree of a wide-area leader, which is about to propose these.
+    TransactionBundle {
+        #[borsh(deserialize_with = "decode_shared_list")]
+        transactions: Arc<[Transaction]>,
+        /// Whether the recipient forwards the bundle to its grid row.
+        should_relay: bool,
+    },
+    CompactProposal(Box<CompactProposal>),
 }
 
 impl PeerMessage {

@@ -138,6 +138,11 @@ pub(crate) trait Router: Send {
     /// The link to `member` has closed.
     fn route_around(&mut self, _context: &mut Context, _member: MemberIndex) {}
 
+    /// See `Consensus::list_relays`.
+    fn list_relays(&self, context: &Context, _simplex: &Simplex) -> Vec<MemberIndex> {
+        vec![context.get_own_index()]
+    }
+
     /// Returns whether this node forms the finalization of `block` for the matchers' region.
     fn is_finalizing_root(&self, _context: &Context, _block: &BlockReference) -> bool {
         false

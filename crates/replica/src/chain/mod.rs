@@ -379,6 +379,16 @@ impl<A: Application> Chain<A> {
         self.voter.get_leader()
     }
 
+    /// Returns the leader of the next term.
+    pub fn find_successor(&self) -> Option<NodeKey> {
+        self.voter.find_successor()
+    }
+
+    /// See `Consensus::list_relays`.
+    pub fn list_vote_relays(&self) -> Vec<NodeKey> {
+        self.voter.list_vote_relays()
+    }
+
     /// Returns whether `peer` is a member of a wide-area committee outside this node's region.
     pub fn is_distant(&self, peer: &NodeKey) -> bool {
         self.voter.is_distant(peer)

@@ -5,7 +5,10 @@
 #[cfg(test)]
 mod tests;
 
-use std::io::{self, Read};
+use std::{
+    io::{self, Read},
+    sync::Arc,
+};
 
 use bexley_types::{Payload, RulesVersion};
 use borsh::BorshDeserialize;
@@ -25,6 +28,12 @@ fn decode_item_count(reader: &mut impl Read) -> io::Result<u32> {
 
 pub(crate) fn decode_short_list<T: BorshDeserialize>(reader: &mut impl Read) -> io::Result<Vec<T>> {
     (0..decode_item_count(reader)?).map(|_| T::deserialize_reader(reader)).collect()
+}
+
+pub(crate) fn decode_shared_list<T: BorshDeserialize>(
+    reader: &mut impl Read,
+) -> io::Result<Arc<[T]>> {
+    decode_short_list(reader).map(Arc::from)
 }
 
 pub(crate) fn decode_payloads<P: Payload>(reader: &mut impl Read) -> io::Result<Vec<P>> {

@@ -175,6 +175,7 @@ impl Matcher {
                 }
                 SettlementEvent::TransactionsChecked(_)
                 | SettlementEvent::OverdueTransactionsListed(_)
+                | SettlementEvent::BlockBuilt
                 | SettlementEvent::ReportChecked(_) => {}
             }
         }

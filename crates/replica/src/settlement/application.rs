@@ -65,6 +65,7 @@ pub(crate) enum SettlementEvent {
     /// The epochs or the scheduled set differ from those of the previous such event.
     EpochsChanged,
     ArchivesChanged,
+    BlockBuilt,
     TransactionsChecked(CheckedTransactions),
     OverdueTransactionsListed(Vec<Transaction>),
     ReportChecked(CheckedReport),
@@ -405,6 +406,7 @@ impl Application for SettlementApplication {
                 self.execution = Execution::Finished { digest, result };
             }
             LedgerOutcome::Built { key, result } => {
+                self.events.push_back(SettlementEvent::BlockBuilt);
                 let state = match result {
                     Ok(built) => built.map_or(BuildState::Empty, BuildState::Built),
                     Err(error) => {
@@ -423,7 +425,7 @@ impl Application for SettlementApplication {
                 self.keys = keys.unwrap_or_default();
                 self.observe_finalized_state(context, book_start);
             }
-            LedgerOutcome::AccountsDiscarded => {}
+            LedgerOutcome::AccountsDiscarded | LedgerOutcome::BundleVerified => {}
             LedgerOutcome::Preexecuted { is_kept } => {
                 self.preexecutor.finish_attempt();
                 context.increment_counter("batches_preexecuted_total", is_kept.into());

@@ -67,6 +67,7 @@ pub(crate) enum LedgerOutcome {
         keys: Option<KeyDirectory>,
     },
     AccountsDiscarded,
+    BundleVerified,
     Preexecuted {
         is_kept: bool,
     },
@@ -172,6 +173,12 @@ impl LedgerMachine {
         LedgerOutcome::Preexecuted { is_kept: self.ledger.preexecute_batch(batch) }
     }
 
+    /// Only fills the verifier's cache, so an invalid signature is the proposal's concern.
+    pub fn verify_bundle(&mut self, transactions: &[Transaction]) -> LedgerOutcome {
+        _ = self.verifier.verify_signatures(&self.ledger, transactions);
+        LedgerOutcome::BundleVerified
+    }
+
     /// Adds `submissions` to the pool in order, up to the first with an invalid signature. The
     /// transactions with `verified_digests` have a sender and valid signatures.
     pub fn add_transactions(
@@ -209,7 +216,7 @@ impl LedgerMachine {
         sends_all: bool,
     ) -> LedgerOutcome {
         let expired = if sends_all { self.transactions.expire_entries(now) } else { Vec::new() };
-        let transactions = self.transactions.list_for_forwarding(sends_all);
+        let transactions = self.transactions.list_for_forwarding(&self.ledger, sends_all);
         LedgerOutcome::TransactionsForwarded { leader, transactions, expired }
     }
 

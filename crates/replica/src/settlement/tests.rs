@@ -524,7 +524,24 @@ fn a_transaction_enters_the_pool_only_after_its_signature_check_and_is_listed_as
         .rev()
         .for_each(|(account, nonce)| pools.add_command(account, nonce).unwrap());
     let expected = commands.map(|(account, nonce)| pools.sign_command(account, nonce));
-    assert_eq!(pools.transactions.list_for_forwarding(false), expected);
-    assert_eq!(pools.transactions.list_for_forwarding(false), []);
-    assert_eq!(pools.transactions.list_for_forwarding(true), expected);
+    assert_eq!(pools.transactions.list_for_forwarding(&pools.ledger, false), expected);
+    assert_eq!(pools.transactions.list_for_forwarding(&pools.ledger, false), []);
+    assert_eq!(pools.transactions.list_for_forwarding(&pools.ledger, true), expected);
+}
+
+#[test]
+fn a_transaction_of_a_speculative_block_is_forwarded_again_only_after_its_reversion() {
+    let mut pools = Pools::new();
+    pools.add_command(1, 0).unwrap();
+    let transactions = [pools.sign_command(1, 0)];
+    let input = bexley_ledger::BlockInput {
+        timestamp: pools.fixture.genesis.header.timestamp,
+        transactions: &transactions,
+        batch_runs: &[],
+        batches: &[],
+    };
+    pools.ledger.execute_block(input, &mut pools.verifier).unwrap();
+    assert_eq!(pools.transactions.list_for_forwarding(&pools.ledger, true), []);
+    pools.ledger.revert_block();
+    assert_eq!(pools.transactions.list_for_forwarding(&pools.ledger, true), transactions);
 }

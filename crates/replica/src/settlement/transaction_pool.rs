@@ -399,14 +399,18 @@ impl TransactionPool {
     }
 
     /// Returns the transactions for the leader: all, or only those that it never returned. A busy
-    /// leader drops the last ones, so every counter's first goes before any counter's second.
-    pub fn list_for_forwarding(&mut self, sends_all: bool) -> Vec<Transaction> {
+    /// leader drops the last ones, so every counter's first goes before any counter's second. It omits
+    /// those whose sequence or key a speculative block has used.
+    pub fn list_for_forwarding(&mut self, ledger: &Ledger, sends_all: bool) -> Vec<Transaction> {
         let mut keys = std::mem::take(&mut self.unforwarded_keys);
         keys.sort_unstable();
-        let entries: Vec<_> = match sends_all {
+        let mut entries: Vec<_> = match sends_all {
             true => self.entries.iter().filter(|(_, entry)| entry.should_forward).collect(),
             false => keys.iter().filter_map(|key| self.entries.get_key_value(key)).collect(),
         };
+        entries.retain(|(key, entry)| {
+            !matches!(check_sequence(ledger, &entry.transaction, key.1), Ok(None))
+        });
         let counters = entries.chunk_by(|left, right| left.0.0 == right.0.0);
         let mut listed: Vec<_> = counters
             .flat_map(|it| it.iter().map(|(_, entry)| &entry.transaction).enumerate())

@@ -1,5 +1,6 @@
 //! The validator role: votes on settlement blocks, relays receipt batches and takes transactions.
 
+mod bundle_exchange;
 mod membership;
 mod omission_reports;
 mod retired_keys;
@@ -16,6 +17,7 @@ use bexley_types::{
 };
 
 use self::{
+    bundle_exchange::BundleExchange,
     membership::Membership,
     omission_reports::OmissionReporter,
     retired_keys::KeyEraser,
@@ -58,6 +60,7 @@ pub(crate) struct Validator {
     current_matchers: Vec<NodeKey>,
     order_log_archives: Vec<NodeKey>,
     puller: BatchPuller,
+    bundle_exchange: BundleExchange,
     omission_reporter: OmissionReporter,
     relayed_bytes: Budget<NodeKey>,
     invalid_submissions: Budget<Submitter>,
@@ -92,6 +95,7 @@ impl Validator {
             matchers: BTreeSet::new(),
             last_set_keys: Vec::new(),
             puller: BatchPuller::default(),
+            bundle_exchange: BundleExchange::new(),
             omission_reporter: OmissionReporter::new(),
             relayed_bytes: Budget::new(RELAYED_BYTES_PER_SECOND),
             invalid_submissions: Budget::new(INVALID_SUBMISSIONS_PER_SECOND),
@@ -133,6 +137,7 @@ impl Validator {
                 SettlementEvent::ReportChecked(report) => {
                     self.omission_reporter.relay_report(context, &self.chain, report);
                 }
+                SettlementEvent::BlockBuilt => self.bundle_exchange.discard_unsent(),
                 SettlementEvent::BlockFinalized(_) | SettlementEvent::BooksStarted(_) => {}
             }
         }
@@ -250,9 +255,27 @@ impl RoleLogic for Validator {
                 proof.handle_view(&self.ledger, sender, nonce, (epoch, view));
             }
             PeerMessage::Settlement(message) => {
+                if let ChainMessage::Block(block) = &message {
+                    self.bundle_exchange.handle_block(
+                        context,
+                        (&mut self.chain, &self.ledger),
+                        block,
+                    );
+                }
                 self.chain.handle_message(context, &self.ledger, sender, message)
             }
             PeerMessage::ReceiptBatch(delivery) => self.handle_delivery(context, sender, delivery),
+            PeerMessage::TransactionBundle { transactions, should_relay } => {
+                let (state, bundle) =
+                    ((&mut self.chain, &self.ledger), (transactions, should_relay));
+                self.bundle_exchange.handle_bundle(context, state, sender, bundle);
+            }
+            PeerMessage::CompactProposal(proposal)
+                if self.ledger.get_validators().find_member(&sender).is_some() =>
+            {
+                let state = (&mut self.chain, &self.ledger);
+                self.bundle_exchange.handle_proposal(context, state, sender, proposal);
+            }
             PeerMessage::OverdueTransactions { origin, transactions } => {
                 let (state, source) =
                     ((&self.chain, &self.ledger), ReportSource { sender, origin });
@@ -397,6 +420,7 @@ impl RoleLogic for Validator {
         }
         if self.chain.is_wide_area() {
             self.omission_reporter.poll(context, &self.ledger);
+            self.bundle_exchange.poll(context, &mut self.chain, &self.ledger);
         }
         let leader = self.chain.find_route_to_leader(context);
         self.ledger.forward_transactions(context, leader);

@@ -160,6 +160,8 @@ impl Validator {
         VerifiedTransactions { valid, others }: VerifiedTransactions,
     ) {
         self.return_transactions(context, others);
+        let transactions = valid.iter().map(|(submission, _)| &submission.transaction);
+        self.bundle_exchange.send_transactions(context, &self.chain, transactions);
         let ((group, digests), now) = (valid.into_iter().unzip(), context.now);
         let executor = self.ledger.get_executor();
         executor.submit_task(context, move |it| it.add_transactions(now, group, digests));

@@ -5,12 +5,14 @@ use std::collections::VecDeque;
 use bexley_consensus::find_lookahead;
 use bexley_replica::PeerMessage;
 use bexley_types::{
-    AccountId, Amount, AssetId, GovernanceOperation, MILLISECOND_US, MemberIndex, MemberRegion,
-    OwnerCommand, RulesVersion, SECOND_US, Tier, ValidatorChange, client_protocol::Query,
+    AccountId, Amount, AssetId, Deposit, GovernanceOperation, MILLISECOND_US, MemberIndex,
+    MemberRegion, OwnerCommand, RulesVersion, SECOND_US, Tier, ValidatorChange,
+    client_protocol::Query,
 };
 
 use super::{STEP_US, run_configured_script};
 use crate::{
+    cluster::NodeId,
     faults::Condition,
     regions::{Region, assign_regions},
     scenario::Scenario,
@@ -61,12 +63,33 @@ impl Simulation {
         let (nonce, operation) =
             (get_nonce(self), self.generate_withdrawal(AssetId(0), Amount(1_000)));
         let transaction = self.genesis.sign_command(OwnerCommand::new(account, nonce, operation));
-        let distant = self.list_nodes(|node| node.region != Region::default());
-        self.wait_until(|it| it.get_process(distant[0]).replica.get_status().is_ready);
-        self.send_query_to(distant[0], Query::SubmitTransaction(Box::new(transaction)));
+        let node = self.wait_for_distant_validator();
+        self.send_query_to(node, Query::SubmitTransaction(Box::new(transaction)));
         let delay_us = self.measure_wait_us(|it| get_nonce(it) > nonce);
         println!("the withdrawal is final after {delay_us} us");
         delay_us
+    }
+
+    /// Submits enough deposits for three bundles to a distant validator, and waits until they are final.
+    fn finalize_deposits(&mut self) {
+        let (asset, node) = (AssetId(0), self.wait_for_distant_validator());
+        let get_sequence = |it: &Simulation| it.checkers.balances.next_deposit_sequences[0];
+        let sequences = get_sequence(self)..get_sequence(self) + 400;
+        let owner_key = self.genesis.create_owner(AccountId(5)).get_public_key();
+        for deposit_sequence in sequences.clone() {
+            let deposit = Deposit { asset, deposit_sequence, owner_key, amount: Amount(1) };
+            let transaction = Box::new(self.genesis.sign_deposit(deposit));
+            self.send_query_to(node, Query::SubmitTransaction(transaction));
+        }
+        self.wait_until(|it| get_sequence(it) >= sequences.end);
+        // The validator's pool has no room for as many again until it has committed them.
+        self.advance_time(SECOND_US / 2);
+    }
+
+    fn wait_for_distant_validator(&mut self) -> NodeId {
+        let node = self.list_nodes(|node| node.region != Region::default())[0];
+        self.wait_until(|it| it.get_process(node).replica.get_status().is_ready);
+        node
     }
 
     /// Returns the regions of the voter and the leader of each block that was refused for an omission.
@@ -152,6 +175,28 @@ fn near_leaders_that_drop_forwarded_transactions_propose_reported_ones_and_lose_
         simulation.advance_time(5 * SECOND_US);
         assert_eq!(count_skipped(simulation), skipped_count);
     });
+}
+
+/// Without their bundles, the near relays and their rows pull each block from its sender.
+#[test]
+fn bundled_transactions_lose_no_view_whether_or_not_their_bundles_arrive() {
+    run_colluding_script(
+        |_| false,
+        |simulation| {
+            let get_count = |it: &Simulation, name| it.coverage.get_count(name);
+            simulation.advance_time(SECOND_US);
+            let skipped_count = get_count(simulation, "settlement_views_skipped_total");
+            simulation.finalize_deposits();
+            simulation.finalize_deposits();
+            assert!(get_count(simulation, "transaction_bundles_total") >= 2);
+            assert_eq!(get_count(simulation, "proposal_pulls_total"), 0);
+            simulation.conditions.near_validator_filter =
+                Some(|message| matches!(message, PeerMessage::TransactionBundle { .. }));
+            simulation.finalize_deposits();
+            assert!(get_count(simulation, "proposal_pulls_total") > 0);
+            assert_eq!(get_count(simulation, "settlement_views_skipped_total"), skipped_count);
+        },
+    );
 }
 
 #[test]

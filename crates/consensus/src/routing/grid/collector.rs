@@ -179,12 +179,10 @@ impl Collector {
         extra_routes: Vec<Route>,
     ) -> Option<Arc<RegionalRoutes>> {
         let (now, timeouts) = (context.now, simplex.get_timeouts());
-        // Routes carry over from collecting nullify votes to leading, but not to a later term.
-        if now.get_us_since(std::mem::replace(&mut self.last_sent_at, now))
-            > timeouts.get_view_duration_us()
-        {
+        if self.has_stale_routes(context, simplex) {
             self.relay_table.reset_routes();
         }
+        self.last_sent_at = now;
         if let Broadcast::Proposal(proposal) = &content
             && let BlockHeader { view, parent_view, .. } = *proposal.block.get_header()
             && view > parent_view.next()
@@ -241,6 +239,21 @@ impl Collector {
     /// Returns the relay to which this node last sent for its own row. It may be this node.
     pub fn get_own_relay(&self, context: &Context) -> Option<MemberIndex> {
         self.relay_table.get_relay(context.topology.grid.get_row_index(context.get_own_index()))
+    }
+
+    /// Routes carry over from collecting nullify votes to leading, but not to a later term.
+    fn has_stale_routes(&self, context: &Context, simplex: &Simplex) -> bool {
+        context.now.get_us_since(self.last_sent_at) > simplex.get_timeouts().get_view_duration_us()
+    }
+
+    pub fn list_relays(&self, context: &Context, simplex: &Simplex) -> Vec<MemberIndex> {
+        let has_routes = !self.has_stale_routes(context, simplex);
+        let first_relays = self.relay_table.list_first_relays(context).into_iter().enumerate();
+        first_relays
+            .map(|(row_index, it)| {
+                self.relay_table.get_relay(row_index).filter(|_| has_routes).unwrap_or(it)
+            })
+            .collect()
     }
 
     /// This node may lead next. A dial across an ocean takes several rounds, so it opens the links of

@@ -402,6 +402,10 @@ impl Router for GridRouter {
         self.collector.route_around(context, member);
     }
 
+    fn list_relays(&self, context: &Context, simplex: &Simplex) -> Vec<MemberIndex> {
+        self.collector.list_relays(context, simplex)
+    }
+
     fn is_finalizing_root(&self, context: &Context, block: &BlockReference) -> bool {
         self.regional_views.is_finalizing_root(block, context.get_own_index())
     }

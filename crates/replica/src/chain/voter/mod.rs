@@ -134,6 +134,16 @@ impl<A: Application> Voter<A> {
         session.committee.find_node_key(session.consensus.get_leader())
     }
 
+    pub fn find_successor(&self) -> Option<NodeKey> {
+        let session = self.session.as_ref()?;
+        session.committee.find_node_key(session.consensus.find_successor()?)
+    }
+
+    pub fn list_vote_relays(&self) -> Vec<NodeKey> {
+        let Some(Session { consensus, committee, .. }) = &self.session else { return Vec::new() };
+        consensus.list_relays().into_iter().map(|relay| committee.get_node_key(relay)).collect()
+    }
+
     pub fn is_distant(&self, peer: &NodeKey) -> bool {
         self.session.as_ref().is_some_and(|session| session.is_distant(peer))
     }
@@ -291,6 +301,8 @@ impl<A: Application> Voter<A> {
         context: &mut Context<'_>,
         proposal: CompleteBlock<A::Payload>,
     ) -> Vec<VoterEvent> {
+        let (now, own_key) = (context.now, context.environment.node_key);
+        context.environment.bundles.encode_own_block(now, own_key, &proposal.block);
         let input = Input::BlockBuilt(proposal.block.clone());
         Self::append_block(context, proposal);
         self.handle_input(context, Some(input))

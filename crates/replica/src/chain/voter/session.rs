@@ -11,7 +11,7 @@ use super::{
     trace::{describe_input, describe_output},
 };
 use crate::{
-    ChainMessage, ChainRecord, JobPriority,
+    ChainMessage, ChainRecord, JobPriority, PeerMessage,
     chain::{Application, ChainCompletion},
     context::Context,
 };
@@ -174,7 +174,14 @@ impl Session {
                     "a vote leaves before its record is synced"
                 );
                 let keys = recipients.into_iter().filter_map(|it| self.committee.find_node_key(it));
-                A::send_message(context, keys, ChainMessage::Consensus { epoch, message });
+                match context.environment.bundles.find_compact_form(&message) {
+                    Some(it) => {
+                        context.send_message(keys, &PeerMessage::CompactProposal(it.into()))
+                    }
+                    None => {
+                        A::send_message(context, keys, ChainMessage::Consensus { epoch, message })
+                    }
+                }
                 None
             }
             Output::Persist(record) => {
