@@ -152,10 +152,14 @@ class Adapter:
         self, method, path, query="", body="", *, age_ms=0, secret=None, api_key=None, **options
     ):
         """Sends parameters exactly as given, unlike ccxt, which rounds prices. `options` are
-        `timestamp`, `window` and `unit`; `account` is the only call without a symbol."""
+        `timestamp`, `window` and `unit`; `symbol=False` omits the symbol, as `account` does."""
         timestamp = options.get("timestamp", time.time_ns() // 10**6 - age_ms)
         query = f"recvWindow={options.get('window', 60_000)}&timestamp={timestamp}&{query}"
-        query = query if path == "account" else f"symbol={self.symbol_id}&{query}"
+        query = (
+            f"symbol={self.symbol_id}&{query}"
+            if options.get("symbol", path != "account")
+            else query
+        )
         key = (secret or self.exchange.secret).encode()
         signature = hmac.new(key, (query + body).encode(), "sha256").hexdigest()
         return requests.request(

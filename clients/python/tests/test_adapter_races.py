@@ -72,7 +72,7 @@ def test_quote_order_does_not_block_a_cancel_in_a_backlog(cluster, adapter):
         wait_until(lambda: has_backlog(cluster))
         refused = executor.submit(call_json, adapter, "POST", "order", f"{BUY}refused")
         wait_until(is_unanswered)
-        query = "side=BUY&type=MARKET&quoteOrderQty=20"
+        query = "side=SELL&type=MARKET&quoteOrderQty=20"
         market_order = executor.submit(call_json, adapter, "POST", "order", query)
         while not market_order.done():
             call_json(adapter, "DELETE", "order", "origClientOrderId=absent")

@@ -184,10 +184,12 @@ def test_invalid_calls_change_nothing(adapter):
         (valid, {"window": "60000.001"}, -1102),
         ("side=BUY&type=MARKET&quantity=1&price=1", {}, -1106),
         (valid, {"body": "a" * 20_000}, -1101),
-        (f"{valid}&stopPrice=2", {}, -1103),
+        (f"{valid}&icebergQty=2", {}, -1103),
+        (f"{valid}&stopPrice=2", {}, -1106),
+        (valid.replace("LIMIT", "STOP_LOSS_LIMIT"), {}, -1102),
         (f"{valid}&newClientOrderId={'a' * 37}", {}, -1100),
         (valid.replace("BUY", "HOLD"), {}, -1117),
-        (valid.replace("LIMIT", "STOP_LOSS"), {}, -1116),
+        (valid.replace("LIMIT", "TRAILING"), {}, -1116),
         (valid.replace("GTC", "GTX"), {}, -1115),
         (f"{LIMIT_BUY}&quantity=1", {}, -1102),
         *[(f"{LIMIT_BUY}&quantity=1&price={text}", {}, -1102) for text in ("-1", "1e3", ".", "")],
@@ -203,7 +205,7 @@ def test_invalid_calls_change_nothing(adapter):
         ("account", -2014),
         ("depth?symbol=NONE", -1121),
         (f"klines?symbol={adapter.symbol_id}&interval=7m", -1120),
-        ("orderList", -1020),
+        ("allOrderList", -1020),
     ]:
         response = requests.get(f"http://{adapter.address}/api/v3/{path}", timeout=TIMEOUT_S)
         assert response.json()["code"] == expected_code

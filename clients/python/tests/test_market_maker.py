@@ -149,12 +149,12 @@ def test_order_by_quote_quantity_and_average_price(adapter):
     buy = exchange.create_market_buy_order_with_cost(symbol, 15)
     wait_until(lambda: adapter.fetch_order(buy)["status"] == "closed")
     buy = adapter.fetch_order(buy)
-    assert (buy["filled"], buy["cost"], buy["info"]["origQuoteOrderQty"]) == (1.492, 14.9446, "15")
+    assert (buy["filled"], buy["cost"], buy["info"]["origQuoteOrderQty"]) == (1.497, 14.99485, "15")
     adapter.place_native_order(Side.BUY, 9.9, 5)
     sell = exchange.create_market_sell_order_with_cost(symbol, 10)
     wait_until(lambda: adapter.fetch_order(sell)["cost"] == 9.999)
     path = f"avgPrice?symbol={adapter.symbol_id}"
-    wait_until(lambda: adapter.call_public(path)["price"] == f"{24.9436 / 2.502:.8f}")
+    wait_until(lambda: adapter.call_public(path)["price"] == f"{24.99385 / 2.507:.8f}")
 
 
 def test_market_order_is_valued_at_the_best_price(cluster, adapter):

@@ -103,6 +103,11 @@ impl ApiError {
         Self::new(Code::FilterFailure, format!("Filter failure: {filter_name} ({detail})"))
     }
 
+    /// `prefix` starts the names of one order's parameters in a list.
+    pub fn add_context(self, prefix: &str) -> Self {
+        Self { message: format!("{} (the {prefix} order)", self.message), ..self }
+    }
+
     pub fn for_unknown_order() -> Self {
         Self::new(Code::CancelRejected, "Unknown order sent.")
     }
@@ -131,6 +136,7 @@ impl From<ActionError> for ApiError {
             ActionError::MarketNotOpen { .. } => "Market is closed.",
             ActionError::DuplicateClientOrderId { .. } => "Duplicate order sent.",
             ActionError::PostOnlyWouldCross => "Order would immediately match and take.",
+            ActionError::TriggerAlreadyReached { .. } => "Order would trigger immediately.",
             ActionError::LockDeadlineTooNear => {
                 &format!("The account's lock deadline is too near. {RENEWAL_ADVICE}")
             }
@@ -142,6 +148,10 @@ impl From<ActionError> for ApiError {
             ActionError::OutsidePriceBand { .. } => {
                 return Self::for_filter("PERCENT_PRICE_BY_SIDE", error);
             }
+            ActionError::MaxQuoteTooSmall { .. } => {
+                return Self::for_filter("MARKET_LOT_SIZE", error);
+            }
+            ActionError::OrderNotAmendable { .. } => return Self::new(Code::AmendRejected, error),
             ActionError::KeyLimitExceeded { .. } => return Self::for_filter("LOT_SIZE", error),
             ActionError::SettlementBacklog | ActionError::SwitchNotArmed => {
                 return Self::new(Code::ServerBusy, error);

@@ -1,5 +1,5 @@
 //! A call's parameters. A handler takes those that it knows, and `finish` refuses the others, so
-//! that an unsupported parameter such as `stopPrice` is never ignored.
+//! that an unsupported parameter such as `icebergQty` is never ignored.
 
 use std::{collections::BTreeMap, str::FromStr};
 

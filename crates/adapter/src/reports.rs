@@ -3,9 +3,7 @@
 use bexley_api::{Fill, Side};
 use bexley_oms::{
     catalog::{Listing, ZERO, format_atoms},
-    orders::{
-        BookState, Execution, OrderEvent, OrderRecord, OrderStatus, OrderType, get_tick_lots,
-    },
+    orders::{BookState, Execution, OrderEvent, OrderRecord, OrderStatus, get_tick_lots},
 };
 use bexley_types::FeeRates;
 use serde_json::{Value, json};
@@ -60,13 +58,13 @@ impl<'a> OwnFill<'a> {
         &self,
         listing: &Listing,
         trade_id: u64,
-        order_id: u64,
+        (order_id, list_id): (u64, Option<u64>),
         unit: TimeUnit,
     ) -> Value {
         let (commission, asset) = self.format_commission(listing);
         json!({
             "symbol": listing.symbol, "id": trade_id, "orderId": order_id,
-            "orderListId": -1, "price": listing.format_price(self.fill.price_ticks.0),
+            "orderListId": format_list_id(list_id), "price": listing.format_price(self.fill.price_ticks.0),
             "qty": listing.format_quantity(self.fill.quantity_lots.0),
             "quoteQty": listing.format_quote_amount(get_tick_lots(self.fill)),
             "commission": commission, "commissionAsset": asset, "time": unit.convert_time(self.fill.time_us.0),
@@ -89,27 +87,30 @@ pub trait FormatOrder {
 impl FormatOrder for OrderRecord {
     fn format_order(&self, listing: &Listing, unit: TimeUnit, extra_fields: Value) -> Value {
         let Some(terms) = &self.terms else { return Value::Null };
-        let price_ticks = if terms.order_type == OrderType::Market { 0 } else { terms.price_ticks };
-        let order = json!({
-            "symbol": listing.symbol, "orderId": self.key.1, "orderListId": -1,
+        let price_ticks = if terms.order_type.is_market() { 0 } else { terms.price_ticks };
+        let mut order = json!({
+            "symbol": listing.symbol, "orderId": self.key.1, "orderListId": format_list_id(self.get_list_id()),
             "clientOrderId": terms.name, "price": listing.format_price(price_ticks),
             "origQty": listing.format_quantity(terms.quantity_lots),
             "executedQty": listing.format_quantity(self.totals.settled_lots),
             "cummulativeQuoteQty": listing.format_quote_amount(self.totals.settled_tick_lots),
             "origQuoteOrderQty": terms.quote_quantity.as_deref().unwrap_or(ZERO),
             "status": self.get_status(), "timeInForce": terms.time_in_force,
-            "type": terms.order_type, "side": terms.side, "workingTime": unit.convert_time(self.created_us),
+            "type": terms.order_type, "side": terms.side, "workingTime": self.get_working_us().map_or(json!(-1), |time| json!(unit.convert_time(time))),
             "selfTradePreventionMode": terms.prevention_mode,
         });
+        terms
+            .stop_price_ticks
+            .inspect(|ticks| order["stopPrice"] = json!(listing.format_price(*ticks)));
         merge_objects(order, extra_fields)
     }
 
     fn format_query_result(&self, listing: &Listing, unit: TimeUnit) -> Value {
         let fields = json!({
-            "stopPrice": ZERO, "icebergQty": ZERO, "time": unit.convert_time(self.created_us),
-            "updateTime": unit.convert_time(self.updated_us), "isWorking": true,
+            "icebergQty": ZERO, "time": unit.convert_time(self.created_us),
+            "updateTime": unit.convert_time(self.updated_us), "isWorking": self.get_working_us().is_some(),
         });
-        self.format_order(listing, unit, fields)
+        merge_objects(json!({ "stopPrice": ZERO }), self.format_order(listing, unit, fields))
     }
 
     fn format_cancellation(&self, listing: &Listing, unit: TimeUnit) -> Value {
@@ -133,18 +134,21 @@ pub async fn format_execution_report(
     let order = record.format_order(listing, unit, Value::Null);
     let [created, updated] =
         [record.created_us, record.updated_us].map(|time| unit.convert_time(time));
+    let working_us = record.get_working_us();
     let report = json!({
         "e": "executionReport", "E": unit.get_current_time(), "T": updated, "s": listing.symbol,
         "c": order["clientOrderId"], "C": "", "S": order["side"], "o": order["type"],
-        "f": order["timeInForce"], "q": order["origQty"], "p": order["price"], "P": ZERO, "F": ZERO,
-        "g": -1, "X": status, "r": "NONE", "i": record.key.1, "z": order["executedQty"],
+        "f": order["timeInForce"], "q": order["origQty"], "p": order["price"], "P": order["stopPrice"].as_str().unwrap_or(ZERO), "F": ZERO,
+        "g": order["orderListId"], "X": status, "r": "NONE", "i": record.key.1, "z": order["executedQty"],
         "Z": order["cummulativeQuoteQty"], "l": ZERO, "L": ZERO, "Y": ZERO, "n": "0", "N": null,
-        "t": -1, "I": execution_id, "w": record.book_state == BookState::Resting, "m": false, "M": false,
-        "O": created, "W": created, "Q": order["origQuoteOrderQty"],
+        "t": -1, "I": execution_id, "w": record.book_state == BookState::Resting && working_us.is_some(), "m": false, "M": false,
+        "O": created, "W": order["workingTime"], "Q": order["origQuoteOrderQty"],
         "V": order["selfTradePreventionMode"],
     });
     let fields = match execution {
-        Execution::New => json!({ "x": "NEW", "T": created }),
+        Execution::New => {
+            json!({ "x": "NEW", "T": working_us.map_or(created, |time| unit.convert_time(time)) })
+        }
         Execution::Amended { previous_name } => json!({ "x": "REPLACED", "C": previous_name }),
         Execution::Closed if *status == OrderStatus::Canceled => {
             let cancellation = record.format_cancellation(listing, unit);
@@ -156,7 +160,7 @@ pub async fn format_execution_report(
             let trade = OwnFill::new(fill, state.manager.account).format_trade(
                 listing,
                 trade_id,
-                record.key.1,
+                (record.key.1, record.get_list_id()),
                 unit,
             );
             json!({
@@ -167,6 +171,10 @@ pub async fn format_execution_report(
         }
     };
     Ok(merge_objects(report, fields))
+}
+
+fn format_list_id(list_id: Option<u64>) -> Value {
+    list_id.map_or(json!(-1), Value::from)
 }
 
 fn merge_objects(mut object: Value, overrides: Value) -> Value {

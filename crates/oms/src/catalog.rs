@@ -52,6 +52,10 @@ pub struct Catalog {
 }
 
 impl Catalog {
+    pub fn has_order_options(&self) -> bool {
+        self.rules_version >= RulesVersion::V4
+    }
+
     /// Omits a market whose tick is not a finite decimal, or whose symbol is that of other assets.
     pub fn new(ledger: &LedgerView) -> Self {
         let get_assets = |market: &Market| (market.base_asset, market.quote_asset);

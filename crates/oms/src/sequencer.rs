@@ -31,7 +31,7 @@ struct Queues {
     /// Those of them that no cancel may pass.
     barriers: Signals,
     /// The name of each order that one of them may place.
-    names: BTreeMap<u64, String>,
+    names: BTreeMap<u64, Vec<String>>,
     /// Those of them that cancel.
     cancels: BTreeSet<u64>,
 }
@@ -69,7 +69,7 @@ impl Sequencer {
             return Err(OrderError::Busy(message));
         }
         let sequence = queues.calls.last_key_value().map_or(0, |(last, _)| last + 1);
-        queues.names.extend(order_name.map(|name| (sequence, name.to_owned())));
+        queues.names.extend(order_name.map(|name| (sequence, vec![name.to_owned()])));
         Ok(Slot {
             queues: self.queues.clone(),
             sequence,
@@ -80,11 +80,16 @@ impl Sequencer {
 
     /// Returns the names of the orders that are not submitted yet.
     pub fn list_unsent_names(&self) -> BTreeSet<String> {
-        self.queues.lock().names.values().cloned().collect()
+        self.queues.lock().names.values().flatten().cloned().collect()
     }
 }
 
 impl Slot {
+    /// Names another order that the call places.
+    pub fn add_order_name(&self, order_name: &str) {
+        self.queues.lock().names.entry(self.sequence).or_default().push(order_name.to_owned());
+    }
+
     pub fn mark_cancel(&self) {
         self.queues.lock().cancels.insert(self.sequence);
     }
@@ -113,7 +118,12 @@ impl Slot {
     /// Returns whether an earlier call may still place an order named `order_name`.
     pub fn is_placed_earlier(&self, order_name: Option<&str>) -> bool {
         order_name.is_some_and(|order_name| {
-            self.queues.lock().names.range(..self.sequence).any(|(_, name)| name == order_name)
+            self.queues
+                .lock()
+                .names
+                .range(..self.sequence)
+                .flat_map(|(_, names)| names)
+                .any(|name| name == order_name)
         })
     }
 

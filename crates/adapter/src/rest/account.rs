@@ -201,7 +201,9 @@ pub async fn list_own_trades(
     wait_for_fills(&state.manager, height.unwrap_or(0)).await?;
     let trades = fills.iter().map(|PairTrade { id, fill, listing }| {
         let order_id = state.manager.orders.get_fill_order_id(fill)?;
-        Ok(OwnFill::new(fill, state.manager.account).format_trade(listing, *id, order_id, unit))
+        let record = state.manager.orders.find_record((fill.market, order_id))?;
+        let order_ids = (order_id, record.and_then(|record| record.get_list_id()));
+        Ok(OwnFill::new(fill, state.manager.account).format_trade(listing, *id, order_ids, unit))
     });
     trades.collect::<ApiResult<_>>().map(Json)
 }

@@ -88,7 +88,7 @@ pub async fn get_exchange_info(
         let key_lots = get_key_lots(listing.id);
         let filters =
             format_filters(listing, key_lots, listing.get_band_ppm(state.manager.is_owner_key));
-        format_symbol(listing, filters, shows_permission_sets)
+        format_symbol(listing, filters, shows_permission_sets, catalog.has_order_options())
     });
     Ok(Json(json!({
         "timezone": "UTC", "serverTime": unit.get_current_time(), "rateLimits": format_rate_limits(&catalog),
@@ -143,7 +143,17 @@ fn format_filters(listing: &Listing, key_lots: u64, band_ppm: Option<u32>) -> Va
     filters.as_array().into_iter().flatten().cloned().chain(band_filter).collect()
 }
 
-fn format_symbol(listing: &Listing, filters: Value, shows_permission_sets: bool) -> Value {
+fn format_symbol(
+    listing: &Listing,
+    filters: Value,
+    shows_permission_sets: bool,
+    has_stops: bool,
+) -> Value {
+    use OrderType::*;
+    let order_types =
+        [Limit, LimitMaker, Market, StopLoss, StopLossLimit, TakeProfit, TakeProfitLimit];
+    let order_types =
+        Vec::from_iter(order_types.into_iter().filter(|it| has_stops || !it.has_stop_price()));
     let (Listing { base, quote, .. }, quote_precision) = (listing, listing.get_quote_precision());
     let permission_sets = Vec::from_iter(shows_permission_sets.then_some(["SPOT"]));
     json!({
@@ -151,8 +161,8 @@ fn format_symbol(listing: &Listing, filters: Value, shows_permission_sets: bool)
         "baseAsset": base.symbol, "baseAssetPrecision": base.decimals,
         "quoteAsset": quote.symbol, "quotePrecision": quote_precision, "quoteAssetPrecision": quote_precision,
         "baseCommissionPrecision": base.decimals, "quoteCommissionPrecision": quote.decimals,
-        "orderTypes": [OrderType::Limit, OrderType::LimitMaker, OrderType::Market],
-        "icebergAllowed": false, "ocoAllowed": false, "otoAllowed": false,
+        "orderTypes": order_types,
+        "icebergAllowed": false, "ocoAllowed": has_stops, "otoAllowed": false,
         "quoteOrderQtyMarketAllowed": true, "allowTrailingStop": false,
         "cancelReplaceAllowed": true, "amendAllowed": listing.limits.is_some(),
         "isSpotTradingAllowed": true, "isMarginTradingAllowed": false,

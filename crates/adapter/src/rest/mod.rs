@@ -8,6 +8,7 @@ mod kline_grid;
 mod listen_key;
 mod market_data;
 mod new_order;
+mod order_lists;
 mod rate_limits;
 mod tickers;
 mod trading;
@@ -64,6 +65,9 @@ fn create_spot_router() -> Router<SharedState> {
         .route("/order/amend/keepPriority", put(amend::amend_order))
         .route("/order/test", post(trading::test_order))
         .route("/order/cancelReplace", post(trading::replace_order))
+        .route("/orderList/oco", post(order_lists::create_list))
+        .route("/orderList", get(order_lists::get_list).delete(order_lists::cancel_list))
+        .route("/openOrderList", get(order_lists::list_open_lists))
 }
 
 async fn get_server_time(unit: TimeUnit) -> Json<Value> {

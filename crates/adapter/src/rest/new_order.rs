@@ -5,7 +5,7 @@ use std::time::Duration;
 use bexley_oms::{
     history::TradeQuery,
     orders::{OrderKey, OrderRecord, OrderTerms, OrderType, PreventionMode, TimeInForce},
-    trading::{OrderRequest, wait_for_record},
+    trading::{OrderRequest, compute_stop_cap, wait_for_record},
 };
 use serde_json::{Value, json};
 use tokio::time::Instant;
@@ -33,20 +33,25 @@ impl NewOrderCall {
     pub fn take_parameters(state: &AdapterState, parameters: &mut Parameters) -> ApiResult<Self> {
         let listing = state.take_listing(parameters)?;
         let side = parameters.require_enum("side", Code::InvalidSide)?;
-        let order_type = parameters.require_enum("type", Code::InvalidOrderType)?;
+        let order_type: OrderType = parameters.require_enum("type", Code::InvalidOrderType)?;
         refuse_unneeded_parameters(parameters, order_type)?;
-        let name = take_order_name(parameters, "newClientOrderId")?
-            .unwrap_or_else(|| hex::encode(rand::random::<[u8; 16]>()));
+        let name =
+            take_order_name(parameters, "newClientOrderId")?.unwrap_or_else(create_random_name);
+        let stop_price =
+            order_type.has_stop_price().then(|| parameters.require::<String>("stopPrice"));
+        let stop_price_ticks = stop_price.map(|text| parse_price(&listing, &text?)).transpose()?;
         let quote_quantity: Option<String> = parameters.take("quoteOrderQty")?;
         let quote_tick_lots =
             quote_quantity.as_ref().map(|text| parse_quote_quantity(&listing, text)).transpose()?;
         let terms = OrderTerms {
             quote_quantity,
+            has_quote_limit: false,
+            stop_price_ticks,
             name,
             side,
             order_type,
             time_in_force: match order_type {
-                OrderType::Limit => {
+                OrderType::Limit | OrderType::StopLossLimit | OrderType::TakeProfitLimit => {
                     parameters.require_enum("timeInForce", Code::InvalidTimeInForce)?
                 }
                 _ => TimeInForce::Gtc,
@@ -58,15 +63,20 @@ impl NewOrderCall {
                 Some(_) => 0,
                 None => parse_quantity(&listing, &parameters.require::<String>("quantity")?)?,
             },
-            price_ticks: match order_type {
-                OrderType::Market => 0,
-                _ => parse_price(&listing, &parameters.require::<String>("price")?)?,
+            price_ticks: match order_type.is_market() {
+                true => stop_price_ticks.map_or(0, |ticks| compute_stop_cap(&listing, side, ticks)),
+                false => parse_price(&listing, &parameters.require::<String>("price")?)?,
             },
         };
-        let default_type = if order_type == OrderType::LimitMaker {
-            ResponseType::Ack
-        } else {
-            ResponseType::Full
+        if order_type.has_stop_price() && terms.time_in_force == TimeInForce::Fok {
+            return Err(ApiError::new(
+                Code::InvalidTimeInForce,
+                "Invalid timeInForce: FOK with a stopPrice.",
+            ));
+        }
+        let default_type = match order_type {
+            OrderType::Limit | OrderType::Market => ResponseType::Full,
+            _ => ResponseType::Ack,
         };
         let response_type = parameters
             .take_enum("newOrderRespType", Code::InvalidParameter)?
@@ -81,7 +91,11 @@ impl NewOrderCall {
         unit: TimeUnit,
     ) -> ApiResult<Value> {
         let is_ack = self.response_type == ResponseType::Ack;
-        let is_ready = |record: &OrderRecord| is_ack || record.totals.final_lots >= matched_lots;
+        let is_ready = |record: &OrderRecord| {
+            // An order for a quote amount has its quantity only once it has closed.
+            let has_quantity = !record.terms.as_ref().is_some_and(|terms| terms.has_quote_limit);
+            is_ack || (has_quantity && record.totals.final_lots >= matched_lots)
+        };
         let record =
             wait_for_record(&state.manager, key, Instant::now() + SETTLEMENT_TIMEOUT, is_ready)
                 .await?;
@@ -119,17 +133,28 @@ impl NewOrderCall {
     }
 }
 
+pub fn create_random_name() -> String {
+    hex::encode(rand::random::<[u8; 16]>())
+}
+
 fn refuse_unneeded_parameters(parameters: &Parameters, order_type: OrderType) -> ApiResult<()> {
     let names: &[&str] = match order_type {
-        OrderType::Limit => &["quoteOrderQty"],
+        OrderType::Limit | OrderType::StopLossLimit | OrderType::TakeProfitLimit => {
+            &["quoteOrderQty"]
+        }
+        OrderType::StopLoss | OrderType::TakeProfit => &["timeInForce", "price", "quoteOrderQty"],
         OrderType::LimitMaker => &["timeInForce", "quoteOrderQty"],
         OrderType::Market if parameters.0.contains_key("quantity") => {
             &["timeInForce", "price", "quoteOrderQty"]
         }
         OrderType::Market => &["timeInForce", "price"],
     };
-    names.iter().find(|name| parameters.0.contains_key(**name)).map_or(Ok(()), |name| {
-        let message = format!("Parameter '{name}' sent when not required.");
-        Err(ApiError::new(Code::ParameterNotRequired, message))
-    })
+    let stop_price = (!order_type.has_stop_price()).then_some(&"stopPrice");
+    names.iter().chain(stop_price).find(|name| parameters.0.contains_key(**name)).map_or(
+        Ok(()),
+        |name| {
+            let message = format!("Parameter '{name}' sent when not required.");
+            Err(ApiError::new(Code::ParameterNotRequired, message))
+        },
+    )
 }

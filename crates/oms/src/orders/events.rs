@@ -22,7 +22,7 @@ pub struct OrderEvent {
     pub record: OrderRecord,
 }
 
-/// An order's events are `New`, its amends and settled trades, and `Closed` unless it was filled.
+/// An order's events are `New`, again when its trigger fires, its amends and settled trades, and `Closed` unless it was filled.
 ///
 /// Execution IDs are microsecond times, so they also ascend across restarts.
 pub fn list_events(
@@ -47,10 +47,18 @@ pub fn list_events(
         push_event(Execution::New, record.get_fill_status(), &record);
     }
     if let (Some(old), Some(new), false) = (&previous.terms, &record.terms, is_new)
+        && !new.has_quote_limit
         && (old.price_ticks, old.quantity_lots) != (new.price_ticks, new.quantity_lots)
     {
         let execution = Execution::Amended { previous_name: old.name.clone() };
         push_event(execution, record.get_fill_status(), record);
+    }
+    if !is_new && previous.triggered_us != record.triggered_us {
+        push_event(
+            Execution::New,
+            previous.get_fill_status(),
+            &OrderRecord { totals: previous.totals.clone(), ..record.clone() },
+        );
     }
     if let Some(fill) = fill.filter(|fill| is_settled(fill)) {
         push_event(Execution::Trade(fill.clone()), record.get_fill_status(), record);

@@ -16,4 +16,4 @@ pub use events::{Execution, OrderEvent};
 pub use record::*;
 pub(crate) use retention::{prune_repeatedly, sync_repeatedly};
 pub use store::OrderStore;
-pub(crate) use store::{FillOrigin, Placement, Recovery};
+pub(crate) use store::{FillOrigin, ListMembership, Placement, Recovery};

@@ -30,7 +30,10 @@ impl HistoryView {
             quantity_lots: entry.quantity_lots,
             filled_lots: entry.filled_lots,
             resting_lots: entry.resting_lots,
-            status: entry.status.unwrap_or(api::OrderStatus::Resting),
+            status: entry.status.unwrap_or(match entry.trigger {
+                Some(_) => api::OrderStatus::Untriggered,
+                None => api::OrderStatus::Resting,
+            }),
             close_reason: entry.close_reason,
             trigger: entry.trigger,
             oco_with: entry.oco_with,

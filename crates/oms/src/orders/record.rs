@@ -5,7 +5,8 @@
 
 use bexley_api as api;
 use bexley_types::{
-    BlockHeight, BookGeneration, ClientOrderId, MarketId, NewOrder, SelfTradeMode, Side,
+    BlockHeight, BookGeneration, ClientOrderId, MarketId, NewOrder, SelfTradeMode, Side, Trigger,
+    TriggerDirection,
 };
 use serde::{Deserialize, Serialize};
 
@@ -23,7 +24,7 @@ macro_rules! stored_enums {
 
 stored_enums! {
     OrderSide { Buy, Sell }
-    OrderType { Limit, LimitMaker, Market }
+    OrderType { Limit, LimitMaker, Market, StopLoss, StopLossLimit, TakeProfit, TakeProfitLimit }
     TimeInForce { Gtc, Ioc, Fok }
     PreventionMode { ExpireMaker, ExpireTaker, ExpireBoth }
     OrderStatus { New, PartiallyFilled, Filled, Canceled, PendingCancel, Expired }
@@ -62,6 +63,19 @@ pub struct OrderTerms {
     /// The quote amount from which `quantity_lots` was computed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub quote_quantity: Option<String>,
+    /// Whether the matchers apply `quote_quantity`, and so may lower `quantity_lots`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_quote_limit: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stop_price_ticks: Option<u64>,
+}
+
+/// A one-cancels-other pair of this adapter.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct OrderList {
+    pub name: String,
+    /// The first one is also the list's ID.
+    pub order_ids: [u64; 2],
 }
 
 /// What is known of the order in the matchers.
@@ -117,6 +131,11 @@ pub struct OrderRecord {
     pub pending_amends: Vec<PendingAmend>,
     /// `None` while only fills of another client's order are known.
     pub terms: Option<OrderTerms>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub order_list: Option<OrderList>,
+    /// The time of the view that showed that its trigger has fired.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub triggered_us: Option<u64>,
     /// Whether this adapter placed it.
     pub is_own: bool,
     /// Whether an adapter placed it whose state directory was lost.
@@ -170,7 +189,26 @@ impl From<api::OrderStatus> for BookState {
     }
 }
 
+impl OrderType {
+    /// Whether it executes as an `ioc` whose price the adapter chooses.
+    pub fn is_market(self) -> bool {
+        matches!(self, Self::Market | Self::StopLoss | Self::TakeProfit)
+    }
+
+    pub fn has_stop_price(self) -> bool {
+        !matches!(self, Self::Limit | Self::LimitMaker | Self::Market)
+    }
+}
+
 impl OrderTerms {
+    pub fn get_trigger(&self) -> Option<Trigger> {
+        let is_stop_loss =
+            matches!(self.order_type, OrderType::StopLoss | OrderType::StopLossLimit);
+        let is_below = is_stop_loss == (self.side == OrderSide::Sell);
+        let direction = if is_below { TriggerDirection::Below } else { TriggerDirection::Above };
+        Some(Trigger { direction, price_ticks: self.stop_price_ticks? })
+    }
+
     pub fn to_new_order(&self, (market, order_id): OrderKey) -> NewOrder {
         NewOrder {
             client_order_id: ClientOrderId(order_id),
@@ -178,7 +216,8 @@ impl OrderTerms {
             side: if self.side == OrderSide::Buy { Side::Buy } else { Side::Sell },
             time_in_force: match (self.order_type, self.time_in_force) {
                 (OrderType::LimitMaker, _) => bexley_types::TimeInForce::PostOnly,
-                (OrderType::Market, _) | (_, TimeInForce::Ioc) => bexley_types::TimeInForce::Ioc,
+                (OrderType::Market | OrderType::StopLoss | OrderType::TakeProfit, _)
+                | (_, TimeInForce::Ioc) => bexley_types::TimeInForce::Ioc,
                 (_, TimeInForce::Fok) => bexley_types::TimeInForce::Fok,
                 (_, TimeInForce::Gtc) => bexley_types::TimeInForce::Gtc,
             },
@@ -199,6 +238,12 @@ impl OrderTerms {
             api::TimeInForce::Fok => (OrderType::Limit, TimeInForce::Fok),
             _ => (OrderType::Limit, TimeInForce::Gtc),
         };
+        let order_type = match (view.trigger.map(|trigger| trigger.direction), view.side) {
+            (None, _) => order_type,
+            (Some(api::TriggerDirection::Below), api::Side::Sell)
+            | (Some(api::TriggerDirection::Above), api::Side::Buy) => OrderType::StopLossLimit,
+            _ => OrderType::TakeProfitLimit,
+        };
         Self {
             name: format!("native-{}", view.client_order_id),
             side: if matches!(view.side, api::Side::Buy) {
@@ -216,6 +261,8 @@ impl OrderTerms {
             price_ticks: view.price_ticks.0,
             quantity_lots: view.quantity_lots.0,
             quote_quantity: None,
+            has_quote_limit: false,
+            stop_price_ticks: view.trigger.map(|trigger| trigger.price_ticks.0),
         }
     }
 }
@@ -229,21 +276,37 @@ impl OrderRecord {
         (self.key.0, self.native_id)
     }
 
+    pub fn get_list_id(&self) -> Option<u64> {
+        Some(self.order_list.as_ref()?.order_ids[0])
+    }
+
+    pub fn has_stop_price(&self) -> bool {
+        self.terms.as_ref().is_some_and(|terms| terms.stop_price_ticks.is_some())
+    }
+
+    /// Returns when it was first matched, or `None` if it has not fired.
+    pub fn get_working_us(&self) -> Option<u64> {
+        if self.has_stop_price() { self.triggered_us } else { Some(self.created_us) }
+    }
+
     /// Yields the names that its pending amends would give it, while it is open.
     pub fn iter_pending_names(&self) -> impl Iterator<Item = &String> {
         self.pending_amends.iter().filter(|_| self.is_open()).flat_map(|amend| &amend.name)
     }
 
-    /// Whether it is an `IOC`, a `FOK` or a `MARKET` order, which never rests.
+    /// Whether it is an `IOC`, a `FOK` or a `MARKET` order without a stop price, which never rests.
     pub fn is_immediate(&self) -> bool {
-        self.terms.as_ref().is_some_and(|terms| {
-            terms.order_type == OrderType::Market || terms.time_in_force != TimeInForce::Gtc
-        })
+        !self.has_stop_price()
+            && self.terms.as_ref().is_some_and(|terms| {
+                terms.order_type == OrderType::Market || terms.time_in_force != TimeInForce::Gtc
+            })
     }
 
-    /// Whether this adapter or its predecessor placed it, and it rests or still may.
+    /// Whether this adapter or its predecessor placed it, and it rests or still may, behind the switch.
     pub fn is_own_quote(&self) -> bool {
-        let is_own = self.is_own || self.is_recovered;
+        let is_own = (self.is_own || self.is_recovered)
+            && !self.has_stop_price()
+            && self.order_list.is_none();
         is_own && self.is_open() && !self.is_off_book() && !self.is_immediate()
     }
 
@@ -410,7 +473,22 @@ impl OrderRecord {
         let terms = self.terms.get_or_insert_with(|| OrderTerms::from_view(view));
         terms.price_ticks = view.price_ticks.0;
         self.apply_quantity(view.quantity_lots.0);
+        let book_state = match view.close_reason {
+            Some(api::CloseReason::OcoCancel) => BookState::Ended,
+            Some(api::CloseReason::IocRemainder) if self.has_stop_price() => BookState::Ended,
+            _ => book_state,
+        };
         self.advance_state(book_state, view.filled_lots.0, log_height);
+    }
+
+    /// Follows `apply_view`.
+    pub fn record_trigger(&mut self, view: &api::Order, time_us: u64) {
+        let has_fired = view.filled_lots.0 > 0
+            || view.close_reason == Some(api::CloseReason::IocRemainder)
+            || matches!(view.status, api::OrderStatus::Resting | api::OrderStatus::Triggered);
+        if has_fired && self.has_stop_price() {
+            self.triggered_us.get_or_insert(time_us);
+        }
     }
 
     pub fn apply_final_fill(&mut self, fill: &api::Fill) {

@@ -12,15 +12,15 @@ use std::{
     path::Path,
 };
 
-use bexley_api::{Fill, Order, OrderList};
+use bexley_api::{self as api, Fill, Order};
 use bexley_types::{BookGeneration, SessionId};
 use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::sync::{broadcast, watch};
 
 use super::{
-    BLOCK_END_INDEX, BookState, FillCursor, NativeKey, OrderEvent, OrderKey, OrderRecord,
-    OrderTerms, StoreError, StoreResult, ViewPosition,
+    BLOCK_END_INDEX, BookState, FillCursor, NativeKey, OrderEvent, OrderKey, OrderList,
+    OrderRecord, OrderTerms, StoreError, StoreResult, ViewPosition,
     database::{Database, format_upgrade_key},
     events::list_events,
     get_generation,
@@ -47,6 +47,13 @@ pub struct Placement {
     pub has_session: bool,
     /// A cancelled order, whose name is free although its fills may not be final.
     pub replaced_key: Option<OrderKey>,
+    pub list: Option<ListMembership>,
+}
+
+pub struct ListMembership {
+    pub name: String,
+    /// `None` for the list's first order, whose record names only itself until the second is stored.
+    pub first_order_id: Option<u64>,
 }
 
 /// What shows which resting orders are from an adapter whose records are lost.
@@ -269,8 +276,15 @@ impl OrderStore {
     }
 
     pub fn insert_order(&self, placement: Placement) -> StoreResult<OrderRecord> {
-        let Placement { market, terms, expires_at_us, book_generation, has_session, replaced_key } =
-            placement;
+        let Placement {
+            market,
+            terms,
+            expires_at_us,
+            book_generation,
+            has_session,
+            replaced_key,
+            list,
+        } = placement;
         let mut summary = self.summary.lock();
         let namesake = self.find_named_record(market, &terms.name)?;
         if namesake.as_ref().is_some_and(|other| other.is_open() && Some(other.key) != replaced_key)
@@ -280,6 +294,10 @@ impl OrderStore {
         let order_id = self.allocate_order_id(&mut summary, market)?;
         let record = OrderRecord {
             terms: Some(terms),
+            order_list: list.map(|ListMembership { name, first_order_id }| OrderList {
+                name,
+                order_ids: [first_order_id.unwrap_or(order_id), order_id],
+            }),
             is_own: true,
             has_session,
             book_generation,
@@ -336,7 +354,7 @@ impl OrderStore {
     }
 
     /// `is_snapshot` means that the orders changed at unknown times before `list.time_us`.
-    pub fn apply_orders(&self, list: &OrderList, is_snapshot: bool) -> StoreResult<()> {
+    pub fn apply_orders(&self, list: &api::OrderList, is_snapshot: bool) -> StoreResult<()> {
         for (index, view) in (0..).zip(&list.orders) {
             let index = if is_snapshot { BLOCK_END_INDEX } else { index };
             self.apply_view(view, (list.sequence.0, index), list.time_us.0)?;
@@ -373,6 +391,7 @@ impl OrderStore {
             }
         };
         record.apply_view(view, position);
+        record.record_trigger(view, time_us);
         if position.1 != BLOCK_END_INDEX {
             record.updated_us = record.updated_us.max(time_us);
         }

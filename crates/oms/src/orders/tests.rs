@@ -23,6 +23,8 @@ fn create_terms() -> OrderTerms {
         price_ticks: 100,
         quantity_lots: 5,
         quote_quantity: None,
+        has_quote_limit: false,
+        stop_price_ticks: None,
     }
 }
 
@@ -35,6 +37,7 @@ fn create_placement() -> Placement {
         book_generation,
         has_session: true,
         replaced_key: None,
+        list: None,
     }
 }
 

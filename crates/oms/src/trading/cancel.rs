@@ -4,11 +4,14 @@ use std::collections::BTreeSet;
 
 use bexley_types::{Action, ActionEffect, ClientOrderId, MarketId};
 
-use super::{OrderRequest, OrderSelector};
+use super::{
+    OrderRequest, OrderSelector,
+    place::{record_result, select_result},
+};
 use crate::{
     error::{OrderError, OrderResult},
     manager::{OrderManager, SharedManager},
-    orders::{BookState, OrderKey, OrderRecord},
+    orders::{BookState, OrderKey, OrderRecord, OrderType},
     sequencer::Slot,
 };
 
@@ -20,7 +23,7 @@ pub struct CancelRequest {
     pub requires_fill: bool,
 }
 
-/// The results of a replacement's two requests. Neither is ambiguous.
+/// The results of a replacement's cancel and order. Neither is ambiguous.
 pub struct Replacement {
     pub cancelled_key: OrderResult<OrderKey>,
     /// The result of [`OrderRequest::place_order`], if the order was attempted.
@@ -38,15 +41,13 @@ impl CancelRequest {
         if !slot.wait_briefly_for_predecessors().await && !self.can_pass_calls(manager, &slot)? {
             slot.wait_for_predecessors().await;
         }
-        let (key, action) = self.prepare_action(manager)?;
-        let outcome = manager.submit_action(action, expires_at_us);
+        let outcome = submit_cancel(manager, &self.find_target(manager)?, expires_at_us);
         drop(slot);
-        outcome.await?;
-        Ok(key)
+        outcome.await
     }
 
-    /// The actions of one request succeed or fail separately, so this sends two requests. Run it
-    /// with [`run_detached`](super::run_detached), so that it cannot end between them.
+    /// It sends one request if the matchers can replace the order, and otherwise two. Run it with
+    /// [`run_detached`](super::run_detached), so that it cannot end between them.
     pub async fn replace_order(
         self,
         manager: &SharedManager,
@@ -57,15 +58,16 @@ impl CancelRequest {
     ) -> OrderResult<Replacement> {
         slot.mark_cancel();
         slot.wait_for_barriers(self.selector.name.as_deref()).await;
-        let submission = (self.prepare_action(manager))
-            .map(|(key, action)| (key, manager.submit_action(action, expires_at_us)));
+        let target = self.find_target(manager);
+        if let Ok(target) = &target
+            && stops_on_failure
+            && is_replaceable(manager, target, order)
+        {
+            return replace_atomically(manager, slot, target, order, expires_at_us).await;
+        }
+        let submission = target.map(|target| submit_cancel(manager, &target, expires_at_us));
         slot.let_cancels_pass();
-        let submit_cancel = async {
-            let (key, outcome) = submission?;
-            outcome.await?;
-            Ok(key)
-        };
-        let cancelled_key = raise_ambiguous(submit_cancel.await)?;
+        let cancelled_key = raise_ambiguous(async { submission?.await }.await)?;
         let mut placement = None;
         if cancelled_key.is_ok() || !stops_on_failure {
             let result =
@@ -82,25 +84,85 @@ impl CancelRequest {
     }
 
     /// Call it after any earlier call that may place the order has submitted.
-    fn prepare_action(self, manager: &OrderManager) -> OrderResult<(OrderKey, Action)> {
+    fn find_target(self, manager: &OrderManager) -> OrderResult<OrderRecord> {
         let record = self.selector.find_record(manager)?.map(|(record, _)| record);
         // Another client may have reused the native ID of an order that is off the book.
         let record = record.filter(|record| record.is_open() && !record.is_off_book());
         if record.is_none() {
             manager.check_started()?;
         }
-        let OrderRecord { key, native_id, cancel_name, totals, .. } =
-            record.ok_or(OrderError::UnknownOrder)?;
-        if self.requires_fill && totals.settled_lots == 0 {
+        let record = record.ok_or(OrderError::UnknownOrder)?;
+        if self.requires_fill && record.totals.settled_lots == 0 {
             manager.check_synced()?;
             return Err(OrderError::OrderUnfilled);
         }
-        if cancel_name != self.name {
-            manager.orders.update_record(key, |record| record.cancel_name = self.name)?;
+        if record.cancel_name != self.name {
+            manager.orders.update_record(record.key, |record| record.cancel_name = self.name)?;
         }
-        let (client_order_id, market) = (ClientOrderId(native_id), MarketId(key.0));
-        Ok((key, Action::Cancel { client_order_id, market }))
+        Ok(record)
     }
+}
+
+/// Yields the cancel of `target`, and then that of the other order in its list.
+fn iter_cancels(target: &OrderRecord) -> impl Iterator<Item = Action> {
+    let members = target.order_list.iter().flat_map(|list| list.order_ids);
+    let ids = std::iter::once(target.native_id).chain(members.filter(|id| *id != target.native_id));
+    ids.map(|id| Action::Cancel {
+        client_order_id: ClientOrderId(id),
+        market: MarketId(target.key.0),
+    })
+}
+
+fn submit_cancel(
+    manager: &OrderManager,
+    target: &OrderRecord,
+    expires_at_us: u64,
+) -> impl Future<Output = OrderResult<OrderKey>> + use<> {
+    let (key, envelope) = (target.key, manager.submitter.create_envelope(expires_at_us));
+    let outcome = manager.submitter.submit_actions(iter_cancels(target).collect(), envelope);
+    async move { Ok(select_result(&outcome.await, 0).map(|_| key)?) }
+}
+
+/// A market order would delay the cancel by a read of the book. A stop's request has no session, which
+/// the cancel of an unanswered order needs.
+fn is_replaceable(manager: &OrderManager, target: &OrderRecord, order: &OrderRequest) -> bool {
+    manager.get_catalog().has_order_options()
+        && target.is_accepted
+        && target.key.0 == order.listing.id
+        && target.terms.as_ref().is_some_and(|terms| terms.side == order.terms.side)
+        && order.terms.order_type != OrderType::Market
+}
+
+/// The cancel follows the replacement in its request, so that it also executes if that fails.
+async fn replace_atomically(
+    manager: &SharedManager,
+    slot: Slot,
+    target: &OrderRecord,
+    order: &OrderRequest,
+    expires_at_us: u64,
+) -> OrderResult<Replacement> {
+    slot.let_cancels_pass();
+    let prepared = order.prepare_order(manager, &slot, expires_at_us, Some(target.key)).await;
+    let (record, envelope) = match raise_ambiguous(prepared)? {
+        Ok(prepared) => prepared,
+        Err(error) => {
+            let outcome = submit_cancel(manager, target, expires_at_us);
+            drop(slot);
+            let cancelled_key = raise_ambiguous(outcome.await)?;
+            let placement = cancelled_key.is_ok().then_some(Err(error));
+            return Ok(Replacement { cancelled_key, placement });
+        }
+    };
+    let replacement = order.create_action(&record, None, Some(ClientOrderId(target.native_id)));
+    let _guard = manager.unanswered_orders.read().await;
+    let actions = std::iter::once(replacement).chain(iter_cancels(target)).collect();
+    let outcome = manager.submitter.submit_actions(actions, envelope);
+    drop(slot);
+    let ack = outcome.await;
+    let cancel_result = select_result(&ack, 0).or_else(|_| select_result(&ack, 1));
+    let placement = raise_ambiguous(record_result(manager, &record, select_result(&ack, 0)))?;
+    let cancelled_key = cancel_result.map(|_| target.key).map_err(OrderError::from);
+    Ok(Replacement { placement: cancelled_key.is_ok().then_some(placement), cancelled_key })
 }
 
 /// Cancels all of the account's orders in `market`. Returns those that may have rested.

@@ -1,7 +1,7 @@
 //! Turns a market order into an `ioc` with a price cap and a quantity.
 
 use bexley_types::{
-    MarketId, Side,
+    MarketId, MarketLimits, Side,
     client_protocol::{OrderBookView, PriceLevelView},
     compute_band_edge,
 };
@@ -24,7 +24,9 @@ pub async fn resolve_market_order(
     terms: &mut OrderTerms,
     quote_tick_lots: Option<u128>,
 ) -> OrderResult<()> {
-    let level_count = if quote_tick_lots.is_some() { MAX_LEVEL_COUNT } else { 1 };
+    terms.has_quote_limit = quote_tick_lots.is_some() && has_quote_limit(manager, terms.side);
+    let level_count =
+        if quote_tick_lots.is_some() && !terms.has_quote_limit { MAX_LEVEL_COUNT } else { 1 };
     let book = manager.client.get_median_order_book(MarketId(listing.id), level_count).await?;
     let book = book.ok_or(OrderError::EmptyBook)?;
     let (side, levels) = match terms.side {
@@ -47,7 +49,10 @@ pub async fn resolve_market_order(
     };
     let cap_ticks = terms.price_ticks;
     if let Some(tick_lots) = quote_tick_lots {
-        (terms.price_ticks, terms.quantity_lots) = size_order(side, levels, cap_ticks, tick_lots);
+        (terms.price_ticks, terms.quantity_lots) = match terms.has_quote_limit {
+            true => (cap_ticks, (tick_lots / u128::from(best_ticks)) as u64),
+            false => size_order(side, levels, cap_ticks, tick_lots),
+        };
         if !(1..=listing.market.max_quantity_lots).contains(&terms.quantity_lots) {
             let quantity = listing.format_quantity(terms.quantity_lots);
             return Err(OrderError::InvalidQuoteAmount { quantity });
@@ -63,6 +68,19 @@ pub async fn resolve_market_order(
     listing.check_notional(max_ticks, terms.quantity_lots)?;
     terms.price_ticks = terms.price_ticks.max(min_ticks);
     Ok(())
+}
+
+/// Returns whether the matchers limit an order by its quote amount. They would ask a sell for the funds
+/// that the amount is worth at its cap, so a sell is sized from the book.
+pub fn has_quote_limit(manager: &OrderManager, side: OrderSide) -> bool {
+    side == OrderSide::Buy && manager.get_catalog().has_order_options()
+}
+
+/// Returns the price of a `STOP_LOSS` or `TAKE_PROFIT`: the default band's edge around its trigger.
+pub fn compute_stop_cap(listing: &Listing, side: OrderSide, stop_price_ticks: u64) -> u64 {
+    let side = if side == OrderSide::Buy { Side::Buy } else { Side::Sell };
+    compute_band_edge(stop_price_ticks, MarketLimits::DEFAULT_BAND_PPM, side)
+        .min(listing.market.max_price_ticks)
 }
 
 /// Returns the edge of the price band of the adapter's key.

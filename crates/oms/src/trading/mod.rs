@@ -4,12 +4,15 @@
 mod amend;
 mod cancel;
 mod market_order;
+mod order_list;
 mod place;
 mod selector;
 mod tasks;
 
 pub use amend::{AmendOutcome, AmendRequest};
 pub use cancel::{CancelRequest, Replacement, cancel_market_orders};
+pub use market_order::compute_stop_cap;
+pub use order_list::{OrderListRequest, find_open_list, list_members};
 pub use place::OrderRequest;
 pub use selector::OrderSelector;
 pub use tasks::{run_detached, wait_for_record};

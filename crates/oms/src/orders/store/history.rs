@@ -48,6 +48,7 @@ impl OrderStore {
         }
         record.placement = view.placement.filter(|_| !is_rejected).or(record.placement);
         record.apply_view(&view.order, view.position);
+        record.record_trigger(&view.order, entry.updated_us.0);
         if view.is_missing && !record.is_off_book() {
             record.matched_lots = record.matched_lots.max(entry.filled_lots.0);
             record.mark_missing(record.log_height, false);
