@@ -100,14 +100,14 @@ impl HeldOrders {
         self.siblings.get(&slot).copied()
     }
 
-    /// Returns the first order whose trigger `price_ticks` reaches.
-    pub fn find_reached_slot(
+    /// Yields the orders whose triggers `price_ticks` reaches, by trigger and then by age.
+    pub fn iter_reached_slots(
         &self,
         (market, direction): (MarketId, TriggerDirection),
         price_ticks: u64,
-    ) -> Option<OrderSlot> {
-        let (sort_key, slot) = find_first(&self.untriggered, (market, direction))?;
-        (sort_key <= compute_sort_key(direction, price_ticks)).then_some(slot)
+    ) -> impl Iterator<Item = OrderSlot> {
+        let last_key = (market, direction, compute_sort_key(direction, price_ticks), u64::MAX);
+        self.untriggered.range((market, direction, 0, 0)..=last_key).map(|(_, slot)| *slot)
     }
 
     pub fn find_triggered_slot(&self, market: MarketId, side: Side) -> Option<OrderSlot> {

@@ -7,10 +7,12 @@
 use bexley_types::{ActionError, MarketId, MarketStatus, Side, Trigger, TriggerDirection};
 
 use super::MatchingEngine;
-use crate::book::{FiringCause, OrderSlot};
+use crate::book::{FiringCause, OrderSlot, TradedVolume};
 
 /// A fired order costs 1, and 1 for each fill. It is a consensus rule.
 const MAX_FIRING_WORK_PER_BLOCK: usize = 1_024;
+/// Volume counts toward one of this many first orders of a queue. It is a consensus rule.
+const MAX_CANDIDATE_COUNT: usize = 16;
 
 /// Returns the side whose best price is the last to reach a trigger.
 fn get_trailing_side(direction: TriggerDirection) -> Side {
@@ -74,11 +76,17 @@ impl MatchingEngine {
             && Some(self.risk.get_log_time()) <= self.get_backlog_time()
     }
 
-    /// The due queues take turns, so that one market's cascade does not delay the others.
+    /// The due queues take turns, from a market that changes with each block, so that one market's
+    /// cascade does not delay the others.
     pub(super) fn fire_due_orders(&mut self) {
         let mut budget = MAX_FIRING_WORK_PER_BLOCK;
         while budget > 0 && self.has_due_triggers() {
-            let queues: Vec<_> = self.books.held.due_queues.keys().take(budget).copied().collect();
+            let keys = || self.books.held.due_queues.keys().copied();
+            let first_index = self.log_height.0 as usize % keys().len();
+            let (first_market, _) = keys().nth(first_index).expect("the index is below the count");
+            let queues = (keys().skip_while(|key| key.0 < first_market))
+                .chain(keys().take_while(|key| key.0 < first_market));
+            let queues: Vec<_> = queues.take(budget).collect();
             for queue in queues {
                 if budget == 0 || !self.has_due_triggers() {
                     return;
@@ -102,13 +110,14 @@ impl MatchingEngine {
         let slot = match cause {
             FiringCause::Band(side) => held.find_triggered_slot(market, side)?,
             FiringCause::Fills(direction) => {
-                held.find_reached_slot((market, direction), held.due_queues[&queue].price_ticks)?
+                self.select_filled_slot((market, direction), held.due_queues[&queue])?
             }
             FiringCause::Quotes(direction) => {
                 let side = get_trailing_side(direction);
-                held.find_reached_slot((market, direction), self.risk.get_firm_price(market)?)?;
+                held.iter_reached_slots((market, direction), self.risk.get_firm_price(market)?)
+                    .next()?;
                 let quoted_ticks = self.risk.find_best_price(&self.books, market, side)?;
-                held.find_reached_slot((market, direction), quoted_ticks)?
+                held.iter_reached_slots((market, direction), quoted_ticks).next()?
             }
         };
         let order = *self.books.get_order(slot);
@@ -130,6 +139,29 @@ impl MatchingEngine {
         };
         self.risk.fill_capacity = self.post_trade.batcher.compute_fill_capacity();
         is_due.then(|| self.books.fire_order(slot, limit_ticks, &mut self.risk, &mut self.events))
+    }
+
+    /// Returns the first order that `volume` completes, or else the one that lacks the least. So a large
+    /// order does not delay the smaller ones behind it.
+    fn select_filled_slot(
+        &self,
+        queue: (MarketId, TriggerDirection),
+        volume: TradedVolume,
+    ) -> Option<OrderSlot> {
+        let mut nearest: Option<(u64, OrderSlot)> = None;
+        for slot in
+            self.books.held.iter_reached_slots(queue, volume.price_ticks).take(MAX_CANDIDATE_COUNT)
+        {
+            let order = self.books.get_order(slot);
+            let missing_lots =
+                order.remaining_lots.saturating_sub(self.books.held.get_hold(order).traded_lots);
+            if missing_lots <= volume.lots {
+                return Some(slot);
+            } else if nearest.is_none_or(|(least_lots, _)| missing_lots < least_lots) {
+                nearest = Some((missing_lots, slot));
+            }
+        }
+        Some(nearest?.1)
     }
 
     /// Counts the queue's volume toward the order in `slot`, and returns whether that reaches its quantity.

@@ -68,6 +68,37 @@ fn fills_trigger_stops_lot_for_lot_by_price_and_age() {
 }
 
 #[test]
+fn large_stop_does_not_delay_a_small_one_behind_it() {
+    let mut exchange = create_exchange();
+    exchange.submit_action(BOB, create_stop(Below, 99, create_ask(2, 80, 10_000))).unwrap();
+    exchange.submit_action(ALICE, create_stop(Below, 95, create_ask(1, 80, 10))).unwrap();
+    exchange.enter_order(BOB, create_bid(1, 90, 1_000));
+    for expected_lots in [0, 10] {
+        exchange.enter_order(CAROL, create_ask(1, 90, 5));
+        assert_eq!(get_filled_lots(&exchange, ALICE, 1), expected_lots);
+    }
+}
+
+/// Each of the first market's stops takes a whole block's budget.
+#[test]
+fn deep_sweeps_do_not_starve_a_later_market() {
+    let mut exchange = Exchange::with_config(|config| config.market_count = 2);
+    let in_second_market = |order| NewOrder { market: MarketId(1), ..order };
+    exchange
+        .submit_actions(ALICE, (1..5).map(|id| create_stop(Below, 95, create_ask(id, 80, 1_100))));
+    exchange
+        .submit_action(ALICE, create_stop(Below, 95, in_second_market(create_ask(0, 80, 1))))
+        .unwrap();
+    exchange
+        .submit_actions(BOB, [create_bid(0, 90, 4_400), in_second_market(create_bid(1, 90, 2))]);
+    exchange.submit_actions(BOB, (2..4_402).map(|id| create_bid(id, 89, 1)));
+    exchange
+        .submit_actions(CAROL, [create_ask(1, 90, 4_400), in_second_market(create_ask(2, 90, 1))]);
+    exchange.execute_block(BLOCK_INTERVAL_US, Vec::new());
+    assert_eq!([0, 4].map(|id| get_filled_lots(&exchange, ALICE, id)), [1, 0]);
+}
+
+#[test]
 fn quotes_trigger_a_stop_once_the_reference_price_has_followed_them() {
     let mut exchange = create_exchange();
     exchange.submit_action(ALICE, create_stop(Below, 95, to_ioc(create_ask(1, 80, 10)))).unwrap();

@@ -155,23 +155,25 @@ impl Reference {
         if direction == TriggerDirection::Above { prices.max() } else { prices.min() }
     }
 
-    /// Returns the index of the first untriggered order that `price_ticks` reaches.
-    fn find_reached(
+    /// Returns the indexes of the untriggered orders that `price_ticks` reaches, by trigger and age.
+    fn list_reached(
         &self,
         market: MarketId,
         direction: TriggerDirection,
         price_ticks: u64,
-    ) -> Option<usize> {
-        (self.orders.iter().enumerate().filter(|(_, order)| order.terms.market == market))
-            .filter_map(|(index, order)| Some((index, order.get_trigger()?)))
-            .filter(|(_, it)| it.direction == direction && is_reached(*it, price_ticks))
-            .max_by_key(|(index, it)| (it.price_ticks.abs_diff(price_ticks), usize::MAX - index))
-            .map(|(index, _)| index)
+    ) -> Vec<usize> {
+        let mut orders: Vec<_> =
+            (self.orders.iter().enumerate().filter(|(_, order)| order.terms.market == market))
+                .filter_map(|(index, order)| Some((index, order.get_trigger()?)))
+                .filter(|(_, it)| it.direction == direction && is_reached(*it, price_ticks))
+                .collect();
+        orders.sort_by_key(|(_, it)| u64::MAX - it.price_ticks.abs_diff(price_ticks));
+        orders.into_iter().map(|(index, _)| index).collect()
     }
 
     pub fn record_fill(&mut self, market: MarketId, fill: (u64, u64)) {
         for direction in TriggerDirection::ALL {
-            if self.find_reached(market, direction, fill.0).is_some() {
+            if !self.list_reached(market, direction, fill.0).is_empty() {
                 self.due_causes.entry((market, Cause::Fills(direction))).or_default().push(fill);
             }
         }
@@ -218,7 +220,15 @@ impl Reference {
             }
             Cause::Fills(direction) => {
                 let price_ticks = self.find_furthest_fill(market, direction)?;
-                let index = self.find_reached(market, direction, price_ticks)?;
+                let volume_lots: u64 = self.due_causes[&key].iter().map(|fill| fill.1).sum();
+                let count_missing_lots = |index: &usize| {
+                    let order = &self.orders[*index];
+                    (order.terms.quantity_lots - order.hold.unwrap().traded_lots)
+                        .saturating_sub(volume_lots)
+                };
+                let candidates =
+                    self.list_reached(market, direction, price_ticks).into_iter().take(16);
+                let index = candidates.min_by_key(count_missing_lots)?;
                 let ReferenceOrder { terms, hold, .. } = &mut self.orders[index];
                 let hold = hold.as_mut().unwrap();
                 for (_, lots) in self.due_causes.get_mut(&key).unwrap() {
@@ -233,7 +243,7 @@ impl Reference {
                 let side =
                     if direction == TriggerDirection::Above { Side::Buy } else { Side::Sell };
                 let reference = self.prices[usize::from(market.0)].get_firm_price(self.log_time)?;
-                let index = self.find_reached(market, direction, reference)?;
+                let index = *self.list_reached(market, direction, reference).first()?;
                 let trigger = self.orders[index].get_trigger()?;
                 (is_reached(trigger, self.find_best_price(market, side)?)
                     && self.mutation != Some(Mutation::QuotesNeverTrigger))
