@@ -37,7 +37,7 @@ fn create_seeds() -> Vec<Vec<u8>> {
         Query::GetSessions { account, min_log_height: height },
         Query::GetBookOrders { market: MarketId(0), min_log_height: height },
         Query::GetBalances { account, min_log_height: height },
-        Query::GetMarketStatuses,
+        Query::GetMarketStatuses { includes_auction_prices: true },
         Query::GetRequestStatus { request: request.get_identity() },
         Query::GetOrder { account, client_order_id: ClientOrderId(1), min_log_height: height },
         Query::GetOrderBook { market: MarketId(0), max_level_count: 5, min_log_height: height },

@@ -121,6 +121,7 @@ test("shows an asset, a market, fees and a halt that came after it loaded", asyn
   cluster.runCommand(`${deposit} --asset 3 --issuer-key ${owner.file}`);
   await tab.waitForText("#balances", "GOLD0.0000.0005.000");
   cluster.runCommand(`account lock --asset 3 --amount 5000 --key ${owner.file}`);
+  cluster.passProposal("set-auction-rules --duration-ms 0");
   cluster.passProposal(
     "list-market --base-asset 3 --quote-asset 0 --base-atoms-per-lot 1000 " +
       "--quote-atoms-per-tick-lot 100 --max-price-ticks 1000 --max-quantity-lots 1000 " +

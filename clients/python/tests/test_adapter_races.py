@@ -161,6 +161,7 @@ def test_trade_ids_ascend_after_a_market_is_reopened(cluster, adapter):
     market, new_market = markets[adapter.market], len(markets)
     trade_ids = [execute_trade(adapter.market)]
     cluster.execute_proposal(f"set-market-status --market {adapter.market} --status halted")
+    cluster.execute_proposal("set-auction-rules --duration-ms 0")
     cluster.execute_proposal(
         f"list-market --base-asset {adapter.market + 1} --quote-asset 0"
         f" --base-atoms-per-lot {market['base_atoms_per_lot']}"

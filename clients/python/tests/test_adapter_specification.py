@@ -46,6 +46,7 @@ def relist_market(adapter, base_atoms_per_lot, quote_atoms_per_tick_lot):
     """Returns the ID of the market that replaces the adapter's."""
     market = len(adapter.cluster.client.get_json("/markets"))
     adapter.cluster.execute_proposal(f"set-market-status --market {adapter.market} --status halted")
+    adapter.cluster.execute_proposal("set-auction-rules --duration-ms 0")
     adapter.cluster.execute_proposal(
         f"list-market --base-asset {adapter.market + 1} --quote-asset 0"
         f" --base-atoms-per-lot {base_atoms_per_lot}"

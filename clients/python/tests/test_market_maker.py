@@ -193,6 +193,7 @@ def test_symbol_moves_to_the_relisted_market(cluster, adapter):
     [old_order] = adapter.exchange.fetch_orders(adapter.symbol)
     with connect(f"ws://{adapter.address}/ws/{adapter.symbol_id.lower()}@depth") as socket:
         cluster.execute_proposal(f"delist-market --market {adapter.market}")
+        cluster.execute_proposal("set-auction-rules --duration-ms 0")
         cluster.execute_proposal(
             f"list-market --base-asset {adapter.market + 1} --quote-asset 0"
             " --base-atoms-per-lot 1000 --quote-atoms-per-tick-lot 10 --max-price-ticks 1000000"

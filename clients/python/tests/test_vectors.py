@@ -106,7 +106,7 @@ def test_deposit_with_a_reference_has_the_outcomes_of_a_deposit():
     # `Transaction::Issuer` with a deposit, an empty reference, and zeros in each field.
     data = b"\6" + bytes(2 + 8 + 1 + 32 + 8 + 4 + 32 + 64)
     deposited, unknown_asset = b"\1\1\7\0\0\0", b"\0\5\0\0"
-    assert decode_borsh(ExecutedTransaction, data + deposited).get_credited_account() == 7
+    assert decode_borsh(ExecutedTransaction, data + deposited).get_account() == 7
     assert not decode_borsh(ExecutedTransaction, data + unknown_asset).has_consumed_sequence()
 
 

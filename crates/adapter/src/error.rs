@@ -137,6 +137,7 @@ impl From<ActionError> for ApiError {
             ActionError::DuplicateClientOrderId { .. } => "Duplicate order sent.",
             ActionError::PostOnlyWouldCross => "Order would immediately match and take.",
             ActionError::TriggerAlreadyReached { .. } => "Order would trigger immediately.",
+            ActionError::MarketInAuction { .. } => &format!("Market is closed. ({error})"),
             ActionError::LockDeadlineTooNear => {
                 &format!("The account's lock deadline is too near. {RENEWAL_ADVICE}")
             }

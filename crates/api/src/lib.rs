@@ -3,6 +3,7 @@
 //! Every integer wider than 32 bits is a decimal string.
 
 mod accounts;
+mod auctions;
 mod chain;
 mod error;
 mod fills;
@@ -18,6 +19,7 @@ mod units;
 mod wide_integers;
 
 pub use accounts::*;
+pub use auctions::*;
 pub use chain::*;
 pub use error::*;
 pub use fills::*;

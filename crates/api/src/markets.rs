@@ -157,7 +157,12 @@ impl Asset {
 }
 
 impl Market {
-    pub fn new(market: u16, listing: &types::Market, ledger: &LedgerView) -> Self {
+    pub fn new(
+        market: u16,
+        listing: &types::Market,
+        ledger: &LedgerView,
+        has_auction: bool,
+    ) -> Self {
         let (assets, limits) = (&ledger.assets, ledger.market_limits.get(usize::from(market)));
         let (base_asset, quote_asset) = (listing.base_asset.0, listing.quote_asset.0);
         let get_symbol = |asset| &assets[usize::from(asset)].asset.symbol;
@@ -175,7 +180,7 @@ impl Market {
             max_quantity_lots: Uint64(listing.max_quantity_lots),
             maker_fee_ppm: listing.fee_rates.maker_ppm,
             taker_fee_ppm: listing.fee_rates.taker_ppm,
-            status: listing.status.into(),
+            status: MarketStatus::new(listing.status, has_auction),
             min_notional: Uint64(limits.map_or(0, |limits| limits.min_notional.0)),
             trading_key_band_ppm: limits.and_then(|limits| limits.trading_key_band_ppm),
             owner_key_band_ppm: limits.and_then(|limits| limits.owner_key_band_ppm),
@@ -189,9 +194,11 @@ impl PriceBands {
         sequence: u64,
         reference_ticks: Option<u64>,
         limits: Option<&MarketLimits>,
+        has_auction: bool,
     ) -> Self {
         let create_band = |band_ppm: Option<u32>| {
             let (reference_ticks, band_ppm) = reference_ticks.zip(band_ppm)?;
+            let band_ppm = band_ppm.max(if has_auction { types::AUCTION_BAND_PPM } else { 0 });
             let get_edge = |side| Uint64(types::compute_band_edge(reference_ticks, band_ppm, side));
             Some(PriceBand {
                 min_sell_price_ticks: get_edge(types::Side::Sell),

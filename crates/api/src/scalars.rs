@@ -113,8 +113,29 @@ mirror_enums! {
     SelfTradeMode(types::SelfTradeMode) { CancelMaker, CancelTaker, CancelBoth }
     OrderStatus(types::client_protocol::OrderStatus) { Resting, Filled, Cancelled, Expired, Rejected, Untriggered, Triggered }
     TriggerDirection(types::TriggerDirection) { Above, Below }
-    MarketStatus(types::MarketStatus) { Open, CancelOnly, Halted }
     WithdrawalStatus(types::WithdrawalStatus) { Pending, Paid, Refunded, MismatchedRefund, Untracked }
     ChangeKind(types::ChangeKind) { Deposit, Withdrawal, Refund, Transfer, Fill, Fee, Rebate }
     EpochStatus(types::EpochStatus) { Active, Sealed, Draining, Closed }
+}
+
+super::json_types! {
+    /// An `auction` takes only orders that can rest, and its book may be crossed.
+    #[derive(Copy)]
+    pub enum MarketStatus {
+        Open,
+        CancelOnly,
+        Halted,
+        Auction,
+    }
+}
+
+impl MarketStatus {
+    pub fn new(status: types::MarketStatus, has_auction: bool) -> Self {
+        match status {
+            types::MarketStatus::Open if has_auction => Self::Auction,
+            types::MarketStatus::Open => Self::Open,
+            types::MarketStatus::CancelOnly => Self::CancelOnly,
+            types::MarketStatus::Halted => Self::Halted,
+        }
+    }
 }

@@ -7,7 +7,7 @@ use bexley_types::{
     },
 };
 
-use super::{Balance, MarketStatus, Side, Uint64, json_types};
+use super::{Auction, Balance, MarketStatus, Side, Uint64, json_types};
 
 json_types! {
     /// Every resting order of a market.
@@ -86,6 +86,9 @@ json_types! {
     pub struct MarketStatusEntry {
         pub market: u16,
         pub status: MarketStatus,
+        /// Present with the status `auction`.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub auction: Option<Auction>,
     }
 }
 

@@ -4,7 +4,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bexley_types::{
-    AccountId, BalanceProof, BlockHeight, MarketId, SECOND_US, Tier,
+    AccountId, AuctionStatusView, BalanceProof, BlockHeight, MarketId, SECOND_US, Tier,
     client_protocol::{
         AccountSelector, AccountView, LedgerView, LogPosition, MAX_BLOCK_AGE_US, OrderBookView,
         Query, Response, TradingAccountView,
@@ -83,6 +83,15 @@ impl Client {
             |response| {
                 match_response!(response, Response::OrderBook { position, book } => (position, book))
             },
+        )
+        .await
+    }
+
+    /// Returns the market's auction, if it is in one, and its breaker's prices. It needs rules version 4.
+    pub async fn get_auction_status(&self, market: MarketId) -> LogRead<AuctionStatusView> {
+        self.read_log(
+            |min_log_height| Query::GetAuctionStatus { market, min_log_height },
+            |response| match_response!(response, Response::AuctionStatus { position, status } => (position, status)),
         )
         .await
     }

@@ -7,10 +7,10 @@ use std::{collections::VecDeque, sync::Arc};
 
 use bexley_crypto::SharedCrypto;
 use bexley_types::{
-    AccountId, Amount, Asset, AssetId, BatchHeader, BlockHeight, BookGeneration, ChainId,
-    ChainParameters, DEFAULT_LEDGER_LEASE_US, Digest, Ed25519PublicKey, FeeRates, FeeTier, Fill,
-    GenesisHeader, IdempotencyKey, IdempotencyRecord, LedgerTime, Market, MarketId, MarketLimits,
-    MatcherSet, ProtocolConfig, RulesVersion, Sender, Tier, Timestamp, TradingKey,
+    AccountId, Amount, Asset, AssetId, AuctionRules, BatchHeader, BlockHeight, BookGeneration,
+    ChainId, ChainParameters, DEFAULT_LEDGER_LEASE_US, Digest, Ed25519PublicKey, FeeRates, FeeTier,
+    Fill, GenesisHeader, IdempotencyKey, IdempotencyRecord, LedgerTime, Market, MarketId,
+    MarketLimits, MatcherSet, ProtocolConfig, RulesVersion, Sender, Tier, Timestamp, TradingKey,
     client_protocol::{
         AccountSelector, AccountSettingsView, AccountView, AssetView, EpochView, IdRange,
         LedgerSettingsView, LedgerView,
@@ -79,6 +79,8 @@ pub(crate) struct Globals {
     /// The `timeout_us` of each account's `SetCancelAfterClosure`.
     pub closure_cancels: TrackedMap<AccountId, u64>,
     pub regions: RegionRegistry,
+    /// The key `None` has the default.
+    pub auction_rules: TrackedMap<Option<MarketId>, AuctionRules>,
     pub subaccounts: Subaccounts,
     pub pauses: Pauses,
 }
@@ -200,6 +202,7 @@ impl Globals {
             encryption_keys,
             closure_cancels,
             regions,
+            auction_rules,
             subaccounts,
             pauses,
         } = self;
@@ -208,6 +211,7 @@ impl Globals {
         last_unrecorded_payouts.flush_writes(bytes);
         encryption_keys.flush_writes(bytes);
         closure_cancels.flush_writes(bytes);
+        auction_rules.flush_writes(bytes);
         subaccounts.flush_writes(bytes);
         append_change(pauses, &parent.pauses, bytes);
         if *regions != parent.regions {
@@ -235,6 +239,7 @@ impl Globals {
             encryption_keys,
             closure_cancels,
             regions,
+            auction_rules,
             subaccounts,
             pauses,
         } = self;
@@ -248,6 +253,7 @@ impl Globals {
                 "encryption_keys other than the issuer keys",
                 encryption_keys.get_entries().iter().any(is_foreign_key),
             ),
+            ("auction_rules", !auction_rules.get_entries().is_empty()),
             ("closure_cancels", !closure_cancels.get_entries().is_empty()),
             ("subaccounts", subaccounts.get_count() != 0),
             ("guardian", *pauses != Pauses::default()),
@@ -449,6 +455,17 @@ impl Ledger {
     #[inline]
     pub fn get_protocol_config(&self) -> &'static ProtocolConfig {
         self.globals.get_protocol_config()
+    }
+
+    #[inline]
+    pub fn has_auction_rules(&self) -> bool {
+        !self.globals.auction_rules.get_entries().is_empty()
+    }
+
+    /// Returns `None` if the market has no auctions.
+    pub fn get_auction_rules(&self, market: MarketId) -> Option<AuctionRules> {
+        let rules = &self.globals.auction_rules;
+        rules.get(&Some(market)).or(rules.get(&None)).copied().filter(|it| it.duration_us > 0)
     }
 
     /// Returns how old the ledger on which an order executes may be, under rules that have a lease.

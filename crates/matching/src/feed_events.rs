@@ -86,7 +86,7 @@ pub enum OrderEventKind {
     Amended,
     /// A held order fired, and was matched.
     Triggered,
-    /// The order was the maker of one fill.
+    /// The resting order was the maker of one fill, or in an auction its taker.
     Filled,
     /// The resting order closed without a fill.
     Closed,

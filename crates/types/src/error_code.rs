@@ -188,5 +188,10 @@ framed_enum! {
         PauseBudgetExhausted,
         #[error("the block already holds a command of the guardian; sign another")]
         PauseTooFrequent,
+        #[error(
+            "duration_us exceeds an hour, or a breaker lacks a duration_us, a move_ppm or a window_us \
+             of at least a second"
+        )]
+        InvalidAuctionRules,
     }
 }

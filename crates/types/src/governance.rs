@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, ArchiveNode, Asset, AssetId, AssetTerms, ChainId, Ed25519PublicKey,
+    AccountId, ArchiveNode, Asset, AssetId, AssetTerms, AuctionRules, ChainId, Ed25519PublicKey,
     Ed25519Signature, Epoch, EpochStatus, ErrorCode, FeeRates, FeeTier, GovernanceKeys, Guardian,
     ListingChange, MAX_DECIMALS_WITHOUT_TERMS, MAX_LISTING_CHANGE_COUNT, Market, MarketId,
     MarketLimits, MarketStatus, MatcherSet, MemberRegion, RulesActivation, RulesVersion, SECOND_US,
@@ -103,6 +103,9 @@ framed_enum! {
         ChangeListings { changes: Vec<ListingChange> },
         /// Sets or removes the guardian, and refills its budget. Another key than before ends every pause.
         SetGuardian { guardian: Option<Guardian> },
+        /// Sets the auctions and the breaker of `market`, or with `None` of every market that has no rules
+        /// of its own, including later ones. `rules` of `None` remove the setting.
+        SetAuctionRules { market: Option<MarketId>, rules: Option<AuctionRules> },
     }
 }
 
@@ -121,6 +124,7 @@ impl GovernanceProposal {
         match self.operation {
             ActivateRules(_) => RulesVersion::V1,
             SetLedgerLease { .. }
+            | SetAuctionRules { .. }
             | ChangeListings { .. }
             | SetGuardian { .. }
             | ScheduleMatchersWithRegions { .. }
@@ -249,6 +253,7 @@ impl GovernanceOperation {
                 }
                 changes.iter().try_for_each(|change| change.to_operation().check_arguments(&[]))
             }
+            Self::SetAuctionRules { rules: Some(rules), .. } => rules.check_arguments(),
             Self::SetLedgerLease { lease_us } => check_ledger_lease(*lease_us),
             Self::SetGuardian { guardian: Some(guardian) } => {
                 check_pause_duration(guardian.max_pause_us)

@@ -83,6 +83,8 @@ define_protocol_config! {
     /// An order log block's payloads, apart from the last one, stay below this size. A request takes 150
     /// to 200 bytes, and a busy view 30 to 50 ms. See `journal/order-log-throughput.md`.
     max_log_block_bytes: usize = 2 << 20, 4 => 6 << 20;
+    /// A new market gets `AuctionRules::FOR_NEW_MARKETS` if there are no default rules.
+    protects_new_markets: bool = false, 4 => true;
 
     // Requests and orders
 

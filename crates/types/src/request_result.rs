@@ -141,6 +141,11 @@ framed_enum! {
         OrderNotAmendable { client_order_id: ClientOrderId },
         #[error("max_quote_atoms is less than the value of one lot, {lot_quote_atoms} quote atoms")]
         MaxQuoteTooSmall { lot_quote_atoms: Amount },
+        #[error(
+            "market {market} is in an auction until log time {ends_at}; it takes no ioc or fok, and no \
+             order while it uncrosses"
+        )]
+        MarketInAuction { market: MarketId, ends_at: Timestamp },
     }
 }
 

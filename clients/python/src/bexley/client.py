@@ -68,6 +68,9 @@ class Client(OrderLookupClient, LedgerClient):
     def get_price_bands(self, market: int) -> views.PriceBands:
         return decode_json(views.PriceBands, self.get_json(f"/markets/{market}/price-bands"))
 
+    def get_auction(self, market: int) -> views.AuctionStatus:
+        return decode_json(views.AuctionStatus, self._read(f"/markets/{market}/auction"))
+
     def get_account(self, account: int) -> views.Account:
         """Raises `syncing` if no gateway has this client's last ack."""
 

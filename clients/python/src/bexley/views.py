@@ -73,6 +73,25 @@ class PriceBands:
 
 
 @dataclass(frozen=True)
+class Auction:
+    """What it would trade if it ended now. `price_ticks` is `None` if no orders cross."""
+
+    ends_at_us: UnixTime64
+    price_ticks: int | None
+    volume_lots: int
+
+
+@dataclass(frozen=True)
+class AuctionStatus:
+    """`breaker_price_ticks` are the lowest and the highest price that do not trip the breaker."""
+
+    auction: Auction | None
+    duration_us: int | None
+    breaker_price_ticks: list[int] | None
+    time_us: UnixTime64
+
+
+@dataclass(frozen=True)
 class FeeTier:
     tier: int
     maker_fee_ppm: int

@@ -11,11 +11,12 @@ use bexley_cluster::{
     operator::{create_lease_parser, read_members, read_regions},
 };
 use bexley_types::{
-    AccountId, Amount, Asset, AssetId, AssetTerms, BlockHeight, Ed25519PublicKey, Epoch,
-    EpochStatus, FeeRates, FeeTier, GovernanceKeys, GovernanceOperation, Guardian, ListingChange,
-    MAX_ALLOWANCE_MULTIPLIER, MAX_DECIMALS_WITHOUT_TERMS, MILLISECOND_US, Market, MarketId,
-    MarketLimits, MarketStatus, MatcherSet, MemberRegion, RulesActivation, RulesVersion, SECOND_US,
-    Tier, ValidatorChange, client_protocol::LedgerView,
+    AccountId, Amount, Asset, AssetId, AssetTerms, AuctionRules, BlockHeight, Breaker,
+    Ed25519PublicKey, Epoch, EpochStatus, FeeRates, FeeTier, GovernanceKeys, GovernanceOperation,
+    Guardian, ListingChange, MAX_ALLOWANCE_MULTIPLIER, MAX_AUCTION_DURATION_US,
+    MAX_DECIMALS_WITHOUT_TERMS, MILLISECOND_US, Market, MarketId, MarketLimits, MarketStatus,
+    MatcherSet, MemberRegion, RulesActivation, RulesVersion, SECOND_US, Tier, ValidatorChange,
+    client_protocol::LedgerView,
 };
 use clap::{Args, CommandFactory, FromArgMatches, Parser, Subcommand, ValueEnum, value_parser};
 
@@ -53,6 +54,8 @@ pub enum OperationOptions {
         #[arg(long)]
         price_ticks: u64,
     },
+    /// Make markets open, reopen and resume after a large move with an auction
+    SetAuctionRules(AuctionOptions),
     /// Create or change a fee tier. Its accounts pay the lower of its rates and each market's
     SetFeeTier {
         /// From 0 to 255
@@ -293,6 +296,37 @@ pub struct MarketOptions {
 }
 
 #[derive(Args)]
+pub struct AuctionOptions {
+    /// The market's ID [default: every market without rules of its own, including later ones]
+    #[arg(long)]
+    market: Option<MarketId>,
+    /// How long an auction collects orders, up to an hour. With 0, there is none
+    #[arg(long, required_unless_present = "remove", value_parser = value_parser!(u64).range(..=MAX_AUCTION_DURATION_US / MILLISECOND_US))]
+    duration_ms: Option<u64>,
+    /// Start an auction instead of a fill this far from the window's first reference price, in parts
+    /// per million [default: no breaker]
+    #[arg(long, value_parser = value_parser!(u32).range(1..))]
+    breaker_move_ppm: Option<u32>,
+    /// The length of the breaker's window
+    #[arg(long, default_value_t = 60, requires = "breaker_move_ppm", value_parser = value_parser!(u32).range(1..))]
+    breaker_window_s: u32,
+    /// Remove the setting instead
+    #[arg(long, conflicts_with_all = ["duration_ms", "breaker_move_ppm"])]
+    remove: bool,
+}
+
+impl From<AuctionOptions> for GovernanceOperation {
+    fn from(options: AuctionOptions) -> Self {
+        let window_us = u64::from(options.breaker_window_s) * SECOND_US;
+        let rules = options.duration_ms.map(|duration_ms| AuctionRules {
+            duration_us: duration_ms * MILLISECOND_US,
+            breaker: options.breaker_move_ppm.map(|move_ppm| Breaker { move_ppm, window_us }),
+        });
+        Self::SetAuctionRules { market: options.market, rules }
+    }
+}
+
+#[derive(Args)]
 pub struct FeeOptions {
     /// The maker's fee, in parts per million. A negative one is a rebate, up to the taker's fee
     #[arg(long, allow_negative_numbers = true)]
@@ -409,6 +443,7 @@ impl OperationOptions {
             Self::SetReferencePrice { market, price_ticks } => {
                 GovernanceOperation::SetReferencePrice { market, price_ticks }
             }
+            Self::SetAuctionRules(options) => options.into(),
             Self::SetFeeTier { tier, fees } => {
                 GovernanceOperation::SetFeeTier(FeeTier { tier, fee_rates: fees.into() })
             }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bexley_client::{Client, FillCursor, FillStatus};
 use bexley_terminal::output::Output;
 use bexley_types::{
@@ -16,8 +16,8 @@ use tokio::time::timeout;
 use super::{
     account::SETTING_READ_TIMEOUT,
     text::{
-        LedgerSettings, describe_staleness, format_book, format_fill, format_ledger,
-        format_market_controls, format_name, format_regions,
+        LedgerSettings, describe_staleness, format_auction, format_book, format_fill,
+        format_ledger, format_market_controls, format_name, format_regions,
     },
 };
 use crate::chain::ChainOptions;
@@ -106,6 +106,12 @@ enum MarketAction {
         #[arg(long, default_value_t = 10)]
         levels: u32,
     },
+    /// Show the auction's indicative price, or the prices that the circuit breaker permits
+    Auction {
+        /// The market's ID
+        #[arg(long)]
+        market: MarketId,
+    },
     /// Stream fills in match order: each as certified, then with its final status. With --json,
     /// each line is one object
     Fills(FillOptions),
@@ -133,6 +139,13 @@ impl MarketCommand {
             MarketAction::Book { market, levels } => {
                 let book = read_book(&self.chain.connect_client().await?, market, levels).await?;
                 output.print_result(&book, format_book(&book))
+            }
+            MarketAction::Auction { market } => {
+                let client = self.chain.connect_client().await?;
+                ensure!(client.has_sessions(), "the network has not activated rules version 4");
+                let (position, status) = client.get_auction_status(market).await?;
+                let status = status.with_context(|| describe_missing_book(market))?;
+                output.print_result(&status, format_auction(&status, position.log_time))
             }
             MarketAction::Fills(options) => {
                 options.print_fills(&self.chain.connect_history_client().await?, output).await

@@ -5,7 +5,8 @@ use std::{collections::BTreeSet, time::Duration};
 use bexley_client::{FinalTransaction, get_wall_time};
 use bexley_terminal::output::{format_table, list_cells};
 use bexley_types::{
-    Ed25519PublicKey, FeeRates, FeeTier, Fill, FillId, LedgerTime, SECOND_US, TransactionEffect,
+    AuctionRules, AuctionStatusView, AuctionView, Ed25519PublicKey, FeeRates, FeeTier, Fill,
+    FillId, LedgerTime, MILLISECOND_US, PriceRange, SECOND_US, Timestamp, TransactionEffect,
     client_protocol::{
         AccountSettingsView, AccountView, LedgerView, MAX_BLOCK_AGE_US, MarketControlsView,
         OrderBookView, OrderStatus, OrderView, RegionsView, TradingAccountView,
@@ -147,6 +148,29 @@ pub fn format_orders(orders: &[OrderView]) -> String {
         ["ORDER", "MARKET", "SIDE", "PRICE_TICKS", "FILLED_LOTS", "RESTING_LOTS", "STATUS"],
         rows,
     )
+}
+
+pub fn format_auction(status: &AuctionStatusView, log_time: Timestamp) -> String {
+    let state = match (status.auction, status.breaker_prices) {
+        (Some(AuctionView { ends_at, price_ticks, volume_lots }), _) => {
+            let remaining_ms = ends_at.get_us_since(log_time) / MILLISECOND_US;
+            let result = price_ticks.map_or("no orders cross".into(), |ticks| {
+                format!("{volume_lots} lots would trade at {ticks} ticks")
+            });
+            format!("In an auction for {remaining_ms} ms more: {result}")
+        }
+        (None, Some(PriceRange { min_ticks, max_ticks })) => {
+            format!("No auction. The breaker permits fills from {min_ticks} to {max_ticks} ticks")
+        }
+        (None, None) => "No auction".into(),
+    };
+    let rules = status.rules.map_or("none".into(), |AuctionRules { duration_us, breaker }| {
+        let breaker = breaker.map_or("no breaker".into(), |it| {
+            format!("a breaker at {} ppm in {} s", it.move_ppm, it.window_us / SECOND_US)
+        });
+        format!("auctions of {} ms, and {breaker}", duration_us / MILLISECOND_US)
+    });
+    format!("{state}\nRules: {rules}")
 }
 
 pub fn format_book(book: &OrderBookView) -> String {

@@ -5,12 +5,12 @@ use axum::{
     extract::{Path, Query, State},
 };
 use bexley_api::{
-    ApiResult, Asset, BookSnapshot, Candle, Market, OrderUnits, PriceBands, Ticker, Uint64,
-    UnitSize,
+    ApiResult, Asset, AuctionStatus, BookSnapshot, Candle, Market, OrderUnits, PriceBands, Ticker,
+    Uint64, UnitSize,
 };
 use bexley_types::{
-    BlockHeight, MarketId, SECOND_US, client_protocol::IdRange,
-    client_protocol::MAX_BOOK_LEVEL_COUNT,
+    BlockHeight, MarketId, SECOND_US,
+    client_protocol::{CallError, IdRange, MAX_BOOK_LEVEL_COUNT, Query as NodeQuery, Response},
 };
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -20,7 +20,10 @@ use super::{
     paging::{ListParameters, check_count},
     settings::read_ledger_settings,
 };
-use crate::{index::Index, state::SharedState};
+use crate::{
+    index::Index,
+    state::{SharedState, query_follower},
+};
 
 const DEFAULT_BOOK_DEPTH: u32 = 100;
 
@@ -53,7 +56,10 @@ pub async fn list_markets(
 ) -> JsonResult<Vec<Market>> {
     state.check_ledger_current()?;
     let ledger = state.get_ledger().await?;
-    let create_market = |(market, listing)| Market::new(market, listing, &ledger);
+    let auctions = state.feeds.market_statuses.lock().auctions.clone();
+    let create_market = |(market, listing)| {
+        Market::new(market, listing, &ledger, auctions.contains_key(&MarketId(market)))
+    };
     Ok(Json(list.select_page((0..u16::MAX).zip(&ledger.markets))?.map(create_market).collect()))
 }
 
@@ -125,7 +131,36 @@ pub async fn get_price_bands(
         state.get_reference_price(state.check_market(market).await?).await?;
     let ledger = state.get_ledger().await?;
     let limits = ledger.market_limits.get(usize::from(market));
-    Ok(Json(PriceBands::new(market, height.0, price_ticks, limits)))
+    let has_auction = state.feeds.market_statuses.lock().auctions.contains_key(&MarketId(market));
+    Ok(Json(PriceBands::new(market, height.0, price_ticks, limits, has_auction)))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct AuctionParameters {
+    /// Waits up to two seconds for this order log height.
+    min_log_height: Option<Uint64>,
+}
+
+/// The auction's indicative price, or the prices that the circuit breaker permits
+#[utoipa::path(
+    get, path = "/v1/markets/{market}/auction", tag = "markets",
+    params(("market" = u16, Path), AuctionParameters), responses((status = OK, body = AuctionStatus))
+)]
+pub async fn get_auction(
+    State(state): State<SharedState>,
+    Path(market): Path<u16>,
+    Query(AuctionParameters { min_log_height }): Query<AuctionParameters>,
+) -> JsonResult<AuctionStatus> {
+    state.check_log_current()?;
+    let min_log_height = BlockHeight(min_log_height.unwrap_or_default().0);
+    let query =
+        NodeQuery::GetAuctionStatus { market: state.check_market(market).await?, min_log_height };
+    let (position, status) = query_follower!(state, query, Response::AuctionStatus { position, status } => (position, status));
+    // The ledger has listed it, and the order log has yet to.
+    let status = status.ok_or(CallError::Behind { height: position.log_height })?;
+    Ok(Json(AuctionStatus::new(market, position, *status)))
 }
 
 /// The best prices and the last 24 hours of one market

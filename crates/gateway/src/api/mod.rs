@@ -86,6 +86,7 @@ fn create_api() -> OpenApiRouter<SharedState> {
         .routes(routes!(markets::list_markets))
         .routes(routes!(markets::convert_units))
         .routes(routes!(markets::get_price_bands))
+        .routes(routes!(markets::get_auction))
         .routes(routes!(markets::get_book))
         .routes(routes!(candles::list_candles))
         .routes(routes!(markets::get_ticker))

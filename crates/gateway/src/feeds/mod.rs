@@ -49,7 +49,7 @@ pub struct Feeds {
     pub book_height: watch::Sender<Option<BlockHeight>>,
     orders: Mutex<orders::RecentOrders>,
     lock_deadlines: Mutex<balances::LockDeadlines>,
-    market_statuses: Mutex<market_statuses::StatusCopy>,
+    pub market_statuses: Mutex<market_statuses::StatusCopy>,
     due_trades: Mutex<phases::PhaseQueue<(bexley_api::Topic, Item)>>,
     pub fills: fills::FillFeed,
     /// The index lacks a block that the follower has had for five seconds.

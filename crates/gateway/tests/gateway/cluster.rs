@@ -216,12 +216,16 @@ impl ClusterState {
             {
                 Response::Error(CallError::Behind { height: position.log_height })
             }
-            Query::GetBookOrders { .. } | Query::GetBalances { .. } | Query::GetMarketStatuses => {
-                engine.answer_stream_query(&query)
-            }
+            Query::GetBookOrders { .. }
+            | Query::GetBalances { .. }
+            | Query::GetMarketStatuses { .. } => engine.answer_stream_query(&query),
             Query::GetLedger { .. } | Query::GetLastLedger => {
                 Response::Ledger(Box::new(self.chain.ledger.get_view()))
             }
+            Query::GetAuctionStatus { market, .. } => Response::AuctionStatus {
+                position,
+                status: engine.get_auction_status(market).map(Box::new),
+            },
             Query::GetLedgerSettings { .. } => {
                 Response::LedgerSettings(Box::new(self.chain.ledger.get_settings_view()))
             }

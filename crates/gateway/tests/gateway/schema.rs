@@ -50,7 +50,7 @@ fn every_documented_route_answers_by_its_schema_and_refuses_an_unknown_parameter
     let paths = format!(
         "status rules genesis validators validators/handovers/0 epochs members blocks blocks/2 assets markets tickers demo-key \
          markets/0/units?price=1&quantity=1 markets/0/book markets/0/candles?interval_s=60 \
-         markets/0/price-bands markets/0/ticker markets/0/trades markets/0/runs fills/0-0-1 fills/0-0-1/proof receipts/0/0 \
+         markets/0/auction markets/0/price-bands markets/0/ticker markets/0/trades markets/0/runs fills/0-0-1 fills/0-0-1/proof receipts/0/0 \
          accounts/{BUYER} accounts/{SELLER}/orders accounts/{BUYER}/orders/1 owners/{owner_key} \
          accounts/{BUYER}/fills accounts/{BUYER}/markets/0/fills accounts/{BUYER}/statement \
          accounts/1/order-history accounts/1/sessions accounts/1/requests/1?book_generation=0&expires_at_us=0 \

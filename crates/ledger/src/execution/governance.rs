@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use bexley_types::{
-    AccountId, Asset, AssetId, AssetTerms, ChainParameters, ErrorCode, GovernanceOperation,
-    GovernanceProposal, ListingChange, Market, MarketId, MarketLimits, MarketStatus, MatcherSet,
-    MemberRegion, RulesActivation, TransactionEffect, ValidatorChange,
+    AccountId, Asset, AssetId, AssetTerms, AuctionRules, ChainParameters, ErrorCode,
+    GovernanceOperation, GovernanceProposal, ListingChange, Market, MarketId, MarketLimits,
+    MarketStatus, MatcherSet, MemberRegion, RulesActivation, TransactionEffect, ValidatorChange,
 };
 
 use super::transactions::Executor;
@@ -148,6 +148,10 @@ impl Executor<'_> {
                     .transpose()?;
                 self.globals.pauses.set_guardian(guardian, &mut self.globals.listings);
             }
+            GovernanceOperation::SetAuctionRules { market, rules } => {
+                market.map(|market| self.globals.listings.get_market(market)).transpose()?;
+                self.globals.auction_rules.set(market, rules);
+            }
             GovernanceOperation::SetLedgerLease { lease_us } => {
                 self.globals.ledger_lease_us = Some(lease_us);
             }
@@ -220,6 +224,11 @@ impl Executor<'_> {
         let version = self.globals.extended.rules.version;
         let market = self.globals.listings.add_market(market, max_fee_rate_ppm, version)?;
         self.globals.replay_record.add_market(version);
+        if version.get_config().protects_new_markets
+            && self.globals.auction_rules.get(&None).is_none()
+        {
+            self.globals.auction_rules.set(Some(market), Some(AuctionRules::FOR_NEW_MARKETS));
+        }
         Ok(market)
     }
 

@@ -94,6 +94,7 @@ fn list_sections<'a>(
         encryption_keys,
         closure_cancels,
         regions,
+        auction_rules,
         subaccounts,
         pauses,
     } = globals;
@@ -121,6 +122,7 @@ fn list_sections<'a>(
         (SectionId::new(21, 1), subaccounts),
         (SectionId::new(22, 1), pauses),
         (SectionId::new(30, 1), regions),
+        (SectionId::new(31, 1), auction_rules),
     ]
 }
 

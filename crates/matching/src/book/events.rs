@@ -19,6 +19,10 @@ pub enum MatchEvent {
     Rejected { order: Order, error: ActionError, is_duplicate: bool },
     /// `order` is the maker. It left the book if it has no `remaining_lots`.
     Filled { order: Order, fill: Fill, level_lots: u128 },
+    /// In an auction, it follows `Filled`. The taker was resting too.
+    TakerFilled { order: Order, level_lots: u128 },
+    /// An auction's fill no longer needs the reservation of `lots` at the order's price.
+    Released { order: Order, lots: u64 },
     /// Follows the fills of a placed or amended order that has a remainder in the book.
     Rested { order: Order, is_amend: bool, level_lots: u128 },
     /// An order waits for its trigger, or after its fills, for the price band.

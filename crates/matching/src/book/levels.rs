@@ -111,12 +111,21 @@ impl PriceLevels {
         Some(self.get_side(market, side).best?.1)
     }
 
-    /// Returns the first order of the lowest level, on either side, at or above `min_price_ticks`.
-    pub fn find_lowest_slot(&self, market: MarketId, min_price_ticks: u64) -> Option<OrderSlot> {
+    /// Yields the first order of each side at the lowest price of at least `min_price_ticks`.
+    pub fn iter_lowest_slots(
+        &self,
+        market: MarketId,
+        min_price_ticks: u64,
+    ) -> impl Iterator<Item = OrderSlot> + use<> {
         let [bids, asks] = [Side::Buy, Side::Sell].map(|side| self.get_side(market, side).tree);
-        let (_, index) = (self.forest.find_floor(bids, !min_price_ticks))
-            .or_else(|| self.forest.find_ceiling(asks, min_price_ticks))?;
-        Some(self.levels[index].first_slot)
+        let levels = [
+            self.forest.find_floor(bids, !min_price_ticks),
+            self.forest.find_ceiling(asks, min_price_ticks),
+        ]
+        .map(|entry| Some(self.levels[entry?.1]));
+        let lowest_ticks = levels.iter().flatten().map(|level| level.price_ticks).min();
+        (levels.into_iter().flatten().filter(move |level| Some(level.price_ticks) == lowest_ticks))
+            .map(|level| level.first_slot)
     }
 
     /// Returns the level that `taker` would match first.

@@ -105,6 +105,7 @@ impl OrderBooks {
 
     fn can_fill(&self, taker: &Order, scan: &Scan, policy: &impl MatchPolicy) -> bool {
         let skips_own_orders = taker.terms.self_trade_mode == SelfTradeMode::CancelMaker;
+        let fill_prices = policy.find_fill_prices(taker.terms.market);
         let level_lots = self.iter_crossed_levels(taker, scan).map(|level| level.total_lots);
         let maker_lots = (self.iter_makers(taker, scan, policy))
             .take_while(|maker| {
@@ -112,6 +113,7 @@ impl OrderBooks {
                     || !policy.is_same_family(maker.account, taker.account)
             })
             .filter(|maker| maker.account != taker.account)
+            .take_while(|maker| fill_prices.is_some_and(|it| it.contains(maker.terms.price_ticks)))
             .map(|maker| u128::from(maker.remaining_lots));
         // The level totals are an upper bound, which rejects without visiting each order.
         reaches_sum(level_lots, taker.remaining_lots)
@@ -149,7 +151,7 @@ impl OrderBooks {
         order.remaining_lots
     }
 
-    /// Returns why matching closed `taker`, or `None` if its remainder crosses no order. Once the rest
+    /// Returns why matching closed `taker`, or `None` if its remainder may rest. Once the rest
     /// of `max_tick_lots` is less than the price, the order counts as filled.
     #[inline(always)]
     pub(super) fn match_order(
@@ -161,6 +163,7 @@ impl OrderBooks {
         events: &mut Vec<MatchEvent>,
     ) -> Option<CloseReason> {
         let mut slot = self.levels.find_maker_slot(&taker.terms)?;
+        let fill_prices = policy.find_fill_prices(taker.terms.market)?;
         let (mut sweep, limit) = (Sweep::default(), policy.get_sweep_limit());
         let reason = loop {
             if sweep.fill_count == limit.fill_count || sweep.removal_count == limit.removal_count {
@@ -174,6 +177,10 @@ impl OrderBooks {
                 let price_ticks = maker.terms.price_ticks;
                 let max_lots = max_tick_lots.map_or(u64::MAX, |tick_lots| tick_lots / price_ticks);
                 if max_lots > 0 {
+                    if !fill_prices.contains(price_ticks) {
+                        policy.trip_breaker(taker.terms.market, price_ticks);
+                        break None;
+                    }
                     if maker.has_sibling {
                         self.cancel_sibling(slot, policy, events);
                     }
@@ -233,15 +240,21 @@ impl OrderBooks {
             price_ticks: maker.terms.price_ticks,
             quantity_lots,
         };
-        let level_lots = match maker.remaining_lots {
-            0 => self.remove_order(maker_slot).1,
-            _ => self.reduce_order(maker_slot, maker),
-        };
+        let level_lots = self.store_fill(maker_slot, maker);
         if !self.held.is_empty() && !taker.is_held {
             self.record_traded_volume(maker.terms.market, &fill);
         }
         events.push(MatchEvent::Filled { order: maker, fill, level_lots });
         quantity_lots
+    }
+
+    /// `order` is the one in `slot` after a fill. Returns its level's new total.
+    #[inline(always)]
+    pub(super) fn store_fill(&mut self, slot: OrderSlot, order: Order) -> u128 {
+        match order.remaining_lots {
+            0 => self.remove_order(slot).1,
+            _ => self.reduce_order(slot, order),
+        }
     }
 }
 

@@ -1,7 +1,7 @@
 //! The engine's second stage: an order book for each market, with price-time priority and no
 //! knowledge of funds. It reports each change as a [`MatchEvent`].
 //!
-//! A book is never crossed. Only `slots`, `held`, `deferred_cancels` and `earlier_statuses` are part of a
+//! A book is crossed only by an auction. Only `slots`, `held`, `deferred_cancels` and `earlier_statuses` are part of a
 //! snapshot; every index is derived from them.
 
 mod account_index;
@@ -15,6 +15,7 @@ mod order;
 mod prefetch;
 mod restore;
 mod slots;
+mod uncross;
 mod undo;
 
 use std::{collections::BTreeMap, ops::Range};
@@ -35,6 +36,7 @@ pub(crate) use order::Placement;
 pub use order::{MatchPolicy, Order, Sweep};
 pub(crate) use prefetch::{BookPrefetcher, OrderUse};
 pub(crate) use slots::{OrderSlots, SlotCursor, SlotEntry};
+pub(crate) use uncross::Clearing;
 use undo::BookChange;
 
 use crate::{
@@ -143,13 +145,13 @@ impl OrderBooks {
         self.levels.iter_levels(market, side).flat_map(|level| self.levels.iter_queue(level))
     }
 
-    /// See `PriceLevels::find_lowest_slot`.
-    pub(crate) fn find_lowest_slot(
+    /// See `PriceLevels::iter_lowest_slots`.
+    pub(crate) fn iter_lowest_slots(
         &self,
         market: MarketId,
         min_price_ticks: u64,
-    ) -> Option<OrderSlot> {
-        self.levels.find_lowest_slot(market, min_price_ticks)
+    ) -> impl Iterator<Item = OrderSlot> + use<> {
+        self.levels.iter_lowest_slots(market, min_price_ticks)
     }
 
     /// Removes a resting order. If a deferred cancel holds it, that one's status replaces `reason`.
@@ -233,8 +235,8 @@ impl OrderBooks {
         self.expiries.range((times.start, 0)..(times.end, 0)).map(|(_, slot)| *slot)
     }
 
-    /// Gives `order` a priority and appends it to its price level, whose total it returns. It must
-    /// not cross the book, and its key must not be in use.
+    /// Gives `order` a priority and appends it to its price level, whose total it returns. Its key
+    /// must not be in use.
     fn insert_order(&mut self, order: &mut Order) -> u128 {
         let slot = self.store_order(order);
         self.levels.insert_slot(slot, order, None)

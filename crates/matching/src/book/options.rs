@@ -62,7 +62,7 @@ impl OrderBooks {
     }
 
     /// Matches a held order up to `limit_ticks`, and returns its fill count. If that is short of the
-    /// order's price, the remainder stays held.
+    /// order's price, or if an `ioc` trips the breaker, the remainder stays held.
     pub(crate) fn fire_order(
         &mut self,
         slot: OrderSlot,
@@ -78,11 +78,13 @@ impl OrderBooks {
         let mut effect = OrderEffect::default();
         let reason = self.match_order(&mut order, None, &mut effect, policy, events);
         order.terms.price_ticks = price_ticks;
-        if reason.is_none() && limit_ticks != price_ticks {
+        let unheld = Order { is_held: false, ..order };
+        let awaits_auction =
+            !unheld.can_rest() && policy.find_fill_prices(order.terms.market).is_none();
+        if reason.is_none() && (limit_ticks != price_ticks || awaits_auction) {
             self.hold_order(order, hold, events);
         } else {
             // A closed order keeps the flag, so that its record is not that of a repeated `ioc`.
-            let unheld = Order { is_held: false, ..order };
             match reason.or((!unheld.can_rest()).then_some(CloseReason::IocRemainder)) {
                 None => self.finish_order(unheld, None, true, events),
                 reason => self.finish_order(order, reason, true, events),

@@ -1,8 +1,8 @@
 //! An order's state, and the interface through which pre-trade risk limits matching.
 
 use bexley_types::{
-    AccountId, BlockHeight, BookGeneration, ClientOrderId, NewOrder, OrderSession, Side,
-    TimeInForce, Timestamp,
+    AccountId, BlockHeight, BookGeneration, ClientOrderId, MarketId, NewOrder, OrderSession,
+    PriceRange, Side, TimeInForce, Timestamp,
     client_protocol::{OrderStatus, OrderView, QueuedOrder},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -153,4 +153,13 @@ pub trait MatchPolicy {
     }
 
     fn record_sweep(&mut self, _sweep: Sweep) {}
+
+    /// Returns the prices at which orders can fill, or `None` if they rest without matching.
+    fn find_fill_prices(&self, _market: MarketId) -> Option<PriceRange> {
+        Some(PriceRange::ALL)
+    }
+
+    /// An order would have filled outside `find_fill_prices`. If that is not `PriceRange::ALL`, it
+    /// must return `None` from now on, because the order may rest across the book.
+    fn trip_breaker(&mut self, _market: MarketId, _price_ticks: u64) {}
 }

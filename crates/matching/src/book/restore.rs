@@ -3,7 +3,7 @@
 //! The orders are first sorted by each index's key, so that it is written in sequence instead of at
 //! random. Sorting needs no ledger, and so overlaps with the ledger's restore.
 
-use bexley_types::{AccountId, MarketId, Side};
+use bexley_types::{AccountId, MarketId};
 
 use super::{NO_SLOT, OrderBooks, OrderSlot, OrderSlots, account_index::AccountIndex};
 use crate::parallel::run_both;
@@ -91,15 +91,7 @@ impl OrderBooks {
             }
             Ok(())
         };
-        run_both(index_ids, || run_both(index_levels, || index_accounts(accounts, by_account))).0?;
-        let is_crossed = |market: &MarketId| {
-            let [bid, ask] =
-                [Side::Buy, Side::Sell].map(|side| self.find_best_price(*market, side));
-            bid.zip(ask).is_some_and(|(bid, ask)| bid >= ask)
-        };
-        let crossed_market = (0..market_count as u16).map(MarketId).find(is_crossed);
-        crossed_market
-            .map_or(Ok(()), |market| Err(format!("the book of market {market} is crossed")))
+        run_both(index_ids, || run_both(index_levels, || index_accounts(accounts, by_account))).0
     }
 }
 

@@ -152,6 +152,7 @@ impl MatchingEngine {
             return Err(ActionError::SwitchNotArmed);
         }
         self.risk.check_future_time(order.get_expiry())?;
+        self.risk.check_auction(order)?;
         if self.find_live_slot((account, client_order_id)).is_some() {
             return Err(ActionError::DuplicateClientOrderId { client_order_id });
         }
@@ -188,6 +189,7 @@ impl MatchingEngine {
         // A reduction is exempt, as a cancel is.
         if !is_reduction {
             self.risk.check_market_open(amended.terms.market)?;
+            self.risk.check_auction(&amended)?;
             self.risk.check_order_limits(key, &amended)?;
         }
         let (_, released_atoms) = self.risk.compute_reservation(current, current.remaining_lots);

@@ -22,8 +22,8 @@ enum DueWork {
 }
 
 impl MatchingEngine {
-    /// Returns the earliest log time at which an empty block would close the open batch, or close
-    /// or fire an order. It may be in the past.
+    /// Returns the earliest log time at which an empty block would close the open batch, close or
+    /// fire an order, or end an auction. It may be in the past.
     pub fn get_next_due_time(&self) -> Option<Timestamp> {
         let expiry = self.books.get_first_expiry().map(|(time, _)| time.add_us(1));
         let trigger = self.risk.timers.get_first_trigger().map(|(time, _)| time.add_us(1));
@@ -31,7 +31,10 @@ impl MatchingEngine {
             self.risk.sessions.switches.get_first_trigger().map(|(time, _)| time.add_us(1));
         let backlog =
             (self.has_deferred_work() || self.has_due_triggers()).then(|| self.risk.get_log_time());
-        [self.get_batch_close_time(), expiry, trigger, switch, backlog].into_iter().flatten().min()
+        [self.get_batch_close_time(), expiry, trigger, switch, backlog, self.get_uncross_time()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// `false` implies that every resting order can match.

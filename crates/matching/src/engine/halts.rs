@@ -110,8 +110,9 @@ impl MatchingEngine {
     /// Removes one closed order, skips one level that has none, or ends the deferred cancel.
     pub(super) fn advance_halt_cancel(&mut self, market: MarketId) {
         let cancel = self.risk.halt_cancels.get_mut(&market).expect("the market has one");
-        let slot = self.books.find_lowest_slot(market, cancel.min_price_ticks);
-        let mut slots = slot.into_iter().chain(self.books.held.iter_market_slots(market).next());
+        let mut slots = self.books.iter_lowest_slots(market, cancel.min_price_ticks).peekable();
+        let slot = slots.peek().copied();
+        let mut slots = slots.chain(self.books.held.iter_market_slots(market).next());
         if let Some(slot) = slots.find(|slot| cancel.contains_order(self.books.get_order(*slot))) {
             return self.books.close_order(slot, CloseReason::Halted, &mut self.events);
         }

@@ -7,6 +7,7 @@
 //! expiry uses log time or the ledger clock.
 
 mod actions;
+mod auctions;
 mod deferred_closes;
 mod expiry;
 mod halts;
@@ -108,6 +109,7 @@ pub struct MatchingEngine {
     ledger_lease: Option<LedgerLease>,
     /// How many more orders the current block may expire.
     expiry_budget: usize,
+    long_searches: auctions::LongSearches,
     /// Present while the last block is speculative.
     savepoint: Option<Savepoint>,
 }
@@ -143,6 +145,7 @@ impl MatchingEngine {
             ledger_age: None,
             ledger_lease: None,
             expiry_budget: 0,
+            long_searches: Default::default(),
             savepoint: None,
             post_trade: PostTrade::new(&ledger),
             risk: PreTradeRisk::new(ledger, template),
@@ -191,9 +194,11 @@ impl MatchingEngine {
         self.post_trade.closed_orders.start_block(final_time, log_time);
         if is_first_block {
             self.schedule_closure_cancels();
+            self.refresh_auctions(0);
         }
         if final_time.0 / SECOND_US != log_time.0 / SECOND_US {
             let has_closed_orders = self.has_deferred_work();
+            self.advance_breakers();
             self.record_triggered_sides();
             self.risk.advance_reference_prices(&self.books, has_closed_orders);
             self.schedule_trigger_checks();
@@ -203,6 +208,7 @@ impl MatchingEngine {
         self.expiry_budget = expiry::MAX_EXPIRIES_PER_BLOCK;
         self.close_due_orders();
         self.report_elapsed_timers(final_time..log_time);
+        self.end_due_auctions();
         let (results, mut usage) = self.execute_payloads(payloads);
         self.fire_due_orders();
         let credits = std::mem::take(&mut self.post_trade.usage).credits;
@@ -329,6 +335,7 @@ impl MatchingEngine {
         let Self { risk, post_trade, .. } = self;
         let (parent_timestamp, log_time) = (risk.ledger.get_timestamp(), risk.get_log_time());
         let lock_period = risk.ledger.get_lock_period();
+        let previous_market_count = risk.ledger.get_markets().len();
         risk.ledger.apply_finalized_block(settlement)?;
         if risk.ledger.get_protocol_config().tracks_ledger_age {
             self.ledger_age.get_or_insert(LedgerAge::new(parent_timestamp, log_time)).record_block(
@@ -358,6 +365,7 @@ impl MatchingEngine {
         let previous_receipt_deadline = risk.template.deadline;
         self.refresh_from_ledger();
         self.apply_halts(settlement.block.get_transactions());
+        self.update_auctions(settlement.block.get_transactions(), previous_market_count);
         self.update_key_suspensions(settlement);
         for executed in settlement.block.get_transactions() {
             self.risk.reference_prices.apply_transaction(executed);

@@ -55,6 +55,7 @@ pub enum Section {
     HeldOrders = 21,
     OcoPairs = 22,
     DueTriggers = 23,
+    Phases = 24,
 }
 
 impl Section {
@@ -156,6 +157,7 @@ impl MatchingEngine {
             (Section::HeldOrders, encode_items(self.books.held.capture_holds())),
             (Section::OcoPairs, encode_items(self.books.held.capture_pairs())),
             (Section::DueTriggers, encode_items(self.books.held.due_queues.clone())),
+            (Section::Phases, encode_items(risk.phases.capture_phases())),
         ]
     }
 }

@@ -12,6 +12,7 @@ use super::{
     risk::{
         PreTradeRisk,
         order_limits::{ReferencePrices, UnfilledSides},
+        phases::Phases,
     },
 };
 
@@ -24,6 +25,7 @@ pub(super) struct Savepoint {
     reference_prices: ReferencePrices,
     unfilled_sides: UnfilledSides,
     halt_cancels: HaltCancels,
+    phases: Phases,
 }
 
 impl MatchingEngine {
@@ -47,6 +49,8 @@ impl MatchingEngine {
             halted_markets: _,
             ledger_age: _,
             ledger_lease: _,
+            // Only reads of a final state change it.
+            long_searches: _,
             // Each block resets these.
             expiry_budget: _,
             placement: _,
@@ -63,6 +67,7 @@ impl MatchingEngine {
             reference_prices,
             unfilled_sides,
             halt_cancels,
+            phases,
             template,
             // Only settlement changes it.
             ledger: _,
@@ -87,6 +92,7 @@ impl MatchingEngine {
             reference_prices: reference_prices.clone(),
             unfilled_sides: unfilled_sides.clone(),
             halt_cancels: halt_cancels.clone(),
+            phases: phases.clone(),
         };
         funds.start_speculation();
         timers.start_speculation();
@@ -113,11 +119,12 @@ impl MatchingEngine {
             reference_prices,
             unfilled_sides,
             halt_cancels,
+            phases,
         } = self.finish_speculation(true);
         (self.log_height, self.risk.template) = (log_height, template);
         self.risk.reference_prices = reference_prices;
         self.risk.unfilled_sides = unfilled_sides;
-        self.risk.halt_cancels = halt_cancels;
+        (self.risk.halt_cancels, self.risk.phases) = (halt_cancels, phases);
         self.post_trade.batcher.restore_savepoint(batcher);
         self.set_event_recording(self.post_trade.feed.is_some());
     }

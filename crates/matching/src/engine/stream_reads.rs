@@ -23,8 +23,13 @@ impl MatchingEngine {
             Query::GetBalances { account, .. } => {
                 Response::Balances { position, balances: self.get_balances(account).map(Box::new) }
             }
-            Query::GetMarketStatuses => {
-                Response::MarketStatuses { position, statuses: self.list_market_statuses() }
+            Query::GetMarketStatuses { includes_auction_prices } => {
+                let auctions = self.list_auctions(includes_auction_prices);
+                Response::MarketStatuses {
+                    position,
+                    statuses: self.list_market_statuses(),
+                    auctions,
+                }
             }
             _ => Response::Error(CallError::Unsupported),
         }

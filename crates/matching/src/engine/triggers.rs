@@ -103,7 +103,9 @@ impl MatchingEngine {
 
     /// Fires or removes the queue's first order, and returns its fill count, or `None` if none is due.
     fn advance_queue(&mut self, queue @ (market, cause): (MarketId, FiringCause)) -> Option<usize> {
-        if self.risk.get_market(market).status != MarketStatus::Open {
+        if self.risk.get_market(market).status != MarketStatus::Open
+            || self.risk.phases.find_auction(market).is_some()
+        {
             return None;
         }
         let held = &self.books.held;

@@ -9,7 +9,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::{
     harness::*,
-    random_traffic::{add_random_options, list_related_ids},
+    random_traffic::{add_random_options, create_auction_rules, list_related_ids},
 };
 
 pub const ACCOUNT_COUNT: u64 = 4;
@@ -231,6 +231,9 @@ impl Traffic {
                 let public_key = chain.genesis.issuer.get_public_key();
                 let key = TradingKey { public_key, expires_at: None, limits: Vec::new() };
                 create_command(OwnerOperation::AddTradingKey(key))
+            }
+            43.. if chain.ledger.get_rules_version() >= RulesVersion::V4 => {
+                create_proposals(vec![create_auction_rules(&mut self.rng, market)])
             }
             _ => Vec::new(),
         }

@@ -1,5 +1,6 @@
 //! Tests of the matching engine through its public interface, with the real ledger.
 
+mod auctions;
 mod automatic_locks;
 mod backpressure;
 mod batches;
@@ -16,6 +17,7 @@ mod properties;
 mod protection;
 mod random_traffic;
 mod reference;
+mod reference_auctions;
 mod reference_keys;
 mod reference_options;
 mod reference_prices;

@@ -95,6 +95,8 @@ fn market_and_account_added_after_genesis_trade() {
         quote_asset: BASE,
         ..exchange.chain.genesis.config.market
     };
+    let rules = Some(AuctionRules { duration_us: 0, breaker: None });
+    exchange.commit_proposal(GovernanceOperation::SetAuctionRules { market: None, rules });
     exchange.commit_proposal(GovernanceOperation::ListMarket(market));
     let (account, amount, market) = (AccountId(1_024), Amount(100), MarketId(2));
     exchange.commit_transaction(exchange.chain.create_deposit(account, BASE, amount)).unwrap();

@@ -81,11 +81,15 @@ impl Comparison {
                     other => other,
                 };
                 let is_backlogged = actual == Ok(Err(ActionError::SettlementBacklog));
+                // Each block's first and last request show whether settlement is behind.
+                let is_probe = request.actions == [BACKLOG_PROBE] && !is_backlogged;
+                if is_probe && request.account == BOB {
+                    self.reference.end_auctions();
+                }
                 let expected = (self.reference.check_key(request))
                     .map(|()| self.reference.execute_request(request, is_backlogged));
                 compare_values(&format!("{request:?}"), &actual, &expected)?;
-                // Each block's last request shows whether settlement is behind.
-                if request.actions == [BACKLOG_PROBE] && !is_backlogged {
+                if is_probe && request.account == ALICE {
                     self.reference.fire_orders();
                 }
                 let text = match expected {
@@ -112,6 +116,14 @@ impl Comparison {
             let book = exchange.engine.get_order_book(market, usize::MAX).unwrap();
             let expected_ticks = self.reference.prices[usize::from(market.0)].price_ticks;
             compare_values("reference price", book.reference_price_ticks, expected_ticks)?;
+            let auction = exchange.engine.get_auction_status(market).unwrap().auction;
+            let expected = (self.reference.phases[usize::from(market.0)].auction_end)
+                .map(|ends_at| (ends_at, self.reference.find_clearing(market)));
+            compare_values(
+                "auction",
+                auction.map(|it| (it.ends_at, (it.price_ticks, it.volume_lots))),
+                expected,
+            )?;
             for (side, levels) in [(Side::Buy, book.bids), (Side::Sell, book.asks)] {
                 compare_values("levels", &levels, &self.reference.list_levels(market, side))?;
                 for PriceLevelView { price_ticks, quantity_lots } in levels {
@@ -148,7 +160,9 @@ impl Comparison {
 
     fn compare_receipts(&mut self) -> Result<(), String> {
         let exchange = &mut self.traffic.exchange;
-        exchange.submit_action(ALICE, BACKLOG_PROBE).unwrap_err();
+        let probes =
+            [BOB, ALICE].map(|account| exchange.create_request(account, vec![BACKLOG_PROBE]));
+        exchange.submit_requests(probes.into());
         self.compare_results()?;
         let exchange = &self.traffic.exchange;
         let mut fills_by_market: BTreeMap<_, Vec<_>> = BTreeMap::new();
@@ -180,8 +194,8 @@ fn engine_equals_reference_matcher() {
     let results: BTreeSet<_> = (0..SEED_COUNT)
         .flat_map(|seed| Comparison::run_seed(seed, None).unwrap_or_else(|error| panic!("{error}")))
         .collect();
-    // 6 effects, and 26 errors. The others need key limits, market limits, or many sessions or keys.
-    assert_eq!(results.len(), 6 + 26, "{results:?}");
+    // 6 effects, and 27 errors. The others need key limits, market limits, or many sessions or keys.
+    assert_eq!(results.len(), 6 + 27, "{results:?}");
 }
 
 #[test]
@@ -217,6 +231,8 @@ fn comparison_detects_each_mutation() {
         StopIgnoresBand,
         SiblingSurvives,
         PairReservesTwice,
+        BreakerNeverTrips,
+        AuctionIgnoresReference,
     ] {
         let is_detected =
             (0..SEED_COUNT).any(|seed| Comparison::run_seed(seed, Some(mutation)).is_err());

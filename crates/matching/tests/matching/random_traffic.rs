@@ -54,6 +54,19 @@ pub fn list_related_ids(exchange: &Exchange, account: AccountId, order: &NewOrde
     orders.chain([order]).map(|it| it.client_order_id.0).collect()
 }
 
+/// A third of the proposals remove a setting, and another third turn auctions off.
+pub fn create_auction_rules(rng: &mut ChaCha8Rng, market: MarketId) -> GovernanceOperation {
+    let breaker = Breaker {
+        move_ppm: rng.random_range(1..50_000),
+        window_us: rng.random_range(1..9) * SECOND_US,
+    };
+    let breaker = rng.random_bool(0.7).then_some(breaker);
+    let rules = AuctionRules { duration_us: rng.random_range(1..4_000_000), breaker };
+    let choices = [None, Some(AuctionRules { duration_us: 0, breaker: None }), Some(rules)];
+    let market = rng.random_bool(0.5).then_some(market);
+    GovernanceOperation::SetAuctionRules { market, rules: *choices.choose(rng).unwrap() }
+}
+
 pub struct RandomTraffic {
     pub exchange: Exchange,
     /// Whether a block has thousands of requests in several batches, with copies among them.
@@ -139,10 +152,10 @@ impl RandomTraffic {
             let request_count = self.rng.random_range(0..requests.len().min(400));
             payloads.push(create_payload(requests.drain(..request_count).collect()));
         }
-        requests.push(Request {
-            expires_at: log_time,
-            ..self.exchange.create_request(ALICE, vec![BACKLOG_PROBE])
-        });
+        for (index, account) in [(requests.len(), ALICE), (0, BOB)] {
+            let probe = self.exchange.create_request(account, vec![BACKLOG_PROBE]);
+            requests.insert(index, Request { expires_at: log_time, ..probe });
+        }
         payloads.push(create_payload(requests));
         self.exchange.execute_block(elapsed_us, payloads);
     }
@@ -303,6 +316,7 @@ impl RandomTraffic {
                 chain.create_command(account, OwnerOperation::AddTradingKey(key))
             }
             34 => chain.create_command(account, OwnerOperation::RevokeTradingKey { public_key }),
+            38.. => chain.create_proposal(create_auction_rules(&mut self.rng, market)),
             _ => return None,
         })
     }

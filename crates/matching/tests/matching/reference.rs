@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use bexley_ledger::Ledger;
 use bexley_types::{client_protocol::*, *};
 
+use crate::reference_auctions::ReferencePhase;
 use crate::reference_keys::ReferenceKeys;
 use crate::reference_options::{DueCauses, ReferenceHold};
 use crate::reference_prices::ReferencePrice;
@@ -31,6 +32,8 @@ pub enum Mutation {
     StopIgnoresBand,
     SiblingSurvives,
     PairReservesTwice,
+    BreakerNeverTrips,
+    AuctionIgnoresReference,
     FamilyTrades,
 }
 
@@ -76,6 +79,7 @@ pub struct Reference {
     header: Option<SessionHeader>,
     pub is_owner_request: bool,
     pub due_causes: DueCauses,
+    pub phases: Vec<ReferencePhase>,
     order_count: u64,
 }
 
@@ -85,6 +89,7 @@ impl Reference {
         let prices = vec![ReferencePrice::default(); ledger.get_markets().len()];
         let (sessions, keys, header) = Default::default();
         Self {
+            phases: vec![ReferencePhase::default(); prices.len()],
             mutation,
             ledger,
             log_time,
@@ -108,6 +113,11 @@ impl Reference {
         self.log_time = log_time;
         let held = self.orders.iter().filter(|order| is_new_second && order.hold.is_some());
         let held: Vec<_> = held.cloned().collect();
+        for market in (0..self.prices.len() as u16).map(MarketId).filter(|_| is_new_second) {
+            if self.orders.iter().any(|order| order.terms.market == market) {
+                self.advance_breaker(market);
+            }
+        }
         for order in held.iter().filter(|order| order.hold.unwrap().trigger.is_none()) {
             self.prices[usize::from(order.terms.market.0)].unfilled_sides.push(order.terms.side);
         }
@@ -129,6 +139,7 @@ impl Reference {
             let market = MarketId(index as u16);
             let best_prices = [Side::Buy, Side::Sell]
                 .map(|side| Some(self.list_levels(market, side).first()?.price_ticks));
+            let best_prices = if self.is_continuous(market) { best_prices } else { [None; 2] };
             let limits = self.ledger.get_market_limits(market).unwrap();
             self.prices[index].advance_second(best_prices, limits, log_time);
         }
@@ -146,6 +157,15 @@ impl Reference {
                     proposal.operation
             {
                 self.prices[usize::from(market.0)].set_stated_price(price_ticks);
+                self.apply_rules(market);
+            }
+            if let Transaction::Governance { proposal, .. } = &executed.transaction
+                && let GovernanceOperation::SetAuctionRules { market, .. } = proposal.operation
+            {
+                let markets = (0..self.phases.len() as u16).map(MarketId);
+                markets
+                    .filter(|id| market.is_none_or(|it| it == *id))
+                    .for_each(|id| self.apply_rules(id));
             }
         }
         for (_, receipt, _) in block.iter_receipts() {
@@ -165,13 +185,14 @@ impl Reference {
                 && self.find_market(order.terms.market).unwrap().status != MarketStatus::Halted
         });
         self.orders = orders;
+        (0..self.phases.len() as u16).for_each(|index| self.follow_status(MarketId(index)));
     }
 
     fn is_owner_key(&self, account: AccountId, public_key: Ed25519PublicKey) -> bool {
         self.ledger.get_account_view(AccountSelector::Id(account)).unwrap().owner_key == public_key
     }
 
-    fn has_same_owner(&self, left: AccountId, right: AccountId) -> bool {
+    pub fn has_same_owner(&self, left: AccountId, right: AccountId) -> bool {
         self.is_owner_key(
             left,
             self.ledger.get_account_view(AccountSelector::Id(right)).unwrap().owner_key,
@@ -348,6 +369,9 @@ impl Reference {
         {
             return Err(ActionError::TimeInPast);
         }
+        if !has_trigger {
+            self.check_auction(&terms)?;
+        }
         let own_orders: Vec<_> =
             self.orders.iter().filter(|order| order.account == account).collect();
         let client_order_id = terms.client_order_id;
@@ -385,6 +409,7 @@ impl Reference {
         order.terms = NewOrder { price_ticks, quantity_lots, ..order.terms };
         if !keeps_priority {
             self.check_terms(order.terms.market, price_ticks, quantity_lots, false)?;
+            self.check_auction(&order.terms)?;
             return self.match_order(order);
         }
         self.check_funds(order.account, self.compute_payment(&order.terms))?;
@@ -413,17 +438,32 @@ impl Reference {
         taker: &mut ReferenceOrder,
     ) -> Result<(OrderEffect, bool), ActionError> {
         let mut effect = OrderEffect::default();
-        let mut is_cancelled = false;
+        let (mut is_cancelled, market) = (false, taker.terms.market);
+        let breaker_prices = self
+            .find_breaker_prices(market)
+            .filter(|_| self.mutation != Some(Mutation::BreakerNeverTrips));
         while let Some(index) = self.find_maker(&taker.terms) {
             if taker.terms.quantity_lots == 0 || is_cancelled {
                 break;
             } else if taker.terms.time_in_force == TimeInForce::PostOnly {
                 return Err(ActionError::PostOnlyWouldCross);
+            } else if !self.is_continuous(market) {
+                break;
             } else if !self.has_same_owner(self.orders[index].account, taker.account)
                 || (self.mutation == Some(Mutation::FamilyTrades)
                     && self.orders[index].account != taker.account)
             {
-                self.fill_order(index, taker, &mut effect);
+                let maker = self.orders[index].terms;
+                let (_, lot_atoms) =
+                    self.compute_payment(&NewOrder { side: Side::Buy, quantity_lots: 1, ..maker });
+                if breaker_prices
+                    .is_some_and(|[min, max]| maker.price_ticks < min || maker.price_ticks > max)
+                    && taker.quote_atoms.is_none_or(|atoms| atoms >= lot_atoms)
+                {
+                    self.start_auction(market, Some(maker.price_ticks));
+                    break;
+                }
+                self.fill_order(index, taker, maker.price_ticks, &mut effect);
                 continue;
             }
             match taker.terms.self_trade_mode {
@@ -469,7 +509,13 @@ impl Reference {
             .map(|(index, _)| index)
     }
 
-    fn fill_order(&mut self, index: usize, taker: &mut ReferenceOrder, effect: &mut OrderEffect) {
+    pub fn fill_order(
+        &mut self,
+        index: usize,
+        taker: &mut ReferenceOrder,
+        price_ticks: u64,
+        effect: &mut OrderEffect,
+    ) {
         let maker = self.orders[index].clone();
         let (_, lot_atoms) =
             self.compute_payment(&NewOrder { side: Side::Buy, quantity_lots: 1, ..maker.terms });
@@ -487,8 +533,7 @@ impl Reference {
             return;
         }
         let is_mutated = self.mutation == Some(Mutation::FillAtTakerPrice);
-        let price_ticks =
-            if is_mutated { taker.terms.price_ticks } else { maker.terms.price_ticks };
+        let price_ticks = if is_mutated { taker.terms.price_ticks } else { price_ticks };
         self.prices[usize::from(taker.terms.market.0)].seed_price(price_ticks, self.log_time);
         let fills = self.fills.entry(taker.terms.market).or_default();
         fills.push(Fill {

@@ -207,7 +207,7 @@ impl Reference {
     }
 
     fn find_due_order(&mut self, key @ (market, cause): (MarketId, Cause)) -> Option<usize> {
-        self.check_terms(market, 1, 1, false).ok()?;
+        self.check_terms(market, 1, 1, false).ok().filter(|()| self.is_continuous(market))?;
         match cause {
             Cause::Band(side) => {
                 let sign = if side == Side::Buy { 1 } else { -1 };
@@ -271,7 +271,9 @@ impl Reference {
         let price_ticks = order.terms.price_ticks;
         order.terms = self.limit_to_band(&order);
         let (effect, is_open) = self.sweep_book(&mut order).unwrap();
-        if is_open && order.terms.price_ticks != price_ticks {
+        let awaits_auction = order.terms.time_in_force == TimeInForce::Ioc
+            && !self.is_continuous(order.terms.market);
+        if is_open && (order.terms.price_ticks != price_ticks || awaits_auction) {
             order.terms.price_ticks = price_ticks;
             order.hold.as_mut().unwrap().trigger = None;
             self.orders.push(order);

@@ -196,8 +196,12 @@ async fn answer_read(sender: &PacedSender, call_id: u64, mut query: Query) {
 /// Accounts and the ledger stay readable on a halted chain, because cancels and withdrawals need
 /// them. So does a book without levels, whose `next_fill_sequence` remains a lower bound.
 fn check_freshness(context: &NodeContext, query: &Query) -> Result<(), CallError> {
-    let reads_orders =
-        matches!(query, Query::GetOrder { .. } | Query::GetOrderBook { max_level_count: 1.., .. });
+    let reads_orders = matches!(
+        query,
+        Query::GetOrder { .. }
+            | Query::GetAuctionStatus { .. }
+            | Query::GetOrderBook { max_level_count: 1.., .. }
+    );
     if reads_current_state(query) && context.is_cut_off() {
         Err(CallError::Syncing)
     } else if reads_orders && context.status.is_log_stalled() {

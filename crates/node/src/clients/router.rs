@@ -274,7 +274,8 @@ fn estimate_cost(query: &Query) -> usize {
         | Query::GetTradingAccount { .. }
         | Query::GetSessions { .. }
         | Query::GetBalances { .. }
-        | Query::GetMarketStatuses
+        | Query::GetMarketStatuses { .. }
+        | Query::GetAuctionStatus { .. }
         | Query::GetOrderBook { .. } => 16,
         // The response holds a snapshot chunk, or a whole book.
         Query::GetBalanceProof { .. } | Query::GetBookOrders { .. } => 256,

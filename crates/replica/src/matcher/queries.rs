@@ -63,6 +63,12 @@ pub(super) fn answer_matcher_query(
                 Response::Sessions { position: engine.get_position(), sessions }
             })
         }
+        Query::GetAuctionStatus { market, min_log_height } => {
+            read_engine(context, chains, caller, min_log_height, move |engine| {
+                let status = engine.get_auction_status(market).map(Box::new);
+                Response::AuctionStatus { position: engine.get_position(), status }
+            })
+        }
         Query::GetOrderBook { market, max_level_count, min_log_height } => {
             let level_count = max_level_count as usize;
             read_engine(context, chains, caller, min_log_height, move |engine| {
@@ -75,7 +81,7 @@ pub(super) fn answer_matcher_query(
                 engine.answer_stream_query(&query)
             })
         }
-        Query::GetMarketStatuses => {
+        Query::GetMarketStatuses { .. } => {
             read_engine(context, chains, caller, BlockHeight(0), move |engine| {
                 engine.answer_stream_query(&query)
             })

@@ -12,11 +12,12 @@ pub use pages::*;
 pub use views::*;
 
 use crate::{
-    AccountId, BalanceProof, BlockExtract, BlockHeight, CertifiedBatch, CertifiedExtract,
-    ClientOrderId, Ed25519PublicKey, Epoch, FinalHeader, IdempotencyKey, IdempotencyRecord,
-    MarketId, MarketStatus, OrderLogBlock, Request, RequestAck, RequestError, RequestIdentity,
-    RequestResult, RequestStatus, Sender, SettlementBlock, SignedAddressRecord, SignedRequest,
-    Tier, Timestamp, Transaction, TransactionOutcome, ValidatorHandover, wire_types,
+    AccountId, AuctionStatusView, AuctionView, BalanceProof, BlockExtract, BlockHeight,
+    CertifiedBatch, CertifiedExtract, ClientOrderId, Ed25519PublicKey, Epoch, FinalHeader,
+    IdempotencyKey, IdempotencyRecord, MarketId, MarketStatus, OrderLogBlock, Request, RequestAck,
+    RequestError, RequestIdentity, RequestResult, RequestStatus, Sender, SettlementBlock,
+    SignedAddressRecord, SignedRequest, Tier, Timestamp, Transaction, TransactionOutcome,
+    ValidatorHandover, wire_types,
 };
 
 /// The limit on `predecessor_ids` in `Query::SubmitRequestAfter`.
@@ -164,10 +165,17 @@ pub enum Query {
         account: AccountId,
         min_log_height: BlockHeight,
     },
-    GetMarketStatuses,
+    GetMarketStatuses {
+        includes_auction_prices: bool,
+    },
     GetMarketControls {
         markets: IdRange,
         min_height: BlockHeight,
+    },
+    /// Order log nodes only.
+    GetAuctionStatus {
+        market: MarketId,
+        min_log_height: BlockHeight,
     },
 }
 
@@ -312,8 +320,14 @@ pub enum Response {
     MarketStatuses {
         position: LogPosition,
         statuses: Vec<MarketStatus>,
+        auctions: Vec<(MarketId, AuctionView)>,
     },
     MarketControls(Box<MarketControlsView>),
+    /// `None` if the market is not listed.
+    AuctionStatus {
+        position: LogPosition,
+        status: Option<Box<AuctionStatusView>>,
+    },
 }
 
 impl Response {

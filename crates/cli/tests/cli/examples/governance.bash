@@ -51,7 +51,7 @@ is_order_rejected() {
 ISSUER_KEY=$(bexley key create --output issuer.key)
 TRADER_KEY=$(bexley key create --output trader.key)
 # include governance.md: list-market
-pass_proposals usd gold market
+pass_proposals usd gold market auction
 # include governance.md: account deposit
 bexley account deposit --asset 0 --amount 1000000 --issuer-key issuer.key \
   --owner "$(bexley key create --output buyer.key)"

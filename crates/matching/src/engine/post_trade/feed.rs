@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bexley_types::{
-    FillId, MarketId, NewOrder,
+    FillId, MarketId, NewOrder, Side,
     client_protocol::{OrderStatus, QueuedOrder},
 };
 
@@ -28,8 +28,8 @@ pub struct Feed {
     is_taker_triggered: bool,
     /// The priorities of the orders that it reported as closed, and that await removal.
     closed_priorities: BTreeSet<u64>,
-    /// Their lots, by market and price.
-    closed_lots: BTreeMap<(MarketId, u64), u128>,
+    /// Their lots, by market, side and price.
+    closed_lots: BTreeMap<(MarketId, Side, u64), u128>,
     /// By market, of the orders that it has not reported as closed.
     checksums: Vec<u64>,
 }
@@ -70,6 +70,13 @@ impl Feed {
                 let reason = (order.remaining_lots == 0).then_some(CloseReason::Filled);
                 (order, OrderEventKind::Filled, fills, reason)
             }
+            MatchEvent::TakerFilled { order, level_lots } => {
+                let fills = std::mem::take(&mut self.taker_fills);
+                self.report_level(&order, order.remaining_lots + fills.lots, level_lots);
+                let reason = (order.remaining_lots == 0).then_some(CloseReason::Filled);
+                (order, OrderEventKind::Filled, fills, reason)
+            }
+            MatchEvent::Released { .. } => return,
             MatchEvent::Rested { order, is_amend, level_lots } => {
                 self.report_level(&order, 0, level_lots);
                 let (kind, fills) = self.finish_taker(is_amend, order_id);
@@ -149,7 +156,8 @@ impl Feed {
             return;
         }
         let NewOrder { market, side, price_ticks, .. } = order.terms;
-        let open_lots = level_lots - self.closed_lots.get(&(market, price_ticks)).unwrap_or(&0);
+        let open_lots =
+            level_lots - self.closed_lots.get(&(market, side, price_ticks)).unwrap_or(&0);
         let quantity_lots = u64::try_from(open_lots).unwrap_or(u64::MAX);
         let checksum = self.update_checksum(order, previous_lots);
         let queue = QueueEvent { order: order.to_queued(), previous_lots, checksum };
@@ -177,7 +185,7 @@ impl Feed {
     pub fn insert_closed_order(&mut self, order: &Order) -> bool {
         let is_new = self.closed_priorities.insert(order.priority);
         if is_new && !order.is_held {
-            let key = (order.terms.market, order.terms.price_ticks);
+            let key = (order.terms.market, order.terms.side, order.terms.price_ticks);
             *self.closed_lots.entry(key).or_default() += u128::from(order.remaining_lots);
         }
         is_new
@@ -187,7 +195,7 @@ impl Feed {
     fn remove_closed_order(&mut self, order: &Order) -> bool {
         let is_reported = self.closed_priorities.remove(&order.priority);
         if is_reported && !order.is_held {
-            let key = (order.terms.market, order.terms.price_ticks);
+            let key = (order.terms.market, order.terms.side, order.terms.price_ticks);
             let lots = self.closed_lots.get_mut(&key).expect("insert_closed_order added its lots");
             *lots -= u128::from(order.remaining_lots);
             if *lots == 0 {

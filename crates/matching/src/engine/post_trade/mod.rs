@@ -66,6 +66,11 @@ impl PostTrade {
                     self.record_closed_order(context, order, OrderStatus::Filled);
                 }
             }
+            MatchEvent::TakerFilled { order, .. } => {
+                if order.remaining_lots == 0 {
+                    self.record_closed_order(context, order, OrderStatus::Filled);
+                }
+            }
             MatchEvent::Finished { order, reason, .. }
             | MatchEvent::Closed { order, reason, .. } => {
                 self.record_closed_order(context, order, reason.get_status());
@@ -79,6 +84,7 @@ impl PostTrade {
             }
             MatchEvent::Rested { .. }
             | MatchEvent::Held { .. }
+            | MatchEvent::Released { .. }
             | MatchEvent::PairingChanged { .. }
             | MatchEvent::Reduced { .. }
             | MatchEvent::Detached { .. }

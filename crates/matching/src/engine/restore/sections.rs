@@ -8,7 +8,7 @@ use borsh::BorshDeserialize;
 
 use super::{RestoreError, create_error};
 use crate::{
-    book::{FiringCause, HeldOrders, OrderSlots, SlotEntry, StatusKey, TradedVolume},
+    book::{FiringCause, HeldOrders, MatchPolicy, OrderSlots, SlotEntry, StatusKey, TradedVolume},
     collections::RetentionLog,
     engine::{
         MatchingEngine,
@@ -267,6 +267,18 @@ impl MatchingEngine {
         risk.unfilled_sides.extend(bodies.take_items::<(MarketId, Side)>(Section::UnfilledSides)?);
         risk.reference_prices =
             bodies.take_items(Section::ReferencePrices)?.pop().unwrap_or_default();
+        for (market, phase) in bodies.take_items(Section::Phases)? {
+            risk.find_market(market).map_err(create_error)?;
+            risk.phases.set_phase(market, phase);
+        }
+        let mut markets = (0..risk.ledger.get_markets().len() as u16).map(MarketId);
+        if let Some(market) =
+            markets.find(|it| books.is_crossed(*it) && risk.find_fill_prices(*it).is_some())
+        {
+            return Err(create_error(format!(
+                "the book of market {market} is crossed outside an auction"
+            )));
+        }
         self.ledger_age = bodies.take_items(Section::LedgerAge)?.pop();
         self.ledger_lease = bodies.take_items(Section::LedgerLease)?.pop();
         assert_eq!(bodies.get_last_section(), None, "each section is restored");

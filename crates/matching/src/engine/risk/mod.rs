@@ -5,15 +5,18 @@
 mod checks;
 pub mod funds;
 pub mod order_limits;
+pub mod phases;
 mod scan_budget;
 
 use bexley_ledger::Ledger;
 use bexley_types::{
-    AccountId, BatchHeader, LedgerTime, Market, MarketId, NewOrder, Timestamp, prefetch_value,
+    AccountId, BatchHeader, LedgerTime, Market, MarketId, NewOrder, PriceRange, Timestamp,
+    prefetch_value,
 };
 pub use checks::check_market_limits;
 use funds::{BalanceKey, Funds, compute_payment, get_paid_asset};
 use order_limits::{ReferencePrices, UnfilledSides};
+use phases::Phases;
 use scan_budget::ScanBudget;
 
 use super::{halts::HaltCancels, removals::SweepBudget, sessions::Sessions, timers::Timers};
@@ -33,6 +36,7 @@ pub struct PreTradeRisk {
     pub reference_prices: ReferencePrices,
     pub unfilled_sides: UnfilledSides,
     pub halt_cancels: HaltCancels,
+    pub phases: Phases,
     /// How many fills settlement has capacity for, at the start of the executing action. It is the
     /// only input that this stage takes from post-trade processing.
     pub fill_capacity: usize,
@@ -53,6 +57,7 @@ impl PreTradeRisk {
             reference_prices: ReferencePrices::default(),
             unfilled_sides: UnfilledSides::new(),
             halt_cancels: HaltCancels::default(),
+            phases: Phases::default(),
             fill_capacity: 0,
             scan_budget: ScanBudget::default(),
             sweep_budget: SweepBudget::default(),
@@ -175,7 +180,8 @@ impl PreTradeRisk {
             MatchEvent::Finished { order, reason: CloseReason::IocRemainder, .. } => {
                 self.record_unfilled_order(&order.terms);
             }
-            MatchEvent::Reduced { order, released_lots, .. } => {
+            MatchEvent::Reduced { order, released_lots, .. }
+            | MatchEvent::Released { order, lots: released_lots } => {
                 self.release_funds(order, *released_lots);
             }
             MatchEvent::Detached { order, .. } | MatchEvent::Closed { order, .. } => {
@@ -188,6 +194,7 @@ impl PreTradeRisk {
                 self.funds.add_claim(((account, asset), atoms));
             }
             MatchEvent::Rejected { .. }
+            | MatchEvent::TakerFilled { .. }
             | MatchEvent::Finished { .. }
             | MatchEvent::RemovalDeferred { .. } => {}
         }
@@ -222,6 +229,18 @@ impl MatchPolicy for PreTradeRisk {
 
     fn get_sweep_limit(&self) -> Sweep {
         self.sweep_budget.get_sweep_limit(self.ledger.get_rules_version(), self.fill_capacity)
+    }
+
+    #[inline]
+    fn find_fill_prices(&self, market: MarketId) -> Option<PriceRange> {
+        if self.phases.is_empty() && !self.ledger.has_auction_rules() {
+            return Some(PriceRange::ALL);
+        }
+        self.compute_phase(market).get_fill_prices()
+    }
+
+    fn trip_breaker(&mut self, market: MarketId, price_ticks: u64) {
+        self.start_auction(market, Some(price_ticks));
     }
 
     fn record_sweep(&mut self, sweep: Sweep) {

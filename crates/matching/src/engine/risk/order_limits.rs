@@ -9,8 +9,8 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use bexley_ledger::KeyRole;
 use bexley_types::{
-    ActionError, Ed25519PublicKey, ExecutedTransaction, GovernanceOperation, MarketId,
-    MarketLimits, MarketStatus, NewOrder, SECOND_US, Side, Timestamp, Transaction,
+    AUCTION_BAND_PPM, ActionError, Ed25519PublicKey, ExecutedTransaction, GovernanceOperation,
+    MarketId, MarketLimits, MarketStatus, NewOrder, SECOND_US, Side, Timestamp, Transaction,
     compute_band_edge,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -62,13 +62,17 @@ impl ReferencePrices {
         prices[index] = Some(Reference { price_ticks, provisional_until });
     }
 
+    pub fn set_firm_price(&mut self, market: MarketId, price_ticks: u64) {
+        self.set_price(market, price_ticks, Timestamp(0));
+    }
+
     pub fn apply_transaction(&mut self, executed: &ExecutedTransaction) {
         if let (Transaction::Governance { proposal, .. }, Ok(_)) =
             (&executed.transaction, &executed.outcome)
             && let GovernanceOperation::SetReferencePrice { market, price_ticks } =
                 proposal.operation
         {
-            self.set_price(market, price_ticks, Timestamp(0));
+            self.set_firm_price(market, price_ticks);
         }
     }
 }
@@ -165,7 +169,8 @@ impl PreTradeRisk {
         if let Some(band_ppm) = band_ppm.filter(|_| !order.is_held)
             && let Some(reference_ticks) = self.get_reference_price(market)
         {
-            let edge_ticks = compute_band_edge(reference_ticks, band_ppm, side);
+            let min_band_ppm = self.phases.find_auction(market).map_or(0, |_| AUCTION_BAND_PPM);
+            let edge_ticks = compute_band_edge(reference_ticks, band_ppm.max(min_band_ppm), side);
             if is_past_price(side, price_ticks, edge_ticks) {
                 return Err(ActionError::OutsidePriceBand { edge_ticks });
             }
@@ -196,12 +201,16 @@ impl PreTradeRisk {
             .map(|order| order.terms.price_ticks)
     }
 
-    /// Takes one step in each market with an order. Without `has_closed_orders`, every resting order
+    /// Takes one step in each market with an order, unless an auction may have crossed it. Without `has_closed_orders`, every resting order
     /// can match, so it reads none.
     pub fn advance_reference_prices(&mut self, books: &OrderBooks, has_closed_orders: bool) {
         let unfilled_sides = std::mem::take(&mut self.unfilled_sides);
         let markets = (0..self.ledger.get_markets().len() as u16).map(MarketId);
-        let markets: Vec<_> = markets.filter(|market| books.has_orders(*market)).collect();
+        let markets: Vec<_> = markets
+            .filter(|it| {
+                books.has_orders(*it) && self.phases.get_phase(*it).get_fill_prices().is_some()
+            })
+            .collect();
         for (index, &market) in markets.iter().enumerate() {
             if has_closed_orders && index.is_multiple_of(PREFETCH_MARKET_COUNT) {
                 let end_index = markets.len().min(index + PREFETCH_MARKET_COUNT);

@@ -41,6 +41,8 @@ enum Step {
     ScheduleRules,
     WaitForRules,
     SetGuardian,
+    /// Gives market 1 short auctions, and a breaker that the traders' prices trip.
+    EnableAuctions,
     ScheduleValidators {
         is_deployed: bool,
     },
@@ -79,6 +81,9 @@ impl Operator {
         let upgrade = scenario.upgrade_at_us.map(|time_us| {
             (random.draw_integer(0..scenario.rotation_count + 1), WaitUntil { time_us })
         });
+        if scenario.rotation_count > 0 && upgrade.is_none() && random.draw_bool(50) {
+            steps.extend([EnableAuctions, WaitForProposal]);
+        }
         for index in 0..=scenario.rotation_count {
             if let Some((_, wait)) = upgrade.filter(|(upgrade_index, _)| *upgrade_index == index) {
                 steps.extend([wait, ScheduleRules, WaitForProposal]);
@@ -327,6 +332,7 @@ impl Simulation {
             }
             Step::UnlistOldArchives(tier) => self.unlist_old_archives(tier),
             Step::RetireOldArchives(tier) => self.retire_old_archives(tier),
+            Step::EnableAuctions => self.propose_auctions(),
             Step::ScheduleRules => self.propose_rules(),
             Step::SetGuardian => {
                 self.set_proposal(self.genesis.create_guardian_operation(4 * SECOND_US))

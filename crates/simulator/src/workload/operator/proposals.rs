@@ -2,8 +2,9 @@
 
 use bexley_replica::Role;
 use bexley_types::{
-    BlockHeight, Epoch, EpochStatus, GovernanceOperation, GovernanceProposal, MemberRegion,
-    RulesActivation, RulesVersion, client_protocol::Query, compute_fault_limit,
+    AuctionRules, BlockHeight, Breaker, Epoch, EpochStatus, GovernanceOperation,
+    GovernanceProposal, MarketId, MemberRegion, RulesActivation, RulesVersion, SECOND_US,
+    client_protocol::Query, compute_fault_limit,
 };
 
 use crate::{checkers::RecordSummary, cluster::NodeId, simulation::Simulation};
@@ -38,6 +39,18 @@ impl Simulation {
             BlockHeight(self.checkers.ledger.get_height().0 + self.random.draw_integer(0..40));
         let activation = RulesActivation { version: RulesVersion::NEWEST, height };
         self.set_proposal(GovernanceOperation::ActivateRules(activation));
+    }
+
+    pub(super) fn propose_auctions(&mut self) {
+        let breaker = Some(Breaker { move_ppm: 2_000, window_us: SECOND_US });
+        let rules =
+            Some(AuctionRules { duration_us: self.random.draw_duration(1..1_500), breaker });
+        if self.checkers.ledger.get_rules_version() >= RulesVersion::V4 {
+            self.set_proposal(GovernanceOperation::SetAuctionRules {
+                market: Some(MarketId(1)),
+                rules,
+            });
+        }
     }
 
     /// Closes the active epoch, or else the sealed one before it, which voids the active one.
