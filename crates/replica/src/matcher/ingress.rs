@@ -378,6 +378,7 @@ impl Ingress {
         matchers: &[NodeKey],
         is_vote_syncing: bool,
     ) {
+        self.admission.set_matcher_count(matchers.len());
         let indexes = self.pending.len() - self.unsent_count..self.pending.len();
         let Some(oldest) = self.pending.get(indexes.start) else { return };
         let interval_us = context.environment.config.order_log.min_block_interval_us;
@@ -429,7 +430,9 @@ impl Ingress {
         now: MonotonicTime,
         header: &BlockHeader,
         usage: &[PayloadUsage],
+        committed_at: MonotonicTime,
     ) {
+        self.admission.record_execution_delay(now.get_us_since(committed_at));
         self.admission.advance_time(header.timestamp);
         for (digest, usage) in header.payload_digests.iter().zip(usage) {
             let is_own = self.pending.iter().any(|pending| pending.batch.get_digest() == *digest);

@@ -257,7 +257,8 @@ impl<D: Driver> ClientSession<D> {
         }
         if let Ok(ack) = &result {
             self.router.driver.report_ack_height(index, ack.log_height);
-            if self.router.record_ack(index, pending, now) {
+            let queued_at = self.backlogs.get_oldest(index).map_or(now, |it| it.submitted_at);
+            if self.router.record_ack(index, pending, now - queued_at, now) {
                 self.sequencer.start_draining(account, None);
             }
             self.congestion.record_ack(now - pending.started_at);

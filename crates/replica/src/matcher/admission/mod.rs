@@ -38,7 +38,7 @@ use self::{
     queue::FairQueue,
     recent_orders::RecentOrders,
     replay_flood::ReplayFloodDetector,
-    window::Window,
+    window::{MIN_BURST_WORK, Window},
 };
 use crate::Caller;
 
@@ -405,7 +405,7 @@ impl Admission {
                     true => self.window.get_size(),
                     false => self.window.get_burst_size(),
                 };
-                pipeline.normal + pipeline.cancel.min(window / 2) < window
+                pipeline.normal + pipeline.cancel.min(window * window::knob("CSHARE", 50) as usize / 100) < window
             }
             Lane::Excess => {
                 queued_work == 0
@@ -417,7 +417,7 @@ impl Admission {
 
     fn has_cancel_capacity(&self) -> bool {
         self.pipeline.cancel - self.pipeline.cancel_overflow
-            < CANCEL_WINDOW_COUNT * self.window.get_burst_size()
+            < CANCEL_WINDOW_COUNT * self.window.get_burst_size().max(MIN_BURST_WORK)
             && self.pipeline.get_unpaced_work() < MAX_PIPELINE_WORK
     }
 
@@ -468,6 +468,7 @@ impl Admission {
         }
         let is_backlogged = self.queue.get_lane_work(Lane::Normal) > 0;
         self.backlogged_at = is_backlogged.then(|| self.backlogged_at.unwrap_or(now));
+        self.window.record_backlog(now, is_backlogged);
     }
 
     /// Returns when `release_queued` must run next, if a request waits only for time to pass.
@@ -517,6 +518,14 @@ impl Admission {
         families: &Families,
     ) {
         self.meter.refresh_accounts(account_count, multipliers, families);
+    }
+
+    pub fn set_matcher_count(&mut self, matcher_count: usize) {
+        self.window.matcher_count = matcher_count;
+    }
+
+    pub fn record_execution_delay(&mut self, delay_us: u64) {
+        self.window.execution_delay_us = delay_us;
     }
 
     pub fn advance_time(&mut self, log_time: Timestamp) {

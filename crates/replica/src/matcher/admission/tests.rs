@@ -8,7 +8,7 @@ use bexley_types::{
 };
 
 use super::{
-    window::{MIN_BURST_WORK, MIN_WINDOW_WORK},
+    window::{MAX_DELAY_TARGET_US, MIN_BURST_WORK, MIN_WINDOW_WORK},
     *,
 };
 use crate::{
@@ -326,11 +326,10 @@ fn simulate_window(round_trip_us: u64) -> usize {
 
 #[test]
 fn the_window_covers_the_round_trip_and_a_bounded_queue() {
-    const DELAY_TARGET_US: u64 = 60_000;
     for round_trip_us in [10_000, 100_000] {
         // By Little's law, at 50 µs per action. The base latency includes one request of 64 actions,
         // and the last released request may exceed the window.
-        let target_count = ((round_trip_us + DELAY_TARGET_US) / 50) as usize + MIN_WINDOW_WORK;
+        let target_count = ((round_trip_us + MAX_DELAY_TARGET_US) / 50) as usize + MIN_WINDOW_WORK;
         let expected_counts = target_count..=target_count + 2 * 64;
         let action_count = simulate_window(round_trip_us);
         assert!(
