@@ -54,28 +54,33 @@ pub struct TraceSummary {
     pub peak_rate: u64,
     /// The time of the last row of any shard.
     pub duration_us: u64,
-    /// Indexed by `AccountId`: whether the shard has a row of the account.
-    pub is_active: Vec<bool>,
+    /// Indexed by `AccountId`: the account's rows, if it is the shard's.
+    pub account_row_counts: Vec<u32>,
 }
 
 /// Reads the whole trace, so that a bad row is reported before anything is sent.
 pub fn summarize_trace(path: &Path, shard: Shard, account_count: u32) -> Result<TraceSummary> {
     let mut reader = TraceReader::open(path)?;
     let progress = create_progress_bar("Checking the trace", reader.get_byte_count());
-    let is_active = vec![false; account_count as usize];
-    let mut summary = TraceSummary { row_count: 0, peak_rate: 0, duration_us: 0, is_active };
+    let account_row_counts = vec![0; account_count as usize];
+    let mut summary =
+        TraceSummary { row_count: 0, peak_rate: 0, duration_us: 0, account_row_counts };
     let mut period_row_count = 0;
     while let Some(TraceRow { time_us, account, .. }) = reader.read_row()? {
-        let is_active = summary.is_active.get_mut(account.0 as usize).with_context(|| {
-            let position = reader.describe_position();
-            format!("{position}: account {account} is not below the account count {account_count}")
-        })?;
-        *is_active = shard.contains(account);
-        summary.row_count += u64::from(*is_active);
+        let row_count =
+            summary.account_row_counts.get_mut(account.0 as usize).with_context(|| {
+                let position = reader.describe_position();
+                format!(
+                    "{position}: account {account} is not below the account count {account_count}"
+                )
+            })?;
+        let is_active = shard.contains(account);
+        *row_count = row_count.saturating_add(is_active.into());
+        summary.row_count += u64::from(is_active);
         if time_us / PEAK_PERIOD_US != summary.duration_us / PEAK_PERIOD_US {
             period_row_count = 0;
         }
-        period_row_count += u64::from(*is_active);
+        period_row_count += u64::from(is_active);
         summary.peak_rate = summary.peak_rate.max(period_row_count * (SECOND_US / PEAK_PERIOD_US));
         summary.duration_us = time_us;
         if summary.row_count % (1 << 16) == 1 {

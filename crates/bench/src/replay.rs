@@ -85,7 +85,7 @@ pub fn replay_trace(
 ) -> Result<Measurements> {
     let shard = options.shard.unwrap_or_default();
     let summary = summarize_trace(trace, shard, cluster.manifest.account_count)?;
-    let keys = Arc::new(AccountKeys::derive(cluster, &summary.is_active));
+    let keys = Arc::new(AccountKeys::derive(cluster, &summary.account_row_counts));
     let (history, history_writer) =
         options.history.as_deref().map(History::create).transpose()?.unzip();
     let (runtime, clients) = connect_clients(cluster, &summary, options, history.as_ref())?;
@@ -143,7 +143,12 @@ fn connect_clients(
         .enable_all()
         .build()?;
     let observer = history.map(History::create_attempt_observer);
-    let clients = runtime.block_on(ClientPool::connect(cluster, client_count, observer))?;
+    let clients = runtime.block_on(ClientPool::connect(
+        cluster,
+        client_count,
+        &summary.account_row_counts,
+        observer,
+    ))?;
     Ok((runtime, clients))
 }
 

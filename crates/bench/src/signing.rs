@@ -43,15 +43,15 @@ pub struct AccountKeys {
 
 impl AccountKeys {
     /// Deriving a key costs as much as a signature, so it happens before the run.
-    pub fn derive(cluster: &Cluster, is_active: &[bool]) -> Self {
+    pub fn derive(cluster: &Cluster, account_row_counts: &[u32]) -> Self {
         let _spinner = create_spinner("Deriving account keys");
         let (crypto, seed) = (NativeCrypto::new_shared(), cluster.manifest.account_seed);
-        let derive_signer = |(index, is_active): (usize, &bool)| {
-            is_active.then(|| {
+        let derive_signer = |(index, row_count): (usize, &u32)| {
+            (*row_count > 0).then(|| {
                 crypto.create_ed25519_signer(&derive_test_seed(seed, AccountId(index as u32)))
             })
         };
-        let signers = is_active.par_iter().enumerate().map(derive_signer).collect();
+        let signers = account_row_counts.par_iter().enumerate().map(derive_signer).collect();
         Self { chain_id: cluster.genesis.compute_chain_id(), signers }
     }
 

@@ -170,17 +170,14 @@ impl<D: Driver> Router<D> {
     }
 
     /// Returns whether the account, which is never idle, should drain and move to a faster link.
-    /// `backlog_delay` is the wait in the link's backlog, which holds most of a slow matcher's delay.
     pub fn record_ack(
         &mut self,
         link_index: usize,
         pending: &PendingRequest<D::Caller>,
-        backlog_delay: Duration,
         now: MonotonicTime,
     ) -> bool {
-        static OFF: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var_os("NOBD").is_some()); let backlog_delay = if *OFF { Duration::ZERO } else { backlog_delay }; //DIAG
         self.links[link_index].record_ack(now - pending.started_at);
-        self.steering.record_ack(link_index, now - pending.started_at + backlog_delay, now);
+        self.steering.record_ack(link_index, now - pending.started_at, now);
         let account = pending.get_account();
         let faster_index = self.steering.find_much_faster_link(link_index, account.0 as usize);
         let Some(faster_index) = faster_index.filter(|it| self.links[*it].has_spare_capacity())

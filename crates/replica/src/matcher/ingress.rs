@@ -430,9 +430,7 @@ impl Ingress {
         now: MonotonicTime,
         header: &BlockHeader,
         usage: &[PayloadUsage],
-        committed_at: MonotonicTime,
     ) {
-        self.admission.record_execution_delay(now.get_us_since(committed_at));
         self.admission.advance_time(header.timestamp);
         for (digest, usage) in header.payload_digests.iter().zip(usage) {
             let is_own = self.pending.iter().any(|pending| pending.batch.get_digest() == *digest);

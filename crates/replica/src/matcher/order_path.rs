@@ -141,7 +141,7 @@ impl Matcher {
     pub(super) fn handle_order_log_events(&mut self, context: &mut Context<'_>) {
         while let Some(event) = self.chains.order_log_application.take_event() {
             match event {
-                OrderLogEvent::UsageReported { block, usage, committed_at } => {
+                OrderLogEvent::UsageReported(block, usage) => {
                     let view = self.chains.order_log_application.get_view();
                     if let Some(multipliers) = &view.allowances {
                         self.ingress.refresh_accounts(
@@ -150,7 +150,7 @@ impl Matcher {
                             &view.families,
                         );
                     }
-                    self.ingress.record_usage(context.now, block.get_header(), &usage, committed_at);
+                    self.ingress.record_usage(context.now, block.get_header(), &usage);
                 }
                 OrderLogEvent::RequestsExecuted { digest, results } => {
                     self.ingress.complete_batch(context, &digest, &results);

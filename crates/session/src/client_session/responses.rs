@@ -257,8 +257,7 @@ impl<D: Driver> ClientSession<D> {
         }
         if let Ok(ack) = &result {
             self.router.driver.report_ack_height(index, ack.log_height);
-            let queued_at = self.backlogs.get_oldest(index).map_or(now, |it| it.submitted_at);
-            if self.router.record_ack(index, pending, now - queued_at, now) {
+            if self.router.record_ack(index, pending, now) {
                 self.sequencer.start_draining(account, None);
             }
             self.congestion.record_ack(now - pending.started_at);

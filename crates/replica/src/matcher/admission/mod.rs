@@ -405,7 +405,7 @@ impl Admission {
                     true => self.window.get_size(),
                     false => self.window.get_burst_size(),
                 };
-                pipeline.normal + pipeline.cancel.min(window * window::knob("CSHARE", 50) as usize / 100) < window
+                pipeline.normal + pipeline.cancel.min(window / 2) < window
             }
             Lane::Excess => {
                 queued_work == 0
@@ -522,10 +522,6 @@ impl Admission {
 
     pub fn set_matcher_count(&mut self, matcher_count: usize) {
         self.window.matcher_count = matcher_count;
-    }
-
-    pub fn record_execution_delay(&mut self, delay_us: u64) {
-        self.window.execution_delay_us = delay_us;
     }
 
     pub fn advance_time(&mut self, log_time: Timestamp) {

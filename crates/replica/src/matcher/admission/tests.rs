@@ -290,6 +290,29 @@ fn a_cancel_takes_no_excess_orders_around_the_queue() {
 }
 
 #[test]
+fn only_a_lasting_backlog_gets_the_large_window() {
+    let (mut window, mut now) = (Window::default(), START);
+    window.matcher_count = 12;
+    // Returns the least window, and the one for 100 actions in each millisecond at a latency of 20 ms.
+    let mut run_for_ms = |duration_ms: u64, is_backlogged| {
+        for _ in 0..duration_ms / 20 {
+            window.record_backlog(now, is_backlogged);
+            now = now.add_us(20_000);
+            window.record_batch(now, 20_000, 2_000, 2_000);
+        }
+        let size = window.get_size();
+        window.record_batch(now, 20_000, 1, 1);
+        (window.get_burst_size(), size - MIN_WINDOW_WORK)
+    };
+    let (burst_sizes, lasting_sizes) = ((MIN_BURST_WORK / 3, 3_500), (MIN_BURST_WORK, 8_000));
+    assert_eq!(run_for_ms(3_000, false), burst_sizes);
+    assert_eq!(run_for_ms(500, true), burst_sizes);
+    assert_eq!(run_for_ms(5_000, true), lasting_sizes);
+    assert_eq!(run_for_ms(1_000, false), lasting_sizes);
+    assert_eq!(run_for_ms(1_100, false), burst_sizes);
+}
+
+#[test]
 fn a_stall_enlarges_the_window_and_does_not_count_toward_the_wait() {
     let mut matcher = TestMatcher::new();
     matcher.fill_pipeline(create_amend(0), MIN_BURST_WORK);

@@ -6,21 +6,18 @@
 use bexley_types::{MILLISECOND_US, MonotonicTime};
 
 /// A burst gets small blocks, so that its cancels stay fast while its orders wait.
-const MIN_DELAY_TARGET_US: u64 = 25 * MILLISECOND_US;
+const MIN_DELAY_TARGET_US: u64 = 15 * MILLISECOND_US;
 /// Near capacity, blocks are large and take this much longer than small ones.
-pub(super) const MAX_DELAY_TARGET_US: u64 = 100 * MILLISECOND_US;
-/// Between these values of `DelayTarget::backlog_us`, the target rises from the one to the other.
-const RISE_START_US: u64 = 750 * MILLISECOND_US;
-const RISE_END_US: u64 = 1_750 * MILLISECOND_US;
-const MAX_BACKLOG_US: u64 = 3_000 * MILLISECOND_US;
-/// An executor whose final blocks wait longer is saturated, so larger blocks would add no throughput.
-const MAX_EXECUTION_DELAY_US: u64 = 10 * MILLISECOND_US;
-pub(crate) fn knob(name: &'static str, default: u64) -> u64 { thread_local! { static C: std::cell::RefCell<Vec<(&'static str, u64)>> = Default::default(); } C.with_borrow_mut(|c| c.iter().find(|it| it.0 == name).map(|it| it.1).unwrap_or_else(|| { let v = std::env::var(name).map_or(default, |it| it.parse().unwrap()); c.push((name, v)); v })) } //DIAG
+pub(super) const MAX_DELAY_TARGET_US: u64 = 60 * MILLISECOND_US;
+/// Between these values of `BacklogClock::backlog_us`, the target rises from the first to the second.
+const RISE_START_US: u64 = 500 * MILLISECOND_US;
+const RISE_END_US: u64 = 900 * MILLISECOND_US;
+const MAX_BACKLOG_US: u64 = 1_500 * MILLISECOND_US;
 /// Twelve such windows carry 60,000 actions/s at a latency 100 ms above the target.
 pub(super) const MIN_WINDOW_WORK: usize = 512;
 /// The least window for a burst, so that jitter holds no order.
 pub(super) const MIN_BURST_WORK: usize = 2_048;
-/// One block takes all matchers' windows, so more matchers than this share their least ones.
+/// One block takes all matchers' windows, so in a burst more matchers than this share their least ones.
 const FULL_BURST_MATCHER_COUNT: usize = 4;
 /// A slow log executes `MIN_BURST_WORK` of every matcher in this time.
 const BURST_PERIOD_US: u64 = 100 * MILLISECOND_US;
@@ -81,17 +78,17 @@ impl BaseLatency {
     }
 }
 
-/// The queueing delay that the window permits. The log's throughput grows with it, and so does every
-/// cancel's latency, so it rises only for a backlog that lasts. See `journal/burst-window.md`.
+/// Tells a burst from a lasting backlog. The log's throughput grows with the window, and so does every
+/// cancel's latency, so only the latter gets a large one. See `journal/burst-window.md`.
 #[derive(Default)]
-struct DelayTarget {
-    /// The time with a backlog that a larger window could serve, less half of the other time.
+struct BacklogClock {
+    /// The time with a backlog, less half of the time without one.
     backlog_us: u64,
     updated_at: MonotonicTime,
     is_backlogged: bool,
 }
 
-impl DelayTarget {
+impl BacklogClock {
     fn record_backlog(&mut self, now: MonotonicTime, is_backlogged: bool) {
         let elapsed_us = now.get_us_since(std::mem::replace(&mut self.updated_at, now));
         self.backlog_us = match std::mem::replace(&mut self.is_backlogged, is_backlogged) {
@@ -100,22 +97,18 @@ impl DelayTarget {
         };
     }
 
-    fn get_delay_us(&self) -> u64 {
-        #[allow(non_snake_case)] let (MIN, MAX) = (knob("MINT", 25) * 1000, knob("MAXT", 100) * 1000); //DIAG
+    /// Returns `burst_value` in a burst, `lasting_value` for a lasting backlog, or a value between them.
+    fn interpolate(&self, burst_value: u64, lasting_value: u64) -> u64 {
         let rise_us = self.backlog_us.clamp(RISE_START_US, RISE_END_US) - RISE_START_US;
-        return MIN + (MAX - MIN) * rise_us / (RISE_END_US - RISE_START_US); //DIAG
-        MIN_DELAY_TARGET_US
-            + (MAX_DELAY_TARGET_US - MIN_DELAY_TARGET_US) * rise_us / (RISE_END_US - RISE_START_US)
+        burst_value + (lasting_value - burst_value) * rise_us / (RISE_END_US - RISE_START_US)
     }
 }
 
 #[derive(Default)]
 pub(super) struct Window {
     pub matcher_count: usize,
-    /// The time from the last block's commit to its results.
-    pub execution_delay_us: u64,
     base_latency: BaseLatency,
-    delay_target: DelayTarget,
+    backlog_clock: BacklogClock,
     /// The throughput times the target latency. The window exceeds it by `MIN_WINDOW_WORK`, so it
     /// shrinks gradually as the latency passes the target.
     target_work: usize,
@@ -136,10 +129,10 @@ impl Window {
     pub fn get_burst_size(&self) -> usize {
         let latency_us = self.base_latency.estimate_us.max(self.stall_us);
         let burst_work = match latency_us / BURST_PERIOD_US {
-            0 if knob("SHARE", 1) == 0 => MIN_BURST_WORK, //DIAG
             0 => {
-                MIN_BURST_WORK * FULL_BURST_MATCHER_COUNT
-                    / self.matcher_count.max(FULL_BURST_MATCHER_COUNT)
+                let shared_work = MIN_BURST_WORK * FULL_BURST_MATCHER_COUNT
+                    / self.matcher_count.max(FULL_BURST_MATCHER_COUNT);
+                self.backlog_clock.interpolate(shared_work as u64, MIN_BURST_WORK as u64) as usize
             }
             period_count => (MIN_BURST_WORK * period_count as usize).min(MAX_BURST_WORK),
         };
@@ -148,9 +141,7 @@ impl Window {
 
     /// With `is_backlogged`, requests wait for the window from `now` on.
     pub fn record_backlog(&mut self, now: MonotonicTime, is_backlogged: bool) {
-        let has_idle_executor = self.execution_delay_us <= MAX_EXECUTION_DELAY_US;
-        let has_idle_executor = self.execution_delay_us <= 1000 * knob("EXEC", 10); //DIAG
-        self.delay_target.record_backlog(now, is_backlogged && has_idle_executor);
+        self.backlog_clock.record_backlog(now, is_backlogged);
     }
 
     /// A large pipeline may itself cause the wait, which must then not make the next one larger.
@@ -171,7 +162,8 @@ impl Window {
         self.base_latency.record_sample(now, latency_us, self.get_size().min(pipeline_work));
         (self.stall_us, self.last_pipeline_work) = (0, pipeline_work);
         let base_us = self.base_latency.estimate_us;
-        let target_us = base_us + self.delay_target.get_delay_us().max(base_us / 2);
+        let delay_us = self.backlog_clock.interpolate(MIN_DELAY_TARGET_US, MAX_DELAY_TARGET_US);
+        let target_us = base_us + delay_us.max(base_us / 2);
         // By Little's law, the throughput is `pipeline_work / latency_us`. A batch's weight is its part
         // of the pipeline, so the mean spans one round trip however many results arrive together.
         let (work, pipeline_work) = (work as u64, pipeline_work.max(work).max(1) as u64);

@@ -36,8 +36,8 @@ const MAX_QUEUED_SETTLEMENT_BLOCKS: u64 = 512;
 
 /// What the matcher acts on, in this order.
 pub(super) enum OrderLogEvent {
-    /// What each payload of `block` cost its accounts. It precedes the results.
-    UsageReported { block: Block, usage: Vec<PayloadUsage>, committed_at: MonotonicTime },
+    /// What each payload of this block cost its accounts. It precedes the results.
+    UsageReported(Block, Vec<PayloadUsage>),
     /// The final results of the request batch `digest`.
     RequestsExecuted {
         digest: Digest,
@@ -283,7 +283,7 @@ impl Application for OrderLogApplication {
                     requests = usage.iter().map(|it| it.charges.len()).sum::<usize>(),
                     "block executed"
                 );
-                self.events.push_back(OrderLogEvent::UsageReported { block: block.clone(), usage, committed_at });
+                self.events.push_back(OrderLogEvent::UsageReported(block.clone(), usage));
                 for (&digest, results) in block.get_header().payload_digests.iter().zip(results) {
                     self.events.push_back(OrderLogEvent::RequestsExecuted { digest, results });
                 }
