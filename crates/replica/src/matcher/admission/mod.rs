@@ -38,7 +38,7 @@ use self::{
     queue::FairQueue,
     recent_orders::RecentOrders,
     replay_flood::ReplayFloodDetector,
-    window::{MIN_BURST_WORK, Window},
+    window::Window,
 };
 use crate::Caller;
 
@@ -403,7 +403,7 @@ impl Admission {
             Lane::Normal => {
                 let window = match self.is_overload_sustained(now) {
                     true => self.window.get_size(),
-                    false => self.window.get_burst_size(),
+                    false => self.window.get_order_burst_size(),
                 };
                 pipeline.normal + pipeline.cancel.min(window / 2) < window
             }
@@ -417,7 +417,7 @@ impl Admission {
 
     fn has_cancel_capacity(&self) -> bool {
         self.pipeline.cancel - self.pipeline.cancel_overflow
-            < CANCEL_WINDOW_COUNT * self.window.get_burst_size().max(MIN_BURST_WORK)
+            < CANCEL_WINDOW_COUNT * self.window.get_burst_size()
             && self.pipeline.get_unpaced_work() < MAX_PIPELINE_WORK
     }
 
@@ -468,7 +468,6 @@ impl Admission {
         }
         let is_backlogged = self.queue.get_lane_work(Lane::Normal) > 0;
         self.backlogged_at = is_backlogged.then(|| self.backlogged_at.unwrap_or(now));
-        self.window.record_backlog(now, is_backlogged);
     }
 
     /// Returns when `release_queued` must run next, if a request waits only for time to pass.

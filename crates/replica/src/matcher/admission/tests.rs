@@ -8,7 +8,7 @@ use bexley_types::{
 };
 
 use super::{
-    window::{MAX_DELAY_TARGET_US, MIN_BURST_WORK, MIN_WINDOW_WORK},
+    window::{MIN_BURST_WORK, MIN_WINDOW_WORK},
     *,
 };
 use crate::{
@@ -290,26 +290,27 @@ fn a_cancel_takes_no_excess_orders_around_the_queue() {
 }
 
 #[test]
-fn only_a_lasting_backlog_gets_the_large_window() {
-    let (mut window, mut now) = (Window::default(), START);
-    window.matcher_count = 12;
-    // Returns the least window, and the one for 100 actions in each millisecond at a latency of 20 ms.
-    let mut run_for_ms = |duration_ms: u64, is_backlogged| {
-        for _ in 0..duration_ms / 20 {
-            window.record_backlog(now, is_backlogged);
-            now = now.add_us(20_000);
-            window.record_batch(now, 20_000, 2_000, 2_000);
+fn a_sudden_burst_gets_a_small_window_and_a_lasting_load_the_whole_one() {
+    let (mut matcher, calm_work) = (TestMatcher::new(), 4 * MIN_BURST_WORK / 16);
+    matcher.admission.set_matcher_count(16);
+    // Returns the last round's work.
+    let mut run_rounds = |round_count, request_count| {
+        let mut work = 0;
+        for _ in 0..round_count {
+            for _ in 0..request_count * usize::from(!matcher.admission.has_queue()) {
+                matcher.send_actions(MAKER, vec![create_amend(0); 64]);
+            }
+            work = 64 * matcher.complete_requests().len();
         }
-        let size = window.get_size();
-        window.record_batch(now, 20_000, 1, 1);
-        (window.get_burst_size(), size - MIN_WINDOW_WORK)
+        work
     };
-    let (burst_sizes, lasting_sizes) = ((MIN_BURST_WORK / 3, 3_500), (MIN_BURST_WORK, 8_000));
-    assert_eq!(run_for_ms(3_000, false), burst_sizes);
-    assert_eq!(run_for_ms(500, true), burst_sizes);
-    assert_eq!(run_for_ms(5_000, true), lasting_sizes);
-    assert_eq!(run_for_ms(1_000, false), lasting_sizes);
-    assert_eq!(run_for_ms(1_100, false), burst_sizes);
+    assert_eq!(run_rounds(100, 1), 64);
+    assert_eq!(run_rounds(4, 32), calm_work);
+    // Four seconds at half of the burst's load.
+    assert_eq!(run_rounds(200, 16), 1_024);
+    assert_eq!(run_rounds(1, 32), 2_048);
+    assert_eq!(run_rounds(400, 1), 64);
+    assert_eq!(run_rounds(1, 32), calm_work);
 }
 
 #[test]
@@ -349,10 +350,11 @@ fn simulate_window(round_trip_us: u64) -> usize {
 
 #[test]
 fn the_window_covers_the_round_trip_and_a_bounded_queue() {
+    const DELAY_TARGET_US: u64 = 60_000;
     for round_trip_us in [10_000, 100_000] {
         // By Little's law, at 50 µs per action. The base latency includes one request of 64 actions,
         // and the last released request may exceed the window.
-        let target_count = ((round_trip_us + MAX_DELAY_TARGET_US) / 50) as usize + MIN_WINDOW_WORK;
+        let target_count = ((round_trip_us + DELAY_TARGET_US) / 50) as usize + MIN_WINDOW_WORK;
         let expected_counts = target_count..=target_count + 2 * 64;
         let action_count = simulate_window(round_trip_us);
         assert!(

@@ -5,24 +5,21 @@
 
 use bexley_types::{MILLISECOND_US, MonotonicTime};
 
-/// A burst gets small blocks, so that its cancels stay fast while its orders wait.
-const MIN_DELAY_TARGET_US: u64 = 15 * MILLISECOND_US;
 /// Near capacity, blocks are large and take this much longer than small ones.
-pub(super) const MAX_DELAY_TARGET_US: u64 = 60 * MILLISECOND_US;
-/// Between these values of `BacklogClock::backlog_us`, the target rises from the first to the second.
-const RISE_START_US: u64 = 500 * MILLISECOND_US;
-const RISE_END_US: u64 = 900 * MILLISECOND_US;
-const MAX_BACKLOG_US: u64 = 1_500 * MILLISECOND_US;
+const DELAY_TARGET_US: u64 = 60 * MILLISECOND_US;
 /// Twelve such windows carry 60,000 actions/s at a latency 100 ms above the target.
 pub(super) const MIN_WINDOW_WORK: usize = 512;
 /// The least window for a burst, so that jitter holds no order.
 pub(super) const MIN_BURST_WORK: usize = 2_048;
-/// One block takes all matchers' windows, so in a burst more matchers than this share their least ones.
-const FULL_BURST_MATCHER_COUNT: usize = 4;
 /// A slow log executes `MIN_BURST_WORK` of every matcher in this time.
 const BURST_PERIOD_US: u64 = 100 * MILLISECOND_US;
 /// Half of the pipeline's limit, which leaves room for cancels.
 const MAX_BURST_WORK: usize = super::MAX_PIPELINE_WORK / 2;
+/// A burst may use this multiple of the pipeline's mean work over about `USAGE_PERIOD_US`.
+const MAX_USAGE_FACTOR: u64 = 4;
+const USAGE_PERIOD_US: u64 = 2_000 * MILLISECOND_US;
+/// After a calm period, all matchers together may use this much, because one block takes it all.
+const CALM_TOTAL_WORK: usize = 4 * MIN_BURST_WORK;
 const LATENCY_PERIOD_US: u64 = 500 * MILLISECOND_US;
 /// More periods with a small window than one stall spans.
 const MIN_SMALL_PERIOD_COUNT: u64 = 4;
@@ -78,37 +75,10 @@ impl BaseLatency {
     }
 }
 
-/// Tells a burst from a lasting backlog. The log's throughput grows with the window, and so does every
-/// cancel's latency, so only the latter gets a large one. See `journal/burst-window.md`.
-#[derive(Default)]
-struct BacklogClock {
-    /// The time with a backlog, less half of the time without one.
-    backlog_us: u64,
-    updated_at: MonotonicTime,
-    is_backlogged: bool,
-}
-
-impl BacklogClock {
-    fn record_backlog(&mut self, now: MonotonicTime, is_backlogged: bool) {
-        let elapsed_us = now.get_us_since(std::mem::replace(&mut self.updated_at, now));
-        self.backlog_us = match std::mem::replace(&mut self.is_backlogged, is_backlogged) {
-            true => (self.backlog_us + elapsed_us).min(MAX_BACKLOG_US),
-            false => self.backlog_us.saturating_sub(elapsed_us / 2),
-        };
-    }
-
-    /// Returns `burst_value` in a burst, `lasting_value` for a lasting backlog, or a value between them.
-    fn interpolate(&self, burst_value: u64, lasting_value: u64) -> u64 {
-        let rise_us = self.backlog_us.clamp(RISE_START_US, RISE_END_US) - RISE_START_US;
-        burst_value + (lasting_value - burst_value) * rise_us / (RISE_END_US - RISE_START_US)
-    }
-}
-
 #[derive(Default)]
 pub(super) struct Window {
     pub matcher_count: usize,
     base_latency: BaseLatency,
-    backlog_clock: BacklogClock,
     /// The throughput times the target latency. The window exceeds it by `MIN_WINDOW_WORK`, so it
     /// shrinks gradually as the latency passes the target.
     target_work: usize,
@@ -116,6 +86,9 @@ pub(super) struct Window {
     stall_us: u64,
     /// The pipeline's work at the last result.
     last_pipeline_work: usize,
+    /// The sum of each batch's work times its latency, which decays over `USAGE_PERIOD_US`.
+    usage_work_us: u64,
+    last_result_at: MonotonicTime,
 }
 
 impl Window {
@@ -128,20 +101,19 @@ impl Window {
     /// per block, and a second block would come too late for the rest.
     pub fn get_burst_size(&self) -> usize {
         let latency_us = self.base_latency.estimate_us.max(self.stall_us);
-        let burst_work = match latency_us / BURST_PERIOD_US {
-            0 => {
-                let shared_work = MIN_BURST_WORK * FULL_BURST_MATCHER_COUNT
-                    / self.matcher_count.max(FULL_BURST_MATCHER_COUNT);
-                self.backlog_clock.interpolate(shared_work as u64, MIN_BURST_WORK as u64) as usize
-            }
-            period_count => (MIN_BURST_WORK * period_count as usize).min(MAX_BURST_WORK),
-        };
+        let delay_count = (latency_us / BURST_PERIOD_US).max(1);
+        let burst_work = (MIN_BURST_WORK * delay_count as usize).min(MAX_BURST_WORK);
         self.get_size().max(burst_work)
     }
 
-    /// With `is_backlogged`, requests wait for the window from `now` on.
-    pub fn record_backlog(&mut self, now: MonotonicTime, is_backlogged: bool) {
-        self.backlog_clock.record_backlog(now, is_backlogged);
+    /// Returns the burst size for orders. A sudden burst gets small blocks, so that its cancels stay fast
+    /// while its orders wait. A steady load never meets that limit. See `journal/burst-window.md`.
+    pub fn get_order_burst_size(&self) -> usize {
+        if self.base_latency.estimate_us.max(self.stall_us) >= BURST_PERIOD_US {
+            return self.get_burst_size();
+        }
+        let usage_limit = (MAX_USAGE_FACTOR * self.usage_work_us / USAGE_PERIOD_US) as usize;
+        self.get_burst_size().min(usage_limit.max(CALM_TOTAL_WORK / self.matcher_count.max(1)))
     }
 
     /// A large pipeline may itself cause the wait, which must then not make the next one larger.
@@ -161,9 +133,12 @@ impl Window {
     ) {
         self.base_latency.record_sample(now, latency_us, self.get_size().min(pipeline_work));
         (self.stall_us, self.last_pipeline_work) = (0, pipeline_work);
+        let elapsed_us = now.get_us_since(std::mem::replace(&mut self.last_result_at, now));
+        self.usage_work_us -= self.usage_work_us / MILLISECOND_US * elapsed_us.min(USAGE_PERIOD_US)
+            / (USAGE_PERIOD_US / MILLISECOND_US);
+        self.usage_work_us += work as u64 * latency_us.min(USAGE_PERIOD_US);
         let base_us = self.base_latency.estimate_us;
-        let delay_us = self.backlog_clock.interpolate(MIN_DELAY_TARGET_US, MAX_DELAY_TARGET_US);
-        let target_us = base_us + delay_us.max(base_us / 2);
+        let target_us = base_us + DELAY_TARGET_US.max(base_us / 2);
         // By Little's law, the throughput is `pipeline_work / latency_us`. A batch's weight is its part
         // of the pipeline, so the mean spans one round trip however many results arrive together.
         let (work, pipeline_work) = (work as u64, pipeline_work.max(work).max(1) as u64);
