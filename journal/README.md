@@ -46,6 +46,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [cancels-under-overload](cancels-under-overload.md) | The queues that delay a cancel |
 | [sdk-under-overload](sdk-under-overload.md) | The SDK's long steps, which delayed cancels by seconds |
 | [cancel-copies](cancel-copies.md) | A second matcher for a cancel while its own is slow |
+| [burst-window](burst-window.md) | A small admission window for sudden bursts, so that cancels stay fast |
 | [late-voters](late-voters.md) | Slow leaders set the ack's tail, and are now skipped |
 | [order-path-model](order-path-model.md) | Twelve matchers and the SDK on simulated time, and the packet variants |
 | [signed-sessions](signed-sessions.md) | How the engine keeps a client's order |

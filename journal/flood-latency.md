@@ -49,3 +49,10 @@ One bucket for all matchers would be exact, but they would all release at the mo
 | A connection paused only after its whole buffer | Over 20 s | |
 | It pauses at its next frame | 0.01 s | 2,789 MiB of decoded frames |
 | And it is closed if more than 512 frames wait | 0.05 s | 147 MiB |
+
+## `colluding-orders`, again
+
+One pinned run with 4 matchers at `936f8dee`, on a machine that also compiled, gave 1.88 times calm, and its `control` 1.34. The median rose only from 5.9 to 6.8 ms, and the slowest ack of seconds 2 to 10 was 14 to 22 ms, against 13 to 40 in the control.
+The first second's was 63. So with cores of their own, the p99 is set by the flood's first tenth of a second, in which 400 connections open and each matcher admits a whole window of orders and two of cancels. Without pinning, the median rose from 8 to 21 ms.
+
+Counting an account's unexecuted work against its allowance would not help, because 20 accounts with one full request each already fill those windows. The [smaller window for bursts](burst-window.md) lowers the orders' part with 12 matchers. That was not measured.

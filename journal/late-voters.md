@@ -14,7 +14,7 @@ The hosts took 44% and 29% of two machines' time, about 15% of two more, and und
 | **And without the views in and just after their terms** | **27 / 51** | **40 / 67** | 39 / 141 |
 
 Steering had already moved most accounts away from the slow origins. But each machine still led once in every rotation. A slow leader ends its term after nine blocks, and one term of 15 views at a median of 52 ms held 1.7% of the
-first run's requests. The others' views took 9 to 11 ms. Bursts have another cause.
+first run's requests. The others' views took 9 to 11 ms. Bursts have [another cause](burst-window.md).
 
 ## Choice
 

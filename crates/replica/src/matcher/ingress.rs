@@ -259,6 +259,7 @@ impl Ingress {
 
     /// Refuses the requests of connections that have sent invalid signatures since their arrival.
     fn take_next_batch(&mut self, context: &mut Context<'_>) -> Vec<WaitingRequest> {
+        self.admission.advance_cancels();
         let (released, mut byte_count) = (&mut self.admission.released, REQUEST_BYTES);
         let even_count = released.len().div_ceil(released.len().div_ceil(MAX_BATCH_REQUEST_COUNT));
         let request_count = (released.iter().take(even_count))
@@ -524,6 +525,38 @@ mod tests {
         ingress.admission.released.resize_with(256, create_waiting);
         let request_count = ingress.take_next_batch(&mut fixture.create_context()).len();
         assert!((1..=MAX_BATCH_ACTION_COUNT / 256).contains(&request_count), "{request_count}");
+    }
+
+    #[test]
+    fn only_a_sessions_cancel_passes_many_orders_that_await_their_checks() {
+        let (mut fixture, mut ingress) = (Fixture::new(), Ingress::new());
+        let cancel = Action::CancelAll { market: None };
+        let header = SessionHeader {
+            session_id: SessionId(1),
+            sequence: 1,
+            floor: 0,
+            requires_switch: false,
+        };
+        let [order, sessionless_cancel, session_cancel] =
+            [vec![create_amend(0)], vec![cancel], vec![cancel, Action::Session(header)]]
+                .map(|actions| sign_request(&fixture, actions));
+        for call_id in 0..1_004 {
+            let (signed, predecessor_ids) = match call_id {
+                1_000 => (&sessionless_cancel, vec![]),
+                1_001 => (&session_cancel, vec![1]),
+                1 | 1_002.. => (&session_cancel, vec![]),
+                _ => (&order, vec![]),
+            };
+            let caller = Caller { connection_id: 0, call_id };
+            ingress.add_request(START, caller, signed.clone(), predecessor_ids).unwrap();
+        }
+        let context = &mut fixture.create_context();
+        ingress.validate_requests(context, |_| true);
+        let mut call_ids = Vec::new();
+        while !ingress.admission.released.is_empty() {
+            call_ids.extend(ingress.take_next_batch(context).iter().map(|it| it.caller.call_id));
+        }
+        assert!(call_ids.into_iter().eq((1_002..1_004).chain(0..1_002)));
     }
 
     #[test]

@@ -48,6 +48,9 @@ const CANCEL_WINDOW_COUNT: usize = 2;
 const MAX_CANCEL_OVERFLOW_WORK: usize = 16_384;
 /// Even a cancel that can remove an order waits above this.
 const MAX_PIPELINE_WORK: usize = 32_768;
+/// A block's results release thousands of orders at once, whose signature checks take several rounds. A
+/// session's cancel passes this many, which one round takes.
+const MIN_PASSED_REQUEST_COUNT: usize = 512;
 /// The window of the accounts above their allowance.
 const EXCESS_WINDOW_WORK: usize = 1_024;
 /// What a request's signature check adds to its work in that window.
@@ -181,6 +184,8 @@ impl WaitingRequest {
 pub(super) struct Admission {
     /// The requests of the next batches.
     pub released: VecDeque<WaitingRequest>,
+    /// The cancels that `advance_cancels` will put before `released`, which is not empty meanwhile.
+    passing_cancels: Vec<WaitingRequest>,
     /// The refusals, and the acks of retries, to send.
     pub answered: Vec<(Caller, RequestResult)>,
     meter: UsageMeter,
@@ -452,7 +457,16 @@ impl Admission {
             self.progress_at = now;
         }
         self.pipeline.add_work(pipeline_work);
-        self.released.push_back(WaitingRequest { released_at: now, pipeline_work, ..waiting });
+        let waiting = WaitingRequest { released_at: now, pipeline_work, ..waiting };
+        match self.released.len() >= MIN_PASSED_REQUEST_COUNT && waiting.is_unordered_cancel() {
+            true => self.passing_cancels.push(waiting),
+            false => self.released.push_back(waiting),
+        }
+    }
+
+    /// Precedes each removal from `released`.
+    pub fn advance_cancels(&mut self) {
+        self.passing_cancels.drain(..).rev().for_each(|cancel| self.released.push_front(cancel));
     }
 
     /// Releases the queued requests that fit. An account may have used its allowance meanwhile.
@@ -557,6 +571,7 @@ impl Admission {
 
     /// Removes the requests that are in no batch.
     pub fn take_requests(&mut self) -> impl Iterator<Item = WaitingRequest> + use<> {
+        self.advance_cancels();
         let released = std::mem::take(&mut self.released);
         released.iter().for_each(|waiting| self.pipeline.subtract_work(waiting.pipeline_work));
         self.backlogged_at = None;

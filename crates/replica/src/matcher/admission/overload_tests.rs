@@ -264,6 +264,7 @@ impl Model {
     fn create_batch(&mut self, index: usize) -> Batch {
         let ((admission, batched), now) = (&mut self.matchers[index], self.now);
         let mut requests = Vec::new();
+        admission.advance_cancels();
         for waiting in std::mem::take(&mut admission.released) {
             match batched.add_request(now, &waiting.signed.request, &waiting.predecessor_ids) {
                 Ok(()) => requests.push(waiting),
