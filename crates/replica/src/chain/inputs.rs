@@ -146,6 +146,7 @@ impl<A: Application> Chain<A> {
                 }
             }
             ChainCompletion::DownloadStored => {
+                tracing::info!(tier = ?A::TIER, "downloaded a snapshot");
                 self.synchronizer.restore_stored_snapshot(context);
             }
             ChainCompletion::SnapshotRestored(restored) => {
