@@ -6,7 +6,7 @@ use std::{
     ops::Range,
     os::{
         fd::AsRawFd,
-        unix::fs::{FileExt, OpenOptionsExt},
+        unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
     },
     path::{Path, PathBuf},
 };
@@ -59,6 +59,23 @@ impl DiskFile {
 
     pub fn get_length(&self) -> Result<u64> {
         Ok(self.file.metadata().add_context("stat", &self.path)?.len())
+    }
+
+    /// Returns whether the file has one name, and no other descriptor in any process. The kernel grants
+    /// a write lease only then.
+    #[allow(unsafe_code, reason = "no safe wrapper exists for file leases")]
+    pub fn is_only_reference(self) -> bool {
+        /// `libc` omits it.
+        const F_SETSIG: libc::c_int = 10;
+        let descriptor = self.file.as_raw_fd();
+        // An `open` during the lease would send `SIGIO`, which is fatal. `SIGURG` is ignored.
+        // SAFETY: the calls take no pointer, and `self.file` keeps the descriptor open.
+        let has_no_reader = unsafe {
+            libc::fcntl(descriptor, F_SETSIG, libc::SIGURG) == 0
+                && libc::fcntl(descriptor, libc::F_SETLEASE, libc::F_WRLCK) == 0
+                && libc::fcntl(descriptor, libc::F_SETLEASE, libc::F_UNLCK) == 0
+        };
+        has_no_reader && self.file.metadata().is_ok_and(|metadata| metadata.nlink() == 1)
     }
 
     pub fn set_length(&self, length: u64) -> Result<()> {

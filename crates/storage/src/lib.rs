@@ -14,6 +14,7 @@ mod record;
 mod sealed_blocks;
 mod snapshot;
 mod snapshot_writer;
+mod spare_files;
 mod store;
 mod vote_log;
 mod writer;

@@ -16,7 +16,7 @@ pub fn write_snapshot_file(
     path: &Path,
     chunks: &mut dyn Iterator<Item = Vec<u8>>,
 ) -> Result<Vec<Digest>, StorageError> {
-    let mut writer = SnapshotFileWriter::create(path)?;
+    let mut writer = SnapshotFileWriter::create(path, None)?;
     for chunk in chunks {
         writer.append_chunk(&chunk)?;
     }

@@ -31,9 +31,14 @@ pub(crate) struct SnapshotFileWriter {
     written_bytes: u64,
 }
 
+pub(crate) fn create_temporary_path(path: &Path) -> PathBuf {
+    path.with_added_extension(format!("{:x}.tmp", rand::random::<u64>()))
+}
+
 impl SnapshotFileWriter {
-    pub fn create(path: &Path) -> Result<Self> {
-        let temporary_path = path.with_added_extension(format!("{:x}.tmp", rand::random::<u64>()));
+    /// Overwrites the file at `spare_path`, if any, instead of creating one.
+    pub fn create(path: &Path, spare_path: Option<PathBuf>) -> Result<Self> {
+        let temporary_path = spare_path.unwrap_or_else(|| create_temporary_path(path));
         let mut buffer = Vec::new();
         let mut writer = Self {
             path: path.to_owned(),

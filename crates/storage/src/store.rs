@@ -17,6 +17,7 @@ use crate::{
     error::{Result, exit_on_error},
     files::{create_directory, list_file_names, remove_path, sync_directory},
     snapshot_writer::SnapshotFileWriter,
+    spare_files::SpareFiles,
 };
 
 const SNAPSHOT_DIRECTORY: &str = "snapshots";
@@ -41,6 +42,8 @@ pub(crate) struct DiskStore {
     snapshots: SnapshotMap,
     /// The snapshots that failed to load. Their files remain.
     unlisted_snapshots: Mutex<Vec<SnapshotId>>,
+    /// In the order of `TIERS`, whose snapshots differ in size.
+    spare_files: [SpareFiles; 2],
     chain_id_file: Mutex<ChainIdFile>,
 }
 
@@ -87,6 +90,7 @@ impl DiskStore {
             genesis_snapshot_path: genesis_snapshot_path.to_owned(),
             snapshots: Arc::new(Mutex::new(snapshots)),
             unlisted_snapshots: Mutex::default(),
+            spare_files: Default::default(),
             chain_id_file: Mutex::new(chain_id_file),
         })
     }
@@ -177,7 +181,9 @@ impl Store for DiskStore {
     fn create_snapshot_writer(&self, id: SnapshotId) -> Box<dyn SnapshotWriter> {
         assert_ne!(id, SnapshotId::GENESIS, "the genesis snapshot is read-only");
         self.unlisted_snapshots.lock().retain(|unlisted| *unlisted != id);
-        let file = exit_on_error(SnapshotFileWriter::create(&self.get_snapshot_path(id)));
+        let spare_path = exit_on_error(self.spare_files[id.tier as usize].take_file());
+        let file =
+            exit_on_error(SnapshotFileWriter::create(&self.get_snapshot_path(id), spare_path));
         Box::new(DiskSnapshotWriter { id, file, snapshots: self.snapshots.clone() })
     }
 
@@ -197,10 +203,12 @@ impl Store for DiskStore {
             let _removed = self.snapshots.lock().remove(&id);
             let is_older = |it: &mut SnapshotId| it.tier == id.tier && it.height < id.height;
             let older: Vec<_> = self.unlisted_snapshots.lock().extract_if(.., is_older).collect();
-            for id in older.into_iter().chain([id]) {
+            // A file that failed to load may have bad sectors, so it is not reused.
+            for id in older {
                 exit_on_error(remove_path(&self.get_snapshot_path(id)));
             }
-            exit_on_error(sync_directory(&self.snapshot_directory));
+            let spare_files = &self.spare_files[id.tier as usize];
+            exit_on_error(spare_files.delete_file(&self.get_snapshot_path(id)));
         }
     }
 }

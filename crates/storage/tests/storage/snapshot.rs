@@ -1,4 +1,8 @@
-use std::fs;
+use std::{
+    fs::{self, File},
+    io::Read,
+    os::unix::fs::MetadataExt,
+};
 
 use bexley_storage::{SnapshotFile, StorageError, write_snapshot_file};
 use bexley_types::{BlockHeight, MAX_SNAPSHOT_CHUNK_BYTES, SnapshotId, Tier, merkle::hash_leaf};
@@ -55,6 +59,43 @@ fn a_writer_shows_its_snapshot_only_when_finished_and_leaves_no_file_if_dropped(
     assert_eq!(store.read_snapshot_manifest(ID), Some(manifest));
     assert!((0..).map_while(|index| store.read_snapshot_chunk(ID, index)).eq(chunks));
     assert_eq!(fs::read_dir(directory.path().join("snapshots")).unwrap().count(), 1);
+}
+
+#[test]
+fn overwrites_a_large_deleted_snapshot_unless_it_is_open_or_linked() {
+    let directory = tempdir().unwrap();
+    let (snapshots, link_path) =
+        (directory.path().join("snapshots"), directory.path().join("link"));
+    let store = TestNode::open(directory.path()).store;
+    let write_snapshot = |height: u64, chunk_count: u64| {
+        let id = SnapshotId { height: BlockHeight(height), ..ID };
+        let chunks = (0..chunk_count).map(|index| vec![(height + index) as u8; 1 << 20]);
+        store.write_snapshot(id, &mut chunks.clone());
+        assert!((0..).map_while(|index| store.read_snapshot_chunk(id, index)).eq(chunks));
+        assert_eq!(fs::read_dir(&snapshots).unwrap().count(), 1, "no spare file remains");
+        (id, list_files(&snapshots, "snapshot").remove(0))
+    };
+
+    let (id, path) = write_snapshot(1, 18);
+    let inode = path.metadata().unwrap().ino();
+    store.delete_snapshot(id);
+    assert!(store.list_snapshots(ID.tier).is_empty() && !path.exists());
+    assert_eq!(list_files(&snapshots, "tmp").len(), 1);
+    let (id, path) = write_snapshot(2, 17);
+    assert_eq!(path.metadata().unwrap().ino(), inode);
+
+    let (expected, mut reader) = (fs::read(&path).unwrap(), File::open(&path).unwrap());
+    store.delete_snapshot(id);
+    let (id, path) = write_snapshot(3, 17);
+    let mut content = Vec::new();
+    reader.read_to_end(&mut content).unwrap();
+    assert!(content == expected, "an open file was overwritten");
+
+    let expected = fs::read(&path).unwrap();
+    fs::hard_link(&path, &link_path).unwrap();
+    store.delete_snapshot(id);
+    write_snapshot(4, 1);
+    assert!(fs::read(&link_path).unwrap() == expected, "a linked file was overwritten");
 }
 
 #[test]
