@@ -23,7 +23,8 @@ use crate::{
 };
 
 const MAX_REQUESTS_IN_FLIGHT: usize = 4;
-const MAX_CHUNKS_PER_REQUEST: u32 = 64;
+/// About one full response of account chunks.
+const MAX_CHUNKS_PER_REQUEST: u32 = 128;
 const MIN_REQUEST_TIMEOUT_US: u64 = 2 * SECOND_US;
 const MAX_REQUEST_TIMEOUT_US: u64 = 32 * SECOND_US;
 /// A peer that lacks the snapshot keeps its request slot this long, which paces the retries.
@@ -35,6 +36,9 @@ struct ChunkRequest {
     indexes: Range<u32>,
     sent_at: MonotonicTime,
     is_refused: bool,
+    /// The peer has refused the snapshot or has never answered, so others are asked for `indexes` too.
+    /// Otherwise such peers would take turns to block the lowest missing chunks.
+    is_retry: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -65,6 +69,8 @@ pub(in crate::chain) struct Download {
     /// The peers whose last response brought a chunk. They are asked first, because most of a large
     /// committee stores none, and only a peer that is being read keeps a superseded snapshot.
     productive_peers: BTreeSet<NodeKey>,
+    /// The peers whose last response was empty.
+    refusing_peers: BTreeSet<NodeKey>,
     progress_at: MonotonicTime,
     /// Set by the first stall.
     asks_fallback_peers: bool,
@@ -89,6 +95,7 @@ impl Download {
             asked_peers: BTreeSet::new(),
             responsive_peers: BTreeSet::new(),
             productive_peers: BTreeSet::new(),
+            refusing_peers: BTreeSet::new(),
             progress_at: now,
             asks_fallback_peers: false,
             replay_resumes_at: now,
@@ -181,11 +188,13 @@ impl Download {
             candidates.retain(|peer| Some(rank_peer(peer)) == best_rank);
             let Some(peer) = context.environment.choose_peer(&candidates) else { break };
             self.productive_peers.remove(&peer);
-            self.asked_peers.insert(peer);
+            let is_retry = !self.asked_peers.insert(peer)
+                && (self.refusing_peers.contains(&peer) || !self.responsive_peers.contains(&peer));
             if !indexes.is_empty() {
                 self.limit.send_limit::<A>(context, peer);
             }
-            let request = ChunkRequest { indexes, sent_at: context.now, is_refused: false };
+            let request =
+                ChunkRequest { indexes, sent_at: context.now, is_refused: false, is_retry };
             self.requests.insert(peer, request);
             A::send_message(context, [peer], message);
             context.schedule_poll(context.now.add_us(self.request_timeout_us));
@@ -207,6 +216,14 @@ impl Download {
         });
     }
 
+    fn record_response(&mut self, peer: NodeKey, is_empty: bool) {
+        self.responsive_peers.insert(peer);
+        match is_empty {
+            true => self.refusing_peers.insert(peer),
+            false => self.refusing_peers.remove(&peer),
+        };
+    }
+
     pub fn handle_manifest(
         &mut self,
         now: MonotonicTime,
@@ -217,7 +234,7 @@ impl Download {
         if self.checkpoint.height != height || !self.asked_peers.contains(&peer) {
             return;
         }
-        self.responsive_peers.insert(peer);
+        self.record_response(peer, digests.is_empty());
         let request = self.requests.get_mut(&peer).filter(|it| it.indexes.is_empty());
         request.into_iter().for_each(|request| request.is_refused = true);
         if self.manifest.is_empty()
@@ -242,7 +259,7 @@ impl Download {
         if self.checkpoint.height != height || !self.asked_peers.contains(&peer) {
             return;
         }
-        self.responsive_peers.insert(peer);
+        self.record_response(peer, chunks.is_empty());
         let byte_count = chunks.iter().map(Vec::len).sum();
         let mut has_valid_chunk = false;
         for (index, chunk) in (first_index..self.manifest.len() as u32).zip(chunks) {
@@ -285,11 +302,47 @@ impl Download {
             return Some((0..0, ChainMessage::GetManifest { height }));
         }
         let mut unrequested = self.missing_indexes.clone();
-        let requested = self.requests.values().map(|request| request.indexes.clone());
-        requested.filter(|it| !it.is_empty()).for_each(|indexes| unrequested.remove(indexes));
+        for request in self.requests.values() {
+            if !request.is_refused && !request.is_retry && !request.indexes.is_empty() {
+                unrequested.remove(request.indexes.clone());
+            }
+        }
         let range = unrequested.first().filter(|range| self.spool.is_in_window(range.start))?;
         let end = range.end.min(range.start + MAX_CHUNKS_PER_REQUEST);
         let (first_index, chunk_count) = (range.start, end - range.start);
         Some((first_index..end, ChainMessage::GetChunks { height, first_index, chunk_count }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bexley_types::Ed25519PublicKey;
+
+    use super::*;
+    use crate::{
+        chain::history::tests::create_state, settlement::SettlementApplication as Settlement,
+        tests::Fixture,
+    };
+
+    #[test]
+    fn peers_that_refuse_or_never_answer_block_no_chunk() {
+        let (mut fixture, height) = (Fixture::new(), BlockHeight(9));
+        let peers @ [holder, refusing_peer, _] = [1, 2, 3].map(|it| Ed25519PublicKey([it; 32]));
+        let state = ChainState { sync_peers: peers.to_vec(), ..create_state(&fixture, 0, 0, &[]) };
+        let chunk_count = 6 * MAX_CHUNKS_PER_REQUEST;
+        let manifest = vec![hash_leaf(&[]); chunk_count as usize];
+        let root = MerkleTree::new(manifest.clone()).get_root();
+        let mut download = Download::new::<Settlement>(fixture.now, Checkpoint { height, root });
+        download.request_chunks::<Settlement>(&mut fixture.create_context(), &state);
+        download.handle_manifest(fixture.now, holder, height, manifest);
+        download.handle_manifest(fixture.now, refusing_peer, height, Vec::new());
+        fixture.now = fixture.now.add_us(MIN_REQUEST_TIMEOUT_US);
+        for first_index in (0..chunk_count).step_by(MAX_CHUNKS_PER_REQUEST as usize) {
+            download.request_chunks::<Settlement>(&mut fixture.create_context(), &state);
+            assert_eq!(download.requests[&holder].indexes.start, first_index);
+            let chunks = vec![Vec::new(); MAX_CHUNKS_PER_REQUEST as usize];
+            download.handle_chunks(fixture.now, holder, height, first_index, chunks);
+        }
+        assert!(download.missing_indexes.is_empty());
     }
 }
