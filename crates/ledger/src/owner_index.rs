@@ -6,7 +6,9 @@
 
 use std::{
     hash::{BuildHasher, RandomState},
+    iter::once,
     sync::Arc,
+    thread,
 };
 
 use bexley_types::{AccountId, Ed25519PublicKey};
@@ -67,35 +69,45 @@ impl OwnerIndexBuilder {
     }
 
     /// Also returns the accounts that have the owner key of an earlier one, ascending.
-    pub fn build(self, keys: &KeyTable) -> (OwnerIndex, Vec<AccountId>) {
-        let Self { mut index, shards, .. } = self;
-        let get_key = |entry: &Entry| keys.get_owner_key(entry.account).expect("it is indexed");
-        let (mut duplicates, mut prefixes) = (Vec::new(), Vec::new());
-        for (shard, mut entries) in
-            index.shards.iter_mut().zip(shards).filter(|it| !it.1.is_empty())
-        {
-            // The accounts of one tag stay in ascending order.
-            entries.sort_by_key(|entry| entry.tag);
-            // A loop of independent loads overlaps their cache misses.
-            prefixes.clear();
-            prefixes.extend(entries.iter().map(|it| {
-                u64::from_le_bytes(*get_key(it).0.first_chunk().expect("it has 32 bytes"))
-            }));
-            let mut run_start = 0;
-            for (position, entry) in entries.iter().enumerate() {
-                if entries[run_start].tag != entry.tag {
-                    run_start = position;
-                }
-                let is_equal = |it: usize| {
-                    prefixes[it] == prefixes[position] && get_key(&entries[it]) == get_key(entry)
-                };
-                duplicates.extend((run_start..position).any(is_equal).then_some(entry.account));
-            }
+    pub fn build(self, keys: &KeyTable, thread_count: usize) -> (OwnerIndex, Vec<AccountId>) {
+        let Self { mut index, mut shards, .. } = self;
+        let mut groups = shards.chunks_mut(SHARD_COUNT.div_ceil(thread_count));
+        let sort_group = |group: &mut [Vec<Entry>]| {
+            Vec::from_iter(group.iter_mut().flat_map(|entries| sort_shard(entries, keys)))
+        };
+        #[expect(clippy::disallowed_methods, reason = "the result does not depend on timing")]
+        let mut duplicates: Vec<_> = thread::scope(|scope| {
+            let own_group = groups.next().expect("SHARD_COUNT is not 0");
+            let threads = Vec::from_iter(groups.map(|it| scope.spawn(move || sort_group(it))));
+            let results = threads.into_iter().map(|it| it.join().expect("a sort has panicked"));
+            once(sort_group(own_group)).chain(results).flatten().collect()
+        });
+        for (shard, entries) in index.shards.iter_mut().zip(shards).filter(|it| !it.1.is_empty()) {
             *shard = Arc::new(entries);
         }
         duplicates.sort_unstable();
         (index, duplicates)
     }
+}
+
+/// Returns the accounts that have the owner key of an earlier one.
+fn sort_shard(entries: &mut [Entry], keys: &KeyTable) -> Vec<AccountId> {
+    let get_key = |entry: &Entry| keys.get_owner_key(entry.account).expect("it is indexed");
+    // The accounts of one tag stay in ascending order.
+    entries.sort_by_key(|entry| entry.tag);
+    // A loop of independent loads overlaps their cache misses.
+    let prefixes = Vec::from_iter(entries.iter().map(|entry| {
+        u64::from_le_bytes(*get_key(entry).0.first_chunk().expect("it has 32 bytes"))
+    }));
+    let mut run_start = 0;
+    let duplicates = entries.iter().enumerate().filter(|&(position, entry)| {
+        if entries[run_start].tag != entry.tag {
+            run_start = position;
+        }
+        (run_start..position)
+            .any(|it| prefixes[it] == prefixes[position] && get_key(&entries[it]) == get_key(entry))
+    });
+    duplicates.map(|(_, entry)| entry.account).collect()
 }
 
 #[inline]
@@ -146,6 +158,25 @@ impl OwnerIndex {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn any_thread_count_finds_every_account_and_duplicate() {
+        let create_key =
+            |index: u32| Ed25519PublicKey(std::array::from_fn(|it| (index >> (it % 4 * 8)) as u8));
+        for (account_count, thread_count) in [(500, 1), (500, 3), (900, 1), (900, 3)] {
+            let (mut builder, mut keys) = (OwnerIndexBuilder::new(0), KeyTable::default());
+            for account in (0..account_count).map(AccountId) {
+                let key = create_key(account.0 % 500);
+                keys.set_keys(account, &key, &crate::account_record::TradingKeys::NONE);
+                builder.add_account(account, &key);
+            }
+            let (index, duplicates) = builder.build(&keys, thread_count);
+            assert_eq!(duplicates, Vec::from_iter((500..account_count).map(AccountId)));
+            for account in (0..500).map(AccountId) {
+                assert_eq!(index.find_account(&create_key(account.0), &keys), Some(account));
+            }
+        }
+    }
 
     #[test]
     fn a_false_account_count_reserves_no_memory() {

@@ -23,6 +23,7 @@ use crate::{
 
 /// A smaller ledger loads in about 10 ms.
 const MIN_THREADED_ACCOUNT_COUNT: u32 = 65_536;
+const SORTING_THREAD_COUNT: usize = 4;
 /// The threads get the chunks in batches of this size, which saves their wake-ups.
 const BATCH_BYTES: usize = 1 << 20;
 const MAX_QUEUED_BATCH_COUNT: usize = 4;
@@ -158,7 +159,9 @@ impl AccountLoader {
         self.send_pending_chunks();
         let (mut accounts, _) = self.rows.finish_table()?;
         let keys = self.keys.finish_table()?;
-        let (owner_index, duplicates) = self.owner_index.finish_table()?.build(&keys);
+        let is_large = keys.get_count() >= MIN_THREADED_ACCOUNT_COUNT;
+        let thread_count = if is_large { SORTING_THREAD_COUNT } else { 1 };
+        let (owner_index, duplicates) = self.owner_index.finish_table()?.build(&keys, thread_count);
         accounts.install_keys(keys, owner_index);
         Ok((accounts, duplicates))
     }

@@ -7,6 +7,7 @@ use bexley_types::{
     BlockHeader, BlockHeight, BookGeneration, GenesisHeader, SnapshotId, Store, decode_value,
 };
 
+use super::chunk_reader::read_chunks;
 use crate::{
     chain::{Application, State},
     context::Environment,
@@ -20,23 +21,16 @@ pub(crate) struct SnapshotLoader<'a> {
     pub(super) crypto: &'a SharedCrypto,
 }
 
-pub(super) fn iter_chunks(
-    store: &dyn Store,
-    id: SnapshotId,
-) -> Option<impl Iterator<Item = Option<Vec<u8>>>> {
-    let chunk_count = store.read_snapshot_manifest(id)?.len() as u32;
-    Some((0..chunk_count).map(move |index| store.read_snapshot_chunk(id, index)))
-}
-
 pub(in crate::chain) fn restore_snapshot<A: Application>(
     store: &dyn Store,
     genesis: Arc<GenesisHeader>,
     crypto: SharedCrypto,
     height: BlockHeight,
 ) -> Option<(BlockHeader, State<A>)> {
-    let mut chunks = iter_chunks(store, SnapshotId { tier: A::TIER, height })?;
-    let header = decode_value(&chunks.next()??).ok()?;
-    Some((header, A::restore_state(genesis, crypto, &mut chunks)?))
+    read_chunks(store, SnapshotId { tier: A::TIER, height }, |chunks| {
+        let header = decode_value(&chunks.next()??).ok()?;
+        Some((header, A::restore_state(genesis, crypto, chunks)?))
+    })
 }
 
 impl<'a> SnapshotLoader<'a> {
@@ -47,8 +41,9 @@ impl<'a> SnapshotLoader<'a> {
 
     /// `A` is the settlement application.
     pub fn load_genesis_state<A: Application>(self) -> Option<State<A>> {
-        let mut chunks = iter_chunks(self.store, SnapshotId::GENESIS)?;
-        A::restore_state(self.genesis.clone(), self.crypto.clone(), &mut chunks)
+        read_chunks(self.store, SnapshotId::GENESIS, |chunks| {
+            A::restore_state(self.genesis.clone(), self.crypto.clone(), chunks)
+        })
     }
 
     /// Loads the newest usable snapshot, and unlists those that fail to load. An archive skips

@@ -4,6 +4,7 @@
 //! background. A leader that has the root publishes it once `checkpoint_delay_us` has passed, and
 //! voters compare it with their own. A snapshot's chunk 0 is the block's header.
 
+mod chunk_reader;
 mod leases;
 mod loading;
 mod local;

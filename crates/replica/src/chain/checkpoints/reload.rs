@@ -8,7 +8,7 @@ use bexley_types::{
     decode_value, merkle::MerkleTree,
 };
 
-use super::{Checkpoints, SnapshotLoader, loading::iter_chunks};
+use super::{Checkpoints, SnapshotLoader, chunk_reader::read_chunks};
 use crate::{
     JobPriority,
     chain::{Application, ChainCompletion, State, state::ChainState},
@@ -33,7 +33,8 @@ pub(in crate::chain) struct RestoredSnapshot<A: Application> {
 
 /// Returns the root if every chunk is readable, and otherwise unlists the snapshot.
 fn verify_snapshot(store: &dyn Store, id: SnapshotId) -> Option<Digest> {
-    let is_readable = iter_chunks(store, id).is_some_and(|mut it| it.all(|chunk| chunk.is_some()));
+    let is_readable =
+        read_chunks(store, id, |chunks| chunks.map(|it| it.map(drop)).collect()) == Some(());
     let manifest = store.read_snapshot_manifest(id).filter(|_| is_readable);
     if manifest.is_none() {
         store.unlist_snapshot(id);
