@@ -1,8 +1,8 @@
 //! Keeps page faults off the threads that execute blocks.
 //!
 //! On a virtual machine whose host reclaims free pages, the first write to a 2 MiB page takes 6 to
-//! 8 ms, and far longer if many guests fault at once. So the heap never shrinks, and a thread maps
-//! pages ahead of their use. See `journal/checkpoint-pacing.md`.
+//! 8 ms, and far longer if many guests fault at once. So the heap keeps its free pages, and a thread
+//! maps pages ahead of their use. See `journal/checkpoint-pacing.md`.
 
 #![allow(unsafe_code)]
 
@@ -11,12 +11,14 @@ use libmimalloc_sys::{mi_option_set_default, mi_option_t};
 
 /// `mi_option_purge_delay`, which the bindings omit.
 const PURGE_DELAY_OPTION: mi_option_t = 15;
+/// Over 30 years. With a negative delay, `mi_collect` would purge nothing either.
+const PURGE_DELAY_MS: std::ffi::c_long = 1 << 40;
 
-/// Stops mimalloc from returning free memory to the kernel, unless `MIMALLOC_PURGE_DELAY` is set.
-/// Call it before starting any thread.
+/// Stops mimalloc from returning free memory to the kernel by itself, unless `MIMALLOC_PURGE_DELAY`
+/// is set. Call it before starting any thread.
 pub fn disable_purging() {
     // SAFETY: no other thread exists that could read the option.
-    unsafe { mi_option_set_default(PURGE_DELAY_OPTION, -1) };
+    unsafe { mi_option_set_default(PURGE_DELAY_OPTION, PURGE_DELAY_MS) };
 }
 
 /// Maps the heap that a matcher or a gateway is about to load its state into, on several threads.
@@ -50,8 +52,14 @@ pub fn start_prefaulting(node: NodeHandle, role: NodeRole) {
 
 #[cfg(target_os = "linux")]
 mod prefault {
-    use std::{hint::black_box, ops::Range, ptr, thread, time::Duration};
+    use std::{
+        hint::black_box,
+        ops::Range,
+        ptr, thread,
+        time::{Duration, Instant},
+    };
 
+    use bexley_node::read_resident_bytes;
     use rustix::mm::{Advice, madvise};
 
     pub const NICE_INCREMENT: i32 = 15;
@@ -64,6 +72,10 @@ mod prefault {
     /// In mimalloc's small pages. It exceeds what a checkpoint allocates in one interval.
     const SMALL_HEADROOM_BYTES: usize = 4 * MIB;
     const SMALL_HEADROOM_INTERVAL: Duration = Duration::from_millis(500);
+    /// The growth beyond the largest purged heap at which the free pages are purged again.
+    const MAX_UNPURGED_BYTES: usize = 12 * MIB;
+    /// Bounds the page faults that purges cause.
+    const MIN_PURGE_INTERVAL: Duration = Duration::from_secs(5);
 
     /// mimalloc hands out its arenas in units of 32 MiB, lowest first.
     const LARGE_HEADROOM_BYTES: usize = 63 * MIB;
@@ -99,10 +111,21 @@ mod prefault {
 
     /// For a process with a memory limit. The loaded tables keep their huge pages, and later growth
     /// uses 4 KiB pages, so that a partly used size class or a missed fault costs little.
+    ///
+    /// mimalloc gives each size class and thread other free pages, so without purges the heap creeps
+    /// up. They stop once the live data has reached its peak. See `journal/long-runs.md`.
     pub fn maintain_small_headroom() {
         let _ = rustix::thread::disable_transparent_huge_pages(true);
         wait_for_large_heap();
+        let (mut limit_bytes, mut next_purge_at) = (0, Instant::now());
         loop {
+            if Instant::now() >= next_purge_at && read_resident_bytes() > Some(limit_bytes) {
+                // SAFETY: it frees no live block.
+                unsafe { libmimalloc_sys::mi_collect(true) };
+                let purged_bytes = read_resident_bytes().unwrap_or_default();
+                limit_bytes = limit_bytes.max(purged_bytes + MAX_UNPURGED_BYTES);
+                next_purge_at = Instant::now() + MIN_PURGE_INTERVAL;
+            }
             // mimalloc reuses the lowest free pages first, which these blocks leave mapped.
             let blocks = (0..SMALL_HEADROOM_BYTES / PAGE_BYTES).map(|_| touch_new_page());
             drop(black_box(blocks.collect::<Vec<_>>()));

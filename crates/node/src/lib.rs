@@ -32,7 +32,7 @@ pub use error::NodeError;
 pub use genesis::{read_genesis, verify_genesis_snapshot};
 pub use handle::{ListenAddresses, NodeHandle};
 pub use logging::init_logging;
-pub use metrics::create_probe_router;
+pub use metrics::{create_probe_router, read_resident_bytes};
 pub use options::NodeOptions;
 pub use scheduling::{restore_time_slice, shorten_time_slice};
 pub use start::start_node;

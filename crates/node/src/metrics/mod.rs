@@ -10,6 +10,7 @@ mod tests;
 use bexley_network::PeerStatistics;
 use prometheus::{Counter, Histogram, HistogramVec, IntCounter, IntCounterVec, IntGauge, Opts};
 pub(crate) use replica::ReplicaMetrics;
+pub use sampled::read_resident_bytes;
 pub use server::create_probe_router;
 pub(crate) use server::serve_metrics;
 

@@ -98,7 +98,7 @@ fn sample_process(registry: &MetricRegistry) {
     }
 }
 
-fn read_resident_bytes() -> Option<usize> {
+pub fn read_resident_bytes() -> Option<usize> {
     let statistics = fs::read_to_string("/proc/self/statm").ok()?;
     let page_count: usize = statistics.split(' ').nth(1)?.parse().ok()?;
     Some(page_count * rustix::param::page_size())
