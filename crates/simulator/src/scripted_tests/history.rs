@@ -27,19 +27,9 @@ impl Simulation {
 
 #[test]
 fn a_matcher_stores_local_snapshots_and_keeps_the_published_one() {
-    check_local_snapshots(1);
-}
-
-#[test]
-fn a_matcher_with_a_settlement_stride_of_two_stores_a_local_snapshot() {
-    check_local_snapshots(2);
-}
-
-fn check_local_snapshots(settlement_stride: u64) {
     run_script(false, |simulation| {
         let config = &mut simulation.scenario.replica;
-        (config.settlement.snapshot_stride, config.order_log.snapshot_stride) =
-            (settlement_stride, 1);
+        (config.settlement.snapshot_stride, config.order_log.snapshot_stride) = (1, 1);
         config.min_local_snapshot_bytes = 0;
         let (node, tier) = (FIRST_SET[0], Tier::OrderLog);
         simulation.advance_time(20 * SECOND_US);

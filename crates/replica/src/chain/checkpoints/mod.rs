@@ -175,7 +175,7 @@ impl Checkpoints {
             is_awaited || is_local || self.stride.stores_checkpoint(parameters, timestamp);
         let delay_us = match (is_awaited, is_local) {
             (true, _) => 0,
-            (false, true) => self.local.get_scan_duration_us(parameters),
+            (false, true) => local::get_scan_duration_us(parameters),
             (false, false) => parameters.checkpoint_delay_us,
         };
         let schedule = ScanSchedule::new(
