@@ -37,6 +37,11 @@ impl ChainIdFile {
         Ok(Self { path, chain_id: expected, recorded_version })
     }
 
+    /// Returns whether every release that accepts the directory reads compressed snapshots.
+    pub fn allows_compression(&self) -> bool {
+        self.recorded_version >= RulesVersion::V4
+    }
+
     pub fn record_rules_version(&mut self, version: RulesVersion) -> Result<()> {
         if version > self.recorded_version {
             write_versioned_value_file(&self.path, version.0, &self.chain_id)?;

@@ -64,7 +64,7 @@ impl DiskFile {
     /// Returns whether the file has one name, and no other descriptor in any process. The kernel grants
     /// a write lease only then.
     #[allow(unsafe_code, reason = "no safe wrapper exists for file leases")]
-    pub fn is_only_reference(self) -> bool {
+    pub fn is_only_reference(&self) -> bool {
         /// `libc` omits it.
         const F_SETSIG: libc::c_int = 10;
         let descriptor = self.file.as_raw_fd();

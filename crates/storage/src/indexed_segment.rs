@@ -5,7 +5,7 @@
 
 use std::{ops::Range, path::Path, sync::Arc};
 
-use bexley_types::encode_value;
+use bexley_types::{MAX_SNAPSHOT_CHUNK_BYTES, encode_value};
 
 use crate::{
     StorageError,
@@ -13,7 +13,7 @@ use crate::{
     files::{DiskFile, PAGE_BYTES},
     record::{
         HEADER_BYTES, RecordEncoder, RecordKind, find_last_salt, read_header, read_record,
-        read_value, scan_records,
+        read_record_of_kinds, read_value, scan_records,
     },
 };
 
@@ -172,8 +172,18 @@ pub(crate) struct EntryLocation {
 
 impl EntryLocation {
     pub fn read_entry(&self) -> Result<Vec<u8>> {
-        let (header, payload) = read_record(&self.file, self.offset, RecordKind::Entry)?;
+        let kinds = [RecordKind::Entry, RecordKind::CompressedEntry];
+        let (header, payload) = read_record_of_kinds(&self.file, self.offset, &kinds)?;
+        let entry = match header.has_kind(RecordKind::Entry) {
+            true => Some(payload),
+            false => decompress_chunk(&payload),
+        };
         let error = || StorageError::for_damage(&self.file.path, self.offset);
-        (header.key == self.key).then_some(payload).ok_or_else(error)
+        entry.filter(|_| header.key == self.key).ok_or_else(error)
     }
+}
+
+fn decompress_chunk(frame: &[u8]) -> Option<Vec<u8>> {
+    let byte_count = zstd::zstd_safe::get_frame_content_size(frame).ok()??;
+    zstd::bulk::decompress(frame, byte_count.min(MAX_SNAPSHOT_CHUNK_BYTES as u64) as usize).ok()
 }

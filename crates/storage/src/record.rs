@@ -36,6 +36,8 @@ pub(crate) enum RecordKind {
     Index = 5,
     /// The only record of a small file.
     Value = 6,
+    /// A snapshot's entry as one Zstandard frame, from rules version 4 on.
+    CompressedEntry = 7,
 }
 
 /// The layout is the same in every format version.
@@ -128,6 +130,14 @@ pub(crate) fn read_record(
     offset: u64,
     kind: RecordKind,
 ) -> Result<(RecordHeader, Vec<u8>)> {
+    read_record_of_kinds(file, offset, &[kind])
+}
+
+pub(crate) fn read_record_of_kinds(
+    file: &DiskFile,
+    offset: u64,
+    kinds: &[RecordKind],
+) -> Result<(RecordHeader, Vec<u8>)> {
     let header = read_header(file, offset)?;
     if header.payload_bytes as usize > MAX_UNCHECKED_ALLOCATION_BYTES
         && offset + header.get_record_bytes() > file.get_length()?
@@ -135,7 +145,9 @@ pub(crate) fn read_record(
         return Err(StorageError::for_damage(&file.path, offset));
     }
     let payload = file.read_bytes(offset + HEADER_BYTES as u64, header.payload_bytes as usize)?;
-    if !header.has_kind(kind) || crc32fast::hash(&payload) != header.payload_checksum {
+    if !kinds.iter().any(|kind| header.has_kind(*kind))
+        || crc32fast::hash(&payload) != header.payload_checksum
+    {
         return Err(StorageError::for_damage(&file.path, offset));
     }
     Ok((header, payload))

@@ -1,6 +1,7 @@
 //! Snapshot files: an indexed segment whose entries are the chunks, and then the manifest.
 //!
-//! A file gets its final name only when it is complete and durable. Equal chunks give equal files.
+//! A file gets its final name only when it is complete and durable.
+//! Equal chunks give equal files, unless they are compressed.
 
 use std::{path::Path, sync::Arc};
 

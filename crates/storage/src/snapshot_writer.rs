@@ -6,6 +6,7 @@
 use std::path::{Path, PathBuf};
 
 use bexley_types::{Digest, MAX_SNAPSHOT_CHUNK_BYTES, encode_value, merkle::hash_leaf};
+use zstd::bulk::Compressor;
 
 use crate::{
     StorageError,
@@ -17,12 +18,15 @@ use crate::{
 /// A snapshot is never scanned or recycled, so its salt can be constant.
 const SNAPSHOT_SALT: u64 = u64::from_le_bytes(*b"SNAPSHOT");
 const WRITE_BYTES: usize = 256 << 10;
+/// Accounts shrink to 40% at about 770 MB/s. See `journal/snapshot-disk-load.md`.
+const COMPRESSION_LEVEL: i32 = -1;
 
 /// Dropping an unfinished writer removes its temporary file.
 pub(crate) struct SnapshotFileWriter {
     path: PathBuf,
     file: DiskFile,
     encoder: RecordEncoder,
+    compressor: Option<Compressor<'static>>,
     offsets: Vec<u64>,
     manifest: Vec<Digest>,
     /// `buffer[start..]` is page-aligned, and holds the bytes from `written_bytes` on.
@@ -44,6 +48,7 @@ impl SnapshotFileWriter {
             path: path.to_owned(),
             file: DiskFile::open_for_direct_writing(&temporary_path)?,
             encoder: RecordEncoder { salt: SNAPSHOT_SALT, offset: 0 },
+            compressor: None,
             offsets: Vec::new(),
             manifest: Vec::new(),
             start: align_buffer(&mut buffer, PAGE_BYTES),
@@ -54,18 +59,27 @@ impl SnapshotFileWriter {
         Ok(writer)
     }
 
+    pub fn enable_compression(&mut self) {
+        self.compressor = Some(Compressor::new(COMPRESSION_LEVEL).expect("the level is valid"));
+    }
+
     pub fn append_chunk(&mut self, chunk: &[u8]) -> Result<()> {
         let (chunk_bytes, limit_bytes) = (chunk.len(), MAX_SNAPSHOT_CHUNK_BYTES);
         if chunk_bytes > limit_bytes {
             return Err(StorageError::ChunkTooLarge { chunk_bytes, limit_bytes });
         }
         self.manifest.push(hash_leaf(chunk));
-        self.append_entry(chunk)
+        let frame =
+            (self.compressor.as_mut()).map(|it| it.compress(chunk).expect("any bytes compress"));
+        match frame.filter(|frame| frame.len() < chunk_bytes) {
+            Some(frame) => self.append_entry(RecordKind::CompressedEntry, &frame),
+            None => self.append_entry(RecordKind::Entry, chunk),
+        }
     }
 
     /// Makes the file durable under its final name, and returns `hash_leaf` of each chunk.
     pub fn finish_file(mut self) -> Result<Vec<Digest>> {
-        self.append_entry(&encode_value(&self.manifest))?;
+        self.append_entry(RecordKind::Entry, &encode_value(&self.manifest))?;
         let index_offset = self.encoder.offset;
         self.append_record(RecordKind::Index, 0, &encode_value(&self.offsets))?;
         self.append_record(RecordKind::SegmentEnd, index_offset, &[])?;
@@ -78,9 +92,9 @@ impl SnapshotFileWriter {
         Ok(std::mem::take(&mut self.manifest))
     }
 
-    fn append_entry(&mut self, payload: &[u8]) -> Result<()> {
+    fn append_entry(&mut self, kind: RecordKind, payload: &[u8]) -> Result<()> {
         self.offsets.push(self.encoder.offset);
-        self.append_record(RecordKind::Entry, self.offsets.len() as u64 - 1, payload)
+        self.append_record(kind, self.offsets.len() as u64 - 1, payload)
     }
 
     fn append_record(&mut self, kind: RecordKind, key: u64, payload: &[u8]) -> Result<()> {

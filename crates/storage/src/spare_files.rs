@@ -1,7 +1,7 @@
 //! The files of deleted snapshots, which later snapshots overwrite.
 //!
 //! Discarding a gigabyte, and allocating it again on a thinly provisioned disk, both delay the vote
-//! log's syncs. See `journal/snapshot-recycling.md`.
+//! log's syncs. See `journal/snapshot-disk-load.md`.
 
 use std::path::{Path, PathBuf};
 

@@ -182,8 +182,11 @@ impl Store for DiskStore {
         assert_ne!(id, SnapshotId::GENESIS, "the genesis snapshot is read-only");
         self.unlisted_snapshots.lock().retain(|unlisted| *unlisted != id);
         let spare_path = exit_on_error(self.spare_files[id.tier as usize].take_file());
-        let file =
+        let mut file =
             exit_on_error(SnapshotFileWriter::create(&self.get_snapshot_path(id), spare_path));
+        if self.chain_id_file.lock().allows_compression() {
+            file.enable_compression();
+        }
         Box::new(DiskSnapshotWriter { id, file, snapshots: self.snapshots.clone() })
     }
 

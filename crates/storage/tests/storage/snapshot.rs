@@ -5,7 +5,9 @@ use std::{
 };
 
 use bexley_storage::{SnapshotFile, StorageError, write_snapshot_file};
-use bexley_types::{BlockHeight, MAX_SNAPSHOT_CHUNK_BYTES, SnapshotId, Tier, merkle::hash_leaf};
+use bexley_types::{
+    BlockHeight, MAX_SNAPSHOT_CHUNK_BYTES, RulesVersion, SnapshotId, Tier, merkle::hash_leaf,
+};
 use tempfile::tempdir;
 
 use crate::fixtures::*;
@@ -59,6 +61,24 @@ fn a_writer_shows_its_snapshot_only_when_finished_and_leaves_no_file_if_dropped(
     assert_eq!(store.read_snapshot_manifest(ID), Some(manifest));
     assert!((0..).map_while(|index| store.read_snapshot_chunk(ID, index)).eq(chunks));
     assert_eq!(fs::read_dir(directory.path().join("snapshots")).unwrap().count(), 1);
+}
+
+#[test]
+fn compresses_snapshots_only_once_older_releases_refuse_the_directory() {
+    let directory = tempdir().unwrap();
+    let chunks = [vec![7; MAX_SNAPSHOT_CHUNK_BYTES], Vec::new(), vec![1], vec![9; 1_000]];
+    for (version, is_compressed) in [(RulesVersion::V3, false), (RulesVersion::V4, true)] {
+        let store = TestNode::open(directory.path()).store;
+        store.record_rules_version(version);
+        let manifest = store.write_snapshot(ID, &mut chunks.iter().cloned());
+        assert!(manifest.into_iter().eq(chunks.iter().map(|chunk| hash_leaf(chunk))));
+        assert!((0..).map_while(|index| store.read_snapshot_chunk(ID, index)).eq(chunks.clone()));
+        let path = list_files(&directory.path().join("snapshots"), "snapshot").remove(0);
+        assert_eq!(path.metadata().unwrap().len() < 10_000, is_compressed);
+        flip_bit(&path, 70);
+        assert_eq!(store.read_snapshot_chunk(ID, 0), None);
+        assert_eq!(store.read_snapshot_chunk(ID, 3).as_ref(), chunks.last());
+    }
 }
 
 #[test]
