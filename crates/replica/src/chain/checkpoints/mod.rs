@@ -152,6 +152,7 @@ impl Checkpoints {
         mut state: CapturedState,
     ) {
         state.chunks = Box::new(std::iter::once(encode_value(&header)).chain(state.chunks));
+        self.local.snapshot_bytes = state.estimated_bytes;
         self.queued = Some((header, state));
         self.active.iter_mut().for_each(|active| active.schedule.stop_pacing());
         context.outputs.push(Output::SyncBlocks);
@@ -175,7 +176,7 @@ impl Checkpoints {
             is_awaited || is_local || self.stride.stores_checkpoint(parameters, timestamp);
         let delay_us = match (is_awaited, is_local) {
             (true, _) => 0,
-            (false, true) => local::get_scan_duration_us(parameters),
+            (false, true) => self.local.compute_scan_duration_us(parameters),
             (false, false) => parameters.checkpoint_delay_us,
         };
         let schedule = ScanSchedule::new(
