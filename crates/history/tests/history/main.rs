@@ -66,7 +66,11 @@ impl Fixture {
             let directory = fixture.open_directory();
             if heights.start == 11 {
                 let id = SnapshotId { tier: TIER, height: BlockHeight(11) };
-                directory.get_store().write_snapshot(id, &mut [vec![1], vec![2]].into_iter());
+                // The store then compresses the chunks.
+                directory.get_store().record_rules_version(bexley_types::RulesVersion::V4);
+                directory
+                    .get_store()
+                    .write_snapshot(id, &mut [vec![1; 999], vec![2; 999]].into_iter());
             }
             let writer = directory.start_writer(Box::new(|_| {}));
             heights.for_each(|it| writer.append_block(TIER, BlockHeight(it), create_block(it)));
@@ -225,7 +229,7 @@ fn moves_the_sealed_blocks_below_the_snapshot_and_copies_that_snapshot() {
         Ok::<_, bexley_history::HistoryError>(())
     };
     history.read_checkpoint(&checkpoints[0], push_chunk).unwrap();
-    assert_eq!((checkpoints[0].height.0, chunks), (11, vec![vec![1], vec![2]]));
+    assert_eq!((checkpoints[0].height.0, chunks), (11, vec![vec![1; 999], vec![2; 999]]));
 }
 
 #[test]

@@ -119,6 +119,20 @@ fn overwrites_a_large_deleted_snapshot_unless_it_is_open_or_linked() {
 }
 
 #[test]
+fn a_short_compressed_snapshot_in_a_large_spare_file_opens_after_a_restart() {
+    let directory = tempdir().unwrap();
+    let store = TestNode::open(directory.path()).store;
+    store.write_snapshot(ID, &mut (0..17).map(|index| vec![index; 1 << 20]));
+    store.delete_snapshot(ID);
+    store.record_rules_version(RulesVersion::V4);
+    let chunks = [vec![1; 5_000], vec![2; 7_000]];
+    store.write_snapshot(ID, &mut chunks.iter().cloned());
+    assert!(list_files(&directory.path().join("snapshots"), "tmp").is_empty(), "spare is unused");
+    let store = TestNode::open(directory.path()).store;
+    assert!((0..).map_while(|index| store.read_snapshot_chunk(ID, index)).eq(chunks));
+}
+
+#[test]
 fn serves_but_never_lists_or_deletes_the_genesis_snapshot() {
     let directory = tempdir().unwrap();
     let path = directory.path().join("genesis.snapshot");
