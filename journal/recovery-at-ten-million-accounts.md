@@ -1,0 +1,42 @@
+# Recovery with ten million accounts
+
+## Problem
+
+With 10 million accounts, 10,000 markets and `peak` at 150,000 actions/s, a killed matcher must vote within 45 s, a wiped one within 90 s, and a wiped validator within 30 s. Only [estimates](parallel-restore.md) existed.
+With load time `L`, execution load `c`, snapshot age `A` and outage `D`, the floor is [`(L + c(A + D)) / (1 - c)`](matcher-restart.md).
+
+## Three runs
+
+`scripts/restart-benchmark --profile peak --rate 150000 --accounts 10000000 --markets 10000`, with 4 matchers, 4 validators and `bench` on one otherwise idle 32-core AMD EPYC virtual machine, without LTO. Each ran once, on another
+host, so **the columns compare hosts as much as builds.** Faults came just before a checkpoint is stored or published, and lasted 10 s. The second and third runs passed their audits; the first had none.
+
+| | 1: `936f8dee` | 2: the changes below, and one local snapshot | 3: also compression, and up to three local snapshots |
+|---|--:|--:|--:|
+| Disks | One for all | One for all | Three matchers in RAM |
+| Time that the virtual CPUs waited for the host, s | 47 | 80 | 309 |
+| `c` while catching up | 0.35 | 0.5 | 0.41 |
+| Killed matcher: `A`; loaded; replayed; voting, s | 65; 6.1; 29.5; **53** | 49; 7.0; 34.3; **68** | 38; 5.5; 24.7; **about 52** |
+| Wiped matcher: downloads; restores; voting, s | 23; 10.9; **69** | 29; 8.1; **94** | 15; 8.1; **71** |
+| Wiped validator: download; restore; voting, s | 19.3; 4.3; **29.6** | 9.6; 2.2; **18.5** | 10.0; 1.8; **22.3** |
+
+In run 3 the wipe came 42 s after the restart, when the killed matcher was 15 s behind and gaining 1.4 s a second, so its 52 s are extrapolated. In run 2 the load ended 12 s before the wiped matcher voted.
+
+**A killed matcher misses 45 s in all three.** Its execution thread is 80 to 100% busy from the load to the vote, so `c` decides. `prefetch_group` alone takes a quarter of that thread. With `c = 0.35`, `L = 5.5` and one
+local snapshot (`A = 46`), the formula gives 39 s; no run had both. The goal of 15 s needs `A` below 10 s and `c` below 0.25.
+
+## Changes
+
+| Change | Its gain |
+|---|---|
+| A peer that has refused the snapshot, or has never answered, no longer reserves the chunks that it is asked for; and a request has 128 chunks instead of 64 | The validator's download, 19.3 s to 9.6 and 10.0. With a stride, most peers lack the snapshot. Each held the lowest missing range for 50 ms and was then given it again, until the window of 1,024 chunks was full. |
+| Three threads read and check chunks ahead of the restore, and four sort the owner index | A validator's restore, 4.3 s to 2.2 and 1.8; a matcher's order log, 8.7 s to 5.9 and 5.5. The two were not timed apart. A start's peak memory rose by 25 MiB. |
+| One local snapshot for a matcher that shares its disk | `A` fell from 65 to 49 s. **Removed again** by the commit "Store no local snapshot on a shared disk again", because [that disk was already the limit](snapshot-disk-load.md). |
+
+## Not built
+
+- **Downloading the ledger once.** An order log snapshot embeds a ledger, half of its 2.2 GB, and a wiped matcher first downloads another. That costs 4 to 9 s of its 70. The two are of different heights, and a matcher trusts the order log's
+  root only once its settlement chain is current.
+- **Changing to a newer checkpoint during a replay.** By the formula, it lowers a killed matcher's worst case from 53 to 41 s. But a start replays its own disk before it has peers.
+- **Local snapshots without the ledger,** which the followed chain would supply. They would be half as large, and unusable whenever the settlement snapshot is the newer.
+- **Overlapping a history's verification with the next request.** A wiped matcher spent 3 to 11 s on the settlement blocks, with one thread checking their proofs. The same serial loop limits order log histories to about 65 MB/s, so on separate
+  machines a matcher that fell behind at 270,000 actions/s did not return.
