@@ -40,7 +40,7 @@ Two old and two new validators in one cluster, for 35 minutes at an offered 40,0
 | Archive, before | 314 | 341 | 383 | 383 |
 | After | 270 | 281 | 314 | 329 |
 
-From minute 10 on, the new validator's 21 MiB match the snapshot's growth of about 18. The archive still varies with its history moves. The purges' effect on latency was not measured.
+From minute 10 on, the new validator's 21 MiB match the snapshot's growth of 17. The archive still varies with its history moves. The purges' effect on latency was not measured.
 
 ## With 10 million accounts
 

@@ -24,6 +24,9 @@ In run 3 the wipe came 42 s after the restart, when the killed matcher was 15 s 
 **A killed matcher misses 45 s in all three.** Its execution thread is 80 to 100% busy from the load to the vote, so `c` decides. `prefetch_group` alone takes a quarter of that thread. With `c = 0.35`, `L = 5.5` and one
 local snapshot (`A = 46`), the formula gives 39 s; no run had both. The goal of 15 s needs `A` below 10 s and `c` below 0.25.
 
+In run 2's first minute, 1,021,163 accounts sent their first action. None was refused, and from the 30th second on, the worst second's final p99 was 610 ms, during a local snapshot, against 90 to 125. Their funds were locked at genesis,
+so this says nothing about a million new locks.
+
 ## Changes
 
 | Change | Its gain |

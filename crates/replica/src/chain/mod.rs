@@ -129,7 +129,7 @@ impl<A: Application> Chain<A> {
             context.register_peer(archive.node_key, &archive.address, false);
         }
         let snapshot_height = committed.height;
-        tracing::info!(tier = ?A::TIER, %snapshot_height, "loaded a state");
+        tracing::info!(tier = ?A::TIER, height = %snapshot_height, "loaded a state");
         let tip = History::<A>::read_proven_block(context, &committed);
         let mut chain = Self {
             backlog: Backlog::new(),
