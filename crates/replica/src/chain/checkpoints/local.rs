@@ -78,7 +78,7 @@ mod tests {
     #[test]
     fn a_large_state_gets_one_local_snapshot_in_each_interval() {
         let genesis = Fixture::new().genesis.header;
-        let mut parameters = genesis.parameters.clone();
+        let mut parameters = genesis.parameters;
         parameters.checkpoint_interval_us = 60 * SECOND_US;
         for (snapshot_bytes, expected_seconds) in [(1 << 29, vec![20, 35, 50]), (9 << 30, vec![30])]
         {
