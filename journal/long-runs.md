@@ -29,7 +29,7 @@ Nothing leaked: a purge returns the excess. With purging off, the resident size 
 |---|---|
 | mimalloc's timed purge | It would return a checkpoint's overlays each minute, and [their page faults](checkpoint-pacing.md#the-cause) delayed blocks. |
 | Smaller or streamed history objects | Not built. They would lower an archive's peak by an estimated 10 to 20 MiB, and not end the creep. |
-| **Purge when the resident size is 12 MiB above the largest purged heap, at most every 5 s** | Chosen. Purges become rare once the live data has had its peak. |
+| **Purge when the resident size is 12 MiB above the largest purged heap, at most every 5 s** | Chosen (`8deef99ff`). Purges become rare once the live data has had its peak. |
 
 Two old and two new validators in one cluster, for 35 minutes at an offered 40,000 actions/s, of which half were acked; one run:
 

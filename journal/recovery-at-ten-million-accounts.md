@@ -31,9 +31,9 @@ so this says nothing about a million new locks.
 
 | Change | Its gain |
 |---|---|
-| A peer that has refused the snapshot, or has never answered, no longer reserves the chunks that it is asked for; and a request has 128 chunks instead of 64 | The validator's download, 19.3 s to 9.6 and 10.0. With a stride, most peers lack the snapshot. Each held the lowest missing range for 50 ms and was then given it again, until the window of 1,024 chunks was full. |
-| Three threads read and check chunks ahead of the restore, and four sort the owner index | A validator's restore, 4.3 s to 2.2 and 1.8; a matcher's order log, 8.7 s to 5.9 and 5.5. The two were not timed apart. A start's peak memory rose by 25 MiB. |
-| One local snapshot for a matcher that shares its disk | `A` fell from 65 to 49 s. **Removed again** by the commit "Store no local snapshot on a shared disk again", because [that disk was already the limit](snapshot-disk-load.md). |
+| A peer that has refused the snapshot, or has never answered, no longer reserves the chunks that it is asked for; and a request has 128 chunks instead of 64 (`3afb3d10c`) | The validator's download, 19.3 s to 9.6 and 10.0. With a stride, most peers lack the snapshot. Each held the lowest missing range for 50 ms and was then given it again, until the window of 1,024 chunks was full. |
+| Three threads read and check chunks ahead of the restore, and four sort the owner index (`09d7a4203`) | A validator's restore, 4.3 s to 2.2 and 1.8; a matcher's order log, 8.7 s to 5.9 and 5.5. The two were not timed apart. A start's peak memory rose by 25 MiB. |
+| One local snapshot for a matcher that shares its disk (`e2cb9ba4b`) | `A` fell from 65 to 49 s. **Removed again** by `488b57245`, because [that disk was already the limit](snapshot-disk-load.md). |
 
 ## Not built
 

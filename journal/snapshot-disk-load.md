@@ -18,7 +18,7 @@ A thread wrote 16 KiB and synced every 3 ms on the idle machine (ext4 with `disc
 | Deleting 5 GB, twice, for 2.4 s each | 133; 218 |
 | Truncating 1.5 GB by 8 MiB every 20 ms, twice | 1.3; 1.2 |
 
-On a busy machine, new blocks also fell to 130 to 220 MB/s after the first gigabyte, while overwrites kept 1,070 or more. So **a deleted snapshot's file is renamed, and the next snapshot overwrites it.** Stepwise truncation needs a timer, and still allocates.
+On a busy machine, new blocks also fell to 130 to 220 MB/s after the first gigabyte, while overwrites kept 1,070 or more. So **a deleted snapshot's file is renamed, and the next snapshot overwrites it** (`77eaaf2d2`). Stepwise truncation needs a timer, and still allocates.
 Both would damage a backup that has the file open or linked, so the store reuses a file only if it has one link and the kernel grants a write lease. The peak disk usage is the same, but permanent.
 
 ## Compression
@@ -32,10 +32,10 @@ Chunks of 26 KB, one busy core, from a generated ledger of 10 million accounts a
 | **Zstandard -1** | 0.40; 766 | 0.54; 380 | 0.71; 358 |
 | Zstandard 1 | 0.40; 578 | 0.51; 308 | 0.66; 300 |
 
-In the third run, the files had 0.45 and 0.90 GB. Digests and downloads still use the raw chunks. A node compresses only once its `chain_id` file makes older releases refuse the directory.
+With `f642d8d84`, in the third run, the files had 0.45 and 0.90 GB. Digests and downloads still use the raw chunks. A node compresses only once its `chain_id` file makes older releases refuse the directory.
 
 **It costs CPU time:** an order log snapshot took about 7 s of the background thread instead of about 3, with writes to a RAM disk included. Three local snapshots a minute then kept that thread half busy, and finished too late to bring `A` below 38 s.
-So a local scan now takes a second for each 150 MB, up to a quarter of the interval, and the next starts after twice that time. A state of 2.2 GB gets one. That rule came after the runs.
+So a local scan now takes a second for each 150 MB, up to a quarter of the interval, and the next starts after twice that time. A state of 2.2 GB gets one. That rule (`a1934edd4`) came after the runs.
 
 ## Result
 
