@@ -30,6 +30,24 @@ The larger limits were 6 MB for a block, 16,384 actions for a share, and 16 chec
 - **Without IFMA, signatures take 13 µs,** and fill the cores near 300,000/s.
 - A matcher that falls behind downloads each block beside the live batches, 100 MB/s instead of 36. It does not return while the others run at their own limit.
 
+## Result
+
+`94aad131` has the larger blocks, the decoding thread and [the sequencer's](sequencer-thread.md), so their gains are not separate here. It ran once each for 27 s on 12 eight-core Zen 5 machines with IFMA, which are **faster than those above**. Their hosts took 0 to 32% of their time,
+and up to 46% of a load machine's. The audit of `quote-heavy` passed without `--rematch`, and the other did not finish.
+
+| | `quote-heavy`, 450,000/s | `fill-heavy`, 320,000/s |
+|---|--:|--:|
+| Refused | 58,135, mostly in the first 6 s | 0 |
+| Final p50 / p99, ms | 104 / a miss | 73 / 152 |
+| Order log, mean / p99, ms | 30 / 100 | 21 / 63 |
+| Execution thread, % of a core | 40 to 67 | 48 to 76 |
+| Replica; decoding; sequencer; signatures, in cores | 0.5; 0.2; 0.2; 1.4 | 0.5; 0.16; 0.14; 1.1 |
+
+At 90 blocks a second, a mean block was under 1 MiB, so this run does not show the larger limit's gain. **`quote-heavy` still misses.** Its acks took over 1 s at p99 in nine of the seconds, while the matchers' stages stayed near 100 ms, so I believe that the tail waits in the SDK. That was not traced.
+
+One matcher, whose host took 23%, fell behind at the start and never returned, with its execution thread a third busy. Its pool drops live batches after about half a second, so it needs the history, at 77 MB/s. That came at about 65 MB/s, here and in the first run.
+The next request leaves only after the last response is verified, and the live batches that the node discards share its link. **So I estimate that above 350,000 actions a second, a matcher that is a second behind stays behind.** The cause is from the code and those rates, and is not fixed.
+
 ## Not built
 
 - **Omitting the keys that every matcher's ledger has.** They are about 23 of a request's 125 bytes between matchers. But a client could change its key while its request travels. Matchers that are ahead could then not decode the batch, which would delay 255 other requests.

@@ -57,6 +57,18 @@ The execution threads of the compared builds shared one core, which raises the a
 
 Both gain only for `fill-heavy`, 4 and 3%. A block's last batch is still hashed at once, and a block of `peak` here has only that one. I expected the reuse to end the tables' resizes, which took 4%, but a bucket often has no dead slot, and a table of 1,000 live values still resized once in 700 insertions.
 
+## On an idle machine
+
+A 32-core Zen 3 virtual machine, without link-time optimization, and the three traces of 20 s at once. The builds alternated, with equal digests. The later one also has stop orders, automatic locks and sub-accounts. In ns of the execution thread per action:
+
+| | `936f8dee` | `c1fb14e8` | Gain of the medians |
+|---|--:|--:|--:|
+| `fill-heavy`, 450,000/s | 1,668; 1,603; 1,884 | 1,402; 1,419; 1,310 | 16% |
+| `quote-heavy`, 640,000/s | 1,085; 1,008; 1,137 | 861; 937; 828 | 21% |
+| `peak`, 300,000/s, 10 million accounts | 1,784; 1,749; 2,075 | 1,728; 1,643; 1,567 | 8% |
+
+Those features cost traffic that does not use them 0 to 3.5% for `quote-heavy` and about 2% for `peak`, in three comparisons on a shared core. Nearly all of it came with the stop orders; one build measured 8% once, and its successor 2% in the same run.
+
 ## What gained nothing
 
 One scratch build changed its variant every third block, so that all six saw the same state and the same machine. That resolves about 2%, where two processes do not resolve 10%. In ns per action:
