@@ -23,6 +23,7 @@ fn rules_version_1_is_unchanged() {
         "full_account_chunk_bytes": 5_242_880,
         "full_batch_bytes": 262_144,
         "wide_area_lookahead": 0,
+        "max_log_block_bytes": 2 << 20,
     });
     assert_eq!(list_changes(1), expected);
 }
