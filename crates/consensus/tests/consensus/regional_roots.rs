@@ -7,6 +7,8 @@ use std::{cell::RefCell, rc::Rc, sync::Arc};
 
 use bexley_consensus::{Broadcast, Hop, Message, RegionalRoutes, VoteSignature};
 use bexley_types::{MILLISECOND_US, MemberIndex, QuorumSignature, Tier, Vote};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 use crate::harness::Cluster;
 
@@ -363,4 +365,57 @@ fn blocks_do_not_mark_distant_regions_as_absent_or_slow() {
         let absent_mask = u32::from_le_bytes(*header.consensus_data.last_chunk().unwrap());
         assert!(absent_mask.count_ones() <= 3, "view {}: {absent_mask:#x}", header.view);
     }
+}
+
+/// Prints the latency of 1,000 members on hosts of eight, which pause as virtual machines with a CPU
+/// quota do. See `journal/regional-roots.md`.
+#[test]
+#[ignore = "it is a measurement, and takes minutes"]
+fn measure_latency_on_pausing_hosts() {
+    const STEP_US: u64 = 2 * MILLISECOND_US;
+    const MEAN_PAUSE_US: u64 = 30 * MILLISECOND_US;
+    let mut latencies_ms = Vec::new();
+    for seed in 0..3 {
+        let mut cluster = Cluster::create_stopped(Tier::Settlement, 1_000, seed);
+        cluster.set_five_regions();
+        (cluster.latency_us, cluster.verification_delay_us) = (1_000..4_000, 3_000..14_000);
+        (cluster.urgent_check_us, cluster.dial_delay_us) = (5_000, 300 * MILLISECOND_US);
+        cluster.min_block_interval_us = Some(130 * MILLISECOND_US);
+        cluster.start_stopped_nodes();
+        cluster.wait_for_blocks(10);
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let regions = ["virginia", "frankfurt", "oregon", "tokyo", "singapore"];
+        let members = regions.map(|name| list_members(&cluster, name)).concat();
+        let get_paused_share =
+            |index| [0.35, 0.15, 0.15, 0.1, 0.1].get(index % 20).unwrap_or(&0.02);
+        let mut resume_times_us = vec![0; members.len() / 8];
+        let first_height = cluster.get_height() + 40;
+        while cluster.get_height() < first_height + 205 {
+            for (index, host) in members.chunks(8).enumerate() {
+                let (share, time_us) = (get_paused_share(index), &mut resume_times_us[index]);
+                let probability = share / (1.0 - share) * STEP_US as f64 / MEAN_PAUSE_US as f64;
+                if cluster.now_us >= *time_us && random.random_bool(probability) {
+                    *time_us = cluster.now_us + random.random_range(0..2 * MEAN_PAUSE_US);
+                }
+                let is_paused = cluster.now_us < *time_us;
+                if cluster.nodes[host[0]].is_paused != is_paused {
+                    host.iter().for_each(|member| cluster.set_paused(*member, is_paused));
+                }
+            }
+            cluster.run_for_us(STEP_US);
+        }
+        for (header, _) in &cluster.checker.chain[first_height..first_height + 200] {
+            let commit_times_us = cluster.nodes.iter().filter_map(|node| {
+                node.commit_times_us.range(header.height.0 as usize..).next().map(|it| *it.1)
+            });
+            latencies_ms
+                .push((commit_times_us.min().unwrap() - header.timestamp.0) / MILLISECOND_US);
+        }
+        let message_count = cluster.message_count / cluster.get_height() as u64;
+        println!("{message_count} messages per block, {} dials", cluster.dialed_links.len());
+    }
+    latencies_ms.sort_unstable();
+    let percentiles = [50, 90, 99].map(|it| latencies_ms[latencies_ms.len() * it / 100]);
+    let mean_ms = latencies_ms.iter().sum::<u64>() as f64 / latencies_ms.len() as f64;
+    println!("proposal to final: mean {mean_ms:.1} ms, p50, p90 and p99 {percentiles:?}");
 }
