@@ -30,10 +30,11 @@ Both models run the production `VotingRules`, with three honest members and one 
 
 | Model | `k` | Cases | States |
 |---|--:|---|--:|
-| No fork | 1; 2; 3 | 4, 4 and 5 views | 2,468,386; 22,098; 122,252 |
+| No fork | 1; 2; 3; 4 | 4, 4, 5 and 6 views | 2,468,386; 22,098; 122,252; 620,782 |
 | No conflicting votes | 1 | A restart with an intact or empty disk; a rollback; an operator's restart | 152,386; 1,883,268; 209,494 |
 | | 1 | Two restarts of one member; one each of two members (ignored test) | 646,409; 20,681,351 |
 | | 2 | The first three cases (ignored test) | 1,121,243; 32,040,882; 1,579,126 |
+| | 4 | The first and the third case (ignored test) | 18,724,513; 26,965,822 |
 
 | Planted error | States until found |
 |---|--:|
@@ -46,7 +47,7 @@ Both models run the production `VotingRules`, with three honest members and one 
 | A restart does not wait for the survivors' nullify votes | 14,856 |
 | A recovering node answers as voting; a vote is logged without its certificate (ignored test) | 20,886,722; 27,442,272 |
 
-The production `k` of 4 is beyond both models. With five views, I stopped `k` = 1 after 16 minutes and `k` = 2 after 10, without a result.
+The tests read the production `k` of 4 from `ProtocolConfig`. Only the rollback is beyond them: by the growth from 1 to 2, it has billions of states. With five views, I stopped `k` = 1 after 16 minutes and `k` = 2 after 10, without a result.
 My first versions did not finish in four minutes. Letting a member take any view as its current one, and dropping the states in which the selected block can no longer be finalized, fixed that.
 One of my planted errors was none: two honest finalize votes for a block that each has notarized imply that it can be notarized.
 
@@ -96,7 +97,7 @@ The optimum is flat above 80 ms, and the leaders on the fastest machines are bel
 Two more runs on those machines, without trace logs, gave 463 / 758 with the unit of 0.2 ms, and 399 / 643 with a fixed interval of 140 ms, which is about one round.
 On a quarter core, pipelining thus has no measured gain, as the model had predicted. One machine's checks remain a poor estimate of the whole committee's spare time.
 
-A feedback on the round's excess over its propagation time was not built. It needs the least round ever seen: one false sample after a pause would spoil that for good, and a floor that expires creeps up under lasting load.
+I rejected a feedback on the round's excess over its propagation time, because one false sample after a pause would spoil the least round for good. It [has since replaced](delay-based-pacing.md) the square.
 
 One site does not pipeline. Its round is CPU time, where [overlapping rounds was slower](latency-under-load.md), and with spare cores the round is shorter than the least interval.
 

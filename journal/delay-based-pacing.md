@@ -1,0 +1,47 @@
+# Pacing by the committee's queueing delay
+
+## Problem
+
+Across regions, a leader derived the block interval from [its own certificate checks](pipelined-blocks.md#the-interval-and-the-depth). With 1,000 validators, that gave 10.4 blocks a second and 460 ms at p50,
+where a fixed interval of 140 ms gave 399. Leaders are chosen among the faster machines, but the nearest quorum needs 91% of three regions, so the slowest tenth sets the latency. Two tuned constants had already failed.
+
+A fill waits half an interval `I` for a proposal, and then `F` for the finalization. If one server needs `s` for a block, the queueing delay is about `Q = s² / (I - s)`. The sum `I/2 + Q` is least at
+`I = 2.4 s`, which is 3.4 `Q`.
+
+## Signals
+
+| Signal | Outcome |
+|---|---|
+| Each leader's checks, with a floor from the chain's recent intervals | Not built. It still maps a check's time to an interval by a constant of one processor type. |
+| Load reports in the votes | Not built. They need a new message, and a third of them may lie. |
+| A search for the least `I/2 + F` | Not built. `F` varies more between leaders than between intervals, so it needs minutes. |
+| **`F`, less its 5th percentile over 256 blocks** | Chosen. Every member sees each proposal and its finalization arrive, so all have the same estimate without any message. |
+
+The interval moves toward `3 Q`, by at most 3% for an ordinary block. I had rejected such a feedback before, because a pause fakes a minimum and an expiring minimum creeps up under load. A percentile ignores the former.
+The latter leaves the spread of `F` as the signal, and that also grows with the load. Faulty members can raise `Q`, but the interval stays below three quarters of the base latency, so they can only turn pipelining off.
+
+## The first version, with 1,000 validators
+
+`194c00ee9` started at one round, and capped only its target. These are traced runs of 30 s on machines with IFMA, whose hosts took 3.7%. A cell gives the mean `F` in ms, and the count of blocks.
+
+| Interval before the block, ms | Default | At least 140 ms | Default, with batches of 40 ms |
+|---|--:|--:|--:|
+| Below 40: a term's first block | 230 (15) | 208 (13) | 229 (13) |
+| 40 to 70 | | | 252 (14) |
+| 70 to 90 | 232 (6) | | 216 (57) |
+| 90 to 110 | 230 (48) | | 213 (60) |
+| 110 to 130 | 221 (39) | | 213 (27) |
+| 130 to 150 | 212 (32) | 205 (145) | 200 (27) |
+| Above 180 | 210 (46) | 197 (9) | 198 (36) |
+| Wait and `F` together, p50 / p99 | 290 / 449 | 277 / 389 | 273 / 415 |
+
+The optimum is flat from 85 to 140 ms, and the controller ended at about 105. It had three faults.
+
+- **The load's first blocks were slow, and set 240 ms,** which took 15 s to decay. The simulator's tests showed the same after a partition; I had landed the change without running them.
+- **A term's first block was not paced,** in any version. It followed its parent by 20 ms, and both shared the voters' cores.
+- A leader forms its own finalizations, so it measured nothing during its term.
+
+## The second version
+
+`34d950c4f` paces a term's first block from its parent's arrival, and counts the leader's own blocks. Each block in a row without a delay, or with one above the interval, doubles the step, so the
+interval crosses its range in ten blocks. It starts at the lower limit, and each epoch starts anew. Starting at one round instead kept the simulator's median above 210 ms for two seconds after a validator change.
