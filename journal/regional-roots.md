@@ -88,6 +88,23 @@ The second row was a wrong guess: the stragglers whose sums I had delayed are th
 The pipelined run also showed that 7.7% of the near validators were still verifying a block when its notarization arrived. They [postponed its check](slow-validators.md), and over half of them
 never voted to finalize. The three nearest regions can spare 8.6%, so nobody postpones across regions now. That change's own gain is not measured.
 
+## Hosts that pause
+
+In traces of 1,000 validators, Frankfurt's root formed the notarization 8 to 16 ms after the votes could have reached it, and up to 63 ms. Relays on the slowest sixth of the hosts caused most delays of a row above 10 ms.
+So I tried more redundancy in the ignored test `measure_latency_on_pausing_hosts`: 1,000 members on hosts of eight, which pause for 2% to 35% of the time, about 30 ms each. Its mean is within 4 ms of those traces'.
+
+| 600 blocks of three seeds | Proposal to final: mean; p50, p90, p99, ms | Messages per block | Dials per seed |
+|---|---|--:|--:|
+| Unchanged | 201.9; 196, 222, 241 | 7,254 | 850 |
+| "Give the largest other region a second root" | 200.8; 195, 220, 243 | 7,411 | 790 |
+| A second root in the two largest | 200.9; 195, 220, 254 | 7,558 | 900 |
+| A relay is slow below 90% of its region's share of the certificates, not 80% | 203.2; 196, 228, 252 | 7,262 | 1,730 |
+| No member counts as slow | 204.3; 197, 227, 255 | 7,245 | 470 |
+| A relay holds a share for a fifth of its row's time, not a half | 201.3; 195, 221, 250 | 7,318 | 890 |
+| No leader ends its term early | 200.8; 195, 219, 241 | 7,256 | 750 |
+
+None gains more than a millisecond, so none was kept. The rows without a commit changed one constant.
+
 ## Faults
 
 Before pipelining, with 100 members, hops of 1 ms and dials of 300 ms; the leader is in Virginia, and a block normally takes 168 ms.

@@ -56,16 +56,11 @@ impl RegionalRoutes {
         view: View,
         relays: Vec<MemberIndex>,
     ) -> Self {
+        let select_root =
+            |candidates: Vec<MemberIndex>| candidates[view.0 as usize % candidates.len()];
+        let roots: Vec<_> =
+            list_root_candidates(context, &relays).into_iter().map(select_root).collect();
         let get_region = |root: &MemberIndex| context.topology.regions.get_region(*root);
-        let (groups, turn) = (list_root_candidates(context, &relays), view.0 as usize);
-        let mut roots = Vec::from_iter(groups.iter().map(|group| group[turn % group.len()]));
-        let own_region = get_region(&context.get_own_index());
-        if let Some(group) = groups.iter().find(|group| get_region(&group[0]) != own_region)
-            && group.len() > 1
-            && roots.len() < MAX_ROOT_COUNT
-        {
-            roots.push(group[(turn + group.len() / 2) % group.len()]);
-        }
         let finalizing_root =
             roots.iter().copied().find(|root| get_region(root) == simplex.get_matcher_region());
         Self { relays, roots, finalizing_root }
