@@ -49,6 +49,17 @@ Other clients refuse an anchor after 30 days, and their operator then installs a
 - **The `orders` topic announces each change of the history.** After a gap, the gateway checks the orders that rested before it without a message, so the client polls while it has one whose status is null.
 - **One timeout serves retries and attempts.** The outside app passed `Infinity`, which `setTimeout` takes as 0, so every call failed. Only the packed test had done that.
 
+## Under faults
+
+A throwaway script ran 8 order loops in 4 clients, and two clients that repeated the same idempotency keys, against 2 gateways, 4 matchers and 4 validators. It killed or paused each gateway, killed a matcher and a validator,
+and then killed both gateways for 14 s. In that one run, each of 5,272 acked orders was in the fills or the book exactly once, and none of the 8 that were reported as expired. No outcome was unknown.
+The 386 keys moved 386 atoms. The subscription equalled the 2,632 fills of the REST pages, and the followed history showed all 1,309 filled orders of its account as filled.
+
+## A first order on the page
+
+An order needs locked funds. Turning the automatic lock on silently would make withdrawals depend on the matchers without the owner's consent, and a separate button leaves the first order failing.
+So the order button itself says that it will lock the funds, and the page offers the exit that needs no matcher.
+
 ## Timings
 
 `clients/typescript/benchmark.js` drives an idle cluster of 4 matchers and 4 validators on loopback, one call at a time. For 1,000 validators it uses a real genesis and a certificate with 667 bits set, whose last check fails.

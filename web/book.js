@@ -66,8 +66,10 @@ export function showBook({ stream, openOrders, signal }, { market, tick, lot }, 
       lists[index].renderItems(new Map(levels.map((level) => [String(level.price), level]))),
     );
     const [bid, ask] = [bids, asks].map(([best]) => (best ? tick.formatCount(best.price) : "–"));
-    const spread = bids[0] && asks[0] ? tick.formatCount(asks[0].price - bids[0].price) : "–";
-    setText(getElement("spread"), `${bid} / ${ask} · spread ${spread}`);
+    const ticks = bids[0] && asks[0] && asks[0].price - bids[0].price;
+    // Only an auction's book crosses.
+    const spread = ticks <= 0n ? "crossed" : `spread ${ticks ? tick.formatCount(ticks) : "–"}`;
+    setText(getElement("spread"), `${bid} / ${ask} · ${spread}`);
   };
   const scheduleRender = createScheduler(renderBook, signal);
   /** @param {Message} message */

@@ -1,15 +1,18 @@
 // The panels of the selected market.
 
-import { getJson } from "./api.js";
+import { client, getJson } from "./api.js";
 import { showBook } from "./book.js";
 import { showChart } from "./chart.js";
 import { createSpan, getElement, renderFields, setLink } from "./dom.js";
 import { TRADE_COLUMNS, showFills } from "./fills.js";
 import { startPolling } from "./polling.js";
+import { formatTime } from "./units.js";
 
 /** @param {Market} market @param {AbortSignal} signal */
 async function refreshTicker({ market, tick, lot, tickLot, base, quote, ...listing }, signal) {
   const { last_price_ticks, day } = await getJson(`markets/${market}/ticker`, signal);
+  const { auction } =
+    listing.status === "auction" ? await client.getAuction(market, { signal, timeoutMs: 0 }) : {};
   const lastPrice = last_price_ticks === null ? "–" : tick.formatCount(last_price_ticks);
   const change = day ? (100 * (day.close_ticks - day.open_ticks)) / day.open_ticks : 0;
   const className = change < 0 ? "sell" : "buy";
@@ -17,6 +20,11 @@ async function refreshTicker({ market, tick, lot, tickLot, base, quote, ...listi
   renderFields(getElement("ticker"), {
     ...(listing.status !== "open" && {
       Market: createSpan("failure", listing.status.replace("_", " ")),
+    }),
+    ...(auction && {
+      [`At ${formatTime(auction.ends_at_us)}`]: auction.price_ticks
+        ? `${lot.formatCount(auction.volume_lots)} would trade at ${tick.formatCount(auction.price_ticks)}`
+        : "nothing would trade",
     }),
     "24h change": createSpan(className, `${change < 0 ? "" : "+"}${change.toFixed(2)}%`),
     "24h high": day ? tick.formatCount(day.high_ticks) : "–",

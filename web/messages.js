@@ -49,6 +49,8 @@ function describeOrderError({ reason, details }, { base, quote, symbol, tick, lo
       return `the amount must be at least ${formatAmount(details.lot_quote_atoms, quote)}`;
     case "order_not_resting":
       return "its stop is not open";
+    case "market_in_auction":
+      return `${symbol} is in an auction, which takes only orders that can rest`;
     case "market_not_open":
       return `${symbol} takes no new orders`;
     case "post_only_would_cross":

@@ -84,6 +84,10 @@ export class Client {
     return this.#readLog(`markets/${market}/book`, { depth }, views.Book, options);
   }
 
+  getAuction(market: number, options: CallOptions = {}): Promise<views.AuctionStatus> {
+    return this.#readLog(`markets/${market}/auction`, {}, views.AuctionStatus, options);
+  }
+
   /** Takes an account's number or its owner key. */
   async findAccount(
     id: number | Hex,

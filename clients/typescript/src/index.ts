@@ -18,6 +18,7 @@ export type {
   AccountSettings,
   ActionResult,
   Asset,
+  AuctionStatus,
   BlockSummary,
   Book,
   Fill,

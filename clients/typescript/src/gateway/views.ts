@@ -90,6 +90,20 @@ export const Account = struct({
 });
 export type Account = ReturnType<typeof Account>;
 
+const auction = option(
+  struct({ ends_at_us: integer, price_ticks: option(integer), volume_lots: integer }),
+);
+
+export const AuctionStatus = struct({
+  ...POSITION_FIELDS,
+  auction,
+  duration_us: option(integer),
+  breaker_move_ppm: option(number),
+  breaker_window_us: option(integer),
+  breaker_price_ticks: option(list(integer)),
+});
+export type AuctionStatus = ReturnType<typeof AuctionStatus>;
+
 export const AccountSettings = struct({
   cancel_after_closure_us: option(integer),
   has_automatic_lock: option(boolean),
@@ -261,7 +275,7 @@ const QueueChange = union({
 const BOOK_ORDERS_FIELDS = { market: number, ...POSITION_FIELDS, checksum: integer };
 const MarketStatuses = struct({
   ...POSITION_FIELDS,
-  markets: list(struct({ market: number, status: string })),
+  markets: list(struct({ market: number, status: string, auction })),
 });
 
 export const MessageBody = union({

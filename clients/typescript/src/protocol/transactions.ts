@@ -175,7 +175,8 @@ const ERROR_CODES = `
   encryption_key_mismatch invalid_ciphertext invalid_lease zero_timeout
   closure_cancel_limit_reached invalid_regions invalid_listing_change_count too_many_available_assets
   invalid_subaccount_name subaccount_limit_reached parent_account_required invalid_pause_duration
-  invalid_paused_market_count pause_budget_exhausted pause_too_frequent`;
+  invalid_paused_market_count pause_budget_exhausted pause_too_frequent
+  invalid_auction_rules`;
 const ErrorCode = union(
   Object.fromEntries(Array.from(ERROR_CODES.matchAll(/\w+/g), ([code]) => [code, {}])),
   52,
