@@ -45,3 +45,16 @@ The optimum is flat from 85 to 140 ms, and the controller ended at about 105. It
 
 `34d950c4f` paces a term's first block from its parent's arrival, and counts the leader's own blocks. Each block in a row without a delay, or with one above the interval, doubles the step, so the
 interval crosses its range in ten blocks. It starts at the lower limit, and each epoch starts anew. Starting at one round instead kept the simulator's median above 210 ms for two seconds after a validator change.
+
+## Proposing at a batch's arrival
+
+A fill waits 10 ms for its batch to close, and then half an interval. A proposal that follows a batch at once would save the former, and in the traces a block's latency did not depend on its last batch's age.
+"Propose at the arrival of a batch across regions" moved each proposal by up to 12 ms. It ran in the emulation with 48 validators, 16 on each pair of cores, and batches of 20 ms, alternately and beside other work:
+
+| ms | Wait for a proposal | Finalize | Order to final, p50 / p99 | Ack p50 |
+|---|--:|--:|--:|--:|
+| `5e7b12436` | 24.8; 27.2 | 191.7; 196.6 | 242 / 303; 256 / 326 | 9; 17 |
+| Aligned | 19.3; 20.3 | 194.4; 195.6 | 243 / 301; 247 / 305 | 14; 16 |
+
+It gains about 5 ms. But every block then races its last batch, and in the simulator all validators pulled one although no node was faulty. A margin for that would leave about 2 ms, so it was removed.
+It may pay together with [batches of 40 ms](packets-per-validator.md), whose wait it would cancel.

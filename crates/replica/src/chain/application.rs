@@ -135,11 +135,6 @@ pub(crate) trait Application: Sized + 'static {
     /// Looks among the payloads that arrived ahead of their block.
     fn find_payload(&self, digest: &Digest) -> Option<Self::Payload>;
 
-    /// Returns when the last of the waiting receipt batches first arrived.
-    fn find_newest_batch_time(&self) -> Option<MonotonicTime> {
-        None
-    }
-
     /// Returns a check for a job, of what the digest of a payload omits.
     fn create_payload_check(&self) -> PayloadCheck<Self::Payload> {
         Box::new(|_| true)

@@ -99,22 +99,6 @@ pub(super) struct Pace {
     pub block_interval_us: u64,
     /// The longest time that this node, as leader, waits for its parent block to be final.
     pub finality_wait_us: u64,
-    /// Whether a proposal follows the nearest arrival of a batch. See `align_to_batch`.
-    pub aligns_to_batches: bool,
-}
-
-/// Moves a proposal that is due at `paced_at` to the arrival of a batch, by at most `max_shift_us`. The fills
-/// of an open batch otherwise wait for a whole further block. See `journal/delay-based-pacing.md`.
-pub(super) fn align_to_batch(
-    paced_at: MonotonicTime,
-    max_shift_us: u64,
-    newest_batch_at: MonotonicTime,
-) -> MonotonicTime {
-    let latest_at = paced_at.add_us(max_shift_us);
-    match newest_batch_at.add_us(max_shift_us) >= paced_at {
-        true => newest_batch_at.min(latest_at),
-        false => latest_at,
-    }
 }
 
 #[derive(Default)]
@@ -173,7 +157,7 @@ impl Pacer {
             let block_interval_us = (self.delays.interval_us)
                 .max(WIDE_AREA_CHECKS_PER_INTERVAL * check_us)
                 .max(config.min_block_interval_us);
-            return Pace { block_interval_us, finality_wait_us: 0, aligns_to_batches: true };
+            return Pace { block_interval_us, finality_wait_us: 0 };
         }
         let own_us = (CHECKS_PER_INTERVAL * check_us).max(config.min_block_interval_us);
         let limit_us = recent_us.saturating_add(recent_us / MAX_EXCESS_DIVISOR);
@@ -181,7 +165,7 @@ impl Pacer {
         // Such a round waits for the network, so the cores are free for the next block.
         let overlaps_rounds = self.finalize_rounds.value_us > own_us;
         let finality_wait_us = if overlaps_rounds { 0 } else { config.max_finality_wait_us };
-        Pace { block_interval_us, finality_wait_us, aligns_to_batches: false }
+        Pace { block_interval_us, finality_wait_us }
     }
 }
 
@@ -209,17 +193,8 @@ mod tests {
                 pacer.record_check(check_us);
                 pacer.record_block(chain_interval_us);
             }
-            let Pace { block_interval_us, finality_wait_us, .. } =
-                pacer.compute_pace(&config, false);
+            let Pace { block_interval_us, finality_wait_us } = pacer.compute_pace(&config, false);
             assert_eq!([block_interval_us, finality_wait_us], expected_us, "{name}");
-        }
-    }
-
-    #[test]
-    fn a_proposal_follows_a_batch_that_arrives_near_its_time() {
-        for (batch_us, expected_us) in [(0, 110), (89, 110), (90, 90), (105, 105), (500, 110)] {
-            let actual = align_to_batch(MonotonicTime(100), 10, MonotonicTime(batch_us));
-            assert_eq!(actual, MonotonicTime(expected_us), "batch_us {batch_us}");
         }
     }
 

@@ -12,7 +12,6 @@ use super::{
         Checkpoints, advance_checkpoints, advance_suspended_checkpoints,
         apply_checkpoint_suspension, is_book_start,
     },
-    pacer::align_to_batch,
     state::ChainState,
 };
 use crate::context::Context;
@@ -99,16 +98,7 @@ impl Proposer {
         let ChainState { config, pace, .. } = inputs.state;
         let previous_at = request.term_ended_at.unwrap_or(self.proposed_at);
         let interval_us = pace.block_interval_us / if self.was_full { 2 } else { 1 };
-        let mut paced_at = previous_at.add_us(interval_us);
-        if pace.aligns_to_batches
-            && let Some(newest_batch_at) = inputs.application.find_newest_batch_time()
-        {
-            // Over half of a batch's interval, because its closing and its arrival vary.
-            let period_us = context.environment.genesis.parameters.receipt_batch_interval_us;
-            let max_shift_us = (period_us / 8 * 5).min(interval_us / 4);
-            paced_at = align_to_batch(paced_at, max_shift_us, newest_batch_at);
-        }
-        let paced_at = paced_at.min(request.due_at);
+        let paced_at = previous_at.add_us(interval_us).min(request.due_at);
         if !context.is_due(paced_at.max(self.proposed_at.add_us(config.min_block_interval_us))) {
             return None;
         }

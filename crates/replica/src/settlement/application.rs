@@ -474,10 +474,6 @@ impl Application for SettlementApplication {
         self.batches.find_batch(digest).cloned()
     }
 
-    fn find_newest_batch_time(&self) -> Option<MonotonicTime> {
-        self.batches.find_newest_time()
-    }
-
     fn build_block(
         &mut self,
         context: &mut Context<'_>,

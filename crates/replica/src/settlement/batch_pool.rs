@@ -128,12 +128,6 @@ impl BatchPool {
         (found == digest).then(|| &self.candidates[key].batch)
     }
 
-    /// Returns the first arrival of a candidate for the highest sequence. It may be forged.
-    pub fn find_newest_time(&self) -> Option<MonotonicTime> {
-        let ((sequence, _), _) = self.candidates.last_key_value()?;
-        self.candidates.range((*sequence, FIRST_SOURCE)..).map(|(_, it)| it.received_at).min()
-    }
-
     /// Lists the candidates for `sequence`, direct ones first, with whether each is verified.
     pub fn list_candidates(
         &self,
