@@ -32,6 +32,24 @@ I did not separate the changes within a row. The machine's load average was 60 t
 - **A backlog is paced by its oldest request's current link**, and the oldest request of all backlogs goes first. So nothing needs to move. Before, an account that had moved after a refusal was still paced by its old link.
 - **A late ack counts as an overload.** Sixteen least windows of 1,024 exceed a matcher's short queue, and one refusal there makes the client resend an account's whole window.
 
+## On an idle machine
+
+A 32-thread virtual machine without AVX-512, 4 matchers, 4 validators, 2 million accounts, a RAM disk and release builds without LTO. `936f8dee` and the build of `aad8cf37`'s changes alternated. That build also has the [window for bursts](burst-window.md),
+`bench`'s clients with equal loads, and unrelated work on throughput. The same load ran for 12 s, without a checkpoint, and the last run of the new build passed `audit --rematch`.
+
+| | Before | After |
+|---|--:|--:|
+| Cancel ack p50 / p99, ms | 860 / a miss; 295 / 5,308; 213 / 3,342 | 281 / 745; 158 / 496; 145 / 424 |
+| Acked a second | 63,000; 90,000; 135,000 | 72,000; 110,000; 140,000 |
+| `bench`'s send lag p99, ms | 1,868; 158; 362 | 582; 307; 253 |
+
+**The target of 200 ms is not shown.** I had chosen the rate for a faster processor. Here it was over twice the capacity, and `bench` competed with the matchers for cores, so its own lag is over half of the p99. On the busy Zen 5 machine, where 800,000/s is about
+twice the capacity, the last two runs gave 224 and 283 ms. [The model](order-path-model.md), which has no processor limit in the SDK, gives 135. The worst seconds are still those in which the clients refuse their backlogs.
+
+`cascade` ran three times on that machine, with 10 million accounts and 10,000 markets, for 24 s of which 15 were busy. Cancel ack p99 was 446, 111 and 112 ms, and 623,196, 62,500 and 29,594 of 5.1 million actions were refused. The host delayed the first run most.
+In the other two, the first five seconds were the slowest, at 139 to 196 ms and only 150,000/s, and the top of the cascade had 101 to 121. The load began right after the nodes' start. I did not record in which seconds the refusals fell, so the start, the
+capacity without IFMA and the new window for bursts are all possible causes.
+
 ## Wrong guesses
 
 - I expected one quadratic function. The profile was flat, because one client in sixteen was affected, and its time went into cache misses.
