@@ -42,6 +42,7 @@ pub fn create_order_request(index: u64, now: Timestamp) -> Request {
         Action::ScheduleSessionCancel { trigger_at: Some(expires_at) },
         Action::SuspendKey { public_key: Ed25519PublicKey([1; 32]), next_nonce: index },
         Action::FenceAccount,
+        Action::MoveLocked { recipient: AccountId(9), asset: AssetId(0), amount: Amount(3) },
     ];
     // The sequences alternate, so that some requests are late.
     let (session_id, sequence) = (SessionId(1), now.0 + index % 2);
@@ -54,7 +55,7 @@ pub fn create_order_request(index: u64, now: Timestamp) -> Request {
         ..OrderOptions::default()
     };
     let mut actions =
-        vec![Action::create_placement(order, options), other_actions[index as usize % 8]];
+        vec![Action::create_placement(order, options), other_actions[index as usize % 9]];
     actions.extend((!index.is_multiple_of(4)).then_some(Action::Session(header)));
     Request {
         book_generation: BookGeneration(0),
@@ -91,6 +92,7 @@ pub fn list_transactions(genesis: &TestGenesis) -> Vec<Transaction> {
         SetFeeRates { market, fee_rates: FeeRates { maker_ppm: 1, taker_ppm: 2 } },
         SetMarketStatus { market, status: MarketStatus::Halted },
         SetLedgerLease { lease_us: 20 * SECOND_US },
+        genesis.create_guardian_operation(SECOND_US),
     ];
     let commands = owner_operations.into_iter().zip(0..).map(|(operation, nonce)| {
         genesis.sign_command(OwnerCommand::new(AccountId(1), nonce, operation))
@@ -122,7 +124,18 @@ pub fn list_transactions(genesis: &TestGenesis) -> Vec<Transaction> {
             operation,
         })
     });
-    commands.chain(proposals).chain([genesis.sign_deposit(deposit)]).chain(keyed_commands).collect()
+    // The deposit opens account 8, so the sub-account is 9.
+    let family_commands = [EnableAutomaticLock, CreateSubaccount { name: "a".into() }]
+        .into_iter()
+        .zip(0..)
+        .map(|(it, nonce)| genesis.sign_command(OwnerCommand::new(AccountId(2), nonce, it)));
+    let pause =
+        PauseCommand { nonce: 0, expires_at: None, markets: Some(vec![market]), duration_us: 9 };
+    let single_transactions = [genesis.sign_deposit(deposit), genesis.sign_pause(pause)];
+    (commands.chain(proposals).chain(single_transactions))
+        .chain(keyed_commands)
+        .chain(family_commands)
+        .collect()
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -226,6 +239,7 @@ pub fn check_engine(genesis: &TestGenesis, engine: &MatchingEngine) {
 pub fn check_ledger(genesis: &TestGenesis, ledger: bexley_ledger::Ledger) {
     for account in (0..ledger.get_view().account_count).map(AccountId) {
         ledger.get_account_view(client_protocol::AccountSelector::Id(account)).unwrap();
+        ledger.get_account_settings(account).unwrap();
     }
     let chunks: Vec<_> = ledger.into_chunks().collect();
     assert!(genesis.restore_ledger(&chunks).unwrap().into_chunks().eq(chunks));

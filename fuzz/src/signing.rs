@@ -20,6 +20,7 @@ pub fn sign_transaction(genesis: &TestGenesis, transaction: Transaction) -> Tran
         Transaction::Keyed { command, .. } => genesis.sign_keyed_command(command),
         Transaction::Owner { command, .. } => genesis.sign_command(command),
         Transaction::Governance { proposal, .. } => genesis.sign_proposal(proposal),
+        Transaction::Pause { command, .. } => genesis.sign_pause(command),
         other => other,
     }
 }

@@ -7,7 +7,8 @@ use bexley_crypto::NativeCrypto;
 use bexley_ledger::{
     BlockInput, BlockResult,
     fixtures::{
-        TestChain, TestConfig, create_fill, create_fills_receipt, create_unlock_receipt,
+        TestChain, TestConfig, create_fill, create_fills_receipt, create_move_receipt,
+        create_unlock_receipt,
         order_log::{create_log_block, create_request},
     },
 };
@@ -363,6 +364,47 @@ fn finds_a_settlement_after_the_refund() {
     let batch = fixture.chain.create_batch(&[create_receipt(1, 1)]);
     fixture.forge_batch(batch);
     fixture.assert_violation(Check::Balances, "account 1 settles at clock");
+}
+
+fn create_move(fixture: &mut Fixture, sequence: u64, accounts: (u32, u32)) -> ReceiptBatch {
+    let accounts = (AccountId(accounts.0), AccountId(accounts.1));
+    fixture.chain.create_batch(&[create_move_receipt(sequence, accounts, AssetId(0), 2)])
+}
+
+/// Sub-account 8 has moved part of an incoming transfer to its parent, account 1.
+fn create_family_fixture() -> Fixture {
+    let (mut fixture, asset, amount) = (Fixture::new(), AssetId(0), Amount(5));
+    fixture.commit_command(1, OwnerOperation::EnableAutomaticLock);
+    fixture.commit_command(1, OwnerOperation::CreateSubaccount { name: "a".into() });
+    fixture.commit_command(2, OwnerOperation::Transfer { recipient: AccountId(8), asset, amount });
+    fixture.advance_clock(3);
+    let batch = create_move(&mut fixture, 0, (8, 1));
+    fixture.commit_block(&[], &[batch]);
+    fixture
+}
+
+#[test]
+fn finds_a_move_out_of_a_family() {
+    let mut fixture = create_family_fixture();
+    let (report, _) = fixture.run_audit();
+    assert!(report.passed && report.settled_receipt_count == 2, "{report}");
+    let batch = create_move(&mut fixture, 1, (1, 2));
+    fixture.forge_batch(batch);
+    fixture.assert_violation(Check::Balances, "leaves its family");
+}
+
+#[test]
+fn finds_a_move_after_the_automatic_locks_have_ended() {
+    let mut fixture = create_family_fixture();
+    fixture.advance_clock(2 * AUTOMATIC_LOCK_TTL_COUNT + 1);
+    // `run_audit` would also audit two ranges for each of these blocks.
+    let genesis = LedgerState::from_genesis(fixture.chain.genesis.create_ledger());
+    let report = audit_range(genesis.clone(), &fixture.blocks).report;
+    assert!(report.passed, "{report}");
+    let batch = create_move(&mut fixture, 1, (8, 1));
+    fixture.forge_batch(batch);
+    let report = audit_range(genesis, &fixture.blocks).report;
+    assert_reported(&report, Check::Balances, "account 8 settles at clock");
 }
 
 #[test]

@@ -124,6 +124,23 @@ fn a_transaction_whose_key_the_follower_does_not_know_is_relayed() {
     assert_eq!(gateway.relay_value("/v1/transactions", &transaction, 200)["height"], "9");
 }
 
+/// The parent's nonce pays for a new owner key, so the sub-account's nonce does not show the change.
+#[test]
+fn a_subaccounts_transaction_with_an_unknown_key_is_relayed_at_its_next_nonce() {
+    let gateway = TestGateway::start();
+    let mut cluster = gateway.cluster.lock();
+    let account = AccountId(cluster.chain.ledger.get_account_count());
+    let operation = OwnerOperation::CreateSubaccount { name: "a".into() };
+    let creation = cluster.chain.create_command(AccountId(SELLER), operation);
+    cluster.commit_block(1, &[creation]);
+    let command = OwnerCommand::new(account, 0, OwnerOperation::EnableAutomaticLock);
+    let transaction = cluster.chain.genesis.sign_command(command);
+    cluster.remote_execution_height = Some(BlockHeight(9));
+    drop(cluster);
+    gateway.get_json(&format!("/v1/accounts/{account}/statement"));
+    assert_eq!(gateway.relay_value("/v1/transactions", &transaction, 200)["height"], "9");
+}
+
 #[test]
 fn a_fill_that_is_certified_during_a_rebuild_is_listed_after_it() {
     let mut gateway = TestGateway::start();
