@@ -462,6 +462,10 @@ impl Ledger {
         !self.globals.auction_rules.get_entries().is_empty()
     }
 
+    pub fn has_paused_market(&self) -> bool {
+        self.globals.pauses.has_paused_market()
+    }
+
     /// Returns `None` if the market has no auctions.
     pub fn get_auction_rules(&self, market: MarketId) -> Option<AuctionRules> {
         let rules = &self.globals.auction_rules;

@@ -48,6 +48,10 @@ impl Pauses {
         }
     }
 
+    pub fn has_paused_market(&self) -> bool {
+        !self.ends.is_empty()
+    }
+
     pub fn is_well_formed(&self, listings: &Listings) -> bool {
         let is_paused = |market: &MarketId| {
             listings.get_market(*market).is_ok_and(|it| it.status == MarketStatus::CancelOnly)

@@ -42,13 +42,19 @@ impl MatchingEngine {
         self.risk.ledger.has_auction_rules() || !self.risk.phases.is_empty()
     }
 
-    /// Follows a settlement block.
+    /// Follows a settlement block. A guardian's pause ends without a transaction.
     pub(super) fn update_auctions(
         &mut self,
         transactions: &[ExecutedTransaction],
         previous_market_count: usize,
+        had_paused_market: bool,
     ) {
-        if transactions.iter().any(|it| matches!(it.transaction, Transaction::Governance { .. })) {
+        if had_paused_market
+            || self.risk.ledger.has_paused_market()
+            || transactions
+                .iter()
+                .any(|it| matches!(it.transaction, Transaction::Governance { .. }))
+        {
             transactions.iter().for_each(|executed| self.apply_auction_proposal(executed));
             self.refresh_auctions(previous_market_count);
         }

@@ -336,6 +336,7 @@ impl MatchingEngine {
         let (parent_timestamp, log_time) = (risk.ledger.get_timestamp(), risk.get_log_time());
         let lock_period = risk.ledger.get_lock_period();
         let previous_market_count = risk.ledger.get_markets().len();
+        let had_paused_market = risk.ledger.has_paused_market();
         risk.ledger.apply_finalized_block(settlement)?;
         if risk.ledger.get_protocol_config().tracks_ledger_age {
             self.ledger_age.get_or_insert(LedgerAge::new(parent_timestamp, log_time)).record_block(
@@ -365,7 +366,11 @@ impl MatchingEngine {
         let previous_receipt_deadline = risk.template.deadline;
         self.refresh_from_ledger();
         self.apply_halts(settlement.block.get_transactions());
-        self.update_auctions(settlement.block.get_transactions(), previous_market_count);
+        self.update_auctions(
+            settlement.block.get_transactions(),
+            previous_market_count,
+            had_paused_market,
+        );
         self.update_key_suspensions(settlement);
         for executed in settlement.block.get_transactions() {
             self.risk.reference_prices.apply_transaction(executed);

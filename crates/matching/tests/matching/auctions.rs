@@ -73,6 +73,22 @@ fn auction_trades_the_most_volume_at_one_price() {
 }
 
 #[test]
+fn pause_suspends_an_auction_and_its_end_starts_one() {
+    let mut exchange = create_auction();
+    exchange.commit_proposal(exchange.chain.genesis.create_guardian_operation(60 * SECOND_US));
+    exchange.enter_order(ALICE, create_bid(1, 101, 4));
+    exchange.enter_order(BOB, create_ask(1, 101, 3));
+    exchange.commit_transaction(exchange.chain.create_pause(None, SECOND_US)).unwrap();
+    exchange.execute_block(DURATION_US, Vec::new());
+    assert_eq!((find_auction(&exchange, MARKET), list_fills(&exchange)), (None, vec![]));
+    exchange.restart_engine();
+    exchange.advance_settlement(SECOND_US + 1, &[], 0);
+    assert_eq!(find_auction(&exchange, MARKET), Some((Some(101), 3)));
+    exchange.execute_block(DURATION_US, Vec::new());
+    assert_eq!(list_fills(&exchange), [(101, 3)]);
+}
+
+#[test]
 fn new_market_and_new_books_open_with_an_auction_by_default() {
     let mut exchange = create_exchange();
     let new_market = MarketId(exchange.chain.ledger.get_markets().len() as u16);

@@ -316,6 +316,15 @@ impl RandomTraffic {
                 chain.create_command(account, OwnerOperation::AddTradingKey(key))
             }
             34 => chain.create_command(account, OwnerOperation::RevokeTradingKey { public_key }),
+            35 | 36 => {
+                let head = chain.ledger.create_finalized_head();
+                match head.get_market_controls(client_protocol::IdRange::NONE).guardian {
+                    Some(_) => chain
+                        .create_pause(Some(vec![market]), self.rng.random_range(1..4) * SECOND_US),
+                    None => chain
+                        .create_proposal(chain.genesis.create_guardian_operation(60 * SECOND_US)),
+                }
+            }
             38.. => chain.create_proposal(create_auction_rules(&mut self.rng, market)),
             _ => return None,
         })
