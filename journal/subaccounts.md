@@ -27,3 +27,22 @@ deposits in the same way. Both now use the account.
 A sub-account is the first account that no issuer opens, so the ledger limits them: 64 for a parent, and 16 once a million exist.
 
 ## Cost
+
+Both features, for traffic that uses neither. "One family" adds an idle sub-account, so that the lookups run. The builds are the commit and its parent, with link-time optimization.
+
+| | Before | After | One family |
+|---|---|---|---|
+| Engine, instructions per action, 5% takers | 3,961 | 3,971 | 3,984 |
+| The same, 50% takers | 4,807 | 4,838 | 4,867 |
+| Ledger, million instructions for its blocks, 100,000 accounts | 6,948 | 6,729 | 6,729 |
+| Ledger, ns per fill, 10 million accounts | 465 (361–505) | 479 (433–543) | |
+| The same, in the second after a clone | 721 (500–836) | 746 (547–1,007) | |
+| Its memory with a stalled snapshot, MiB | 1,018–1,023 | 1,016–1,023 | |
+
+Instructions are callgrind's, for the examples `action_mix` (the mean of two runs, which differ by up to 0.6%) and `settlement` (one run). Times are the median and range of six pairs of runs at a load average of 100,
+so they cannot resolve 3%. Five earlier pairs without link-time optimization gave 587 and 557 ns, and after a clone 616 and 872. With one family, they took up to 1,028 MiB. An account's row is still 48 bytes.
+
+A ledger snapshot lists the automatic locks by scanning the rows, which takes 27 to 42 ms for 10 million accounts. No run had millions of sub-accounts.
+
+From Python, on a local cluster, the medians of 15 calls were 122 ms to create a sub-account and 112 ms for a move to settle. A withdrawal from an automatic lock took 185 ms, against 26 ms for a plain
+transaction, because it fails once and then waits for an unlock.
