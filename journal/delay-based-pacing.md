@@ -46,6 +46,21 @@ The optimum is flat from 85 to 140 ms, and the controller ended at about 105. It
 `34d950c4f` paces a term's first block from its parent's arrival, and counts the leader's own blocks. Each block in a row without a delay, or with one above the interval, doubles the step, so the
 interval crosses its range in ten blocks. It starts at the lower limit, and each epoch starts anew. Starting at one round instead kept the simulator's median above 210 ms for two seconds after a validator change.
 
+## Result
+
+These are single audited runs of `4543f693`, which also has [the hedge](hedged-dissemination.md) and [fewer keepalives](packets-per-validator.md). The three changes were not measured singly with 1,000 validators, and
+the earlier figures are from other machines.
+
+| | Order to final, p50 / p99, ms | Blocks/s | Wait; finalize, ms | A validator's cores | Slowest apply lag p99, ms |
+|---|--:|--:|--:|--:|--:|
+| 1,000 validators, `31e799b4`, two runs | 463 / 864; 459 / 733 | 10.4 | 55; 364 | 0.11 | 8,000 |
+| 1,000 validators | **385 / 569** | 7.5 | 70; 255 | 0.09 | 2,000 |
+| The emulation with 100, `5e7b12436`, 22 s beside other work | 227 / 276 | 31.4 | 16; 174 | 0.14 | 400 |
+
+**What stands in the way.** The interval is near its upper limit there, so the machines' load sets both terms. On calmer hosts, a block took 45 ms more than its propagation, in seven parts of 2 to 11 ms: the
+leader's and the relays' sends, the voters' two bursts, two roots, and the notarization's way down. [More redundancy](regional-roots.md#hosts-that-pause) gained nothing. A third of the members could notarize a block
+before they execute it, since every quorum would still hold an honest member that has. That might save 10 ms, for a new voting rule and a thinner margin beyond the fault model, and was not built.
+
 ## Proposing at a batch's arrival
 
 A fill waits 10 ms for its batch to close, and then half an interval. A proposal that follows a batch at once would save the former, and in the traces a block's latency did not depend on its last batch's age.

@@ -33,3 +33,6 @@ every block held such a batch already. An earlier release sends no notification,
 ## Gain
 
 Simulator, 36 validators in five regions, with one matcher paused for 100 of every 205 ms: the slowest block took 237 ms without the hedge, and under 180 with it. The median from order to final fell from 212 to 197.
+
+With 1,000 validators, it was not measured by itself. In one site, a validator downloaded 1.15 MB/s against 1.06 for `58cf1de` on the same machines, one run each. I attribute that to batches that both matchers sent, which a
+longer delay would make rarer. In five regions it downloaded 1.04 MB/s.
