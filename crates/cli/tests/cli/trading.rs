@@ -151,3 +151,31 @@ fn refunds_after_the_deadline_with_every_matcher_down() {
     );
     assert_eq!(get_balances(&test), json!([]));
 }
+
+#[test]
+fn buys_for_a_quote_amount_with_a_stop_and_a_take_profit() {
+    let test = TestCluster::start("");
+    test.place_order(0, "sell", 25);
+    let place = |options: &str| test.call(&format!("order place --market 0 {options}"));
+    let buy = place("--account 2 --side buy --price-ticks 110 --max-quote-atoms 1099");
+    assert_eq!((&buy["filled_lots"], &buy["filled_quote"]), (&json!(10), &json!("1000")));
+
+    let sell = "--account 0 --side sell --quantity-lots 5 --client-order-id";
+    let stop = "--price-ticks 80 --time-in-force ioc --trigger below --trigger-price-ticks";
+    let reached_stop = format!("order place --market 0 {sell} 1 {stop} 101");
+    test.assert_call_failure(&reached_stop, "has already reached the trigger");
+    place(&format!("{sell} 1 {stop} 92"));
+    place(&format!("{sell} 2 --price-ticks 120 --oco-with 1"));
+    assert_eq!(
+        place(&format!("{sell} 3 {stop} 95 --replaces 1 --oco-with 2"))["replaced_filled_lots"],
+        0
+    );
+    let show = |id: u64| format!("order show --account 0 --client-order-id {id}");
+    let text = test.run_text(&format!("{} --directory net", show(3)));
+    assert!(text.contains("untriggered (below 95, oco with 2)"), "{text}");
+
+    place("--account 2 --side buy --price-ticks 90 --quantity-lots 10");
+    place("--account 0 --side sell --price-ticks 90 --quantity-lots 5");
+    let statuses = [1, 2, 3].map(|id| test.call(&show(id))["status"].clone());
+    assert_eq!(statuses, ["cancelled", "cancelled", "filled"]);
+}
