@@ -53,6 +53,8 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [engine-stages](engine-stages.md) | The engine's stages and its event stream |
 | [deferred-closes](deferred-closes.md) | Closed orders that await removal |
 | [price-band-gaps](price-band-gaps.md) | Market orders in a price gap |
+| [stop-orders](stop-orders.md) | What fires a stop; pairs, replacements and quote amounts |
+| [auctions](auctions.md) | Call auctions and the circuit breaker |
 
 ## Consensus and cryptography
 

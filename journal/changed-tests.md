@@ -162,6 +162,12 @@ open accounts through them instead of through deposits. The other seeds, the scr
 Two fault tests in `web/test/funds.test.js` depended on the page's old calls. The test of an expired unlock waited for a read of `/genesis`, and now waits for the lookup of the request. The mocked ack of a void unlock gained
 the `log_height` that every real ack has. Their faults and assertions are unchanged, and an independent model reviewed both.
 
+## Order options and auctions
+
+The random traffic of the engine's property tests and of the simulator now includes options and auctions, so its seeds changed. The golden traffic includes them only under rules version 4, and no digest changed. Two of the simulator's
+checkers treat the new effect like an order's. Tests that trade in a market that they have just listed turn its opening auction off. The adapter's tests no longer expect stops to be refused, and its race test for quote amounts now sells,
+because only a sell is still sized from the book. The property tests detect each of eight new mutations of the reference matcher.
+
 ## Reads of a halted chain
 
 `catch_up` and `gateway_pages` dated a state by its block's timestamp, so they failed whenever the settlement chain halted for 7 s and a matcher or a gateway restarted meanwhile. The manual lets such a node serve the halted

@@ -1,0 +1,62 @@
+# Stop orders, pairs, replacements and quote amounts
+
+## Problem
+
+A trader could not sell "if the price falls to 90" without keeping a program online, could not buy "for 100", and could not replace an order without a moment with none or both. A stop that the matchers hold must not be
+fired cheaply by someone else, must work in a crash, and must cost nothing while it waits. Validators still settle plain receipts. [Trading rules](../docs/trading-rules.md#order-options) has the result.
+
+## What fires a stop
+
+The options were compared on paper, and only the last was built.
+
+| Option | Result |
+|---|---|
+| The last trade | A print of one lot fires every stop. |
+| The reference price alone | It follows a fall of 20% in 26 to 45 s. |
+| The quotes or their middle, held for a time | One lot fires every stop in a book that an outage has emptied. |
+| A least trade size from governance | No default is safe for every market. |
+| The last trade, unless a bid is above the trigger | One lot blocks every stop. |
+| Traded volume, lot for lot; or the reference price together with the quotes (chosen) | To fire N lots at once, somebody must trade N lots beyond the trigger. The second condition covers a market that falls without trades. |
+
+The fills of stops count for nothing, so stops do not fire each other by volume.
+
+A review by an independent model found two delays. One large stop at the head of the queue absorbed all volume, so volume now goes to the first of the next 16 stops that it completes. And a busy market could use every block's budget,
+so the first market now rotates. Sixteen large, funded stops still delay the smaller ones behind them, at worst until the reference price arrives. That delay has unit tests, but was not measured in a crash.
+
+## Other decisions
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| The encoding | More `TimeInForce` variants do not combine. A second action that modifies the first can fail alone. | One action with options. The released actions keep their bytes. |
+| Storage | A separate store would repeat cancel-all, expiry, halts and sessions. | An ordinary order slot, outside the price levels, with persistent indexes that a savepoint clones. |
+| The price band | A check at placement refuses every useful stop-loss. Dropping the part outside the band fails in a gap. Waiting at the head of the queue blocks the others. | It applies at firing. The remainder waits as `triggered`, and [pulls the band](price-band-gaps.md), even after its key is revoked. |
+| A pair's funds | The sum keeps a trader from protecting a whole position. | The larger amount. |
+| A quote amount | The client sizes the order from a book that has changed. | The match loop limits the value. A sell needs funds for its cap, so the adapter still sizes its sells from the book. |
+| The adapter's stops | In its session, they would be cancelled when it exits. | Outside the session. |
+
+## Cost
+
+All runs were release builds without link-time optimization, on a shared 32-core machine with a load average of 100 to 350, so times vary by a factor of three. None ran on a cluster.
+
+Traffic without options, before and after. The results' digests are equal.
+
+| Measurement | Before | After | Change |
+|---|--:|--:|--:|
+| `action_mix` under callgrind, 3% takers, million instructions | 870 | 885 | 1.8% |
+| The same with 40% takers | 1,060 | 1,082 | 2.1% |
+| `engine_replay`, `quote-heavy`, ns per action: median (range) of 7 runs | 1,041 (975 to 1,096) | 1,082 (969 to 1,201) | 3.9% |
+| The same with `fill-heavy` | 1,654 (1,539 to 1,872) | 1,715 (1,553 to 1,886) | 3.7% |
+
+The replays had 3,000,000 actions, 1,000,000 accounts and 300 markets. The target was 3%. The instruction counts meet it, but later counts of one binary varied by 10% with the sequencer's thread, and the times' medians miss it by less than their spread.
+The likely cause is size: an `Action` grew from 48 to 112 bytes, an order from 104 to 112, and a result from 40 to 56. Boxing the options would restore the first, but `Action` would no longer be `Copy`.
+
+Three runs of `cargo run --release -p bexley-matching --example stops_and_auctions`:
+
+| Measurement | Result |
+|---|--:|
+| 1,000 actions that all fill, in an otherwise empty book | 1.04, 2.51 and 3.75 ms |
+| The same beside 1,000,000 idle stops | 1.10, 2.33 and 3.76 ms |
+| The same beside 1,000,000 resting orders | 1.12, 2.44 and 3.87 ms |
+| Placing 1,000 stops; 1,000 resting orders | 4.6 to 11.3 ms; 0.8 to 2.7 ms |
+| A snapshot with 1,000,000 stops: capture; restore | 6 to 15 ms; 1.7 to 5.2 s |
+| 100,000 stops that fire together | 195 blocks, with a median of 0.9 to 3.1 ms and a maximum of 7 to 30 ms |
