@@ -16,8 +16,8 @@ use crate::budget::Budget;
 const FORGED_BYTES_PER_SECOND: u64 = 64 << 10;
 /// Waking the executor costs about as much as executing this many bytes.
 const ATTEMPT_OVERHEAD_BYTES: usize = 1_024;
-/// For the batches of a speculative block and of its child.
-const MAX_UNRESOLVED_BYTES: usize = 2 * MAX_BLOCK_BATCH_BYTES;
+/// For the batches of five pipelined blocks and of their child. See `journal/faults-across-regions.md`.
+const MAX_UNRESOLVED_BYTES: usize = 6 * MAX_BLOCK_BATCH_BYTES;
 const SOURCE_PENALTY_SECONDS: usize = 60;
 
 struct Attempt {
