@@ -77,6 +77,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [wide-area-links](wide-area-links.md) | TCP over long links, stable batch relays, and lost packets |
 | [split-votes](split-votes.md) | Ending a view in which some members refuse the block |
 | [stalls-across-regions](stalls-across-regions.md) | Why overlapping faults halt the chain across regions, and five causes of lost views |
+| [faults-across-regions](faults-across-regions.md) | What packet loss, a returning region and a crash cost, and why |
 | [regional-roots](regional-roots.md) | Certificates that form in each region; relay delays, presence and faulty relays across regions |
 | [near-leaders](near-leaders.md) | Leaders from the matchers' region, and how voters end an omission |
 | [wide-area-failover](wide-area-failover.md) | What a failed leader costs across regions |

@@ -47,3 +47,15 @@ I did not separate the two changes of the third row.
 
 **I expected the signatures to matter most, but here it was TCP.** With an MTU of 60,000, which hides the slow start, the third row gave 202 / 299 and the fourth 198 / 281. These cores had time to spare, so the signatures' part
 needs the quarter cores of a run on separate machines. Each term starts on idle links, so from 1.5 s into a term, the next leader repeats each bundle to its distant relays, which drop it. That adds a fifth to the first hop's bytes.
+
+## With 1,000 validators, it is not enough
+
+One run on separate machines, with eight validators on two cores, 60,000 fills/s, trace logs, and hosts that took 8%: **order to final was 975 / 2,212 ms,** against 385 / 569 without transactions, and **only 90,013 of 325,000 transfers
+succeeded** at the client. Most of the others never left its window, which shrinks after timeouts.
+
+- The median machine was 74% busy, and the busiest 97% to 99%. An execution thread ran for 6.5% of the time, twice as long as without transactions, and waited for a core for 36%.
+- Proposals still arrived in time: half of the validators had one after 61 ms, against 50. The loss was in validation and in the certificates' rounds.
+- The chain made 4.6 blocks a second, which hold 4,750 transactions. Leaders often left 300 to 580 ms between two blocks, beyond any pace. I did not trace that; their executors also check every forwarded copy.
+- A client downloads whole blocks, with their batches, from its validator, and fails over after 2 s. Each failover adds a validator that forwards and reports the same transactions.
+
+The next steps are to measure a leader's executor under such a backlog, to serve clients blocks without their payloads, and to rotate the bundles' relays, each of which sends 22 MB/s for a whole term.
