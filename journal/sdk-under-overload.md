@@ -30,7 +30,6 @@ The scans were limited to a tenth of the task's time, by an assumed 0.1 µs for 
 I did not separate the changes within a row. The machine's load average was 60 to 230, so these show the cause and not the figure.
 
 - **A backlog is paced by its oldest request's current link**, and the oldest request of all backlogs goes first. So nothing needs to move. Before, an account that had moved after a refusal was still paced by its old link.
-- **A late ack counts as an overload.** Sixteen least windows of 1,024 exceed a matcher's short queue, and one refusal there makes the client resend an account's whole window.
 
 ## On an idle machine
 
@@ -52,5 +51,8 @@ capacity without IFMA and the new window for bursts are all possible causes.
 
 ## Wrong guesses
 
+- **A late ack lowered the link's least window from 1,024 to 128, and that is removed again.** Sixteen clients' least windows exceed a matcher's short queue, so I expected fewer refusals there. They continued.
+  Then `crash` on twelve four-core matchers, whose hosts took 21% (`4543f693`), had 36,001 refusals. A median ack took 114 to 279 ms, and the matchers held a batch for only 11 ms on average before the log, so the orders waited in the SDK.
+  At such a latency every ack is late, and at 200 ms a link then carries about 2,100 a second where 4,200 were needed. That is a calculation: neither that run nor this entry's runs of the new builds, which all had the rule, were repeated without it.
 - I expected one quadratic function. The profile was flat, because one client in sixteen was affected, and its time went into cache misses.
 - Yielding after each step changed nothing again: 2,834 ms against 2,490.

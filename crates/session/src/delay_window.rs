@@ -31,19 +31,14 @@ impl DelayWindow {
             + if is_overloaded { MIN_OVERLOADED_REQUEST_COUNT } else { MIN_REQUEST_COUNT }
     }
 
-    /// The matcher or the link's backlog has refused an order, or an ack was late.
+    /// The matcher or the link's backlog has refused an order.
     pub fn record_overload(&mut self, now: MonotonicTime) {
         self.overloaded_until = now + OVERLOAD_MEMORY;
     }
 
     pub fn record_ack(&mut self, latency: Duration) {
-        let min_latency =
-            *self.min_latency.insert(self.min_latency.unwrap_or(latency).min(latency));
+        self.min_latency = Some(self.min_latency.unwrap_or(latency).min(latency));
         self.ack_count += 1;
-        // The matcher's queue is long, and it would refuse orders next.
-        if latency > min_latency + DELAY_TARGET {
-            self.record_overload(self.decayed_at);
-        }
     }
 
     pub fn decay_acks(&mut self, now: MonotonicTime) {
@@ -51,22 +46,5 @@ impl DelayWindow {
         let target = self.min_latency.unwrap_or_default() + DELAY_TARGET;
         self.ack_count =
             (self.ack_count as f64 * target.div_duration_f64(target + elapsed)) as usize;
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_late_ack_lowers_the_least_window_for_a_while() {
-        let (mut window, min_latency) = (DelayWindow::default(), Duration::from_millis(20));
-        window.record_ack(min_latency);
-        window.record_ack(min_latency + DELAY_TARGET);
-        assert_eq!(window.get_size(), MIN_REQUEST_COUNT + 2);
-        window.record_ack(2 * min_latency + DELAY_TARGET);
-        assert_eq!(window.get_size(), MIN_OVERLOADED_REQUEST_COUNT + 3);
-        window.decay_acks(MonotonicTime(0) + OVERLOAD_MEMORY);
-        assert_eq!(window.get_size(), MIN_REQUEST_COUNT);
     }
 }
