@@ -6,7 +6,7 @@ import random
 
 import ccxt.pro
 import pytest
-from harness import TIMEOUT_S
+from harness import TIMEOUT_S, wait_until
 from websockets.exceptions import ConnectionClosed
 from websockets.sync.client import connect
 
@@ -115,3 +115,35 @@ def test_combined_stream_closes_instead_of_skipping(adapter):
         adapter.cluster.restart_gateway()
         with pytest.raises(ConnectionClosed):
             receive_json(socket)
+
+
+def test_partial_depth_equals_the_best_levels(adapter):
+    depths = {"depth5": 5, "depth10@100ms": 10, "depth20": 20}
+    names = {f"{adapter.symbol_id.lower()}@{kind}": depth for kind, depth in depths.items()}
+    first_name, *later_names = names
+    for price in range(1, 23):
+        adapter.place_native_order(Side.BUY, price, 0.1)
+    with connect(f"ws://{adapter.address}/stream?streams={first_name}") as socket:
+        events = {}
+
+        def receive_current_levels():
+            book = adapter.call_public(f"depth?symbol={adapter.symbol_id}")
+            expected = {name: (book["bids"][:depth], book["asks"]) for name, depth in names.items()}
+            while {name: (it["bids"], it["asks"]) for name, it in events.items()} != expected:
+                if "stream" in (message := receive_json(socket)):
+                    events[message["stream"]] = message["data"]
+
+        socket.send(json.dumps({"method": "SUBSCRIBE", "params": later_names, "id": 1}))
+        wait_until(lambda: len(adapter.exchange.fetch_order_book(adapter.symbol)["bids"]) == 22)
+        receive_current_levels()
+        first_id = events[first_name]["lastUpdateId"]
+        adapter.exchange.create_order(adapter.symbol, "limit", "sell", 0.15, 22)
+        receive_current_levels()
+        assert events[first_name].keys() == {"lastUpdateId", "bids", "asks"}
+        assert events[first_name]["lastUpdateId"] > first_id
+        assert events[first_name]["asks"] == [["22.000", "0.050"]]
+        invalid_name = first_name.replace("depth5", "depth7")
+        socket.send(json.dumps({"method": "SUBSCRIBE", "params": [invalid_name], "id": 2}))
+        while (message := receive_json(socket)).get("id") != 2:
+            pass
+        assert message["error"]["code"] == 2

@@ -15,6 +15,11 @@ use crate::{
 };
 
 const MAX_BODY_BYTES: usize = 16 << 10;
+pub const API_KEY_HEADER: &str = "x-mbx-apikey";
+
+/// An extension of a request from the WebSocket API, whose signature covers other bytes.
+#[derive(Clone)]
+pub struct SignedPayload(pub String);
 
 /// The parameters of a call whose API key is valid.
 pub struct Keyed(pub Parameters);
@@ -30,7 +35,8 @@ impl FromRequestParts<SharedState> for TimeUnit {
     type Rejection = ApiError;
 
     async fn from_request_parts(head: &mut Parts, _: &SharedState) -> ApiResult<Self> {
-        Self::parse(head.headers.get("x-mbx-time-unit").map(|value| value.as_bytes()))
+        let header = head.headers.get("x-mbx-time-unit").map(|value| value.as_bytes());
+        head.extensions.get().copied().map_or_else(|| Self::parse(header), Ok)
     }
 }
 
@@ -53,13 +59,16 @@ async fn read_call(request: Request) -> ApiResult<(Parts, Parameters, Vec<u8>)> 
     // The query's value replaces the body's.
     let mut parameters = Parameters::parse(forms[1])?;
     parameters.0.extend(Parameters::parse(forms[0])?.0);
-    // The signed payload is the query and then the body, with no separator.
-    let payload = forms.map(remove_signature).concat();
+    let payload = match head.extensions.get() {
+        Some(SignedPayload(payload)) => payload.clone().into_bytes(),
+        // The query and then the body, with no separator.
+        None => forms.map(remove_signature).concat(),
+    };
     Ok((head, parameters, payload))
 }
 
 fn find_api_key(head: &Parts) -> Option<&str> {
-    head.headers.get("x-mbx-apikey")?.to_str().ok()
+    head.headers.get(API_KEY_HEADER)?.to_str().ok()
 }
 
 impl FromRequest<SharedState> for Keyed {

@@ -6,7 +6,7 @@ use std::{
 };
 
 use axum::{
-    Router,
+    Extension, Router,
     extract::{Request, State},
     middleware::{from_fn_with_state, map_request_with_state, map_response},
     routing::get,
@@ -27,6 +27,7 @@ use crate::{
 
 /// How long calls wait in the listen backlog for the start to end. Cancels are then served without it.
 const START_TIMEOUT: Duration = Duration::from_secs(3);
+const SOCKET_API_PATH: &str = "/ws-api/v3";
 
 pub struct AdapterOptions {
     pub listen_address: SocketAddr,
@@ -115,28 +116,30 @@ async fn serve_routes(listener: LimitedListener, state: SharedState) -> io::Resu
     let refuse_call =
         async || ApiError::new(Code::UnsupportedOperation, "This operation is not supported.");
     let connections = state.connections.clone();
-    let router = Router::new()
-        .merge(rest::create_router())
+    let add_layers = |router: Router<SharedState>| {
+        (router.fallback(refuse_call).method_not_allowed_fallback(refuse_call))
+            .layer(map_request_with_state(state.clone(), check_route_available))
+            .layer(from_fn_with_state(state.clone(), rest::add_usage_headers))
+            .with_state(state.clone())
+    };
+    let rest_router: Router = add_layers(rest::create_router());
+    let router = rest::create_router()
         .route("/ws", get(streams::open_raw_streams))
         .route("/ws/{*names}", get(streams::open_raw_streams))
         .route("/stream", get(streams::open_combined_streams))
-        .route("/ws-api/v3", get(streams::open_user_stream))
-        .fallback(refuse_call)
-        .method_not_allowed_fallback(refuse_call)
-        .layer(map_request_with_state(state.clone(), check_route_available))
-        .layer(from_fn_with_state(state.clone(), rest::add_usage_headers))
-        .layer(map_response(move |response| ready(connections.limit_keep_alive(response))));
-    axum::serve(listener, router.with_state(state)).await
+        .route(SOCKET_API_PATH, get(streams::open_user_stream).layer(Extension(rest_router)));
+    let limit_keep_alive = move |response| ready(connections.limit_keep_alive(response));
+    axum::serve(listener, add_layers(router).layer(map_response(limit_keep_alive))).await
 }
 
-/// Until the start ends, it passes only cancels and the two calls that clients make to build one.
+/// Until the start ends, it passes only cancels and the calls that clients make to send one.
 async fn check_route_available(
     State(state): State<SharedState>,
     request: Request,
 ) -> ApiResult<Request> {
     match (request.method().as_str(), request.uri().path()) {
         ("DELETE", "/api/v3/order" | "/api/v3/openOrders")
-        | ("GET", "/api/v3/time" | "/api/v3/exchangeInfo") => Ok(request),
+        | ("GET", "/api/v3/time" | "/api/v3/exchangeInfo" | SOCKET_API_PATH) => Ok(request),
         _ => Ok(state.manager.check_started().map(|()| request)?),
     }
 }

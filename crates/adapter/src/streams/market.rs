@@ -13,7 +13,7 @@ use axum::{
     extract::{Path, State, WebSocketUpgrade},
     response::Response,
 };
-use bexley_api::{ErrorCode, Level, MessageBody};
+use bexley_api::{BookSnapshot, ErrorCode, Level, MessageBody};
 use bexley_oms::{
     OrderError,
     catalog::Listing,
@@ -47,6 +47,8 @@ use crate::{
 
 const AGGREGATE_SUFFIX: &str = "@aggTrade";
 const BOOK_TICKER_SUFFIX: &str = "@bookTicker";
+/// The depth of the gateway's topic that feeds the partial depth streams.
+const TOP_DEPTH: usize = 20;
 /// As on Binance.
 const MAX_STREAM_COUNT: usize = 1024;
 
@@ -65,6 +67,8 @@ struct Topic {
     /// For a book: the last update ID that was sent, or the snapshot's.
     update_id: u64,
     book: BookCopy,
+    /// For a topic of the best levels: its last snapshot.
+    top_levels: Option<BookSnapshot>,
 }
 
 struct Session {
@@ -193,8 +197,8 @@ impl Session {
             }
             _ => {
                 let message = "Invalid request: expected LIST_SUBSCRIPTIONS, or SUBSCRIBE or UNSUBSCRIBE \
-                    with a listenKey, or with a listed symbol and @depth, @trade, @aggTrade, @bookTicker, \
-                    @ticker, @miniTicker or @kline_INTERVAL";
+                    with a listenKey, or with a listed symbol and @depth, @depth5, @depth10, @depth20, \
+                    @trade, @aggTrade, @bookTicker, @ticker, @miniTicker or @kline_INTERVAL";
                 self.output.push(json!({ "id": id, "error": { "code": 2, "msg": message } }));
                 return Ok(());
             }
@@ -217,6 +221,9 @@ impl Session {
         Ok(match (kind, kind.strip_prefix("kline_")) {
             ("depth" | "depth@100ms" | "depth@1000ms" | "bookTicker", _) => {
                 Source::Topic { key: format!("book:{id}"), listing }
+            }
+            _ if parse_partial_depth(name).is_some() => {
+                Source::Topic { key: format!("book:{id}:{TOP_DEPTH}"), listing }
             }
             ("trade" | "aggTrade", _) => Source::Topic { key: format!("trades:{id}"), listing },
             ("ticker" | "miniTicker", _) => {
@@ -270,7 +277,7 @@ impl Session {
             let (names, book) = Default::default();
             self.topics.insert(
                 key.clone(),
-                Topic { listing, names, is_active: false, update_id: 0, book },
+                Topic { listing, names, is_active: false, update_id: 0, book, top_levels: None },
             );
         }
         let deadline = Instant::now() + CALL_TIMEOUT;
@@ -303,6 +310,8 @@ impl Session {
                 topic.format_book_ticker(topic.update_id),
             ));
         }
+        let levels = topic.format_partial_depth(&name);
+        self.output.extend(levels.map(|event| wrap_event(self.is_combined, &name, event)));
         topic.names.insert(name);
         Ok(())
     }
@@ -315,6 +324,18 @@ impl Session {
 
     async fn handle_message(&mut self, (key, body): (String, MessageBody)) -> ApiResult<()> {
         let Some(topic) = self.topics.get_mut(&key) else { return Ok(()) };
+        let body = match body {
+            MessageBody::BookSnapshot(book)
+                if key.ends_with(&format!(":{}:{TOP_DEPTH}", book.market)) =>
+            {
+                (topic.is_active, topic.top_levels) = (true, Some(book));
+                self.output.extend(topic.names.iter().filter_map(|name| {
+                    Some(wrap_event(self.is_combined, name, topic.format_partial_depth(name)?))
+                }));
+                return Ok(());
+            }
+            body => body,
+        };
         let trade_id = match &body {
             MessageBody::Fill(fill) if is_settled(fill) && !topic.names.is_empty() => {
                 Some(self.state.manager.resolve_trade_id(&topic.listing, fill).await?)
@@ -352,7 +373,23 @@ fn wrap_event(is_combined: bool, name: &str, event: Value) -> Value {
     if is_combined { json!({ "stream": name, "data": event }) } else { event }
 }
 
+/// Returns the levels a side of a stream such as `btcusd@depth5@100ms`.
+fn parse_partial_depth(name: &str) -> Option<usize> {
+    let suffix = name.split_once('@')?.1.strip_prefix("depth")?;
+    match suffix.split_once('@').unwrap_or((suffix, "1000ms")) {
+        (depth @ ("5" | "10" | "20"), "100ms" | "1000ms") => depth.parse().ok(),
+        _ => None,
+    }
+}
+
 impl Topic {
+    fn format_partial_depth(&self, name: &str) -> Option<Value> {
+        let (book, depth) = (self.top_levels.as_ref()?, parse_partial_depth(name)?);
+        let [bids, asks] = [&book.bids, &book.asks]
+            .map(|levels| self.listing.format_levels(&levels[..depth.min(levels.len())]));
+        Some(json!({ "lastUpdateId": book.sequence.0, "bids": bids, "asks": asks }))
+    }
+
     fn format_book_ticker(&self, update_id: u64) -> Value {
         let [bid, ask] = (self.book.get_best_levels())
             .map(|(ticks, lots)| self.listing.format_level(Level::new(ticks, lots)));

@@ -1,6 +1,7 @@
 //! The WebSocket endpoints. A stream never continues past a gap: its connection is closed instead.
 
 mod best_prices;
+mod calls;
 mod market;
 mod polled;
 #[cfg(test)]

@@ -1,8 +1,9 @@
-//! The WebSocket API's user data stream: execution reports and balances.
+//! The WebSocket API's connection, and its user data stream: execution reports and balances.
 
 use std::{convert::Infallible, time::Duration};
 
 use axum::{
+    Extension, Router,
     extract::{State, WebSocketUpgrade},
     response::Response,
 };
@@ -13,36 +14,44 @@ use bexley_oms::{
 };
 use futures_util::{
     Stream, StreamExt,
-    stream::{self, BoxStream},
+    stream::{self, BoxStream, FuturesUnordered},
 };
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
-use super::{Call, ClientSocket, limit_message_size};
+use super::{
+    Call, ClientSocket,
+    calls::{CallParameters, format_result, start_call},
+    limit_message_size,
+};
 use crate::{
     error::{ApiError, ApiResult, Code},
     parameters::Parameters,
     reports::format_execution_report,
-    state::{AdapterState, SharedState},
+    state::SharedState,
     time::TimeUnit,
 };
 
 pub const LISTEN_KEY_EXPIRY_EVENT: &str = "listenKeyExpired";
 /// A connection has at most one subscription, because the adapter serves one account.
 const SUBSCRIPTION_ID: u64 = 0;
+/// Twice the calls that can wait to be sent.
+const MAX_UNANSWERED_CALL_COUNT: usize = 8192;
 const MIN_BALANCE_INTERVAL: Duration = Duration::from_millis(100);
 /// A lock or an unlock changes no order, so balances are also polled.
 const MAX_BALANCE_INTERVAL: Duration = Duration::from_secs(1);
 const LISTEN_KEY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
+/// `router` serves the REST API.
 pub async fn open_user_stream(
     State(state): State<SharedState>,
+    Extension(router): Extension<Router>,
     upgrade: WebSocketUpgrade,
     mut parameters: Parameters,
 ) -> ApiResult<Response> {
     let unit = parameters.take_time_unit()?;
     Ok(limit_message_size(upgrade).on_upgrade(async move |socket| {
-        let Err(error) = serve_socket(&state, &mut ClientSocket::new(socket), unit).await;
+        let Err(error) = serve_socket(&state, router, &mut ClientSocket::new(socket), unit).await;
         tracing::debug!(%error, "closing a user data stream");
     }))
 }
@@ -51,22 +60,38 @@ type EventStream = BoxStream<'static, ApiResult<Value>>;
 
 async fn serve_socket(
     state: &SharedState,
+    mut router: Router,
     socket: &mut ClientSocket,
     unit: TimeUnit,
 ) -> ApiResult<Infallible> {
     let mut events: Option<EventStream> = None;
+    let mut answers = FuturesUnordered::new();
     let wrap_event = |event| json!({ "subscriptionId": SUBSCRIPTION_ID, "event": event });
     loop {
         let call = tokio::select! {
             call = socket.receive_call() => call?,
+            Some(answer) = answers.next() => {
+                socket.send_json(answer).await?;
+                continue;
+            }
             Some(event) = async { events.as_mut()?.next().await } => {
                 socket.send_json(wrap_event(event?)).await?;
                 continue;
             }
         };
         let was_subscribed = events.is_some();
-        let result = execute_call(state, &call, &mut events, unit);
-        socket.send_json(format_response(call.id, result)).await?;
+        let result = match execute_subscription_call(state, &call, &mut events, unit) {
+            Some(result) => result,
+            None if answers.len() < MAX_UNANSWERED_CALL_COUNT => {
+                answers.push(start_call(&mut router, call, unit));
+                continue;
+            }
+            None => {
+                let message = format!("{MAX_UNANSWERED_CALL_COUNT} calls are unanswered.");
+                Err(ApiError::new(Code::ServerBusy, message))
+            }
+        };
+        socket.send_json(format_result(call.id, result)).await?;
         if was_subscribed && events.is_none() {
             let event = json!({ "e": "eventStreamTerminated", "E": unit.get_current_time() });
             socket.send_json(wrap_event(event)).await?;
@@ -74,31 +99,18 @@ async fn serve_socket(
     }
 }
 
-/// `events` is the connection's subscription.
-fn execute_call(
+/// Returns `None` for a method that does not concern `events`, the connection's subscription.
+fn execute_subscription_call(
     state: &SharedState,
     Call { method, parameters, .. }: &Call,
     events: &mut Option<EventStream>,
     unit: TimeUnit,
-) -> ApiResult<Value> {
+) -> Option<ApiResult<Value>> {
     let subscription = json!({ "subscriptionId": SUBSCRIPTION_ID });
-    match method.as_str() {
-        "ping" => Ok(json!({})),
-        "time" => Ok(json!({ "serverTime": unit.get_current_time() })),
+    Some(match method.as_str() {
         "session.subscriptions" => Ok(events.iter().map(|_| subscription.clone()).collect()),
         "userDataStream.subscribe.signature" => {
-            verify_call(state, parameters)?;
-            if events.is_some() {
-                let message = "User Data Stream subscription already active.";
-                return Err(ApiError::new(Code::SubscriptionActive, message));
-            }
-            let result = state.manager.check_synced().map_err(ApiError::from);
-            *events = Some(match result.clone() {
-                Ok(()) => stream_user_events(state.clone(), unit).boxed(),
-                // This closes the socket, on which ccxt would never subscribe again.
-                Err(error) => stream::iter([Err(error)]).boxed(),
-            });
-            result.map(|()| subscription)
+            subscribe_events(state, parameters, events, unit).map(|()| subscription)
         }
         "userDataStream.unsubscribe" => {
             let id = &parameters["subscriptionId"];
@@ -106,38 +118,32 @@ fn execute_call(
             (events.take_if(|_| id.is_null() || *id == SUBSCRIPTION_ID).map(|_| json!({})))
                 .ok_or_else(|| ApiError::new(Code::SubscriptionInactive, message))
         }
-        _ => {
-            let message = format!("Method '{method}' is not supported.");
-            Err(ApiError::new(Code::UnsupportedOperation, message))
-        }
-    }
+        _ => return None,
+    })
 }
 
-fn format_response(id: Value, result: ApiResult<Value>) -> Value {
-    match result {
-        Ok(result) => json!({ "id": id, "status": 200, "result": result }),
-        Err(error) => json!({ "id": id, "status": error.status.as_u16(), "error": error }),
+fn subscribe_events(
+    state: &SharedState,
+    parameters: &Value,
+    events: &mut Option<EventStream>,
+    unit: TimeUnit,
+) -> ApiResult<()> {
+    let CallParameters { mut parameters, api_key, signed_payload } =
+        CallParameters::parse(parameters)?;
+    let payload = signed_payload.as_bytes();
+    state.credentials.verify_call(api_key.as_deref(), payload, &mut parameters, get_time_us())?;
+    parameters.finish()?;
+    if events.is_some() {
+        let message = "User Data Stream subscription already active.";
+        return Err(ApiError::new(Code::SubscriptionActive, message));
     }
-}
-
-/// The signed payload is the other parameters as `name=value`, sorted by name and joined by `&`.
-fn verify_call(state: &AdapterState, parameters: &Value) -> ApiResult<()> {
-    let entries = parameters.as_object().into_iter().flatten().map(|(name, value)| {
-        (name.clone(), value.as_str().map_or_else(|| value.to_string(), str::to_owned))
+    let result = state.manager.check_synced().map_err(ApiError::from);
+    *events = Some(match result.clone() {
+        Ok(()) => stream_user_events(state.clone(), unit).boxed(),
+        // This closes the socket, on which ccxt would never subscribe again.
+        Err(error) => stream::iter([Err(error)]).boxed(),
     });
-    let mut parameters = Parameters(entries.collect());
-    let signed_entries = parameters.0.iter().filter(|(name, _)| *name != "signature");
-    let payload =
-        Vec::from_iter(signed_entries.map(|(name, value)| format!("{name}={value}"))).join("&");
-    let api_key: Option<String> = parameters.take("apiKey")?;
-    state.credentials.verify_call(
-        api_key.as_deref(),
-        payload.as_bytes(),
-        &mut parameters,
-        get_time_us(),
-    )?;
-    parameters.take::<bool>("returnRateLimits")?;
-    parameters.finish()
+    result
 }
 
 fn stream_user_events(state: SharedState, unit: TimeUnit) -> impl Stream<Item = ApiResult<Value>> {
