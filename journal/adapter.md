@@ -59,3 +59,13 @@ The Python package passed the protocol's vectors at its first run, with no chang
 took 0.7 to 1.1 s per fill proof with `py_ecc`, on the same loaded machine. It has since moved to a native library
 ([client-trust.md](client-trust.md)). [adapter-conformance.md](adapter-conformance.md) has a second comparison with Binance's
 documents, and the changes that followed.
+
+## The WebSocket API
+
+Binance's WebSocket methods mirror its REST calls, so each becomes a request to the REST router, with the other signed payload as an extension. A table of direct calls to the handlers would
+have skipped the check for a starting adapter and the order count. Neither design was timed.
+
+A handler reserves its position in the order of execution at its first poll. So the connection polls each call once, and then spawns it. Spawning at once lets the runtime reorder calls. Polling them all in the
+connection's task would stop them, and every call behind their positions, while a client does not read. Both are by reasoning; the test pipelines 200 orders and checks the order of their fills.
+
+The partial depth streams use the gateway's topic of the best 20 levels, not the adapter's copy of the book, which would cost each connection a snapshot of 5,000.

@@ -43,7 +43,9 @@ def test_ccxt_trades_beside_its_user_stream(adapter):
         assert (await exchange.fetch_order_ws(order["id"], symbol))["remaining"] == 1.5
         edited = await exchange.edit_order_ws(order["id"], symbol, "limit", "buy", 1, 9)
         assert [it["id"] for it in await exchange.fetch_open_orders_ws(symbol)] == [edited["id"]]
-        assert (await exchange.fetch_balance_ws())["USD"]["used"] == 9
+        # ccxt parses this answer as a futures account's, so only `info` has the balances.
+        balances = (await exchange.fetch_balance_ws())["info"]["balances"]
+        assert [float(it["locked"]) for it in balances if it["asset"] == "USD"] == [9]
         assert (await exchange.cancel_order_ws(edited["id"], symbol))["status"] == "canceled"
         with pytest.raises(ccxt.OrderNotFound):
             await exchange.cancel_order_ws(edited["id"], symbol)
