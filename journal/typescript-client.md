@@ -63,13 +63,17 @@ So the order button itself says that it will lock the funds, and the page offers
 ## Timings
 
 `clients/typescript/benchmark.js` drives an idle cluster of 4 matchers and 4 validators on loopback, one call at a time. For 1,000 validators it uses a real genesis and a certificate with 667 bits set, whose last check fails.
-The first run had a load of 175 on 32 cores from other work. Its p50 values, in milliseconds:
+These are the p50 values of three runs, in milliseconds, with a load of about 100 on 32 cores from other work. No idle machine was free.
 
 | Step | Node.js 20 | Chromium |
 |---|--:|--:|
-| One signature | 0.8 | 0.3 |
-| Ack of 1 order; of 256 | 10.7; 21.4 | 12.0; 16.5 |
-| A fill's proof | 66 | 31 |
-| A payment, until it is verified | 62 | 53 |
-| A certificate of 667: the first; later ones | 2,111; 57 | 573; 24 |
-| The genesis of 1,000, with 667 keys decoded | 16,524 | 5,315 |
+| One signature | 0.8, 0.8, 0.6 | 0.5, 0.4, 0.4 |
+| Ack of 1 order | 13.9, 11.9, 12.9 | 15.0, 17.0, 10.7 |
+| Ack of 256 orders | 23.9, 22.9, 27.6 | 17.9, 23.9, 17.9 |
+| A fill's proof | 73, 59, 61 | 22, 30, 30 |
+| A payment, until it is verified | 76, 54, 69 | 65, 72, 62 |
+| The first certificate of 667 signers | 2,343, 2,073, 2,145 | 672, 983, 990 |
+| A later one | 60, 59, 64 | 31, 26, 26 |
+| The genesis of 1,000, with 667 keys decoded | 15,688, 17,389, 15,618 | 5,556, 6,360, 6,074 |
+
+The worst p99 of one order's ack was 57 ms. A WebSocket for orders, and WebAssembly for the first certificate, are the next steps if an app needs them.

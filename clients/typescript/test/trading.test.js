@@ -136,15 +136,16 @@ describe("requests", { concurrency: true }, () => {
   test("resolves an unknown outcome through another client", async (context) => {
     const { proxy, trader } = await connectThroughProxy(context);
     proxy.addRule(RELAY, RESPONSE_FAULTS.lost);
+    const client = cluster.createClient();
     const controller = new AbortController();
     const onRetry = () => controller.abort();
     for (const options of [{ timeoutMs: 0 }, { signal: controller.signal, onRetry }]) {
       const error = await trader.placeOrder(BID, options).catch((error) => error);
       assert.ok(error instanceof OutcomeUnknownError);
-      const { results } = await cluster.createClient().resubmitRequest(error.signed);
+      const { results } = await client.resubmitRequest(error.signed);
       assert.equal(results[0].resting_lots, 1n);
     }
-    assert.equal(cluster.countOpenOrders(trader), 2);
+    assert.equal((await client.listOrders(trader.account)).length, 2);
   });
 
   test("does not return the ack of books that have closed", async (context) => {
@@ -153,7 +154,7 @@ describe("requests", { concurrency: true }, () => {
     proxy.addRule(RELAY, RESPONSE_FAULTS.lost, 1);
     other.addRule(
       /status/,
-      patchJson(() => ({ is_ready: false, is_settlement_stale: true })),
+      patchJson(() => ({ is_ready: false, is_log_stale: true })),
     );
     proxy.addRule(
       /status/,
@@ -165,9 +166,11 @@ describe("requests", { concurrency: true }, () => {
   test("a withheld order does not execute after a later cancel", async (context) => {
     const { proxy, client, trader } = await connectThroughProxy(context);
     let cancel;
-    const cancelFirst = (forward) =>
-      (cancel ??= trader.submitAction({ type: "cancel_all", market: null })).then(forward);
-    proxy.addRule(RELAY, cancelFirst, 1);
+    proxy.addRule(RELAY, async (forward, body) => {
+      if (parseRequest(body).actions[0].type === "place")
+        await (cancel ??= trader.submitAction({ type: "cancel_all", market: null }));
+      return forward();
+    });
     await assert.rejects(trader.placeOrder(BID), { reason: "superseded" });
     assert.deepEqual(await client.listOrders(trader.account), []);
   });

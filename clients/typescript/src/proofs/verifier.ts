@@ -19,7 +19,7 @@ export interface AnchorStorage {
 
 export interface VerifierOptions {
   anchorStorage?: AnchorStorage;
-  /** Skips the genesis members' proofs of possession, which take about 15 ms each. Set it only for a
+  /** Skips the genesis members' proofs of possession, which take 6 to 20 ms each. Set it only for a
    * file that `bexley admin verify-genesis` or a node has accepted. See journal/typescript-client.md. */
   isGenesisVerified?: boolean;
   /** Returns Borsh handovers, starting with the one that ends validator `epoch`. */
