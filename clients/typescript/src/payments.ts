@@ -277,8 +277,12 @@ export async function executePayment(chain: Chain, payment: Payment, options: Pa
         ));
     } catch (error) {
       if (!(error instanceof OutcomeUnknownError)) throw unknown ?? error;
-      // Only a command that other bytes have displaced can succeed with a new signature.
-      if (!isDisplacement(error.cause) || performance.now() > deadlineMs) throw error;
+      // Only a command that has expired, or that other bytes have displaced, needs a new signature.
+      const { cause } = error;
+      const hasExpired =
+        cause instanceof GatewayError && cause.details.code === "transaction_expired";
+      if (!(hasExpired || isDisplacement(cause)) || performance.now() > deadlineMs) throw error;
+      if (hasExpired) [failureCount, maxExpiresAt] = [0, undefined];
       unknown = error;
       await sleep(getRetryDelay(attemptIndex++), signal).catch(() => {});
       continue;

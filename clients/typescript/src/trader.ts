@@ -1,5 +1,6 @@
 import { type Chain, SESSION_RULES_VERSION } from "./chain.js";
-import { ActionError, BexleyError, CodecError, TransactionFailedError } from "./errors.js";
+import { ActionError, BexleyError, CodecError } from "./errors.js";
+import { RequestExpiredError, TransactionFailedError } from "./errors.js";
 import type { CallOptions } from "./gateway/gateways.js";
 import {
   AccountSettings,
@@ -152,7 +153,11 @@ export class Trader {
         const amount = BigInt(error.details.required) - BigInt(error.details.available);
         // The payment has failed whatever happens to the unlock, which moves no funds out.
         const action = { type: "unlock", asset: operation.asset, amount } as const;
-        if (!(await this.#unlockShortfall(action, options).catch(() => false))) throw error;
+        const canRetry = await this.#unlockShortfall(action, options).catch((cause) => {
+          error.cause = cause;
+          return cause instanceof RequestExpiredError;
+        });
+        if (!canRetry) throw error;
       }
     }
   }

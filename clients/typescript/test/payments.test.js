@@ -181,6 +181,19 @@ describe("payments", { concurrency: true }, () => {
     await maker.executeOperation({ ...TRANSFER, amount: 30n }, { idempotencyKey: "a" });
   });
 
+  test("signs again after its command or its unlock has expired", async (context) => {
+    const { proxy, execute } = await openAccount(context);
+    await execute({ type: "enable_automatic_lock" }, "enable");
+    proxy.addRule(
+      /status/,
+      patchJson(() => ({ settlement_time_us: "1" })),
+      1,
+    );
+    let firstBody;
+    proxy.addRule(/v1\/requests$/, (forward, body) => body !== (firstBody ??= body) && forward());
+    assert.equal((await execute(TRANSFER, "a")).effect.type, "applied");
+  });
+
   test("stored bytes execute once", async (context) => {
     const { client, trader, getAvailable } = await openAccount(context);
     const signed = await trader.signOperation(WITHDRAWAL);
