@@ -36,7 +36,7 @@ so the first market now rotates. Sixteen large, funded stops still delay the sma
 
 ## Cost
 
-All runs were release builds without link-time optimization, on a shared 32-core machine with a load average of 100 to 350, so times vary by a factor of three. None ran on a cluster.
+All runs were release builds without link-time optimization, on a shared 32-core machine with a load average of 100 to 350, so times vary by a factor of three.
 
 Traffic without options, before and after. The results' digests are equal.
 
@@ -60,3 +60,14 @@ Three runs of `cargo run --release -p bexley-matching --example stops_and_auctio
 | Placing 1,000 stops; 1,000 resting orders | 4.6 to 11.3 ms; 0.8 to 2.7 ms |
 | A snapshot with 1,000,000 stops: capture; restore | 6 to 15 ms; 1.7 to 5.2 s |
 | 100,000 stops that fire together | 195 blocks, with a median of 0.9 to 3.1 ms and a maximum of 7 to 30 ms |
+
+Three runs of a Python script against a local cluster of 4 matchers and 4 validators, in the `dev` profile. The machine was busiest in each row's first run.
+
+| Measurement | Result |
+|---|--:|
+| Median of 40 acks in Python: a plain order | 11.0, 4.5 and 4.6 ms |
+| A stop, a paired order or a replacement | 9.3 to 12.3, 3.9 to 4.0, and 4.1 to 4.2 ms |
+| The same through the adapter: a plain order | 21.7, 8.8 and 8.8 ms |
+| A stop, a list or a replacement | 19.2 to 21.0, 8.2 to 9.0, and 8.0 to 9.4 ms |
+| 100,000 stops of 50 accounts: from the triggering order until all have filled | 3.7, 0.93 and 0.84 s |
+| The median ack in another market: before; meanwhile (20 to 43 samples) | 28, 7.3 and 6.3 ms; 52, 13 and 13 ms |
