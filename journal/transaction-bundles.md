@@ -59,3 +59,13 @@ succeeded** at the client. Most of the others never left its window, which shrin
 - A client downloads whole blocks, with their batches, from its validator, and fails over after 2 s. Each failover adds a validator that forwards and reports the same transactions.
 
 The next steps are to measure a leader's executor under such a backlog, to serve clients blocks without their payloads, and to rotate the bundles' relays, each of which sends 22 MB/s for a whole term.
+
+**A smaller reproduction.** With 40 validators pinned to seven cores, at 60,000 fills/s and an MTU of 60,000, the orders stay near 320 / 550 ms, but about a fifth of the transfers fail, although most blocks are not full. Each row is a local edit, and one or two runs.
+
+| Guess | Result |
+|---|---|
+| The signature job waits for a core, at the `Deferred` priority. | No gain at the executor's priority. At `Critical`, a leader admitted each group within 30 ms, and transfers still failed. |
+| The leader's queue of 4,096 forwarded transactions overflows. | No gain with 16,384. |
+
+The leader receives bursts, and less than the offered rate. A saturated validator answers after 0.5 to 2 s, so some attempts time out. That halves the SDK's window, down to 256, and it regains one slot for eight outcomes. Sixteen such
+clients with a latency of 1 s send about 4,000 a second, which fits the failures, but I have not confirmed it by a change.
