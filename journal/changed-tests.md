@@ -181,3 +181,6 @@ and an independent model reviewed both changes.
 `scripts/scenario rotation` failed once in CI, with no cause in the kept output, and once in 246 runs on a loaded machine: a restarted matcher closed its connection while the scenario armed its crash. The crash was armed for a
 step of *any* handover, and a restarted node first repeats the steps of the handover that it slept through. So it could kill itself early, and the scenario could also test a crash in the wrong handover. The command now names the
 epoch. No limit or timing changed. The cause is inferred from the code, because the run deleted the node's log; the error now quotes that log.
+
+The web suite's clusters now keep their data in `/dev/shm`, as the gateway's tests do. In a CI run beside other builds, with a load of 600 and I/O pressure near 90%, ten of its tests failed: a gateway did not answer
+for 30 s, and requests and commands expired, which the client reported truly. No test of that suite depends on a disk, and no limit, fault or assertion changed. The cause is inferred from the pressure, not from the nodes' logs.

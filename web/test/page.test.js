@@ -7,7 +7,7 @@ import { readFileSync } from "node:fs";
 import { delimiter, dirname } from "node:path";
 import { after, before, test } from "node:test";
 
-import { BEXLEY, TIMEOUT_MS, launchBrowser, runBexley } from "./support.js";
+import { BEXLEY, DATA_DIRECTORY, TIMEOUT_MS, launchBrowser, runBexley } from "./support.js";
 
 const { SCREENSHOT } = process.env;
 const SCREENSHOT_CANDLE_COUNT = 62;
@@ -16,7 +16,8 @@ let demo, browser, page, url, directory;
 const problems = [];
 
 function startDemo() {
-  demo = spawn(BEXLEY, ["demo"], { stdio: ["ignore", "ignore", "pipe"] });
+  const env = { ...process.env, TMPDIR: DATA_DIRECTORY };
+  demo = spawn(BEXLEY, ["demo"], { env, stdio: ["ignore", "ignore", "pipe"] });
   let output = "";
   return new Promise((resolve, reject) => {
     demo.on("exit", () => reject(new Error(`the demo exited:\n${output}`)));

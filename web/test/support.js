@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { createSocket } from "node:dgram";
 import { once } from "node:events";
-import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { existsSync, mkdtempSync, readFileSync, rmSync, statfsSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, before } from "node:test";
@@ -14,6 +14,11 @@ import { chromium } from "playwright-core";
 
 export const { BEXLEY } = process.env;
 export const TIMEOUT_MS = Number(process.env.TIMEOUT_MS ?? 120_000);
+const MIN_FREE_BYTES = 2 ** 31;
+const hasFreeSpace = (path) =>
+  existsSync(path) && statfsSync(path).bavail * statfsSync(path).bsize >= MIN_FREE_BYTES;
+/** On a disk that builds saturate, the syncs of a cluster stall it for longer than a request lives. */
+export const DATA_DIRECTORY = hasFreeSpace("/dev/shm") ? "/dev/shm" : tmpdir();
 const [FIRST_PORT, BLOCK_PORT_COUNT] = [10_240, 64];
 const POLL_INTERVAL_MS = 100;
 const BROWSER_ARGUMENTS = ["--disable-background-networking", "--disable-component-update"];
@@ -42,7 +47,7 @@ async function reservePorts(port = FIRST_PORT) {
 
 /** Runs for the tests of one file. */
 export class Cluster {
-  directory = mkdtempSync(join(tmpdir(), "bexley-web-"));
+  directory = mkdtempSync(join(DATA_DIRECTORY, "bexley-web-"));
   #nextAccount = 0;
   #fileCount = 0;
   #ports;

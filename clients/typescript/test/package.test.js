@@ -3,9 +3,10 @@
 import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
-import { cpSync, mkdirSync, readFileSync, writeFileSync } from "node:fs";
+import { cpSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { before, test } from "node:test";
+import { after, before, test } from "node:test";
 
 import { buildSync } from "esbuild";
 
@@ -20,7 +21,7 @@ const cluster = new ClientCluster("", () => {
   const settings = `allowed_origins = ["${getOrigins()[0]}"]\ntrusted_proxies = ["127.0.0.1"]`;
   writeFileSync(path, readFileSync(path, "utf8").replace("[gateway]", `$&\n${settings}`));
 });
-const appDirectory = join(cluster.directory, "app");
+const appDirectory = mkdtempSync(join(tmpdir(), "bexley-app-"));
 
 const readExample = (language) => new RegExp(`\`\`\`${language}\\n([^]*?)\`\`\``).exec(manual)[1];
 const runProgram = (program, programArguments, options) =>
@@ -33,7 +34,6 @@ function compileFile(name, options) {
 }
 
 before(() => {
-  mkdirSync(appDirectory);
   cpSync(SOURCE_DIRECTORY, join(appDirectory, "bexley/clients/typescript"), {
     recursive: true,
     filter: (path) => !/\/(node_modules|dist|[^/]*\.tgz)$/.test(path),
@@ -42,6 +42,8 @@ before(() => {
   const env = { ...process.env, npm_config_audit: "false", npm_config_prefer_offline: "true" };
   runProgram("bash", ["-euo", "pipefail", "-c", readExample("sh")], { env, stdio: "pipe" });
 });
+
+after(() => rmSync(appDirectory, { recursive: true }));
 
 test("has the version of the workspace", () => {
   const [, version] = /^version = "(.+)"$/m.exec(readText("../../../Cargo.toml"));
@@ -54,7 +56,11 @@ test("the manual's example type-checks and runs", () => {
   compileFile("example.ts", `--module nodenext --typeRoots ${typeRoots} --types node`);
   const env = { ...process.env, XDG_DATA_HOME: join(cluster.directory, "data") };
   const options = { cwd: cluster.directory, env };
-  const output = runProgram(process.execPath, ["app/out/example.js", cluster.url], options);
+  const output = runProgram(
+    process.execPath,
+    [join(appDirectory, "out/example.js"), cluster.url],
+    options,
+  );
   assert.match(output, /^2 lots settled in block \d+\npaid in block \d+\n$/);
 });
 
