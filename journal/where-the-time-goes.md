@@ -237,3 +237,6 @@ the notarization and 112 for the finalization. The validators' machines were 51%
 
 One run of 20 to 25 s each, on machines with IFMA, so none spans a checkpoint. With 200,000 accounts, the `peak` at 280,000 a second refused nothing, and a cancel took 31 / 55 ms. At 60,000 a second, an ack took 21 / 38 to 44. With 2 million
 accounts and `94aad131`, `fill-heavy` at 320,000 refused nothing and was final in 73 / 152 ms, but the schedule cut its audit short. `quote-heavy` at 450,000 had 444,000 acks a second and 58,135 refusals, and passed its audit.
+
+**Question for the cluster.** What is order to final now with 1,000 validators, after the new pacer, hedged batches and transaction bundles: calm, with 5,000 transactions a second, and in a `crash`? And is one site no worse than the
+release on the same machines? One machine holds a tenth of those validators, without the cost of a packet.
