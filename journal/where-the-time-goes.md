@@ -240,3 +240,24 @@ accounts and `94aad131`, `fill-heavy` at 320,000 refused nothing and was final i
 
 **Question for the cluster.** What is order to final now with 1,000 validators, after the new pacer, hedged batches and transaction bundles: calm, with 5,000 transactions a second, and in a `crash`? And is one site no worse than the
 release on the same machines? One machine holds a tenth of those validators, without the cost of a packet.
+
+One run each of `4543f693`, on machines with IFMA, in this order. Every audit passed. The last two ran with trace logs, and their hosts took 8% to 13% of the validators' time and 16% to 22% of the matchers'.
+
+| ms | One site, `58cf1de` | One site | Five regions | With 5,000 transactions/s | `crash` |
+|---|--:|--:|--:|--:|--:|
+| **Order to final, p50 / p99** | 295 / 815 | **156 / 309** | **385 / 569** | **975 / 2,212** | **1,122 / miss** |
+| Ack, p50 / p99 | 29 / 111 | 32 / 71 | 37 / 70 | 41 / 117 | 81 / 3,097 |
+| Refused orders | 0 | 0 | 0 | 0 | 36,001 |
+| Blocks a second | 12.8 | 13.3 | 7.5 | 4.6 | 7.5 |
+| Mean `finalize` stage | 61 | 58 | 255 | 549 | 285 |
+| A validator's cores | 0.12 | 0.12 | 0.09 | 0.12 | 0.08 |
+| The median validator's apply lag, p99 | 200 | 200 | 630 | 1,600 | 1,250 |
+
+The calm run meets its target of 420 / 600 for the first time, in one run. The release's run was the first on these machines, and its stages add up to only 169 ms, so its `final` probably includes a slow client or a slow proof server. That
+column shows that one site is no worse, and not that it is twice as fast.
+
+**Transactions do not work at this size.** Only 90,013 of 325,000 became final, and 219,884 were `Unavailable`, although 40 validators on one machine had carried them all. The validators' machines were 75% busy or stolen, and the last
+validator was 23 s behind. In the `crash`, the four-core matchers fell 3 s behind.
+
+**Question for the cluster.** With the final order path, do twelve matchers hold each of their targets for a whole minute, with an audit? And do the largest layout's machines fit: eight validators with 10 million accounts on three cores and
+12 GiB, and an archive on one core, at the peak with transactions? The first takes 15 machines. The second adds five validator machines in four regions and an archive, which is 4% of that layout's validators.
