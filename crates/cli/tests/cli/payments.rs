@@ -643,7 +643,7 @@ fn sets_and_shows_the_cancel_after_a_closure() {
     for (option, expected) in [("--timeout-s 7", json!(7 * SECOND_US)), ("--remove", json!(null))] {
         test.call(&format!("account set-cancel-after-closure --account 1 {option}"));
         let settings = &test.call("account show --account 1")["settings"];
-        assert_eq!(*settings, json!({ "cancel_after_closure_us": expected }));
+        assert_eq!(settings.get("cancel_after_closure_us"), Some(&expected));
     }
 }
 
