@@ -71,6 +71,8 @@ def get_codec(type_name: str) -> Codec:
         return create_option_codec(get_codec(match[1]))
     if match := re.fullmatch(r"Result<(\w+), (\w+)>", type_name):
         return create_enum_codec(f"0 Err({match[2]}) 1 Ok({match[1]})")
+    if match := re.fullmatch(r"\((\w+), (\w+)\)", type_name):
+        return create_struct_codec(f"first: {match[1]}, second: {match[2]}")
     definition = load_definitions()[type_name]
     if type_name in EXPIRY_MARKER_OFFSETS:
         return create_expiring_codec(definition, EXPIRY_MARKER_OFFSETS[type_name])
