@@ -1,6 +1,7 @@
 """Automatic locks and sub-accounts, on a real cluster."""
 
 import pytest
+from harness import create_cluster, list_names
 from test_transactions import FaultyClient
 
 import bexley
@@ -69,3 +70,30 @@ def test_subaccount_trades_with_moved_funds_and_has_a_statement(cluster, client,
 def test_invalid_name_is_not_sent(trader):
     with pytest.raises(GatewayError, match="is not 1 to 32"):
         trader.create_subaccount("Maker A")
+
+
+def test_move_that_a_forced_closure_voids_is_not_reported_as_settled(tmp_path):
+    with create_cluster(tmp_path) as cluster:
+        cluster.start()
+        client, trader = cluster.client, cluster.create_trader(0)
+        trader.enable_automatic_lock()
+        account = trader.create_subaccount("a").account
+        settled = trader.move_locked_funds(account, 0, 1)
+        assert client.wait_for_unlock_receipt(int(settled)).status == "settled"
+        cluster.stop_nodes(*list_names("validator"), sends_kill=True)
+        voided = trader.move_locked_funds(account, 0, 7)
+        cluster.stop_nodes(*list_names("matcher"), sends_kill=True)
+        cluster.start_nodes(*list_names("validator"))
+        cluster.pass_proposal("close-epoch --epoch 0 --drain-period-ms 0")
+        cluster.start_nodes(*list_names("matcher"))
+        cluster.run_command("admin rotate-matchers")
+        cluster.wait_for_gateway()
+        assert client.wait_for_unlock_receipt(voided).status == "void"
+
+        equal = cluster.create_trader(0, cluster.create_client()).move_locked_funds(account, 0, 7)
+        assert equal == voided
+        statuses = [client.wait_for_unlock_receipt(it).status for it in (equal, voided, settled)]
+        assert statuses == ["settled", "void", "settled"]
+        assert client.wait_for_unlock_receipt(int(voided), 0).status == "void"
+        with pytest.raises(ValueError, match="needs its book_generation"):
+            client.wait_for_unlock_receipt(int(voided))

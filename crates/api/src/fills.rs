@@ -108,6 +108,8 @@ json_types! {
         /// 65535 for an unlock.
         pub market: u16,
         pub sequence: Uint64,
+        /// A forced closure voids the unresolved receipts, and the next generation reuses their sequences.
+        pub book_generation: u32,
         pub epoch: Uint64,
         pub status: FillStatus,
         pub rejection_reason: Option<String>,

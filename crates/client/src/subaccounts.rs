@@ -25,7 +25,8 @@ impl Client {
     }
 
     /// Waits until f + 1 validators have resolved the receipt of an unlock or a move, and returns a
-    /// height that includes it. The balances then show whether it has settled or expired.
+    /// height that includes it. Only the balances then show whether it has settled: it may have
+    /// expired, or a forced closure may have voided it and given its sequence to another receipt.
     pub async fn wait_for_unlock_receipt(
         &self,
         receipt_sequence: u64,

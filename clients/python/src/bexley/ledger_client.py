@@ -130,24 +130,54 @@ class LedgerClient(BaseClient):
         self.get_ledger_account(account)
         return decode_json(views.AccountSettings, self.get_json(f"/accounts/{account}/settings"))
 
-    def wait_for_unlock_receipt(self, receipt_sequence: int) -> views.FinalReceipt:
+    def wait_for_unlock_receipt(
+        self, receipt_sequence: int, book_generation: int | None = None
+    ) -> views.FinalReceipt:
         """Waits until the receipt of an `Unlock` or a `MoveLocked` is final and the matchers have
-        it, by the gateway's word. After the error `unavailable`, it may still settle."""
+        it, by the gateway's word. After the error `unavailable`, it may still settle.
+
+        A sequence from an ack has its `book_generation`. After a forced closure, a plain `int`
+        needs that argument.
+        """
+        if book_generation is None and isinstance(receipt_sequence, views.ReceiptSequence):
+            book_generation = receipt_sequence.book_generation
         deadline = time.monotonic() + self.timeout_s
-        while (receipt := self._find_unlock_receipt(receipt_sequence)) is None:
+        # A height at which `book_generation` has ended.
+        end_height: int | None = None
+
+        def find_receipt() -> views.FinalReceipt | None:
+            nonlocal end_height
+            status = self._read_status()
+            if book_generation is None and status.book_generation > 0:
+                raise ValueError(f"receipt_sequence {receipt_sequence} needs its book_generation")
+            generation = book_generation or 0
+            if end_height is None and status.book_generation > generation:
+                end_height = status.height
+            receipt = self._find_unlock_receipt(receipt_sequence)
+            if receipt is not None and receipt.book_generation < generation:
+                raise ValueError(f"book_generation {generation} has no receipt {receipt_sequence}")
+            if receipt is not None and receipt.book_generation > generation:
+                return views.FinalReceipt("void", receipt.height, generation)
+            if receipt is None and end_height is not None and status.indexed_height >= end_height:
+                return views.FinalReceipt("void", end_height, generation)
+            return receipt
+
+        while (receipt := self._retry_call(find_receipt)) is None:
             if time.monotonic() > deadline:
                 raise GatewayError("unavailable", f"receipt {receipt_sequence} is not final yet")
             time.sleep(RETRY_INTERVAL_S)
         height = receipt.height
-        self._wait_for_status(
-            lambda status: status.log_settlement_height >= height,
-            f"an order log that has reached settlement height {height}",
-        )
+        if receipt.status != "void":
+            self._wait_for_status(
+                lambda status: status.log_settlement_height >= height,
+                f"an order log that has reached settlement height {height}",
+            )
         return receipt
 
     def _find_unlock_receipt(self, sequence: int) -> views.FinalReceipt | None:
+        """Makes one attempt, so that the gateway of the last status answers."""
         try:
-            body = self.get_json(f"/receipts/{_UNLOCK_MARKET}/{sequence}")
+            body = self._call(f"/receipts/{_UNLOCK_MARKET}/{sequence}", None, self.timeout_s)
         except GatewayError as error:
             if error.code != "not_found":
                 raise

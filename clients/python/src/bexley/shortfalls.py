@@ -38,7 +38,8 @@ def execute_with_unlocks(
                     client.wait_for_matchers()
                     amount = payment.amount - int(error.details["available"])
                     result = submit_unlock(Unlock(payment.asset, amount))
-                    client.wait_for_unlock_receipt(result.receipt_sequence or 0)
+                    assert result.receipt_sequence is not None
+                    client.wait_for_unlock_receipt(result.receipt_sequence)
             except BexleyError as cause:
                 raise error from cause
             if not is_automatic:

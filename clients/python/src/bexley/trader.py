@@ -248,7 +248,9 @@ class Trader:
 
     def move_locked_funds(self, recipient: int, asset: int, amount: int) -> int:
         """Returns the receipt's sequence, for `Client.wait_for_unlock_receipt`."""
-        return self.submit_action(MoveLocked(recipient, asset, amount)).receipt_sequence or 0
+        sequence = self.submit_action(MoveLocked(recipient, asset, amount)).receipt_sequence
+        assert sequence is not None
+        return sequence
 
     def _dispatch_operation(
         self, operation: OwnerOperation, nonce: int | None, idempotency_key: str | None

@@ -1,6 +1,6 @@
 """The gateway's answers. Each is an unverified claim."""
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 from .actions import SelfTradeMode, Side, Trigger
 from .codec import LedgerTime64, UnixTime64
@@ -213,16 +213,30 @@ class AccountSettings:
 
 @dataclass(frozen=True)
 class FinalReceipt:
-    """It moved funds only if `status` is `settled`."""
+    """It moved funds only if `status` is `settled`. A forced closure makes it `void`."""
 
     status: str
     height: int
+    book_generation: int
+
+
+class ReceiptSequence(int):
+    """A `receipt_sequence` from an ack. The next `book_generation` can reuse its value."""
+
+    book_generation: int
 
 
 @dataclass(frozen=True)
 class RequestAck:
     log_height: int
     results: list[ActionResult]
+
+    def __post_init__(self) -> None:
+        for index, result in enumerate(self.results):
+            if result.receipt_sequence is not None:
+                sequence = ReceiptSequence(result.receipt_sequence)
+                sequence.book_generation = self.log_height >> GENERATION_HEIGHT_BITS
+                self.results[index] = replace(result, receipt_sequence=sequence)
 
 
 @dataclass(frozen=True)

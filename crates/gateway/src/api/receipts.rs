@@ -93,6 +93,7 @@ async fn describe_receipt(
     Ok(Receipt {
         market: market.0,
         sequence: Uint64(sequence),
+        book_generation: batch.get_header().book_generation.0,
         epoch: Uint64(entry.run.epoch.0),
         status,
         rejection_reason,
