@@ -1,7 +1,7 @@
-//! Drives one replica, and runs its jobs at once.
+//! Drives one replica, and by default runs its jobs at once.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     ops::Range,
     sync::{Arc, Mutex},
 };
@@ -156,6 +156,9 @@ pub struct TestNode {
     pub log_blocks: Vec<OrderLogBlock>,
     pub events: Vec<Event>,
     pub stop_reason: Option<String>,
+    /// How long a job at the critical priority takes.
+    pub critical_job_us: u64,
+    running_jobs: VecDeque<(MonotonicTime, Job)>,
     response: Option<Response>,
 }
 
@@ -175,8 +178,19 @@ impl TestNode {
         };
         let now = Now { wall: genesis.header.timestamp, monotonic: MonotonicTime(SECOND_US) };
         let replica = create_replica(setup, now, &mut Vec::new()).unwrap();
-        let (messages, log_blocks, events, response) = Default::default();
-        Self { replica, store, now, messages, log_blocks, events, stop_reason: None, response }
+        let (messages, log_blocks, events, response, running_jobs) = Default::default();
+        Self {
+            replica,
+            store,
+            now,
+            messages,
+            log_blocks,
+            events,
+            stop_reason: None,
+            critical_job_us: 0,
+            running_jobs,
+            response,
+        }
     }
 
     pub fn send_query(&mut self, query: Query) -> Response {
@@ -213,6 +227,9 @@ impl TestNode {
     /// Polls until the replica is idle.
     pub fn advance_time(&mut self, duration_us: u64) {
         self.now.monotonic = self.now.monotonic.add_us(duration_us);
+        while let Some((_, job)) = self.running_jobs.pop_front_if(|it| it.0 <= self.now.monotonic) {
+            self.handle_input(Input::JobCompleted(job(&*self.store)));
+        }
         while self.replica.get_deadline() <= self.now.monotonic {
             let mut outputs = Vec::new();
             self.replica.poll(self.now, &mut outputs);
@@ -242,6 +259,12 @@ impl TestNode {
     fn apply_outputs(&mut self, outputs: Vec<Output>) {
         for output in outputs {
             match output {
+                Output::RunJob { job, priority: JobPriority::Critical }
+                    if self.critical_job_us > 0 =>
+                {
+                    let end_time = self.now.monotonic.add_us(self.critical_job_us);
+                    self.running_jobs.push_back((end_time, job));
+                }
                 Output::RunJob { job, .. } => {
                     self.handle_input(Input::JobCompleted(job(&*self.store)))
                 }

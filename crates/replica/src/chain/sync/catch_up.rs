@@ -1,16 +1,13 @@
 //! Decides when a node that is behind asks for history, and whom.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    ops::RangeInclusive,
-};
+use std::collections::{BTreeMap, VecDeque};
 
 use bexley_types::{
     BlockHeight, MILLISECOND_US, MonotonicTime, NodeKey, SECOND_US, compute_fault_limit,
 };
 use rand::Rng;
 
-use super::ReceivedHistory;
+use super::{ReceivedHistory, read_ahead::ReadAhead};
 use crate::{
     ChainMessage,
     chain::{
@@ -66,8 +63,7 @@ pub(super) struct CatchUp {
     productive_peer: Option<NodeKey>,
     /// The `from_height` of the last history with blocks.
     last_history_start: Option<BlockHeight>,
-    /// The heights of the last history, if its peer has more.
-    partial_history: Option<RangeInclusive<BlockHeight>>,
+    read_ahead: ReadAhead,
     /// The histories with blocks since the last one that ended below its peer's tip.
     complete_history_count: u32,
     is_urgent: bool,
@@ -197,15 +193,13 @@ impl CatchUp {
         self.timers.is_running(CatchUpTimer::RecentTip, now)
     }
 
-    /// Returns the height after the last history, once that history is the next to be committed. The
-    /// next one then arrives while it executes, and at most two are held.
-    pub fn take_continuation(&mut self, committed_height: BlockHeight) -> Option<BlockHeight> {
-        let heights = self.partial_history.take_if(|it| *it.start() <= committed_height.next())?;
-        Some(heights.end().next()).filter(|height| *height > committed_height)
+    /// See `ReadAhead::find_due_height`.
+    pub fn find_continuation(&self, committed_height: BlockHeight) -> Option<BlockHeight> {
+        self.read_ahead.find_due_height(committed_height)
     }
 
     /// Sends one request, unless one is in progress or the last one was too recent. With
-    /// `expects_blocks`, the next may follow sooner.
+    /// `expects_blocks`, the next may follow sooner. A continuation waits only for a pending request.
     pub fn request_history<A: Application>(
         &mut self,
         context: &mut Context<'_>,
@@ -222,15 +216,16 @@ impl CatchUp {
         if let Some((peer, _)) = self.requests.expire_request(context, timeout_us) {
             self.silent_peers.insert(peer, context.now);
         }
+        let is_continuation = self.find_continuation(state.get_height()) == Some(from_height);
+        let delay_deadline = self.timers.get_deadline(CatchUpTimer::RequestDelay);
         if self.requests.is_pending()
-            || self.verification_count > 0
-            || self
-                .timers
-                .get_deadline(CatchUpTimer::RequestDelay)
-                .is_some_and(|it| !context.is_due(it))
+            || (!is_continuation
+                && (self.verification_count > 0
+                    || delay_deadline.is_some_and(|it| !context.is_due(it))))
         {
             return;
         }
+        self.read_ahead.record_request(from_height);
         self.silent_peers.retain(|_, at| context.now.get_us_since(*at) < SILENT_PEER_TIMEOUT_US);
         let asks_successor = self.is_unanswered
             && !state.successors.is_empty()
@@ -321,6 +316,13 @@ impl CatchUp {
             self.is_unanswered = false;
             self.silent_peers.remove(&sender);
             let sent_at = self.requests.get_answered_request_time();
+            tracing::debug!(
+                from_height = %history.from_height,
+                block_count = history.encoded_blocks.len(),
+                byte_count = history.encoded_blocks.iter().map(Vec::len).sum::<usize>(),
+                latency_us = now.get_us_since(sent_at),
+                "history received"
+            );
             let is_slow = now.get_us_since(sent_at) > MAX_FAST_HISTORY_US;
             let has_slow_blocks = is_slow && !history.encoded_blocks.is_empty();
             let deadline = has_slow_blocks.then(|| now.add_us(PROGRESS_TIMEOUT_US));
@@ -341,9 +343,26 @@ impl CatchUp {
         request.is_some()
     }
 
-    /// No request leaves until `finish_verification`.
-    pub fn start_verification(&mut self) {
+    /// Only a continuation leaves until `finish_verification`.
+    pub fn start_verification(
+        &mut self,
+        peer: NodeKey,
+        history: &ReceivedHistory,
+        committed_height: BlockHeight,
+    ) {
         self.verification_count += 1;
+        let Some(last_index) = history.encoded_blocks.len().checked_sub(1) else { return };
+        let last_height = BlockHeight(history.from_height.0 + last_index as u64);
+        let tip_height = history.tip.as_ref().map(|tip| tip.block.get_header().height);
+        let heights = history.from_height..=last_height;
+        if self.read_ahead.record_history(committed_height, heights, tip_height) {
+            self.productive_peer = Some(peer);
+        }
+    }
+
+    /// The histories that have arrived do not lead on from the committed block.
+    pub fn cancel_continuation(&mut self) {
+        (self.read_ahead, self.productive_peer) = (ReadAhead::default(), None);
     }
 
     /// `last_height` is that of the last valid block in `peer`'s history.
@@ -367,8 +386,6 @@ impl CatchUp {
             self.timers.set_deadline(CatchUpTimer::PartialHistory, deadline);
             self.complete_history_count =
                 if self.is_urgent { 0 } else { self.complete_history_count.saturating_add(1) };
-            self.partial_history =
-                last_height.filter(|_| self.is_urgent).map(|last_height| from_height..=last_height);
         }
         self.prefers_archive |=
             tip_height.is_some() && last_height.is_none() && from_height != TIP_REQUEST_HEIGHT;

@@ -6,6 +6,7 @@ mod chunk_spool;
 mod clock_lead;
 mod download;
 mod policy;
+mod read_ahead;
 mod stage;
 mod subscription;
 mod verification;
@@ -150,6 +151,7 @@ impl<A: Application> Synchronizer<A> {
     /// Ends any download, and asks for the blocks after the committed one.
     pub fn restart_from_committed_block(&mut self) {
         self.stage.resume_replay();
+        self.catch_up.cancel_continuation();
         self.catch_up.request_promptly();
     }
 
@@ -256,9 +258,12 @@ impl<A: Application> Synchronizer<A> {
         }
     }
 
-    /// Asks for the blocks after those that await their commit.
+    /// Asks for the blocks after those that await their verification or their commit.
     pub fn poll_continuation(&mut self, context: &mut Context<'_>, state: &ChainState) {
-        if let Some(from_height) = self.catch_up.take_continuation(state.get_height()) {
+        if let Some(from_height) = self.catch_up.find_continuation(state.get_height())
+            && state.is_intact()
+            && !self.is_downloading()
+        {
             self.request_history(context, state, from_height, from_height);
         }
     }
@@ -380,7 +385,7 @@ impl<A: Application> Synchronizer<A> {
             let is_expected = (first_epoch..=committed_epoch.next()).contains(&epoch);
             (is_expected || Some(epoch) == tip_epoch).then(|| lookup(epoch))?
         };
-        self.catch_up.start_verification();
+        self.catch_up.start_verification(sender, &history, height);
         context.run_job(JobPriority::Critical, move |_| {
             let verified = verify_history(find_committee, sender, history);
             ChainCompletion::<A>::BlocksVerified(Box::new(verified))
@@ -411,7 +416,11 @@ impl<A: Application> Synchronizer<A> {
                     context.record_duration("stage_deliver_seconds", duration_us);
                 }
             }
-            BlockOrigin::History { from_height, tip } => {
+            BlockOrigin::History { from_height, received_count, tip } => {
+                tracing::debug!(%from_height, block_count = blocks.len(), "history verified");
+                if blocks.len() < received_count {
+                    self.catch_up.cancel_continuation();
+                }
                 is_old_history = from_height <= state.get_height();
                 let last_height = blocks.last().map(|(last, _)| get_height(last));
                 let tip_height = tip.as_ref().map(get_height);

@@ -17,7 +17,7 @@ pub(crate) struct VerifiedBlocks<P> {
 
 pub(super) enum BlockOrigin {
     Announcement { block: ProvenBlock, sent_at: Timestamp },
-    History { from_height: BlockHeight, tip: Option<ProvenBlock> },
+    History { from_height: BlockHeight, received_count: usize, tip: Option<ProvenBlock> },
 }
 
 pub(in crate::chain) struct Announcement<P> {
@@ -76,6 +76,6 @@ pub(super) fn verify_history<P: Payload>(
         })
         .collect();
     let tip = tip.filter(verify_block);
-    let origin = BlockOrigin::History { from_height, tip };
+    let origin = BlockOrigin::History { from_height, received_count: encoded_blocks.len(), tip };
     VerifiedBlocks { sender, origin, blocks, has_invalid_proof }
 }
