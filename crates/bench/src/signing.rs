@@ -24,6 +24,8 @@ const QUEUED_REQUEST_BYTES: u64 = 400;
 const MEMORY_DIVISOR: u64 = 8;
 /// On a slow core.
 const SIGNING_COST_US: u64 = 30;
+/// Until the queue is full, signing takes every core, also those that nodes on this machine need.
+const SIGNING_NICE_INCREMENT: i32 = 19;
 
 fn get_max_queued_request_count() -> u64 {
     Machine::detect().memory_bytes / MEMORY_DIVISOR / QUEUED_REQUEST_BYTES
@@ -79,6 +81,10 @@ pub fn sign_requests(
     let (sender, chunks) =
         mpsc::sync_channel(get_max_queued_request_count() as usize / CHUNK_REQUEST_COUNT);
     thread::spawn(move || {
+        let pool = rayon::ThreadPoolBuilder::new()
+            .start_handler(|_| _ = rustix::process::nice(SIGNING_NICE_INCREMENT))
+            .build()
+            .expect("the signing threads start");
         // A random start keeps the IDs of different runs apart.
         let mut next_request_id = rand::random::<u64>() >> 1;
         loop {
@@ -106,7 +112,7 @@ pub fn sign_requests(
             let requests =
                 requests.map(|list| list.into_iter().map(create_request).collect::<Vec<_>>());
             let ((chunk_sender, chunk), keys) = (mpsc::sync_channel(1), keys.clone());
-            rayon::spawn_fifo(move || {
+            pool.spawn_fifo(move || {
                 let sign = |(planned, request)| (planned, keys.sign_request(request));
                 chunk_sender.send(requests.map(|list| list.into_iter().map(sign).collect())).ok();
             });
