@@ -187,10 +187,7 @@ impl<A: Application> Chain<A> {
             self.synchronizer.poll_bulk_transfer(context.now, &self.state, is_follower);
         if !self.commit_next_block(context, application) {
             self.poll_proposals(context, application);
-            let missing_count = self.count_missing_blocks();
-            if !is_in_bulk_transfer
-                && !self.synchronizer.is_fetching_long_gap(context.now, &self.state, missing_count)
-            {
+            if !is_in_bulk_transfer {
                 self.backlog.send_due_fetches(context, &self.state, application, &self.voter);
             }
             self.synchronizer.poll_catch_up(context, &self.state, self.backlog.get_final_height());

@@ -21,7 +21,7 @@ use crate::{ProvenBlock, context::Context};
 /// Proofs further than this above the committed height are dropped; catch-up fetches them again.
 const MAX_PROOF_DISTANCE: u64 = 512;
 /// A gap of more blocks than this is filled by catch-up rather than one parent at a time.
-pub(super) const MAX_PARENT_FETCH_DISTANCE: u64 = 16;
+const MAX_PARENT_FETCH_DISTANCE: u64 = 16;
 /// After this long without a commit, parents are fetched at any distance. History holds only
 /// committed blocks, and after a power loss everywhere a final block may be only in vote logs.
 const CATCH_UP_STALL_US: u64 = 2 * SECOND_US;

@@ -31,7 +31,7 @@ const MAX_COMMIT_AGE_US: u64 = 2 * SECOND_US;
 /// A catch-up counts as in progress for this long after a history that ends below its peer's tip.
 const PROGRESS_TIMEOUT_US: u64 = 10 * SECOND_US;
 /// While a slower history arrives, more blocks become final than a link can fetch beside announcements.
-pub(super) const MAX_FAST_HISTORY_US: u64 = 500 * MILLISECOND_US;
+const MAX_FAST_HISTORY_US: u64 = 500 * MILLISECOND_US;
 /// Over a long round trip, no history is fast.
 const MAX_SLOW_HISTORY_COUNT: u32 = 10;
 /// A peer whose request has timed out is asked last for this long, unless it answers.

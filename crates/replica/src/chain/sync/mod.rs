@@ -22,7 +22,7 @@ use rand::Rng;
 #[cfg(test)]
 pub(super) use self::chunk_spool::ChunkSpool;
 use self::{
-    catch_up::{CatchUp, MAX_FAST_HISTORY_US, TIP_REQUEST_HEIGHT},
+    catch_up::{CatchUp, TIP_REQUEST_HEIGHT},
     clock_lead::ClockLead,
     download::Download,
     policy::{STALL_TIMEOUT_US, SyncPolicy},
@@ -36,7 +36,7 @@ pub(super) use self::{
 };
 use super::{
     Application, ChainCompletion,
-    backlog::{Backlog, MAX_PARENT_FETCH_DISTANCE, has_bounded_overhead},
+    backlog::{Backlog, has_bounded_overhead},
     checkpoints::restore_snapshot,
     server::MAX_HISTORY_BLOCK_COUNT,
     state::{ChainState, Lifecycle},
@@ -178,19 +178,6 @@ impl<A: Application> Synchronizer<A> {
             false => is_unfinished && state.lifecycle != Lifecycle::Ready,
         };
         self.is_in_bulk_transfer
-    }
-
-    /// Returns whether histories are filling a long gap. A member would otherwise pull each new proposal's
-    /// payloads, which a later history brings again. Pulls resume once commits stall.
-    pub fn is_fetching_long_gap(
-        &self,
-        now: MonotonicTime,
-        state: &ChainState,
-        missing_count: u64,
-    ) -> bool {
-        missing_count > MAX_PARENT_FETCH_DISTANCE
-            && self.catch_up.is_in_progress(now)
-            && now.get_us_since(state.committed_at) < MAX_FAST_HISTORY_US
     }
 
     /// Only a node that is in no committee subscribes.
