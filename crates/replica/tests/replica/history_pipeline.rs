@@ -95,3 +95,40 @@ fn requests_an_invalid_block_again_and_commits_no_later_one_before_it() {
     node.advance_time(MILLISECOND_US);
     assert_eq!(node.get_status().settlement.height.0, 7);
 }
+
+#[test]
+fn commits_in_order_when_later_histories_are_verified_first() {
+    let (mut node, blocks) = start_follower(7);
+    node.critical_job_us = MILLISECOND_US;
+    node.advance_time(0);
+    assert_eq!(answer_requests(&mut node, &blocks), [1, 3, 5]);
+    node.running_jobs.make_contiguous().reverse();
+    node.running_jobs[2].0 = node.now.monotonic.add_us(2 * MILLISECOND_US);
+    for expected_height in [0, 6] {
+        node.advance_time(MILLISECOND_US);
+        assert_eq!(node.get_status().settlement.height.0, expected_height);
+    }
+    assert_eq!(answer_requests(&mut node, &blocks), [7]);
+}
+
+#[test]
+fn does_not_prefer_a_peer_that_claims_a_distant_tip_and_sends_no_valid_block() {
+    const ROUND_COUNT: usize = 200;
+    let (mut node, blocks) = start_follower(20);
+    // Each block is at a wrong height.
+    let (forged, mut repeat_count, mut last_peer) = (&blocks[1..], 0, None);
+    node.critical_job_us = MILLISECOND_US;
+    for _ in 0..ROUND_COUNT {
+        node.advance_time(SECOND_US);
+        let request = take_request(&mut node).unwrap();
+        repeat_count += usize::from(last_peer == Some(request.0));
+        answer_request(&mut node, request, forged);
+        while let Some(continuation) = take_request(&mut node) {
+            last_peer = Some(continuation.0);
+            answer_request(&mut node, continuation, forged);
+        }
+    }
+    // A random one of four peers repeats in a quarter of the rounds, and a preferred one in 81%.
+    assert!((1..ROUND_COUNT / 2).contains(&repeat_count), "{repeat_count} repeats");
+    assert_eq!(node.get_status().settlement.height.0, 0);
+}

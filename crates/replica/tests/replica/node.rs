@@ -158,7 +158,8 @@ pub struct TestNode {
     pub stop_reason: Option<String>,
     /// How long a job at the critical priority takes.
     pub critical_job_us: u64,
-    running_jobs: VecDeque<(MonotonicTime, Job)>,
+    /// Each has its end time. They complete in this order.
+    pub running_jobs: VecDeque<(MonotonicTime, Job)>,
     response: Option<Response>,
 }
 
