@@ -1,11 +1,14 @@
 //! `cluster start`, `stop` and `status`, and recovery after SIGKILL.
 
-use std::{fs, net::TcpListener, process::Command};
+use std::{fs, mem, net::TcpListener, process::Command};
 
 use bexley_cluster::{NodeProcess, Signal};
 use serde_json::json;
 
-use crate::support::{TestCluster, Workspace, read_metric, wait_until};
+use crate::{
+    history_support::get_data_path,
+    support::{TestCluster, Workspace, read_metric, wait_until},
+};
 
 #[test]
 fn keeps_fills_and_books_after_killing_every_node() {
@@ -45,6 +48,43 @@ fn nodes_with_deleted_data_catch_up_and_vote() {
     }
     // Each quorum now needs a recovered node.
     test.call("cluster stop --kill --node validator-2,matcher-2");
+    assert_eq!(test.buy_and_prove()["fill_id"]["fill_sequence"], 2);
+}
+
+#[test]
+fn a_validator_with_deleted_data_downloads_a_compressed_snapshot() {
+    const ZSTANDARD_MAGIC: [u8; 4] = [0x28, 0xb5, 0x2f, 0xfd];
+    let test = TestCluster::start("--archive-validators 1 --checkpoint-interval-ms 600");
+    test.place_order(0, "sell", 5);
+    test.buy_and_prove();
+    let sources = ["validator-1", "validator-2"];
+    for name in sources {
+        // `settlement_retained_blocks` lags the height, and falls only by pruning.
+        let mut previous_count = 0.0;
+        wait_until("the node prunes", || {
+            let count = read_metric(&test, name, "settlement_retained_blocks");
+            count < mem::replace(&mut previous_count, count)
+        });
+    }
+    // Without the archive, no node has the first block. Without a quorum, the snapshots stay.
+    test.call("cluster stop --kill --node validator-0,validator-3");
+    fs::remove_dir_all(get_data_path(&test, "validator-3", "")).unwrap();
+    test.spawn_node("validator-3");
+    let directory = test.cluster.get_node_directory(test.cluster.find_node("validator-3").unwrap());
+    wait_until("the node installs a snapshot", || {
+        let log = fs::read_to_string(directory.join("node.log")).unwrap();
+        log.split_once("downloaded a snapshot").is_some_and(|(_, rest)| rest.contains("installing"))
+    });
+    for name in sources.into_iter().chain(["validator-3"]) {
+        let entries = fs::read_dir(get_data_path(&test, name, "snapshots")).unwrap();
+        let mut files = entries.filter_map(|entry| fs::read(entry.unwrap().path()).ok());
+        let is_compressed = |file: Vec<u8>| file.windows(4).any(|it| it == ZSTANDARD_MAGIC);
+        assert!(files.any(is_compressed), "{name} has no compressed snapshot");
+    }
+    test.spawn_node("validator-0");
+    wait_until("the node votes", || test.get_node_status("validator-3")["is_voting"] == true);
+    // The quorum now needs the restored state.
+    test.call("cluster stop --kill --node validator-2");
     assert_eq!(test.buy_and_prove()["fill_id"]["fill_sequence"], 2);
 }
 
