@@ -155,6 +155,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [validator-cost-per-block](validator-cost-per-block.md) | What a block costs a validator, and what was taken off it |
 | [slow-validators](slow-validators.md) | Why slow validators do not lead, and how they keep up |
 | [matcher-restart](matcher-restart.md) | Where a restart spends its time, and why a rotation left orders without an ack |
+| [history-pipelining](history-pipelining.md) | Why a matcher that was a second behind stayed behind |
 | [recovery-at-ten-million-accounts](recovery-at-ten-million-accounts.md) | Killed and wiped nodes at 150,000 actions a second |
 | [snapshot-disk-load](snapshot-disk-load.md) | Reusing and compressing snapshot files, and why checkpoints still show |
 | [long-runs](long-runs.md) | An hour under load, and a validator's creeping heap |

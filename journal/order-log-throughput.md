@@ -46,7 +46,7 @@ and up to 46% of a load machine's. The audit of `quote-heavy` passed without `--
 At 90 blocks a second, a mean block was under 1 MiB, so this run does not show the larger limit's gain. **`quote-heavy` still misses.** Its acks took over 1 s at p99 in nine of the seconds, while the matchers' stages stayed near 100 ms, so I believe that the tail waits in the SDK. That was not traced.
 
 One matcher, whose host took 23%, fell behind at the start and never returned, with its execution thread a third busy. Its pool drops live batches after about half a second, so it needs the history, at 77 MB/s. That came at about 65 MB/s, here and in the first run.
-The next request leaves only after the last response is verified, and the live batches that the node discards share its link. **So I estimate that above 350,000 actions a second, a matcher that is a second behind stays behind.** The cause is from the code and those rates, and is not fixed.
+The next request leaves only after the last response is verified, and the live batches that the node discards share its link. **So I estimate that above 350,000 actions a second, a matcher that is a second behind stays behind.** The cause is from the code and those rates, and [a later change](history-pipelining.md) overlaps the two steps.
 
 ## Not built
 

@@ -42,4 +42,4 @@ so this says nothing about a million new locks.
 - **Changing to a newer checkpoint during a replay.** By the formula, it lowers a killed matcher's worst case from 53 to 41 s. But a start replays its own disk before it has peers.
 - **Local snapshots without the ledger,** which the followed chain would supply. They would be half as large, and unusable whenever the settlement snapshot is the newer.
 - **Overlapping a history's verification with the next request.** A wiped matcher spent 3 to 11 s on the settlement blocks, with one thread checking their proofs. The same serial loop limits order log histories to about 65 MB/s, so on separate
-  machines a matcher that fell behind at 270,000 actions/s did not return.
+  machines a matcher that fell behind at 270,000 actions/s did not return. It was [built later](history-pipelining.md).
