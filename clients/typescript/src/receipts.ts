@@ -30,6 +30,7 @@ export function waitForReceipt(
       const body = action.type === "unlock" ? receipt.unlock : receipt.locked_move;
       // A forced closure voids a receipt, and a later one takes its sequence.
       return (
+        receipt.book_generation === getBookGeneration(log_height) &&
         receipt.status === "settled" &&
         body?.account === account &&
         body.asset === action.asset &&

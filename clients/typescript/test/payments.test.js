@@ -166,7 +166,7 @@ describe("payments", { concurrency: true }, () => {
   });
 
   test("creates a sub-account once, and moves locked funds to it", async (context) => {
-    const { client, key, trader, execute } = await openAccount(context);
+    const { proxy, client, key, trader, execute } = await openAccount(context);
     await execute({ type: "enable_automatic_lock" }, "enable");
     const operation = { type: "create_subaccount", name: "maker" };
     const { account } = (await execute(operation, "a")).effect;
@@ -177,6 +177,12 @@ describe("payments", { concurrency: true }, () => {
     const ack = await trader.submitActions([move]);
     assert.equal(await trader.waitForReceipt(move, ack), true);
     assert.equal(await trader.waitForReceipt({ ...move, recipient: 0 }, ack), false);
+    proxy.addRule(
+      /receipts/,
+      patchJson(() => ({ book_generation: 1 })),
+      1,
+    );
+    assert.equal(await trader.waitForReceipt(move, ack), false);
     const maker = await client.createTrader(key, account);
     await maker.executeOperation({ ...TRANSFER, amount: 30n }, { idempotencyKey: "a" });
   });

@@ -255,7 +255,12 @@ export const RequestLookup = struct({
 const funds = option(
   struct({ account: number, recipient: option(number), asset: number, amount: integer }),
 );
-export const FundsReceipt = struct({ status: string, unlock: funds, locked_move: funds });
+export const FundsReceipt = struct({
+  status: string,
+  book_generation: number,
+  unlock: funds,
+  locked_move: funds,
+});
 
 export const PaymentLookup = struct({ payment: option(struct({ digest: string })) });
 export const TransactionLookup = struct({ proof: string });
