@@ -19,6 +19,7 @@ from .client import Account, ExchangeClient
 from .codec import Struct, Variant, encode_value
 from .protocol import SECOND_US
 
+FIRST_RULES_VERSION_WITH_AUCTIONS = 4
 MARKET_COUNT = 2
 TRADER_COUNT = 8
 SHORT_LOCK_ACCOUNT_COUNT = 2
@@ -63,7 +64,7 @@ class Workload:
             markets=self.markets,
         )
         self.follow_streams()
-        await self.list_markets(ledger["next_governance_nonce"])
+        await self.list_markets(ledger["next_governance_nonce"], ledger["rules_version"])
         account_count = TRADER_COUNT + SHORT_LOCK_ACCOUNT_COUNT + 1
         self.accounts = await asyncio.gather(*(self.open_account() for _ in range(account_count)))
         self.adapter_account = self.accounts[-1]
@@ -83,7 +84,7 @@ class Workload:
             self.recorder.start_task(self.recorder.follow_stream(nodes, name, fields))
         self.recorder.start_task(self.recorder.follow_order_log(self.first_heights["OrderLog"]))
 
-    async def list_markets(self, first_nonce: int) -> None:
+    async def list_markets(self, first_nonce: int, rules_version: int) -> None:
         nonces = count(first_nonce)
         for _ in self.assets:
             asset = {"symbol": secrets.token_hex(6).upper(), "decimals": 0}
@@ -101,6 +102,10 @@ class Workload:
                 "status": Variant("Open"),
             }
             await self.client.submit_proposal(next(nonces), "ListMarket", market)
+        # The matching model has no auctions.
+        for market_id in self.markets if rules_version >= FIRST_RULES_VERSION_WITH_AUCTIONS else []:
+            fields = {"market": market_id, "rules": {"duration_us": 0, "breaker": None}}
+            await self.client.submit_proposal(next(nonces), "SetAuctionRules", fields)
 
     async def deposit_funds(self, key: SigningKey, asset: int, amount: int) -> None:
         deposit: Struct = {"asset": asset, "owner_key": bytes(key.verify_key), "amount": amount}
