@@ -86,6 +86,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [packets-per-validator](packets-per-validator.md) | What a packet costs on shared machines, and idle links' keepalives |
 | [block-cost-across-regions](block-cost-across-regions.md) | A block's CPU time on a quarter core, and the cuts that do not pay |
 | [where-the-time-goes](where-the-time-goes.md) | Each phase with 1,000 validators in five regions, against the limit |
+| [largest-layout](largest-layout.md) | Whole-minute runs of twelve matchers, and a rehearsal of the peak across regions, which failed |
 
 ## Changing a running network
 

@@ -189,3 +189,8 @@ for 30 s, and requests and commands expired, which the client reported truly. No
 
 Auctions broke the fault test for an hour, because it runs only in CI's examples suite. Its codec could not decode a pair in `Response`, and its newly listed markets opened with an auction that its matching model lacks. It now
 turns auctions off for its two markets. **So no fault test covers auctions, stops or sub-accounts;** the simulator and the reference matcher do. No checker or limit changed.
+
+## The SDK's overload test
+
+`refuses_orders_under_sustained_overload_long_before_they_expire` awaited the last of 12,289 requests. A client that needs over 100 ms to start them refuses earlier ones and sends the last, so it depended on the machine's speed. It now awaits
+the first outcome, which can only be that refusal, since no matcher accepts anything. An independent model reviewed the change after it had landed.

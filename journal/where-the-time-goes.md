@@ -261,3 +261,5 @@ validator was 23 s behind. In the `crash`, the four-core matchers fell 3 s behin
 
 **Question for the cluster.** With the final order path, do twelve matchers hold each of their targets for a whole minute, with an audit? And do the largest layout's machines fit: eight validators with 10 million accounts on three cores and
 12 GiB, and an archive on one core, at the peak with transactions? The first takes 15 machines. The second adds five validator machines in four regions and an archive, which is 4% of that layout's validators.
+
+[The next entry](largest-layout.md) has the answer.

@@ -1,0 +1,56 @@
+# A rehearsal of the largest layout
+
+The target is the `peak` with 10 million accounts, 10,000 markets and 5,000 transactions a second, on 1,000 validators in five regions, with no refusal and a final p99 of 800 ms. One run takes about 120 core-hours. So I first ran its twelve
+matchers alone, and then with 4% of its validators. **Both failed, and a run of the whole layout would be wasted until they pass.**
+
+## Twelve matchers for a whole minute
+
+Commit `e4e78ca4`, one run each, on 8-core machines with AVX-512 IFMA, and two load machines. Every audit passed, without `--rematch`.
+
+| | `bursty` | `peak`, 120 s | `quote-heavy`, 450,000/s | `fill-heavy`, 300,000/s |
+|---|--:|--:|--:|--:|
+| Refused | 0 | 21,246 of 27.8 million | 31% | 25% |
+| Acked a second | 64,000 | 224,000 | 280,000 | 218,000 |
+| Cancel ack, p50 / p99 ms | 70 / 216 | 86 / 379 | 213 / miss | |
+| Final, p50 / p99 ms | 154 / 664 | 143 / 1,106 | miss | 643 / miss |
+| Mean `order_log` stage, ms | 32 | 63 | 162 | 108 |
+| Order log blocks a second | 98 | 49 | 17 | 22 |
+| A matcher's cores, mean | 1.4 | 2.8 | 3.1 | 2.6 |
+| Matchers whose host took over 30% | not sampled | 3, up to 62% | 4, up to 55% | 4, up to 56% |
+
+An hour earlier, on other machines, 27 s runs of `94aad131` had acked 444,000 and 320,000 a second. **These runs cannot separate three causes:**
+
+1. The hosts. A quorum is 9 of 12, so a fourth slow matcher is in every quorum. That fits the `peak`, which nearly passed with three.
+2. A rule in the SDK that shrank a link's window after a late ack. `7dc1ed40` removed it. But the rehearsal below ran without it, and still had 4.8 million `Overloaded` refusals.
+3. The limit on a sudden burst, `10b124be`, and the run's length. That limit halved a cancel's p99 only in a model.
+
+The matchers' cores were mostly idle or stolen, so the admission window refuses long before the CPU does. My guess is that it is sized for a faster log round than 160 ms. Next time: read each machine's steal in the first 10 s, replace the bad
+ones, and alternate with `94aad131` on the same machines.
+
+In the `peak`, the refusals came within 8 s of the step to 300,000, and the first 5 s had acks of 2 to 3 s. A checkpoint's seconds were the other bad ones, with a final p99 of 1.8 s against a median second's 0.25.
+
+## With 41 validators in four regions
+
+Commit `7dc1ed40`, 150 s, on the same matchers. Five 3-core machines with 12 GiB held eight validators each, and a single-core machine held an archive. The audit passed.
+
+| | Calm, 150,000/s | Whole run |
+|---|--:|--:|
+| A second's final p99 | 570 to 1,100 ms | a miss in 77 seconds |
+| Refused | 0 | 4.8 million `Overloaded`, and 1.8 million `SettlementBacklog` |
+| Transactions that succeeded | | 412,345 of 775,000, with a median of 7.5 s |
+| Longest gap between final fills | | 10.8 s |
+| Skipped settlement views | | 15, with the warning "the leader omits an overdue transaction" |
+
+**The machines fit, but only just.** A validator's peak memory was 1,145 to 1,362 MiB, against a target of 1,100, and the fullest machine had 957 MiB left. Without transactions, it was 1,051 to 1,076. A matcher used 5.5 GiB. Eight validators wrote about 7 GB,
+and a matcher up to 8 GB, of about 22 GB free. `bench` needs 100 s from the start to its first request, and the audit 80 s.
+
+**The validators' cores do not fit.** Their machines were 1% to 22% idle, at 0.26 core for each validator. An execution thread ran for 19 to 27 s, and waited for a core for 93 to 118 s. Once transactions are late, validators refuse the blocks of
+honest leaders that omit them, which costs more views. The `history` thread took 11 to 31 s on the two validators that I sampled, as much as execution. That sample includes the audit, so I do not know how much of it served `bench`, which
+downloads whole blocks to see its transactions.
+
+In order of likely gain:
+
+1. Serve clients their transactions' outcomes without the blocks' batches, and measure the `history` thread again.
+2. Cut a transaction's cost on the execution thread, about 25 µs by the counters, and stop [the SDK's window](transaction-bundles.md) from collapsing after timeouts.
+3. Let a leader that is merely behind keep its view.
+4. Size the admission window by the log's measured round.
