@@ -30,3 +30,28 @@ after its failed check.
 A conflict between two finalizations is not asserted, because peers beyond the fault limit could cause it.
 A second copy of the condition that holds a vote until its sync would only repeat it. The assertion is
 instead on its input, the synced record count, and the simulator checks the disk itself.
+
+## Details moved from the manual
+
+[`docs/consensus.md`](../docs/consensus.md) gives the model. These are the details at the time of the move.
+
+### Consensus
+
+A `Topology` holds one epoch's committee, grid and leader order. The replica creates it from the committee, and consensus, block
+fetching and the matchers' batch routes all read it.
+
+## Components
+
+`Consensus` (`instance.rs`) passes each input to the component that owns it.
+
+| Component | Owns | Affects |
+|---|---|---|
+| `simplex` | The view and its timer, the certified chain, proposals, leader selection, and this node's votes and vote log | Safety |
+| `certificate_verifier` | Received certificates, until they are verified | Safety |
+| `recovery` | This start's query, and the answers to the queries of others | Safety |
+| `routing` | Other members' votes, until they form a certificate, and who receives what. There is one router for a mesh and one for a grid. | Safety where it verifies votes; otherwise liveness |
+| `synchronizer` | Requests for missing certificates | Liveness |
+
+Release builds assert the invariants that no peer can influence, and the process stops if one fails:
+a node's votes never conflict or decrease in view, a notarize vote extends the highest notarized block,
+a formed certificate has a quorum, and a sync covers only records that were appended.

@@ -116,3 +116,58 @@ each of five planted bugs:
 
 One sweep of 10,920 random fault schedules at 4 to 100 members found no violation and no stall. That model did not
 cover a disk that is rolled back only part of the way; [partial-rollback.md](partial-rollback.md) adds it.
+
+## Details moved from the manual
+
+[`docs/consensus.md`](../docs/consensus.md) gives the model. These are the details at the time of the move.
+
+### Voting
+
+A finalization commits the block and its ancestors. A vote leaves the node only after the vote log
+durably holds it, the certificates that it relies on and, for a notarize vote, the block. A validator
+logs its notarize vote while it executes the block, so the sync overlaps the execution. That vote leaves only once the block has proved valid, and
+never after a restart. A proposal
+is no vote. It leaves during the sync of its leader's notarize vote, once a vote of the previous view is
+durable. So a node that starts with a log that ends in view `l` proposes only above `l + 1`. In a mesh, a node that obtains the
+notarization of a view that it has abandoned sends it to every member, in place of a finalize vote.
+
+### Recovery
+
+The node sends a random nonce. Each other member signs it together with its highest certified view, and whether it is voting
+itself. In a grid, relays combine many nodes' nonces for one signature. If a quorum's highest certified view is `c`, the node
+cannot have voted above `c + 2`. Its vote log matters only when no such quorum answers, as after a power loss everywhere.
+
+Until it votes, the node relays, follows certificates and commits blocks. It first catches up to within 16 views of the
+finalized chain. Then:
+
+| Situation | The node signs |
+|---|---|
+| A quorum of other, voting members answered, with highest view `c` | Above `c + 2` |
+| `quorum - 1` others answered, the log is intact, every known final block is committed, and views stall for two timeouts, or advance for ten without a voting quorum answering | As its log allows |
+| The same answers, and nothing is certified in the epoch yet | As its log allows, at once |
+| The log is empty or damaged, or a peer shows a signature of this node that it lacks, in or above the log's last view | Only above `c + 2`, which is stored as a floor in the log |
+| A peer shows a missing signature *below* the log's last view, so the node has already signed since a rollback | It stops and asks again, and stores this *gap*. For the rest of the epoch, where the second row applies, it signs only nullify votes up to `c + 2`, with `c` from the `quorum - 1` answers. |
+| The operator has enabled a [restart](../docs/operations.md#restart-the-validators), views stall, and R > f voting members answered that they hold `c` and have durably nullified `c + 1` | Only nullify votes in `c + 1` and `c + 2`, which is stored as a floor |
+
+### Recovery and its tests
+
+A node that lost its log needs a quorum of *other* voting members, and counts against `f` until then, and until it has synced
+the blocks before its first vote, which it does as soon as it has committed them. So does a key that runs twice, and a node that resumes from an old disk that no peer can detect, until
+it votes above its lost votes. From then on, evidence of the lost votes cannot stop it permanently. Once a node knows of a gap,
+one conflict remains possible: if views stall, it may nullify a view whose finalize vote it lost.
+Any signature that its log lacks raises the `BexleyVoteLogRolledBack` alert, unless it started with an empty log and has not voted yet.
+
+A new vote log is intact in every epoch that starts after its creation. To prove that, the node sends the validators a fresh nonce,
+and each voting one returns its view. It then waits for a final block that is dated after its query, and whose view is at least a
+quorum's answers. That block was not final before the query, so nobody had voted in a later epoch. A node with an empty disk passes
+through old epochs, so a validator also drops a proof whose block is dated after its epoch's handover.
+
+When a node deletes the vote records of an epoch that has ended, it records that it must never vote in that epoch again.
+
+`cargo test -p bexley-consensus` runs seeded clusters of 4 to 1,000 members on simulated time, with
+loss, partitions, restarts, disk loss, one key on two nodes, and tampered messages. `BEXLEY_SEED_FACTOR=15` multiplies
+the number of random schedules. A `stateright` model checks `VotingRules` exhaustively for 4 members,
+one of them Byzantine, over 3 views and 2 restarts. It also rolls one member back to each earlier state of
+its disk, and shows it each lost vote at each later time. A second model loses any unsynced votes of a leader,
+and checks that it proposes one block per view. Two more check pipelined votes with the production lookahead of 4: for forks, and across restarts and lost disks. They check rollbacks with a lookahead of 1 and 2. A third, in `bexley-replica`, checks the proof for a new vote log, with a wrong clock
+or with stolen retired keys.

@@ -81,3 +81,25 @@ With 1,000 real validators, 676 refused one block at start-up for an overdue bat
 
 The colluders' test exceeds its 3.5 s in 5 of 96 seeds, with up to 4.2 s, both before and after these changes. In seed 4, the voters split on the first refused block,
 the second view waited 0.6 s for its timeout, and the first leader of the full order lost its view too, because its proposal was verified by only 8 voters in time. [A later entry](stalls-across-regions.md#lost-views) has the causes of both.
+
+## Details moved from the manual
+
+[`docs/consensus.md`](../docs/consensus.md) gives the model. These are the details at the time of the move.
+
+### Near leaders
+
+If the validators declare several regions, each block names the region of the next term, and an honest leader names the matchers'.
+That region's members lead in their own order, for up to 2 s each. They may all be Byzantine, so a voter refuses their block if:
+
+- It leaves out a certified batch that the voter had held for 1 s when the block was built, or 4 s if it is half full of batches. A leader whose backlog is 2 s old names no region, and one with a gap in its batches also ends its term.
+- It leaves out a transaction that was *reported* 1 s before. A validator reports up to 16 transactions a second that have
+  waited 0.75 s, or one every 4 s while blocks are full, to all others through the grid. A leader proposes those first.
+- Its timestamp lags the voter's clock by `clock_tolerance_us` and 1 s.
+- It names a region other than the matchers'.
+
+After two nullified views in a row, the next member of the full order outside that region leads. So an omission ends within about 3 s, or 4.5 s if the voters split or that view fails too.
+Honest leaders then mark the region's members as absent for 10 s, and they name no region whose next leader is absent.
+Such a member also leads at least one block after every 128 near terms. In a term of the full order, the first
+two rules apply to each block between the first and the last, unless it is half full.
+
+A voter cannot tell an omission from an honest leader that lacks the content, or whose block arrives seconds late. So a partition or a start-up can cost an honest leader its term.

@@ -142,3 +142,20 @@ certificates. The longest gaps, of 1.1 to 8.8 s, include their own terms.
   that by reading, and it now sends the pending sum first. For the same reason, a member answers a request for a vote that it no longer needs with its certificates.
 - **Two rejected sums got a relay replaced.** Across an ocean, one invalid share spoils several sums before the relay hears of it, and the substitute knows nothing of that member.
   Rejections within 400 ms now count once. A relay's next sums are checked one by one instead, for twice as long after each failure.
+
+## Details moved from the manual
+
+[`docs/consensus.md`](../docs/consensus.md) gives the model. These are the details at the time of the move.
+
+### Regional roots
+
+When validators declare several regions, no vote waits for the leader's notarization. A proposal names its relays, and one of them in each of up to
+eight regions as a *regional root*. Up to four relays take turns in that role.
+
+- Each relay sends its notarize sums to the leader and to every regional root, which sends the notarization to its region's relays and to the leader.
+- Finalize sums go to the leader and to the root in the matchers' region. Both announce the final block to the matchers.
+- The leader still sends its certificates to every relay, so a faulty regional root only delays its region. A relay forwards the first certificate of a vote, and another one only if the first does not turn out to be the one that it verifies.
+- The next leader dials a substitute for each absent or slow relay, and prepares one for its own row, before its term.
+- A relay sends a sum at 75%, 85%, 92% and all of its row. Once half have voted, it holds a share for half the time that the row has taken.
+- No validator postpones the check of a notarization, because the nearest quorum needs its finalize vote.
+- A certificate holds no vote from a distant region. So members count as slow only against their own region, and only a root, which also sees late sums, finds a whole region absent.

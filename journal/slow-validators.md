@@ -47,3 +47,27 @@ A relay sends its sum at 70%, 85% and 100% of its row, so I suspected that the r
 verification times over random rows refuted that: the current thresholds lose 4 ms against an ideal root under load, and 1.5 ms in calm.
 Thresholds of 55, 65, 75 and 85% regained 1.4 ms for 15 to 45% more sums, which [cost the root](latency-under-load.md) more than that.
 Choosing relays by their share was not built either: the slowest fifth received a proposal only 4 ms after the fastest.
+
+## Details moved from the manual
+
+[`docs/consensus.md`](../docs/consensus.md) gives the model. These are the details at the time of the move.
+
+### Leaders
+
+Members lead in a shuffled order that is fixed for the epoch, each for a *term* of consecutive views. Every node computes
+a view's leader from the parent block's `consensus_data` and the number of nullified views since that block.
+
+- A term ends after 2 seconds of block time, after 32 settlement blocks or 256 order log blocks, or
+  at its first nullified view. A failed leader therefore costs one view.
+- In a grid, a leader also ends its term once its blocks take longer to finalize, on average, than
+  the median of the last 64 blocks of others and than three quarters of the block interval. In a
+  mesh, it does so once the median of its views, at least 8, is a quarter above that of the last 64 of others.
+- Each block marks which of the next 32 members are disconnected from its proposer or are *absent*,
+  and they are skipped. A member is absent if it has not voted in 16 views. While the voters of the last
+  two views barely form a quorum, every other member is absent. In a grid, a slow member is marked too: one that signs under
+  four fifths as many of the recent certificates as the average member. A certificate holds only the first votes.
+  In a mesh within one region, the members whose notarize votes are late by over an eighth of a view count as absent, up to `f` in all.
+- A Byzantine proposer could mark honest members, so skipping has a budget: each term adds one skip to it, up to `min(f, 8)`.
+  Slow members take at most half of it. Byzantine members can shorten the wait for their turn, by marks or by voting first, but about half of the members or more lead in each pass through the order.
+- Nodes disagree about the leader only while their highest notarized blocks differ. Nodes that are stuck, or
+  have seen three nullified views in a row, exchange certificates, which ends that.

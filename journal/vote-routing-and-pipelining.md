@@ -152,3 +152,33 @@ enlarge what safety depends on. Two relays slow every block to save one widening
 
 Two by-products remain: the limit on timeout growth (`8feb7e1`), and a leader's announcement of a final block
 now leaves before it builds the next one. The latter's gain was not measured by itself.
+
+## Details moved from the manual
+
+[`docs/consensus.md`](../docs/consensus.md) gives the model. These are the details at the time of the move.
+
+### The grid
+
+Votes return along the same path. BLS signatures on one message add up to a single signature, so a relay adds its row's
+votes without checking them. It sends the sum when 70%, 85% and all of the row's live members have voted, and otherwise
+after the [relay delay](../docs/consensus.md#timeouts). The root verifies only the total.
+
+A validator that is short of CPU applies final blocks before it verifies a proposal. If a notarization arrives first, it postpones that
+check until it has verified the block, for at most a third of `min_view_timeout_us`. The finalization normally arrives meanwhile, so the
+block costs it one certificate check instead of three, and no vote.
+
+If votes are missing, the root *widens* the round: it asks more members directly.
+
+| Fault | Response |
+|---|---|
+| A relay's link closes | The root repeats its open requests through another member of that row. |
+| Half of a region's rows have answered, and others stay silent for half as long again, and beyond the usual round | The root asks three more members of each silent row. |
+| No quorum after 1, 2 and 4 widening delays | The root adds relays in the incomplete rows, and keeps those that work. While votes are still arriving, it only repeats its request. |
+| No quorum after 8 widening delays | The root dials every missing member. |
+| The total is invalid | The root bisects the sums, and the relay bisects its shares. The root then checks that relay's next sums one by one. |
+| The leader fails | The next leader collects the nullify votes. The four leaders after it and two other roots follow at short intervals, then one every 1.5 s. Each asks the next leader directly. |
+| A node lags or is stuck | It asks one peer after another for certificates and the parent's header. |
+
+A member that sends an invalid signature of its own, or a malformed certificate, is ignored until the
+recipient restarts or the epoch ends. A row member that forwards an invalid certificate is only
+throttled. Votes and proposals are kept within a window of views, with a limit per sender.
