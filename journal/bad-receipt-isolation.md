@@ -74,3 +74,21 @@ It is a fixed delay, so the ratio grows as the baseline falls, and a faster clus
 - Only one withholding matcher was measured, and only with 16 validators.
 - Stage 2 is not the production path: its matchers sign each batch again with nine keys, on the replica
   thread. The rise within run 3 was not traced; the machine's load doubled during it.
+
+## Details moved from the manual
+
+[`docs/replica.md`](../docs/replica.md) gives the model. These are the details at the time of the move.
+
+### Bad receipts
+
+- **A forgery cannot displace the genuine batch.** For each position in the chain of batches, a validator keeps one copy
+  per *source*: the combination of the peer that delivered it and the node that it came from.
+- **Only the leader checks the certificates of waiting batches.** It proposes only consecutive batches whose last
+  certificate it has verified. While it builds a block, it checks the newest certificate from a matcher that has had no
+  recent failure. It checks all others in a background job.
+- **Failures are rate-limited.** A source may fail four checks a second, and sources with recent failures go last.
+
+A genuinely certified receipt that an account cannot pay is `rejected`, and the rest of its batch settles.
+
+Pre-execution checks no certificate, and tries each batch sequence once. If the final block has another batch, that
+source's batches are not pre-executed for a minute. Beyond 64 KiB/s of such waste from all sources, no unverified batch is.

@@ -106,3 +106,42 @@ Signatures took 12 to 14 µs there, so they filled the cores, and execution did 
 An idle matcher's 1.7 GiB was about 0.7 of state and 1 GiB mapped ahead of its growth. The lock table now exists from the start, timers take
 32 MB less, and the mapped headroom is 640 MiB (`f84301e`). After 10 s at 100,000/s, the peak was 1,522, 1,496 and 1,588 MiB, against 1,847,
 1,829 and 1,943 at `90ccad6`. A longer run outgrows the headroom sooner, and was not compared.
+
+## Details moved from the manual
+
+[`docs/replica.md`](../docs/replica.md) gives the model. These are the details at the time of the move.
+
+### Inside a replica
+
+This page is for contributors, and follows [Architecture](../docs/architecture.md). A replica is a node's logic without I/O. It takes inputs (frames, traders' requests, queries, completed syncs and jobs)
+and returns outputs (frames, writes, jobs, events). A *job* is a function that the node runs on another
+thread. The replica's own thread decodes and routes messages, apart from request batches of 8 KiB or more, runs consensus, signs votes and receipt
+batches, and admits orders. Three kinds of signature check also run on that thread: consensus messages in a small
+committee, groups of up to 64 of its own clients' requests, and one batch certificate per settlement proposal.
+
+### Executors
+
+Each chain's state, the ledger or the matching engine, belongs to an *executor*. The replica queues
+commands, and the executor runs them in order on its own thread. After each, it publishes an immutable
+*view*: a small summary that the replica reads without waiting.
+
+| | Settlement chain | Order log |
+|---|---|---|
+| The executor owns | The ledger, and the transactions that wait for a block | The matching engine |
+| Commands | Execute a branch speculatively, reverting any other; build a block; finalize a block | Execute a block's requests, speculatively or finally; apply the settlement blocks that it embeds |
+| The view holds | The ledger without its accounts, both finalized and after the newest block | The log position, and the rule for admitting requests |
+| Requests | Account reads; checks of new transactions; pre-execution of one batch | Order, book and account reads; checks of requests that the views do not admit |
+
+Here a *request* is not a trader's, but any work of the replica that needs more than the view. It runs when no command is queued, so it sees every
+block committed before it, and a block waits for at most one request. Status, ledger, header and balance
+proof queries do not go through an executor. To admit orders, a matcher keeps a copy of the accounts'
+keys, which each settlement block updates.
+
+A matcher *speculates* on the committed block's child once it has voted for it: the engine executes the
+child's requests with an undo log, and keeps the results until the child is final. If another block
+becomes final, the engine reverts first. Requests see only final state. They wait up to 25 ms for the
+outcome, and then the engine reverts for them.
+
+Up to four committed blocks may await execution; beyond that the node stops voting until its executor
+catches up. Only a validator's start and the installation of a snapshot run commands on the replica's thread. A starting
+matcher replays both chains at once, each on its executor's thread. The node answers `syncing` meanwhile.
