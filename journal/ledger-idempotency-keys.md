@@ -49,3 +49,26 @@ its path, and touches the reference count of each child of each copied node. The
 
 A record takes 80 bytes, and the two indexes and the allocator take as much again. A matcher holds two ledgers. The next gains are a narrower record and no count for
 senders of few keys; neither changes a rule. One block still holds at most 1,024 transactions, which bounds transfers before this table does.
+
+## Details moved from the manual
+
+[`docs/ledger.md`](../docs/ledger.md) gives the model. These are the details at the time of the move.
+
+### Idempotency keys
+
+From rules version 4 on, an owner or issuer can sign any operation with a 16-byte key. The first valid command with that key executes, and the
+ledger records its height, its outcome, even a failure, and a digest of its intent. Any later command with the key moves nothing. It gets
+`AlreadyExecuted` if its intent is the same and `IdempotencyKeyConflict` otherwise, with the height of the first outcome. A key belongs to the
+account or the asset, so it outlasts a change of the signing key.
+
+The command signs two times. `expires_at` is the last moment at which these bytes can execute, and `retain_until` is how long the ledger must keep
+the key. **A client may sign again with the same key as often as it likes, while the new `expires_at` is not after the earliest `retain_until`
+that it has signed.** At most one copy executes. The shipped clients retain a key that they draw for 2 minutes, and their caller's for 24 hours.
+A record's age is counted on the ledger clock, so an outage does not end it. A repetition whose `expires_at` is after the record's end enters a block
+and extends the record by 24 hours, since it could otherwise be reported as a repetition and execute later.
+
+Transfers, withdrawals, deposits and resolutions need no sequence, so any number of one sender's can be in flight, and they execute in any order.
+An operation that changes a setting, such as a key or a lock's deadline, also needs the next nonce or `deposit_sequence`, so that a delayed one
+cannot undo a later one.
+
+A record is never removed early. At a [limit](../docs/ledger.md#limits), a new key gets `IdempotencyKeyLimitReached` and records nothing. Transactions without a key still work then.

@@ -39,3 +39,14 @@ age and asserts each refusal. It exercises the record alone, not batch decoding 
 
 Run 1 by itself suggested a 16% rise. The other runs differ in both directions, so that was the shared
 machine's load. The check is one comparison in an array of fixed length.
+
+## Details moved from the manual
+
+[`docs/ledger.md`](../docs/ledger.md) gives the model. These are the details at the time of the move.
+
+### Receipts
+
+The *replay record* is what keeps a receipt from settling twice. Receipts settle in order, so the ledger needs no list of
+past ones: it stores the next `batch_sequence`, the last batch header's digest and each market's next receipt sequence. That is
+52 bytes plus 8 per market. Rules version 3 adds 9 per market for the next `fill_sequence`, which restarts at 1 in each book generation.
+Older snapshots lack that number, so in a market that traded before the upgrade, the first receipt after it sets the number.

@@ -87,3 +87,33 @@ that. Each start also takes about 3,000 page faults. The slowest validator's app
   cheap during a checkpoint as outside one. It changes how every snapshot is taken.
 - **The leader's pairing and thread hop.** The pairing takes about 1 ms, and an executor job about 4 ms with its wait
   for a core. Removing the first needs a pairing per batch, and removing the second lets the replica thread run commands.
+
+## Details moved from the manual
+
+[`docs/ledger.md`](../docs/ledger.md) gives the model. These are the details at the time of the move.
+
+### Blocks
+
+Because transactions run first, a seal or a closure can invalidate a batch of its own block. The proposer then drops all of
+that block's batches and executes it again. Those that are still valid enter a later block.
+
+| Caller | Methods |
+|---|---|
+| Validator | `preexecute_batch` between blocks; `execute_block`, then `finalize_block` or `revert_block` |
+| Follower | `apply_finalized_block` |
+| Snapshot job | `clone`, then `into_chunks`; `LedgerRestorer` reads the chunks back |
+
+Views and snapshots show finalized state only.
+
+### Pre-execution
+
+A validator settles each batch when it arrives, on top of its newest block, so that a proposal leaves little to
+execute. That result is only a cache, of up to 64 batches and 1 MiB: a block has the same outcomes and state digest
+without it, and its header and certificate checks always run. A block takes the pre-executed batches that it includes,
+and leaves later ones to its child.
+
+| Event | What is reverted |
+|---|---|
+| A receipt does not settle, or unlocks 0 atoms or the fee account's funds | Its batch, at once |
+| The block has another batch with that sequence, its clock is past the batch's deadline, or a command uses an amount that the batch wrote, or sets the lock or the owner key of one of its accounts | That batch and the later ones |
+| The block holds any other transaction, activates rules or is invalid; the newest block is reverted | All |
