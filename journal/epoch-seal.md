@@ -103,3 +103,22 @@ To show that the scenarios can fail, six bugs were planted one at a time. The sm
 | A refund 300 ms early | `refund` | A withdrawal succeeded before `lock_deadline` |
 | Settlement 300 ms past the deadline | `refund` | A late receipt settled |
 | No limit on the clock step | `refund` | 391 receipts expired in the outage |
+
+## Details moved from the manual
+
+[`docs/scenarios.md`](../docs/scenarios.md) gives the model. These are the details at the time of the move.
+
+### `rotation`
+
+- Governance raises the ledger lease, so that orders execute while nothing settles.
+- The matcher set rotates onto different processes while its receipt batches are held back from the validators. The scenario
+  counts the receipts that are unsettled at the block with the seal. Resting orders keep their positions, and each new matcher answers a
+  retry with the old set's ack.
+- Validators refuse each of these forged batches for the right reason, whether a client or a matcher sends it: one signer short of the
+  quorum; a signer counted twice; non-members; either set for the other's epoch; a changed amount; another
+  chain; a replay; the new epoch ahead of the backlog; and a backdated batch with all retired keys. The
+  genuine batches that the seal lists then settle from both kinds of sender.
+- Three rotations follow with nothing settling between them: onto an overlapping set, a larger one and a
+  smaller one.
+- Governance replaces a set that never starts, and one that dies after the old log has ended.
+- Seven more rotations each kill a whole set, both sets or all validators at one step of the handover.

@@ -56,3 +56,28 @@ One pinned run with 4 matchers at `936f8dee`, on a machine that also compiled, g
 The first second's was 63. So with cores of their own, the p99 is set by the flood's first tenth of a second, in which 400 connections open and each matcher admits a whole window of orders and two of cancels. Without pinning, the median rose from 8 to 21 ms.
 
 Counting an account's unexecuted work against its allowance would not help, because 20 accounts with one full request each already fill those windows. The [smaller window for bursts](burst-window.md) lowers the orders' part with 12 matchers. That was not measured.
+
+## Details moved from the manual
+
+[`docs/scenarios.md`](../docs/scenarios.md) gives the model. These are the details at the time of the move.
+
+### `flood`
+
+| Flood | Sends |
+|---|---|
+| `control` | 10 requests a second, to show how much the percentiles vary without a flood |
+| `missing-cancels`, `unlocks`, `idle-iocs` | Requests of 256 cancels of missing orders, one-atom unlocks, or `ioc` orders that cross nothing; 64 in flight on each matcher |
+| `retries` | One such request, again and again |
+| `pipelined` | 16,384 requests of 16 such orders in flight on each matcher, on 8 connections |
+| `invalid-signatures` | A forged request on each of 16 connections to each matcher, which reconnect after every answer |
+| `status-probes` | 1,024 status calls in flight on each matcher |
+| `gateway-orders` | 1,000 requests of 256 such orders a second, through the gateway |
+| `gateway-addresses` | 4,000 unlocks a second through the gateway, from 100 accounts at 100 addresses |
+| `byzantine-matcher` | 245,000 such orders a second, which one matcher sends to the others without admitting them |
+| `mass-cancels` | One `cancel_all` from each owner of the 900,000 levels below, all at once |
+| `unfillable-foks` | 200 a second, against 900,000 levels (20,000 at `small`) |
+| `unread-order-lists`, `order-lists` | Gateway calls for an account's 10,000 orders: 80 a second that are never read, or 240 that are |
+| `account-views` | 256 concurrent reads of that account on each matcher |
+| `history-subscribers` | 400 subscriptions to the order log from its start (40 at `small`) |
+| `transfers` | One-atom transfers, 500 in flight |
+| `colluding-orders`, `colluding-transfers` | A mix of such requests, or transfers, from 100 accounts |

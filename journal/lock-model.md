@@ -75,3 +75,18 @@ and 332 MiB after a snapshot that takes 2 s. A snapshot that stalls for 20 s at 
 the whole lock table and reaches 428 MiB, above the goal. Huge pages are the largest gain left.
 
 The table of locks has since become one row per account; see `state-machine-tuning.md`.
+
+## Details moved from the manual
+
+[`docs/scenarios.md`](../docs/scenarios.md) gives the model. These are the details at the time of the move.
+
+### `refund`
+
+- All accounts that do not trade are refunded in one block. Final p99 in that window may be at most 20%
+  above the median of five windows around it.
+- All validators are down for 1.25 times `receipt_ttl`, and no receipt expires.
+- While batches are held, orders get a retryable refusal and a cancel works.
+- Traders whose deadlines are a block or less apart race their receipts against a refund, a withdrawal, a
+  new lock, an extended deadline and a certified unlock.
+- With every matcher dead, a withdrawal fails in each block up to the deadline and succeeds after it. Each
+  of those traders can withdraw exactly what its settled receipts left, and not one atom more.
