@@ -33,3 +33,23 @@ Lazy reduction would save about 5% of an addition, and would need a bound for ea
 
 [matcher-capacity.md](matcher-capacity.md) has the effect on a cluster. Like the AVX2 code, it can only accept: the
 library repeats a failed batch, one signature at a time.
+
+## Details moved from the manual
+
+[`docs/architecture.md`](../docs/architecture.md) gives the model. These are the details at the time of the move.
+
+### Cryptography
+
+Signatures come from `blst` (BLS12-381) and `commonware-cryptography-curve25519` (Ed25519). The `crypto` crate also has
+its own vector code for these checks. It is selected at run time, handles only public data, and never signs.
+
+| Check | Processors | Elsewhere |
+|---|---|---|
+| Ed25519 batches, with AVX-512 IFMA | x86-64 with AVX-512 IFMA, such as AMD Zen 4 and Intel Ice Lake | The next row |
+| Ed25519 batches, with AVX2 | x86-64 with AVX2 and FMA but no AVX-512 IFMA, such as AMD Zen 3 | The library |
+| The BLS pairing equation, with AVX-512 IFMA | x86-64 with AVX-512 IFMA, such as AMD Zen 4 and Intel Ice Lake | A Miller loop on `blst`'s field operations |
+
+The library repeats any check that the vector code rejects, so a defect could accept a bad signature but not refuse a
+good one. Seeded tests compare the code with big integers at the limb bounds, and with `blst`, `curve25519-dalek` and
+`ed25519-zebra` on points at infinity, small-order and non-canonical points, and errors that cancel. Each runs only on
+a processor that has its instructions. The [audit](../docs/auditing.md#audit) verifies the chains without this code.

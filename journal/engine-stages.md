@@ -51,3 +51,16 @@ reservation once per change instead of twice; I did not measure those apart. Wal
 
 The reference prices' step each second, the search for a halted market with orders in each payload, `refresh_from_ledger`, the savepoint's copy of the market
 cursors, and `cancel_all`'s walk over markets. Only settlement and these loops visit an idle market; no event does.
+
+## Details moved from the manual
+
+[`docs/architecture.md`](../docs/architecture.md) gives the model. These are the details at the time of the move.
+
+### The matching engine
+
+The books append each change to one ordered stream of `MatchEvent`s. After each action, the risk stage updates its reservations from the stream,
+and post-trade processing, which reads no book, derives everything else from it. Only the receipts' sequences and size flow back.
+Each stage prefetches the memory of 64 actions at a time. In a large block, other threads run the sequencer, hash the receipt batches and record the closed orders, with the results of sequential execution. A restore from a snapshot uses several.
+
+A block removes a [bounded number of orders](../docs/trading-rules.md#limits-on-work). Queries and events treat the others as closed at once, outside
+replicated state. Every engine reports the same events for a block, whichever snapshot it started from.

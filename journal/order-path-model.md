@@ -30,3 +30,19 @@ The commit "Add switched variants of the order path for measurement" has them al
 - **Separate writes for batches lost in both.** They double the packets, and a vote still queues behind the previous batch. Spacing a batch's eleven copies in time lost more in the model.
 
 The model ranked the large effects rightly, and overstated the cost of packets. Use it for queues and windows, and real machines for packets.
+
+## Details moved from the manual
+
+[`docs/architecture.md`](../docs/architecture.md) gives the model. These are the details at the time of the move.
+
+### The path of an order
+
+| Step | Where | What happens |
+|---|---|---|
+| Ingress | One matcher | It [admits](../docs/limits.md) the request, checks its signature, and sends one batch per view, in a compact form and in the packet of its vote, to the other matchers, who check every signature again. |
+| Order log | Matchers | The leader proposes batch digests. A matcher votes once the block and its batches are on its disk. |
+| Match | Each matcher | It executes the block, reserving locked funds, while the votes travel. Once the block is final, the trader gets an ack. |
+| Certify | Matchers | Each signs the header of the closed receipt batch with BLS, and sums a quorum of shares. The two that will send the batch get the shares at once, and the others with the next vote. |
+| Disseminate | One matcher per batch | It sends the batch to the leader, and to one validator in each grid row, which relays it. A second matcher sends it to the leader and the next one, and to the rows if the first is 8 ms late. A leader pulls one that it lacks. |
+| Settle | Validators | The leader proposes consecutive batches with the last one's certificate. Each validator checks it, completes the block from the batches that it has [pre-executed](../docs/ledger.md#pre-execution), stores it and votes. |
+| Deliver | The proposer | It announces the final block to the matchers, who stream it to clients. The client verifies the finality certificate. |
