@@ -61,3 +61,22 @@ These were reasoned, not measured.
 Each of these changes failed a test: a constant salt, ignoring the synced offset in records, ignoring
 `synced_position`, and loading a segment's index without the rename lock. Real power loss was not tested here;
 the tests simulate its effects on the files.
+
+## Details moved from the manual
+
+[`docs/storage.md`](../docs/storage.md) gives the model. These are the details at the time of the move.
+
+### Damage
+
+| Damage | Result |
+|---|---|
+| Torn last commit of the vote log | The valid prefix stays, and the log is still complete. |
+| A synced vote record is damaged, or a live segment is truncated or missing | The node starts an empty log without `complete-*` marks. It votes again only in views [above any in which it could have voted](../docs/consensus.md#recovery). |
+| A block is damaged | That block is absent until an archive repairs it. The others stay readable. |
+| A start cannot replay all stored blocks, because of a gap or a lost snapshot | The node fetches what it needs to execute, and keeps the blocks above the gap. While it commits nothing, it reads a listed next block again every 5 s. |
+| A block segment's index is damaged | It is rebuilt in memory by a scan. |
+| A read of a block fails with `EIO` | The block is absent, and its file stays. The node reads it again every 5 s while it commits nothing, and otherwise at intervals that double up to 640 s. An archive also does so every 10 s, and repairs it. |
+| A part of the open segment is unreadable at a start | The node copies the readable blocks, and keeps the file as `.unread`. It reads that again at the same intervals and at each start, and deletes it after a complete read. |
+| A read of the vote log or `chain_id` fails with `EIO` | The start fails, and replaces neither. If the error persists, delete `vote_log` or `chain_id`, whichever it names. |
+| A snapshot does not load | The node skips it. While it commits nothing, it reads the snapshot again every 5 s, and loads it once that succeeds. Its file stays until a later snapshot is deleted. |
+| A snapshot chunk is damaged, or differs from its digest in the manifest | That chunk is absent. Damage to the manifest or index makes the whole snapshot unreadable. |
