@@ -40,7 +40,7 @@ instead on its input, the synced record count, and the simulator checks the disk
 A `Topology` holds one epoch's committee, grid and leader order. The replica creates it from the committee, and consensus, block
 fetching and the matchers' batch routes all read it.
 
-## Components
+### Components
 
 `Consensus` (`instance.rs`) passes each input to the component that owns it.
 
