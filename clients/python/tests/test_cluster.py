@@ -158,3 +158,5 @@ def test_proof_of_another_fill_is_refused(cluster, monkeypatch):
 def test_gateway_of_another_chain_is_refused(cluster, vector_genesis):
     with pytest.raises(GatewayError, match="chain_mismatch"):
         Client(cluster.gateway_url, vector_genesis)
+    with pytest.raises(GatewayError, match="chain_mismatch: no gateway"):
+        Client(cluster.gateway_url + "/v1", vector_genesis)

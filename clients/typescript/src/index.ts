@@ -41,7 +41,7 @@ export { checkDestination } from "./protocol/destinations.js";
 export { type Genesis, decodeGenesis, parseGenesis } from "./protocol/genesis.js";
 export type { Action, Side } from "./protocol/requests.js";
 export { SigningKey, generateId, generateSeed } from "./protocol/signing.js";
-export type { FundsAction } from "./receipts.js";
+export type { FundsAction, ReceiptOptions } from "./receipts.js";
 export type { SubmitOptions } from "./requests.js";
 export {
   type NewOrder,

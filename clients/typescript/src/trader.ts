@@ -12,7 +12,7 @@ import { type Operation, type PaymentOptions, executePayment, signOperation } fr
 import { type Hex, encode, encodeHex } from "./protocol/borsh.js";
 import { type Action, Request, SignedRequest, hasOrder } from "./protocol/requests.js";
 import { type SigningKey, generateId } from "./protocol/signing.js";
-import { type FundsAction, waitForReceipt } from "./receipts.js";
+import { type FundsAction, type ReceiptOptions, waitForReceipt } from "./receipts.js";
 import { type SubmitOptions, relayRequest } from "./requests.js";
 import { Session } from "./session.js";
 import { waitForMatchers } from "./transactions.js";
@@ -132,7 +132,7 @@ export class Trader {
 
   /** Returns whether the unlock or the move `action`, which got `ack`, has settled. The answer is the
    * gateway's claim, and false is final. */
-  waitForReceipt(action: FundsAction, ack: RequestAck, options: CallOptions = {}) {
+  waitForReceipt(action: FundsAction, ack: RequestAck, options: ReceiptOptions = {}) {
     return waitForReceipt(this.#chain, this.account, action, ack, options);
   }
 

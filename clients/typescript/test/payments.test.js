@@ -176,7 +176,12 @@ describe("payments", { concurrency: true }, () => {
     const move = { type: "move_locked", recipient: account, asset: 0, amount: 30n };
     const ack = await trader.submitActions([move]);
     assert.equal(await trader.waitForReceipt(move, ack), true);
-    assert.equal(await trader.waitForReceipt({ ...move, recipient: 0 }, ack), false);
+    await assert.rejects(trader.waitForReceipt({ ...move, recipient: 0 }, ack), /another action/);
+    const unlock = { type: "unlock", asset: 0, amount: 1n };
+    const sharedAck = await trader.submitActions([{ ...unlock, amount: 2n ** 60n }, unlock]);
+    assert.equal(await trader.waitForReceipt(unlock, sharedAck, { actionIndex: 1 }), true);
+    assert.equal(await trader.waitForReceipt(unlock, sharedAck, { actionIndex: 0 }), false);
+    await assert.rejects(trader.waitForReceipt(unlock, sharedAck), /actionIndex/);
     proxy.addRule(
       /receipts/,
       patchJson(() => ({ book_generation: 1 })),

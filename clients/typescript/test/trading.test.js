@@ -84,6 +84,9 @@ describe("requests", { concurrency: true }, () => {
       patchJson(() => ({ chain_id: "00" })),
     );
     await assert.rejects(client.getStatus(), { code: "chain_mismatch" });
+    const unknownPath = JSON.stringify({ code: "not_found", message: "no such path" });
+    proxy.addRule(/status/, () => ({ status: 404, text: unknownPath }));
+    await assert.rejects(client.findAccount(0), { code: "chain_mismatch", message: /no gateway/ });
   });
 
   for (const [name, failResponse] of Object.entries(RESPONSE_FAULTS)) {

@@ -178,6 +178,11 @@ class Gateways:
             status = decode_json(views.Status, self._call_url(url + "/status", None, timeout_s))
         except CodecError as error:
             raise GatewayError("connection_failed", f"{url}/status: {error}") from error
+        except GatewayError as error:
+            # Otherwise a wrong base path would make every account absent.
+            if error.code == "not_found":
+                raise GatewayError("chain_mismatch", f"no gateway is at {url}") from error
+            raise
         if status.chain_id != self._chain_id:
             message = f"{url} has chain ID {status.chain_id.hex()}; expected {self._chain_id.hex()}"
             raise GatewayError("chain_mismatch", message)

@@ -166,7 +166,14 @@ export class Gateways {
   }
 
   async #readStatus(url: string, options: AttemptOptions) {
-    const status = await this.#callUrl(`${url}status`, Status, options);
+    const status = await this.#callUrl(`${url}status`, Status, options).catch((cause) => {
+      // Otherwise a wrong base path would make every account absent.
+      if (!hasCode(cause, "not_found")) throw cause;
+      throw new GatewayError(
+        { code: "chain_mismatch", message: `no gateway is at ${url}` },
+        { cause },
+      );
+    });
     if (status.chain_id !== this.chainId) {
       this.#checkedUrls.delete(url);
       const message = `${url} has chain ID ${status.chain_id}; expected ${this.chainId}`;
