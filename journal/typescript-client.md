@@ -77,3 +77,8 @@ These are the p50 values of three runs, in milliseconds, with a load of about 10
 | The genesis of 1,000, with 667 keys decoded | 15,688, 17,389, 15,618 | 5,556, 6,360, 6,074 |
 
 The worst p99 of one order's ack was 57 ms. A WebSocket for orders, and WebAssembly for the first certificate, are the next steps if an app needs them.
+
+## A tester's findings
+
+A model that had not written the client tried it against kills, lost replies, a rotation and a forced closure. It saw no lost or doubled funds, and all 934 tampered proofs were refused. It found two wrong answers, both fixed with tests that
+failed first: `waitForReceipt` read only a request's first result, and a URL with a wrong base path made every account absent. Three smaller findings remain: the two in the known issues, and a payment that took 13 s with `timeoutMs: 3000` while the validators were paused.
