@@ -263,3 +263,17 @@ validator was 23 s behind. In the `crash`, the four-core matchers fell 3 s behin
 12 GiB, and an archive on one core, at the peak with transactions? The first takes 15 machines. The second adds five validator machines in four regions and an archive, which is 4% of that layout's validators.
 
 [The next entry](largest-layout.md) has the answer.
+
+## One machine got slower
+
+Three alternating 60 s runs of each commit, with 100 validators in five emulated regions, on an idle 32-core machine without IFMA. Every audit passed.
+
+| ms, p50 / p99 | `936f8dee` | `9dd2b211` |
+|---|---|---|
+| Order to final | 252 / 504; 256 / 432; 264 / miss, with 36,353 refusals | 291 / 827; 295 / 492; 293 / 741 |
+| Ack | 21 / 182; 23 / 109; 28 / miss | 56 / 430; 55 / 157; 56 / 342 |
+| Order log blocks a second | 118 to 157 | 72 to 80 |
+| Settlement blocks a second | 15 to 16 | 19 to 21 |
+
+**The median is 35 ms worse, and all of that is the ack.** No run meets 290 / 400. I have not found the cause. My guess is that the pacer, which sees only the validators' queueing delay, takes cores from the matchers that share this machine. The
+order path's new threads are the other candidate. A run with a fixed settlement interval of 65 ms would tell them apart.
