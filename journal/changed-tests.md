@@ -194,3 +194,8 @@ turns auctions off for its two markets. **So no fault test covers auctions, stop
 
 `refuses_orders_under_sustained_overload_long_before_they_expire` awaited the last of 12,289 requests. A client that needs over 100 ms to start them refuses earlier ones and sends the last, so it depended on the machine's speed. It now awaits
 the first outcome, which can only be that refusal, since no matcher accepts anything. An independent model reviewed the change after it had landed.
+
+## The check of dispensable disks
+
+`a_disk_is_dispensable_only_once_an_archive_holds_its_blocks` waited until `admin check-disks` succeeded, and then called it again for its report. The log grows in between. In one CI run, while builds stalled the disk, the archive stayed two
+blocks behind for the command's 5 s, and the second call refused, which is the safe answer. The test now asserts the same report on the first success. The stall is inferred from the machine's I/O pressure. Nobody else reviewed this change.

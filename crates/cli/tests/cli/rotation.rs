@@ -61,8 +61,16 @@ fn a_disk_is_dispensable_only_once_an_archive_holds_its_blocks() {
     test.assert_call_failure(arguments, "Keep the disk of matcher-2: no other running archive");
     test.assert_call_failure(arguments, "matcher-1: it has not listed its blocks");
     test.start_nodes(Some("matcher-0"));
-    wait_until("the archive holds every block", || test.is_call_successful(arguments));
-    assert_eq!(test.call(arguments)["dispensable_disks"], json!(["matcher-1", "matcher-2"]));
+    // The log keeps growing, so a second call could find the archive behind again.
+    let mut stdout = Vec::new();
+    wait_until("the archive holds every block", || {
+        let mut command = test.create_command(&format!("{arguments} --directory net --json"));
+        let output = command.output().unwrap();
+        stdout = output.stdout;
+        output.status.success()
+    });
+    let report: serde_json::Value = serde_json::from_slice(&stdout).unwrap();
+    assert_eq!(report["dispensable_disks"], json!(["matcher-1", "matcher-2"]));
     test.assert_call_failure("admin check-disks --nodes matcher-0", "Keep the disk of matcher-0");
     test.assert_call_failure("admin check-disks --nodes matcher-1,validator-0", "only matchers");
     assert_eq!(test.call("admin check-disks --nodes validator-3")["required_disks"], json!([]));
