@@ -54,3 +54,7 @@ In order of likely gain:
 2. Cut a transaction's cost on the execution thread, about 25 µs by the counters, and stop [the SDK's window](transaction-bundles.md) from collapsing after timeouts.
 3. Let a leader that is merely behind keep its view.
 4. Size the admission window by the log's measured round.
+
+## The three causes, separated
+
+**Question for the cluster.** With the SDK's rule removed, and with no machine whose host takes over 25% at the start, do twelve matchers still refuse orders in a whole minute? One machine has too few cores for them. It takes the same 15 machines.
