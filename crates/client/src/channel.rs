@@ -8,7 +8,7 @@ use std::convert::Infallible;
 use bexley_network::{FrameReader, FrameWriter, connect_to_node};
 use bexley_types::{
     ArchiveNode, ChainId, Member, NodeKey,
-    client_protocol::{Call, ClientFrame, ServerFrame},
+    client_protocol::{ClientFrame, ServerFrame},
     decode_value,
 };
 use borsh::BorshSerialize;
@@ -113,10 +113,10 @@ async fn write_frames(
     let (mut queued_frames, mut encoded) = (Vec::new(), Vec::new());
     while frames.recv_many(&mut queued_frames, MAX_FRAMES_PER_FLUSH).await > 0 {
         for mut frame in queued_frames.drain(..) {
-            if let (Call::Query(query), 2) = (&frame.call, wire_version)
-                && let Some(substitute) = query.to_wire_version_2()
+            if wire_version == 2
+                && let Some(substitute) = frame.call.to_wire_version_2()
             {
-                frame.call = Call::Query(substitute);
+                frame.call = substitute;
             }
             encoded.clear();
             frame.serialize(&mut encoded)?;

@@ -63,6 +63,19 @@ impl<P: Payload> BorshDeserialize for FinalizedBlock<P> {
     }
 }
 
+/// A `FinalizedBlock` without its payloads, whose encoding is a prefix of that block's.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BlockTransactions {
+    pub block: Block,
+    pub proof: FinalityProof,
+}
+
+impl<P> From<&FinalizedBlock<P>> for BlockTransactions {
+    fn from(finalized: &FinalizedBlock<P>) -> Self {
+        Self { block: finalized.block.clone(), proof: finalized.proof.clone() }
+    }
+}
+
 pub type SettlementBlock = FinalizedBlock<ReceiptBatch>;
 
 impl SettlementBlock {

@@ -3,7 +3,8 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use bexley_types::{
-    BlockExtract, BlockHeader, BlockHeight, Epoch, MarketId, MatcherSet, SettlementBlock,
+    BlockExtract, BlockHeader, BlockHeight, BlockTransactions, Epoch, FinalHeader, MarketId,
+    MatcherSet, SettlementBlock,
     client_protocol::{Response, Subscription},
 };
 use tokio::sync::watch;
@@ -15,8 +16,13 @@ const BLOCK_QUEUE_CAPACITY: usize = 16;
 /// The genesis block is implicit.
 pub const FIRST_HEIGHT: BlockHeight = BlockHeight(1);
 
-/// A whole block or an extract.
+/// A block with all, none or one market's part of its batches.
 pub trait ChainItem: Send + Sync + 'static {
+    /// Returns the subscription of a reader without a market.
+    fn create_subscription(from_height: BlockHeight) -> Subscription {
+        Subscription::Blocks { from_height }
+    }
+
     fn parse_response(response: Response) -> Result<Arc<Self>, ClientError>;
     fn get_header(&self) -> &BlockHeader;
     fn verify_finality(
@@ -44,6 +50,33 @@ impl ChainItem for SettlementBlock {
     }
 }
 
+impl ChainItem for BlockTransactions {
+    fn create_subscription(from_height: BlockHeight) -> Subscription {
+        Subscription::Transactions { from_height }
+    }
+
+    fn parse_response(response: Response) -> Result<Arc<Self>, ClientError> {
+        match response {
+            // From a node of wire version 2.
+            Response::Block(block) => Ok(Arc::new((&*block).into())),
+            response => match_response!(response, Response::BlockTransactions(block) => block),
+        }
+    }
+
+    fn get_header(&self) -> &BlockHeader {
+        self.block.get_header()
+    }
+
+    fn verify_finality(
+        &self,
+        verifier: &Verifier,
+        _: &[MatcherSet],
+    ) -> Result<(), VerificationError> {
+        let (header, proof) = (self.get_header().clone(), self.proof.clone());
+        verifier.verify_settlement_header(&FinalHeader { header, proof })
+    }
+}
+
 impl ChainItem for BlockExtract {
     fn parse_response(response: Response) -> Result<Arc<Self>, ClientError> {
         match_response!(response, Response::BlockExtract(extract) => extract)
@@ -65,7 +98,7 @@ impl ChainItem for BlockExtract {
 pub struct ChainReader {
     client: Client,
     subscriber: Subscriber,
-    /// `None` selects whole blocks.
+    /// `None` selects the item type's own subscription.
     market: Option<MarketId>,
     next_height: BlockHeight,
     /// Gets the height of each item that is read.
@@ -115,7 +148,7 @@ impl ChainReader {
         let from_height = self.next_height;
         let subscription = match self.market {
             Some(market) => Subscription::MarketBlocks { market, from_height },
-            None => Subscription::Blocks { from_height },
+            None => T::create_subscription(from_height),
         };
         loop {
             let response = self.subscriber.receive_response(&subscription).await;
@@ -158,6 +191,18 @@ impl ChainReader {
 impl Client {
     /// Streams every verified settlement block from `from_height`, or from height 1.
     pub fn stream_blocks(&self, from_height: BlockHeight) -> EventStream<Arc<SettlementBlock>> {
+        self.stream_items(from_height)
+    }
+
+    /// Like [`Self::stream_blocks`], but downloads no receipt batches.
+    pub(crate) fn stream_transactions(
+        &self,
+        from_height: BlockHeight,
+    ) -> EventStream<Arc<BlockTransactions>> {
+        self.stream_items(from_height)
+    }
+
+    fn stream_items<T: ChainItem>(&self, from_height: BlockHeight) -> EventStream<Arc<T>> {
         let mut reader = ChainReader::new(self.clone(), None, from_height);
         EventStream::spawn(BLOCK_QUEUE_CAPACITY, |sender| async move {
             while sender.send(reader.read_verified().await).await.is_ok() {}

@@ -9,6 +9,7 @@ mod fills;
 mod outage;
 mod subscriber;
 
+pub(crate) use blocks::ChainItem;
 pub use fill_tracker::{FillEvent, FillStatus};
 pub use fills::FillCursor;
 use tokio::sync::{mpsc, watch};

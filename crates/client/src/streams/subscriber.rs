@@ -44,9 +44,9 @@ struct Source {
 
 fn get_from_height(subscription: &Subscription) -> Option<BlockHeight> {
     match *subscription {
-        Subscription::Blocks { from_height } | Subscription::MarketBlocks { from_height, .. } => {
-            Some(from_height)
-        }
+        Subscription::Blocks { from_height }
+        | Subscription::Transactions { from_height }
+        | Subscription::MarketBlocks { from_height, .. } => Some(from_height),
         _ => None,
     }
 }

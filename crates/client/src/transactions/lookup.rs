@@ -96,7 +96,7 @@ impl Client {
         directory.sample_ledgers_until(|| false).await;
         if directory.is_ledger_recent() && directory.ledger_timestamp.load(Relaxed) < called_at.0 {
             // A faulty leader can withhold a finalization from the other nodes until the next one.
-            let mut blocks = self.stream_blocks(self.get_search_end());
+            let mut blocks = self.stream_transactions(self.get_search_end());
             let wait =
                 async { while blocks.recv().await.block.get_header().timestamp < called_at {} };
             timeout(directory.options.attempt_timeout.saturating_mul(2), wait).await.ok();
@@ -307,7 +307,7 @@ impl Client {
             return None;
         }
         let wait = async {
-            let mut blocks = self.stream_blocks(self.get_ledger().await.ok()?.height);
+            let mut blocks = self.stream_transactions(self.get_ledger().await.ok()?.height);
             loop {
                 let finalized = blocks.recv().await;
                 if finalized.block.get_header().timestamp > expires_at {
@@ -326,7 +326,7 @@ impl Client {
     ) -> Result<Option<T>, ClientError> {
         // The genesis block is implicit.
         let heights = heights.start.max(1)..heights.end;
-        let mut blocks = self.stream_blocks(BlockHeight(heights.start));
+        let mut blocks = self.stream_transactions(BlockHeight(heights.start));
         for height in heights {
             let condition = format!("block {height} of the search for a transaction");
             let finalized = self.run_with_timeout(condition, blocks.recv()).await?;

@@ -7,19 +7,20 @@ use std::{
 };
 
 use bexley_types::{
-    Block, BlockHeight, FinalHeader, NodeKey, Transaction, TransactionError,
+    Block, BlockHeight, BlockTransactions, NodeKey, Transaction, TransactionError,
     client_protocol::{CallError, Query, Response, Subscription},
     compute_fault_limit,
 };
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use super::{
     outcome::{Decision, find_decision, find_first_height},
     window::WindowPermit,
 };
 use crate::{
-    Client, ClientError, NodeConnection, Verifier, directory::NodeGroup, error::match_response,
-    evidence::SAMPLE_SIZE,
+    Client, ClientError, NodeConnection, directory::NodeGroup, evidence::SAMPLE_SIZE,
+    streams::ChainItem,
 };
 
 /// Over 1.5 s of a pipelined chain, since a fetch from a distant validator takes 0.5 s.
@@ -146,14 +147,16 @@ impl Client {
         node: &NodeConnection,
         Submission { transaction, permit, sent_count, .. }: &Submission<'_>,
     ) -> Result<Result<BlockHeight, TransactionError>, ClientError> {
-        let timeout =
-            self.directory.options.compute_attempt_timeout(sent_count.fetch_add(1, Relaxed));
+        let (options, sent_at) = (&self.directory.options, Instant::now());
+        let timeout = (options.compute_attempt_timeout(sent_count.fetch_add(1, Relaxed)))
+            .max(permit.compute_min_timeout(options.attempt_timeout));
         let query = node.query(Query::SubmitTransaction(Box::new((*transaction).clone())));
         let response = node.run_with_timeout(timeout, query).await;
-        if let Err(ClientError::Call(CallError::Overloaded) | ClientError::NodeTimeout { .. }) =
-            response
-        {
-            permit.record_overload();
+        match response {
+            Err(ClientError::Call(CallError::Overloaded)) => permit.record_overload(),
+            Ok(Response::Transaction { height: Some(_), .. })
+            | Err(ClientError::NodeTimeout { .. }) => permit.record_latency(sent_at.elapsed()),
+            _ => {}
         }
         match response? {
             Response::Transaction { height: Some(height), .. } => Ok(Ok(height)),
@@ -181,22 +184,20 @@ impl Client {
         let mut blocks = Vec::new();
         let last_height = (node.read_claimed_height(BlockHeight(0)).await?.0)
             .clamp(height.0, height.0.saturating_add(MAX_FETCHED_BLOCK_COUNT - 1));
-        let mut responses = node.subscribe(Subscription::Blocks { from_height: height }).await?;
+        let mut responses =
+            node.subscribe(Subscription::Transactions { from_height: height }).await?;
         for _ in height.0..=last_height {
-            blocks.push(match_response!(responses.recv().await?, Response::Block(block) => block)?);
+            blocks.push(BlockTransactions::parse_response(responses.recv().await?)?);
         }
         drop(responses);
         // Decoding has checked each block's transactions against its header.
         let is_linked = blocks.windows(2).all(|pair| {
             pair[1].block.get_header().parent_digest == pair[0].block.get_header().compute_digest()
         });
-        let last = blocks.last().filter(|_| is_linked).ok_or(UNPROVEN_OUTCOME)?;
-        let (header, proof) = (last.block.get_header().clone(), last.proof.clone());
-        let proven_height = header.height;
-        self.directory.follow_validators(node, header.epoch).await?;
-        let final_header = FinalHeader { header, proof };
-        let verify = move |verifier: &Verifier| verifier.verify_settlement_header(&final_header);
-        self.run_verifier(verify).await?;
+        let last = blocks.last().filter(|_| is_linked).ok_or(UNPROVEN_OUTCOME)?.clone();
+        let proven_height = last.get_header().height;
+        self.directory.follow_validators(node, last.get_header().epoch).await?;
+        self.run_verifier(move |verifier| last.verify_finality(verifier, &[])).await?;
         self.directory.settlement_height.raise_to(proven_height);
         blocks.iter().for_each(|finalized| recent_blocks.insert_block(&finalized.block));
         Ok(blocks[0].block.clone())

@@ -15,9 +15,15 @@ const INITIAL_WINDOW_SIZE: usize = 1_024;
 /// A leader queues this many forwarded transactions, and gets any others again only after a second.
 const MAX_WINDOW_SIZE: usize = 4_096;
 const OUTCOMES_PER_INCREASE: usize = 8;
+/// An attempt may take this many times the mean latency of the recent ones.
+const TIMEOUT_PER_MEAN_LATENCY: u32 = 3;
+/// In `attempt_timeout`s. It bounds the delay that one validator can cause without a failover.
+const MAX_TIMEOUT_FACTOR: u32 = 3;
+/// The inverse weight of a new sample in `mean_latency`.
+const LATENCY_SAMPLE_COUNT: u32 = 32;
 
 /// It halves after a refusal for load, and grows with outcomes while it is full. Transactions enter
-/// in call order.
+/// in call order. Slow finality needs more of them in flight, so a timeout does not shrink it.
 pub(crate) struct TransactionWindow {
     permits: Semaphore,
     state: Mutex<WindowState>,
@@ -29,6 +35,8 @@ struct WindowState {
     excess_count: usize,
     outcome_count: usize,
     decrease_count: u64,
+    /// The moving average of the time from an attempt to its outcome or its timeout.
+    mean_latency: Duration,
 }
 
 pub(super) struct WindowPermit<'a> {
@@ -40,7 +48,13 @@ pub(super) struct WindowPermit<'a> {
 impl Default for TransactionWindow {
     fn default() -> Self {
         let size = INITIAL_WINDOW_SIZE;
-        let state = WindowState { size, excess_count: 0, outcome_count: 0, decrease_count: 0 };
+        let state = WindowState {
+            size,
+            excess_count: 0,
+            outcome_count: 0,
+            decrease_count: 0,
+            mean_latency: Duration::ZERO,
+        };
         Self { permits: Semaphore::new(size), state: Mutex::new(state) }
     }
 }
@@ -54,6 +68,19 @@ impl TransactionWindow {
 }
 
 impl WindowPermit<'_> {
+    /// Returns the least timeout of an attempt. While finality is slow, a copy to another validator
+    /// would only add load.
+    pub fn compute_min_timeout(&self, attempt_timeout: Duration) -> Duration {
+        let timeout =
+            self.window.state.lock().mean_latency.saturating_mul(TIMEOUT_PER_MEAN_LATENCY);
+        timeout.min(attempt_timeout.saturating_mul(MAX_TIMEOUT_FACTOR))
+    }
+
+    pub fn record_latency(&self, latency: Duration) {
+        let mean = &mut self.window.state.lock().mean_latency;
+        *mean = *mean - *mean / LATENCY_SAMPLE_COUNT + latency / LATENCY_SAMPLE_COUNT;
+    }
+
     pub fn record_overload(&self) {
         let mut state = self.window.state.lock();
         if state.decrease_count == self.decrease_count {
@@ -106,6 +133,17 @@ mod tests {
             let permits = fill_window(&window).await;
             assert_eq!(permits.len(), expected_size);
             permits.iter().for_each(WindowPermit::record_overload);
+        }
+    }
+
+    #[tokio::test]
+    async fn the_timeout_follows_the_latency_up_to_its_limit() {
+        let (window, attempt_timeout) = (TransactionWindow::default(), Duration::from_secs(2));
+        let permit = window.acquire_permit(attempt_timeout).await.unwrap();
+        for (latency_ms, expected_ms) in [(1_500, 4_500), (5_000, 6_000), (100, 300)] {
+            (0..1_000).for_each(|_| permit.record_latency(Duration::from_millis(latency_ms)));
+            let timeout = permit.compute_min_timeout(attempt_timeout);
+            assert!(timeout.as_millis().abs_diff(expected_ms) <= 1, "{timeout:?}");
         }
     }
 

@@ -71,6 +71,27 @@ async fn overloaded_validators_keep_their_connections_and_get_one_window_of_tran
 }
 
 #[tokio::test]
+async fn timeouts_do_not_shrink_the_window() {
+    let cluster = MockCluster::start().await;
+    let max_burst_duration = Duration::from_millis(500);
+    let options = ClientOptions {
+        attempt_timeout: Duration::from_millis(500),
+        operation_timeout: Duration::from_secs(2),
+        max_burst_duration,
+        ..ClientOptions::default()
+    };
+    let client = connect_quiet_client(&cluster, options).await;
+    cluster.set_fault(VALIDATORS, Fault::IgnoresCalls);
+    let last_error = Box::new(CallError::Overloaded.into());
+    let unsent = Err(ClientError::Unavailable { timeout: max_burst_duration, last_error });
+    for _ in 0..2 {
+        let transfers = create_transfers(&cluster, 1_024).into_iter();
+        let results = join_all(transfers.map(|it| client.submit_transaction(it))).await;
+        assert!(results.iter().all(|result| result.is_err() && *result != unsent));
+    }
+}
+
+#[tokio::test]
 async fn transactions_whose_answers_were_lost_share_their_searches() {
     let cluster = MockCluster::start().await;
     let client = connect_quiet_client(&cluster, ClientOptions::default()).await;

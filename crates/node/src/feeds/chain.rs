@@ -6,13 +6,17 @@
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use bexley_types::{BlockHeight, MarketId, Store, Tier, client_protocol::CallError};
+use bexley_types::{BlockHeight, Store, Tier, client_protocol::CallError};
 use tokio::{
     runtime::Handle,
     sync::{OnceCell, watch},
 };
 
-use super::{Extent, Subscriber, encoding::SharedBlock, update_feed};
+use super::{
+    Extent, Subscriber,
+    encoding::{BlockPart, SharedBlock},
+    update_feed,
+};
 
 /// A subscriber that is further behind reads the store. Without subscribers, none is kept.
 const RECENT_BLOCK_COUNT: usize = 32;
@@ -58,7 +62,7 @@ impl ChainFeed {
         &self,
         subscriber: &Subscriber,
         from_height: BlockHeight,
-        market: Option<MarketId>,
+        part: BlockPart,
         extent: Extent,
     ) -> CallError {
         let mut receiver = self.recent_blocks.subscribe();
@@ -70,14 +74,14 @@ impl ChainFeed {
             let is_sent = match recent_location.unwrap_or_else(|| self.locate_stored_block(height))
             {
                 BlockLocation::Recent(cell) => {
-                    let load = || self.load_block(height, |_, block| block);
+                    let load = || self.load_block(height, SharedBlock::decode);
                     let block = cell.get_or_init(load).await;
                     if let Some(block) = block {
-                        subscriber.send_item(block.encode_response(market)).await;
+                        subscriber.send_item(block.encode_response(part)).await;
                     }
                     block.is_some()
                 }
-                BlockLocation::Stored => self.send_stored_block(subscriber, height, market).await,
+                BlockLocation::Stored => self.send_stored_block(subscriber, height, part).await,
                 BlockLocation::Future if extent == Extent::Stored => return CallError::Syncing,
                 BlockLocation::Future => {
                     receiver.changed().await.expect("self holds the sender");
@@ -99,10 +103,10 @@ impl ChainFeed {
         &self,
         subscriber: &Subscriber,
         height: BlockHeight,
-        market: Option<MarketId>,
+        part: BlockPart,
     ) -> bool {
         let encode =
-            move |byte_count, block: SharedBlock| (byte_count, block.encode_response(market));
+            move |tier, bytes: &[u8]| Some((bytes.len(), part.encode_stored_block(tier, bytes)?));
         let load = self.load_block(height, encode);
         let is_moved = height < self.store.get_moved_end(self.tier);
         subscriber
@@ -112,17 +116,14 @@ impl ChainFeed {
             .is_some()
     }
 
-    /// Reads, decodes and converts a block off the reactor. `convert_block` also gets its stored size.
+    /// Reads and converts a block off the reactor.
     async fn load_block<T: Send + 'static>(
         &self,
         height: BlockHeight,
-        convert_block: impl FnOnce(usize, SharedBlock) -> T + Send + 'static,
+        convert_block: impl FnOnce(Tier, &[u8]) -> Option<T> + Send + 'static,
     ) -> Option<T> {
         let (tier, store) = (self.tier, Arc::clone(&self.store));
-        let load = move || {
-            let bytes = store.read_block(tier, height)?;
-            Some(convert_block(bytes.len(), SharedBlock::decode(tier, &bytes)?))
-        };
+        let load = move || convert_block(tier, &store.read_block(tier, height)?);
         tokio::task::spawn_blocking(load).await.ok()?
     }
 

@@ -8,21 +8,55 @@ use std::{
 };
 
 use bexley_types::{
-    BatchExtract, BlockExtract, CertifiedBatch, CertifiedExtract, MarketId, ProvenReceipt, Receipt,
-    ReceiptBatch, SettlementBlock, Tier, client_protocol::Response, decode_value, encode_value,
-    merkle::MerkleTree,
+    BatchExtract, BlockExtract, BlockTransactions, CertifiedBatch, CertifiedExtract, MarketId,
+    ProvenReceipt, Receipt, ReceiptBatch, SettlementBlock, Tier, client_protocol::Response,
+    decode_value, encode_value, merkle::MerkleTree,
 };
+use borsh::BorshDeserialize;
 use bytes::Bytes;
 use parking_lot::Mutex;
 
+/// The part of a block that a subscriber gets.
+#[derive(Clone, Copy)]
+pub(super) enum BlockPart {
+    Whole,
+    /// These two are only of a settlement block.
+    WithoutBatches,
+    Market(MarketId),
+}
+
+impl BlockPart {
+    /// Returns the encoded `Response`. `WithoutBatches` neither decodes nor hashes the batches.
+    pub fn encode_stored_block(self, tier: Tier, mut stored_block: &[u8]) -> Option<Bytes> {
+        match self {
+            Self::WithoutBatches => {
+                BlockTransactions::deserialize(&mut stored_block).ok().map(encode_transactions)
+            }
+            part => Some(SharedBlock::decode(tier, stored_block)?.encode_response(part)),
+        }
+    }
+}
+
+fn encode_transactions(block: BlockTransactions) -> Bytes {
+    encode_value(&Response::BlockTransactions(block.into())).into()
+}
+
 pub(super) enum SharedBlock {
-    Settlement { block: Arc<SettlementBlock>, encoded: OnceLock<Bytes>, extracts: ExtractCache },
-    OrderLog { encoded: Bytes },
+    Settlement {
+        block: Arc<SettlementBlock>,
+        encoded: OnceLock<Bytes>,
+        encoded_without_batches: OnceLock<Bytes>,
+        extracts: ExtractCache,
+    },
+    OrderLog {
+        encoded: Bytes,
+    },
 }
 
 impl SharedBlock {
     pub fn from_settlement(block: Arc<SettlementBlock>) -> Self {
-        Self::Settlement { block, encoded: OnceLock::new(), extracts: ExtractCache::default() }
+        let (encoded, encoded_without_batches, extracts) = Default::default();
+        Self::Settlement { block, encoded, encoded_without_batches, extracts }
     }
 
     pub fn decode(tier: Tier, stored_block: &[u8]) -> Option<Self> {
@@ -35,19 +69,24 @@ impl SharedBlock {
         })
     }
 
-    /// Returns the encoded `Response`: the whole block, or a settlement block's extract.
-    pub fn encode_response(&self, market: Option<MarketId>) -> Bytes {
-        match (self, market) {
+    /// Returns the encoded `Response`.
+    pub fn encode_response(&self, part: BlockPart) -> Bytes {
+        match (self, part) {
             (Self::OrderLog { encoded }, _) => encoded.clone(),
-            (Self::Settlement { block, encoded, .. }, None) => {
+            (Self::Settlement { block, encoded, .. }, BlockPart::Whole) => {
                 encoded.get_or_init(|| encode_value(&Response::Block(block.clone())).into()).clone()
             }
-            (Self::Settlement { block, extracts, .. }, Some(market)) => {
-                extracts.encode_extract(&block.payloads, market, |batches| {
+            (
+                Self::Settlement { block, encoded_without_batches, .. },
+                BlockPart::WithoutBatches,
+            ) => encoded_without_batches
+                .get_or_init(|| encode_transactions((&**block).into()))
+                .clone(),
+            (Self::Settlement { block, extracts, .. }, BlockPart::Market(market)) => extracts
+                .encode_extract(&block.payloads, market, |batches| {
                     let (header, proof) = (block.block.get_header().clone(), block.proof.clone());
                     Response::BlockExtract(Arc::new(BlockExtract { header, proof, batches }))
-                })
-            }
+                }),
         }
     }
 }

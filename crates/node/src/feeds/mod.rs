@@ -20,7 +20,11 @@ use tokio::{
     sync::{broadcast, watch},
 };
 
-use self::{certified::CertifiedFeed, chain::ChainFeed, encoding::SharedBlock};
+use self::{
+    certified::CertifiedFeed,
+    chain::ChainFeed,
+    encoding::{BlockPart, SharedBlock},
+};
 use crate::clients::{PacedSender, ReadLimits};
 
 /// About 30 s of events at the default block intervals.
@@ -115,17 +119,24 @@ impl Feeds {
         extent: Extent,
         subscriber: &Subscriber,
     ) -> CallError {
-        let (feed, from_height, market) = match subscription {
-            Subscription::Blocks { from_height } => (&self.settlement, from_height, None),
-            Subscription::MarketBlocks { market, from_height } => {
-                (&self.settlement, from_height, Some(market))
+        let (feed, from_height, part) = match subscription {
+            Subscription::Blocks { from_height } => {
+                (&self.settlement, from_height, BlockPart::Whole)
             }
-            Subscription::OrderLog { from_height } => (&self.order_log, from_height, None),
+            Subscription::MarketBlocks { market, from_height } => {
+                (&self.settlement, from_height, BlockPart::Market(market))
+            }
+            Subscription::Transactions { from_height } => {
+                (&self.settlement, from_height, BlockPart::WithoutBatches)
+            }
+            Subscription::OrderLog { from_height } => {
+                (&self.order_log, from_height, BlockPart::Whole)
+            }
             Subscription::CertifiedReceipts { market } => {
                 self.certified.stream_receipts(subscriber, market).await
             }
         };
-        match feed.stream_blocks(subscriber, from_height, market, extent).await {
+        match feed.stream_blocks(subscriber, from_height, part, extent).await {
             CallError::Pruned { .. } if extent == Extent::Stored => CallError::Syncing,
             error => error,
         }

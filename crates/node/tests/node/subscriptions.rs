@@ -102,6 +102,25 @@ async fn extracts_one_market_with_valid_paths() {
     }
 }
 
+#[tokio::test]
+async fn stored_and_live_blocks_are_served_without_their_batches() {
+    let files = NodeFiles::create(NodeRole::Validator);
+    let node = files.start().await;
+    let create_test_block = |height| create_block(height, 0, vec![create_batch(0, height, &[1])]);
+    node.emit_outputs(finalize_block(create_test_block(1))).await;
+    let from_height = BlockHeight(1);
+    let mut client = subscribe(&node, Subscription::Transactions { from_height }).await;
+    for height in [1, 2] {
+        let block = create_test_block(height);
+        let expected = BlockTransactions { block: block.block.clone(), proof: block.proof.clone() };
+        assert_eq!(
+            client.receive_response(CALL_ID).await,
+            Response::BlockTransactions(expected.into())
+        );
+        node.emit_outputs(finalize_block(create_test_block(height + 1))).await;
+    }
+}
+
 async fn expect_certified(client: &mut TestClient, generation: u32, batch_sequence: u64) {
     let Response::CertifiedExtract(extract) = client.receive_response(CALL_ID).await else {
         panic!("expected a certified extract");

@@ -13,11 +13,11 @@ pub use views::*;
 
 use crate::{
     AccountId, AuctionStatusView, AuctionView, BalanceProof, BlockExtract, BlockHeight,
-    CertifiedBatch, CertifiedExtract, ClientOrderId, Ed25519PublicKey, Epoch, FinalHeader,
-    IdempotencyKey, IdempotencyRecord, MarketId, MarketStatus, OrderLogBlock, Request, RequestAck,
-    RequestError, RequestIdentity, RequestResult, RequestStatus, Sender, SettlementBlock,
-    SignedAddressRecord, SignedRequest, Tier, Timestamp, Transaction, TransactionOutcome,
-    ValidatorHandover, wire_types,
+    BlockTransactions, CertifiedBatch, CertifiedExtract, ClientOrderId, Ed25519PublicKey, Epoch,
+    FinalHeader, IdempotencyKey, IdempotencyRecord, MarketId, MarketStatus, OrderLogBlock, Request,
+    RequestAck, RequestError, RequestIdentity, RequestResult, RequestStatus, Sender,
+    SettlementBlock, SignedAddressRecord, SignedRequest, Tier, Timestamp, Transaction,
+    TransactionOutcome, ValidatorHandover, wire_types,
 };
 
 /// The limit on `predecessor_ids` in `Query::SubmitRequestAfter`.
@@ -226,6 +226,22 @@ pub enum Subscription {
     CertifiedReceipts { market: MarketId },
     /// Order log nodes only. Every stored block from `from_height`, as `OrderLogBlock`.
     OrderLog { from_height: BlockHeight },
+    /// Every settlement block from `from_height` without its batches, as `BlockTransactions`. See
+    /// `to_wire_version_2` for older nodes.
+    Transactions { from_height: BlockHeight },
+}
+
+impl Call {
+    /// Returns the call for more data that a node of wire version 2 gets instead of one that it lacks.
+    pub fn to_wire_version_2(&self) -> Option<Self> {
+        match *self {
+            Self::Query(ref query) => query.to_wire_version_2().map(Self::Query),
+            Self::Subscribe(Subscription::Transactions { from_height }) => {
+                Some(Self::Subscribe(Subscription::Blocks { from_height }))
+            }
+            _ => None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -328,6 +344,7 @@ pub enum Response {
         position: LogPosition,
         status: Option<Box<AuctionStatusView>>,
     },
+    BlockTransactions(Arc<BlockTransactions>),
 }
 
 impl Response {

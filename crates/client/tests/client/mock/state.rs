@@ -484,7 +484,9 @@ impl ClusterState {
     ) -> Vec<Response> {
         let (market, from_height) = match *subscription {
             _ if self.faults[node] == Fault::IgnoresCalls => return Vec::new(),
-            Subscription::Blocks { from_height } => (None, from_height),
+            Subscription::Blocks { from_height } | Subscription::Transactions { from_height } => {
+                (None, from_height)
+            }
             Subscription::MarketBlocks { market, from_height } => (Some(market), from_height),
             Subscription::CertifiedReceipts { market } => {
                 return self.list_certified_extracts(node, market, item_count);
@@ -499,7 +501,14 @@ impl ClusterState {
         let blocks = self.blocks.iter().skip(from_height.0 as usize - 1 + *item_count);
         let is_throttled = self.faults[node] == Fault::ThrottlesBlocks;
         let blocks = blocks.take(if is_throttled { self.block_permit_count } else { usize::MAX });
-        let items: Vec<_> = blocks.map(|block| self.serve_block(node, block, market)).collect();
+        let items: Vec<_> =
+            (blocks.map(|block| match (self.serve_block(node, block, market), subscription) {
+                (Response::Block(block), Subscription::Transactions { .. }) => {
+                    Response::BlockTransactions(Arc::new((&*block).into()))
+                }
+                (response, _) => response,
+            }))
+            .collect();
         self.block_permit_count -= if is_throttled { items.len() } else { 0 };
         *item_count += items.len();
         self.block_source = if items.is_empty() { self.block_source } else { Some(node) };
