@@ -58,3 +58,16 @@ In order of likely gain:
 ## The three causes, separated
 
 **Question for the cluster.** With the SDK's rule removed, and with no machine whose host takes over 25% at the start, do twelve matchers still refuse orders in a whole minute? One machine has too few cores for them. It takes the same 15 machines.
+
+They do. These are single runs of `a0badca9` with IFMA, and each audit passed. With five busy loops, no host took over 7%; under the real load, they took 1% to 41%, and the worst machines changed from run to run.
+
+| | `fill-heavy`, 300,000/s | `quote-heavy`, 450,000/s | The same, with another load machine | `peak`, one of two shards |
+|---|--:|--:|--:|--:|
+| Refused | 1.6% | 23% | 20% | 0 |
+| Mean `order_log` stage, ms | 70 | 154 | 136 | |
+| Cancel ack, p50 / p99 ms | | 215 / miss | 200 / 4,162 | 78 / 201 |
+
+I replaced the `peak`'s first load machine before I had checked that its report was fetched, so that half is lost. `fill-heavy` had a final p99 of about 300 ms for 40 s, and refused orders in its first 8 s and its last 18.
+
+**In `quote-heavy`, three matchers had fallen behind for good.** They sent under 9 MB/s and had idle cores, but received 102 to 180 MB/s against the others' 51. Six peers uploaded 90 to 114 MB/s instead of 64. So a lagging matcher
+downloads each batch two or three times, and the nine others are in every quorum. The first load machine was saturated too.
