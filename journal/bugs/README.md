@@ -124,6 +124,7 @@
 | [gateway-memory-grows-for-hours](gateway-memory-grows-for-hours.md) | A gateway's memory kept growing under a light load |
 | [gateway-rollback-skips-reindexing](gateway-rollback-skips-reindexing.md) | A gateway skipped the reindexing after a rollback |
 | [gateway-stays-on-slow-publisher](gateway-stays-on-slow-publisher.md) | A gateway stays subscribed to one slow matcher |
+| [false-publisher-delays-follower](false-publisher-delays-follower.md) | A follower keeps a publisher whose announcements are all invalid |
 | [gateway-tests-stall](gateway-tests-stall.md) | A fill stream lost `certified` messages, which hung a test |
 | [genesis-snapshot-hides-governors](genesis-snapshot-hides-governors.md) | The assembler of a genesis could hide governors in its snapshot |
 | [halt-and-reopen-in-one-block](halt-and-reopen-in-one-block.md) | A short halt cancelled no order, or all of them in one block |

@@ -111,6 +111,35 @@ fn a_ready_follower_subscribes_only_once_its_histories_are_fast() {
     }
 }
 
+#[test]
+fn a_follower_replaces_a_publisher_whose_announcements_have_invalid_proofs() {
+    for is_proof_valid in [true, false] {
+        let mut chain = create_chain();
+        let mut node = start_matcher(&chain);
+        let mut publishers = Vec::new();
+        for _ in 0..200 {
+            publishers.extend(node.messages.drain(..).filter_map(|(peer, message)| {
+                matches!(message, PeerMessage::Settlement(ChainMessage::Subscribe { .. }))
+                    .then_some(peer)
+            }));
+            if let Some(publisher) = publishers.last() {
+                let SettlementBlock { block, mut proof, payloads } =
+                    chain.commit_block(SECOND_US / 20, &[], &[]).unwrap();
+                if !is_proof_valid {
+                    proof = chain.commit_block(0, &[], &[]).unwrap().proof;
+                    chain = create_chain();
+                }
+                let (block, sent_at) = (ProvenBlock { block, proof }, node.now.wall);
+                let message = ChainMessage::Announcement { block, payloads, sent_at };
+                node.receive_message(*publisher, &PeerMessage::Settlement(message));
+            }
+            node.advance_both_clocks(SECOND_US / 20);
+        }
+        publishers.dedup();
+        assert_eq!(publishers.len() == 1, is_proof_valid, "{} publishers", publishers.len());
+    }
+}
+
 /// An archive without a snapshot adopts its whole history store while it runs.
 #[test]
 fn a_running_node_replays_a_long_history_in_several_polls() {

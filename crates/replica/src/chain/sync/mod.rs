@@ -157,7 +157,7 @@ impl<A: Application> Synchronizer<A> {
 
     pub fn handle_link_loss(&mut self, peer: &NodeKey) {
         self.catch_up.handle_link_loss(peer);
-        self.subscription.handle_link_loss(peer);
+        self.subscription.drop_publisher(peer);
         if let Some(download) = self.stage.get_download_mut() {
             download.handle_link_loss(peer);
         }
@@ -402,6 +402,7 @@ impl<A: Application> Synchronizer<A> {
         let VerifiedBlocks { sender, origin, blocks, has_invalid_proof } = verified;
         if has_invalid_proof {
             self.invalid_proofs.charge_sender(context.now, sender, 1);
+            self.subscription.drop_publisher(&sender);
         }
         let get_height = |proven: &ProvenBlock| proven.block.get_header().height;
         let (mut events, mut is_old_history) = (Vec::new(), false);

@@ -1,4 +1,4 @@
-//! Keeps a follower subscribed to one member's announcements, and moves on from a silent or slow one.
+//! Keeps a follower subscribed to one member's announcements, and moves on from a silent, slow or false one.
 
 use std::collections::VecDeque;
 
@@ -58,7 +58,8 @@ impl Subscription {
             (publisher, None, 0);
     }
 
-    pub fn handle_link_loss(&mut self, peer: &NodeKey) {
+    /// If `peer` is the publisher, the next poll chooses one again.
+    pub fn drop_publisher(&mut self, peer: &NodeKey) {
         if self.publisher.take_if(|publisher| publisher == peer).is_some() {
             self.next_renewal_at = MonotonicTime(0);
         }
