@@ -24,6 +24,19 @@ If a peer's run of a sealed epoch has no known child, an archive still requests 
 256 blocks above the run. It takes the newest received block that one of their batches names, checks that settlement block's proof, and inserts downward from there.
 The block that carries the settlement block needs no trust.
 
+## Comparison with the releases
+
+| Promise | `4b35992` | `58cf1de` | Now |
+|---|---|---|---|
+| Which block of a sealed epoch an archive takes without its child | In a closed generation, any certified one that contradicts no seal, so also a forgery | The sealed one | That, or one that a settled batch of the same epoch names |
+| Which ancestors of a block that is lost everywhere it repairs | In a closed generation all, and otherwise none | None | Those up to the last settled batch, in any generation |
+
+The first version accepted a batch of any epoch. That was weaker than `58cf1de`: a false quorum of a later active set, with the retired keys, could name a forged block of the sealed epoch.
+Replica `trusts_only_a_proven_batch_of_the_named_blocks_own_epoch` showed the insertion, and a batch now counts only for its own epoch. A quorum that was false while it was active can still name a
+block off its sealed chain, but it also chose what the seal names, so `58cf1de` gave no true history in that case either.
+
+Repair is a superset of that of `58cf1de`. It is less than that of `4b35992` for about a second of blocks in a closed generation, which that release repaired only by accepting forgeries too.
+
 ## What remains lost
 
 The blocks between the last settled batch and the lost block have nothing but their certificates, and a forgery has those too. No rule can tell them apart.

@@ -140,9 +140,9 @@ pub(crate) trait Application: Sized + 'static {
         Box::new(|_| true)
     }
 
-    /// Returns the digests of this chain's blocks that `payload` proves final without their signers,
-    /// provided that it passes `create_payload_check`.
-    fn list_trust_anchors(_payload: &Self::Payload) -> Vec<Digest> {
+    /// Returns the epochs and digests of this chain's blocks that `payload` proves final without their
+    /// signers, provided that it passes `create_payload_check`.
+    fn list_trust_anchors(_payload: &Self::Payload) -> Vec<(Epoch, Digest)> {
         Vec::new()
     }
 

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bexley_ledger::fixtures::{TestChain, assemble_batch};
 use bexley_replica::*;
 use bexley_types::*;
 
@@ -37,6 +38,12 @@ fn accepts_only_the_proven_parent_of_the_next_block() {
     assert!(!accepts_replacement(|block| SettlementBlock { proof, ..block }));
 }
 
+fn start_order_log_archive(chain: &TestChain) -> TestNode {
+    let mut config = ReplicaConfig::new(Role::Matcher);
+    config.order_log.is_archive = true;
+    TestNode::start(chain, config, Arc::default())
+}
+
 /// Epoch 0 is sealed after the batches 1 to 3, epoch 1 is closed, and an archive has no block of
 /// either. Returns how many blocks it inserts of a log that epoch 0's keys sign over `batch_nonces`.
 fn count_inserted_log_blocks(batch_nonces: &[u128]) -> usize {
@@ -45,10 +52,8 @@ fn count_inserted_log_blocks(batch_nonces: &[u128]) -> usize {
 
 /// The last supplied block claims `epoch`.
 fn count_inserted_blocks_of_epoch(batch_nonces: &[u128], epoch: Epoch) -> usize {
-    let (mut chain, store) = (create_chain(), Arc::<MemoryStore>::default());
-    let mut config = ReplicaConfig::new(Role::Matcher);
-    config.order_log.is_archive = true;
-    let mut node = TestNode::start(&chain, config, store.clone());
+    let mut chain = create_chain();
+    let mut node = start_order_log_archive(&chain);
     let [sealed, mut supplied] = [&[1, 2, 3], batch_nonces].map(|nonces| {
         let batches = nonces.iter().map(|nonce| RequestBatch::new(*nonce, Vec::new()));
         create_log(&chain, &Vec::from_iter(batches.map(LogPayload::Requests)))
@@ -56,16 +61,24 @@ fn count_inserted_blocks_of_epoch(batch_nonces: &[u128], epoch: Epoch) -> usize 
     let last = &mut supplied.last_mut().unwrap().block;
     *last = Block::new(BlockHeader { epoch, ..last.get_header().clone() }, Vec::new());
     seal_first_epoch(&mut chain, &mut node, &sealed[2].block);
+    close_second_epoch(&mut chain, &mut node);
+    supply_log_blocks(&chain, &mut node, &supplied)
+}
+
+fn close_second_epoch(chain: &mut TestChain, node: &mut TestNode) {
     let closure = chain.create_proposal(GovernanceOperation::CloseEpoch {
         epoch: Epoch(1),
         expected_status: EpochStatus::Active,
         drain_period_us: 0,
     });
-    commit_transaction(&mut chain, &mut node, closure);
+    commit_transaction(chain, node, closure);
     let schedule = chain.create_schedule(8..12);
-    commit_transaction(&mut chain, &mut node, schedule);
+    commit_transaction(chain, node, schedule);
     node.advance_time(SECOND_US);
+}
 
+/// Returns how many of `supplied`, which start at height 1, `node` inserts.
+fn supply_log_blocks(chain: &TestChain, node: &mut TestNode, supplied: &[OrderLogBlock]) -> usize {
     let peer = chain.genesis.header.matchers.members[0].node_key;
     let end_height = BlockHeight(supplied.len() as u64 + 1);
     let encoded_blocks = supplied.iter().rev().map(encode_value).collect();
@@ -73,7 +86,7 @@ fn count_inserted_blocks_of_epoch(batch_nonces: &[u128], epoch: Epoch) -> usize 
     for message in [runs, ChainMessage::Ancestors { end_height, encoded_blocks }] {
         node.receive_message(peer, &PeerMessage::OrderLog(message));
     }
-    store.inserted_log_blocks.lock().unwrap().len()
+    node.store.inserted_log_blocks.lock().unwrap().len()
 }
 
 #[test]
@@ -82,6 +95,38 @@ fn accepts_no_block_of_a_closed_generation_that_contradicts_a_seal() {
     assert_eq!(count_inserted_log_blocks(&[1, 4]), 0, "a block that no child links to the seal");
     assert_eq!(count_inserted_log_blocks(&[1, 2, 4]), 0, "another block at the sealed height");
     assert_eq!(count_inserted_log_blocks(&[1, 2, 4, 5]), 0, "a block above the sealed height");
+}
+
+/// Epoch 0 is sealed at height 3, and a peer has only heights 1 and 2. Block 2 embeds a settled batch
+/// of `batch_epoch` that names block 1. Returns how many of them an archive inserts.
+fn count_blocks_inserted_from_a_batch(batch_epoch: Epoch, has_valid_proof: bool) -> usize {
+    let mut chain = create_chain();
+    let mut node = start_order_log_archive(&chain);
+    let requests = LogPayload::Requests(RequestBatch::new(1, Vec::new()));
+    let log_block_digest =
+        create_log(&chain, &[requests.clone(), requests.clone()])[0].block.get_digest();
+    let header =
+        BatchHeader { epoch: batch_epoch, log_block_digest, ..chain.create_batch_header() };
+    let batch = assemble_batch(header, []);
+    let unrelated = create_chain().commit_block(1, &[], &[]).unwrap();
+    let payload_digests = vec![batch.get_digest()];
+    let header = BlockHeader { payload_digests, ..unrelated.block.get_header().clone() };
+    let mut embedded = chain.finalize_block(Block::new(header, Vec::new()), vec![batch]);
+    if !has_valid_proof {
+        embedded.proof = unrelated.proof;
+    }
+    let log =
+        create_log(&chain, &[requests.clone(), LogPayload::Settlement(embedded.into()), requests]);
+    seal_first_epoch(&mut chain, &mut node, &log[2].block);
+    close_second_epoch(&mut chain, &mut node);
+    supply_log_blocks(&chain, &mut node, &log[..2])
+}
+
+#[test]
+fn trusts_only_a_proven_batch_of_the_named_blocks_own_epoch() {
+    assert_eq!(count_blocks_inserted_from_a_batch(Epoch(0), true), 1);
+    assert_eq!(count_blocks_inserted_from_a_batch(Epoch(0), false), 0, "an invalid proof");
+    assert_eq!(count_blocks_inserted_from_a_batch(Epoch(1), true), 0, "a batch of a later epoch");
 }
 
 #[test]

@@ -3,13 +3,13 @@
 //! Invariants:
 //! - An inserted block has a valid finality proof, and is the parent of the block above it.
 //! - Its height is in its epoch, and at a sealed height it is the block that the seal names.
-//! - That child may be absent if a settled batch names the block. Otherwise it may be absent only in a
+//! - That child may be absent if a settled batch of its epoch names the block. Otherwise it may be absent only in a
 //!   closed generation, for a sealed block or in an epoch without a seal, whose last height no chain records.
 
 use std::{collections::BTreeMap, ops::Range};
 
 use bexley_types::{
-    BlockHeader, BlockHeight, BookGeneration, Digest, FinalizedBlock, Payload, Store, Tier,
+    BlockHeader, BlockHeight, BookGeneration, Digest, Epoch, FinalizedBlock, Payload, Store, Tier,
     decode_value,
 };
 
@@ -21,7 +21,7 @@ use crate::chain::{
 pub(super) struct AncestorVerifier<P> {
     pub check_payload: PayloadCheck<P>,
     /// See `Application::list_trust_anchors`.
-    pub list_trust_anchors: fn(&P) -> Vec<Digest>,
+    pub list_trust_anchors: fn(&P) -> Vec<(Epoch, Digest)>,
     pub tier: Tier,
     pub find_committee: CommitteeLookup,
     pub epochs: EpochBounds,
@@ -100,14 +100,14 @@ impl<P: Payload> AncestorVerifier<P> {
     ) -> Option<(usize, Digest)> {
         let decode_block = |bytes: &[u8]| decode_value::<FinalizedBlock<P>>(bytes).ok();
         let received: Vec<_> = encoded_blocks.iter().map_while(|it| decode_block(it)).collect();
-        let indexes: BTreeMap<_, _> =
-            received.iter().enumerate().map(|(index, it)| (it.block.get_digest(), index)).collect();
+        let keys = received.iter().map(|it| (it.block.get_header().epoch, it.block.get_digest()));
+        let indexes: BTreeMap<_, usize> = keys.zip(0..).collect();
         let stored = (end_height.0..).take(MAX_HISTORY_BLOCK_COUNT);
         let stored =
             stored.filter_map(|it| decode_block(&store.read_block(self.tier, BlockHeight(it))?));
         let candidates = stored.chain(received).flat_map(|it| it.payloads).filter_map(|payload| {
-            let digests = (self.list_trust_anchors)(&payload).into_iter();
-            Some((digests.filter_map(|it| Some((*indexes.get(&it)?, it))).min()?, payload))
+            let anchors = (self.list_trust_anchors)(&payload).into_iter();
+            Some((anchors.filter_map(|it| Some((*indexes.get(&it)?, it.1))).min()?, payload))
         });
         // An honest peer sends no invalid proof, so one check decides.
         let (anchor, payload) = candidates.min_by_key(|(anchor, _)| *anchor)?;

@@ -343,9 +343,11 @@ impl Application for OrderLogApplication {
     }
 
     /// The validators settle a batch only while its signers are trusted, or their seal lists it.
-    fn list_trust_anchors(payload: &LogPayload) -> Vec<Digest> {
+    /// A batch counts only for its own epoch, so that a later set cannot change a sealed one's history.
+    fn list_trust_anchors(payload: &LogPayload) -> Vec<(Epoch, Digest)> {
         let LogPayload::Settlement(embedded) = payload else { return Vec::new() };
-        embedded.payloads.iter().map(|batch| batch.get_header().log_block_digest).collect()
+        let headers = embedded.payloads.iter().map(|batch| batch.get_header());
+        headers.map(|header| (header.epoch, header.log_block_digest)).collect()
     }
 
     /// A voter has its own copy of each settlement block, so only a lagging node needs a pairing.
