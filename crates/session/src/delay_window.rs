@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use bexley_types::MonotonicTime;
+use bexley_types::{BlockHeight, MonotonicTime};
 
 /// The window of an idle link, and what the window exceeds its product of rate and latency by.
 const MIN_REQUEST_COUNT: usize = 1_024;
@@ -14,6 +14,12 @@ const MIN_OVERLOADED_REQUEST_COUNT: usize = 128;
 const OVERLOAD_MEMORY: Duration = Duration::from_secs(3);
 /// Above the queueing delay of a busy order log, so that a matcher's own queue does not run empty.
 const DELAY_TARGET: Duration = Duration::from_millis(120);
+/// A request spends about three block intervals in the log, so a slow log needs a longer target.
+const TARGET_BLOCK_COUNT: u32 = 6;
+/// Well below the time for which a matcher queues a request.
+const MAX_DELAY_TARGET: Duration = Duration::from_millis(600);
+/// The block interval is a mean over at least this long.
+const BLOCK_SAMPLE_PERIOD: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub struct DelayWindow {
@@ -22,6 +28,9 @@ pub struct DelayWindow {
     ack_count: usize,
     decayed_at: MonotonicTime,
     overloaded_until: MonotonicTime,
+    block_interval: Duration,
+    /// The height and the time of the ack that began the current sample of `block_interval`.
+    sample_start: Option<(BlockHeight, MonotonicTime)>,
 }
 
 impl DelayWindow {
@@ -41,9 +50,24 @@ impl DelayWindow {
         self.ack_count += 1;
     }
 
+    /// An idle log makes no blocks, so the ack's `latency` limits the estimate.
+    pub fn record_height(&mut self, height: BlockHeight, latency: Duration, now: MonotonicTime) {
+        let (start_height, started_at) = *self.sample_start.get_or_insert((height, now));
+        if now - started_at >= BLOCK_SAMPLE_PERIOD && height != start_height {
+            let block_count = height.0.saturating_sub(start_height.0).max(1);
+            self.block_interval = (now - started_at).div_f64(block_count as f64).min(latency / 2);
+            self.sample_start = Some((height, now));
+        }
+    }
+
     pub fn decay_acks(&mut self, now: MonotonicTime) {
         let elapsed = now - std::mem::replace(&mut self.decayed_at, now);
-        let target = self.min_latency.unwrap_or_default() + DELAY_TARGET;
+        static IS_OFF: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| {
+            std::env::var("BEXLEY_SWITCHED_OFF").unwrap_or_default().contains('c')
+        });
+        let delay = (self.block_interval * if *IS_OFF { 0 } else { TARGET_BLOCK_COUNT })
+            .clamp(DELAY_TARGET, MAX_DELAY_TARGET);
+        let target = self.min_latency.unwrap_or_default() + delay;
         self.ack_count =
             (self.ack_count as f64 * target.div_duration_f64(target + elapsed)) as usize;
     }

@@ -210,6 +210,11 @@ impl Ingress {
         self.admission.refresh_accounts(account_count, multipliers, families);
     }
 
+    /// See `Admission::record_utilization`.
+    pub fn record_utilization(&mut self, now: MonotonicTime, are_processors_busy: bool) {
+        self.admission.record_utilization(now, are_processors_busy);
+    }
+
     fn finish_work(&mut self, context: &mut Context<'_>, work: PipelineWork) {
         self.admission.finish_work(context.now, work);
         context.schedule_poll(context.now);
@@ -415,11 +420,17 @@ impl Ingress {
         pool: &mut RequestPool,
         leader: NodeKey,
     ) {
-        let Some(oldest) = self.pending.front() else { return };
-        if context.is_due(oldest.created_at.add_us(RESEND_INTERVAL_US))
+        let is_old = crate::is_switched_off('r');
+        let timeout_us = RESEND_INTERVAL_US
+            + if is_old { 0 } else { 2 * self.admission.get_delay_increase_us() };
+        // A committed batch only awaits this matcher's execution.
+        let is_uncommitted =
+            |it: &PendingBatch| is_old || !pool.is_committed(&it.batch.get_digest());
+        let Some(first_index) = self.pending.iter().position(is_uncommitted) else { return };
+        if context.is_due(self.pending[first_index].created_at.add_us(timeout_us))
             && context.take_interval(&mut self.next_resend_at, RESEND_INTERVAL_US)
         {
-            for index in 0..self.pending.len() - self.unsent_count {
+            for index in first_index..self.pending.len() - self.unsent_count {
                 self.send_batch(context, pool, &[leader], index);
             }
         }

@@ -111,6 +111,9 @@ impl Matcher {
         if !order_log.is_voting_paused() && (!is_behind || pool.is_check_urgent()) {
             pool.start_checks(context, leader == Some(context.environment.node_key));
         }
+        let are_processors_busy =
+            pool.are_checks_saturated() || self.chains.order_log_application.is_executing();
+        self.ingress.record_utilization(context.now, are_processors_busy);
     }
 
     /// Admit: asks the engine about the undecided requests. A waiting task prevents speculation, so

@@ -1,17 +1,17 @@
 //! Limits each matcher's part of the proposed and unexecuted requests.
 //!
 //! An honest matcher limits itself by its window. A Byzantine one does not, so a leader gives no
-//! origin much more than the median origin asks for, and that is an honest matcher's demand.
+//! origin much more than the origin of rank f + 1 asks for, which is at most an honest matcher's demand.
+//! The median would be too low, because a few makers send most actions, and clients avoid slow matchers.
 
 use std::collections::BTreeMap;
 
-use bexley_types::NodeKey;
+use bexley_types::{NodeKey, compute_fault_limit};
 
-/// The share while half of the matchers are idle, as they are if clients use only a few. It equals
-/// the window of a burst.
+/// The share while clients use at most f matchers. It equals the window of a burst.
 const MIN_SHARE_ACTION_COUNT: usize = 2_048;
-/// The matcher of an account with 10% of all traffic has about twice the median load.
-const MEDIAN_MULTIPLIER: usize = 3;
+/// The matcher of an account with 10% of all traffic has about twice the others' load.
+const DEMAND_MULTIPLIER: usize = 3;
 
 pub(super) struct OriginShares {
     share_action_count: usize,
@@ -26,8 +26,15 @@ impl OriginShares {
             .for_each(|(origin, action_count)| *demands.entry(origin).or_default() += action_count);
         let mut demands: Vec<_> = demands.into_values().collect();
         demands.sort_unstable();
-        let median = demands.into_iter().nth_back(member_count / 2).unwrap_or(0);
-        let share_action_count = MIN_SHARE_ACTION_COUNT.max(MEDIAN_MULTIPLIER * median);
+        let demand = demands
+            .into_iter()
+            .nth_back(if crate::is_switched_off('s') {
+                member_count / 2
+            } else {
+                compute_fault_limit(member_count)
+            })
+            .unwrap_or(0);
+        let share_action_count = MIN_SHARE_ACTION_COUNT.max(DEMAND_MULTIPLIER * demand);
         Self { share_action_count, used_action_counts: BTreeMap::new() }
     }
 

@@ -132,6 +132,10 @@ impl RequestPool {
         self.entries.get(digest).is_some_and(|entry| entry.state == CheckState::Valid)
     }
 
+    pub fn is_committed(&self, digest: &Digest) -> bool {
+        self.committed.contains(digest)
+    }
+
     /// Adds a batch from its origin. `state` is `Valid` for this node's own, and else `Queued`.
     pub fn add_batch(
         &mut self,
@@ -275,6 +279,11 @@ impl RequestPool {
 
     pub fn is_check_urgent(&self) -> bool {
         self.is_check_urgent
+    }
+
+    /// Returns whether batches wait because every signature job is running.
+    pub fn are_checks_saturated(&self) -> bool {
+        !self.check_queue.is_empty() && self.job_count >= BASE_JOB_COUNT
     }
 
     /// Returns whether a batch that arrived by `time` still awaits its check.

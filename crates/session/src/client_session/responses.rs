@@ -257,6 +257,8 @@ impl<D: Driver> ClientSession<D> {
         }
         if let Ok(ack) = &result {
             self.router.driver.report_ack_height(index, ack.log_height);
+            let delay_window = &mut self.router.links[index].delay_window;
+            delay_window.record_height(ack.log_height, now - pending.started_at, now);
             if self.router.record_ack(index, pending, now) {
                 self.sequencer.start_draining(account, None);
             }

@@ -8,6 +8,7 @@
 
 mod cancels;
 mod deferred;
+mod delay_target;
 mod excess_pace;
 mod inspection;
 mod meter;
@@ -33,6 +34,7 @@ pub(super) use self::deferred::DeferredRequests;
 pub(crate) use self::inspection::Inspection;
 use self::{
     cancels::{CLAIM_LIFETIME_US, CancelClaims},
+    delay_target::Bottleneck,
     excess_pace::ExcessPace,
     meter::UsageMeter,
     queue::FairQueue,
@@ -521,6 +523,24 @@ impl Admission {
             self.backlogged_at = self.backlogged_at.map(|_| now);
             self.window.record_stall(stall_us);
         }
+    }
+
+    /// Follows each poll. `are_processors_busy` holds until the next one.
+    pub fn record_utilization(&mut self, now: MonotonicTime, are_processors_busy: bool) {
+        let is_stalled = now.get_us_since(self.progress_at) >= MIN_STALL_US;
+        let bottleneck = if self.queue.get_lane_work(Lane::Normal) == 0 || is_stalled {
+            Bottleneck::None
+        } else if are_processors_busy && !crate::is_switched_off('g') {
+            Bottleneck::Processors
+        } else {
+            Bottleneck::Window
+        };
+        self.window.delay_target.record_bottleneck(now, bottleneck);
+    }
+
+    /// Returns how much longer than usual the window lets a batch take.
+    pub fn get_delay_increase_us(&self) -> u64 {
+        self.window.delay_target.get_increase_us()
     }
 
     /// Follows the engine's ledger.

@@ -20,11 +20,12 @@ use crate::{
 
 const STEP_US: u64 = MILLISECOND_US;
 const START: Timestamp = Timestamp(1_000 * SECOND_US);
-const EMPTY_VIEW_US: u64 = 6 * MILLISECOND_US;
 /// From the end of a view until its block is final.
 const FINALITY_US: u64 = 5 * MILLISECOND_US;
 const MAX_UNEXECUTED_BLOCK_COUNT: usize = 5;
 const ACCOUNT_COUNT: f64 = 100_000.0;
+/// They have five of twelve home matchers.
+const MAKER_ACCOUNTS: [u32; 8] = [1_200, 1_212, 1_225, 1_237, 1_250, 1_262, 1_275, 1_288];
 
 #[derive(Clone)]
 struct Scenario {
@@ -32,6 +33,10 @@ struct Scenario {
     client_count: usize,
     /// Actions a second. A view takes a further half of its block's execution time.
     capacity: u64,
+    /// Each view takes a random time from this range, apart from its block.
+    empty_view_ms: Range<u64>,
+    /// The part of the actions that eight accounts send.
+    maker_percent: u32,
     /// Each phase's duration in ms, and its actions a second.
     phases: Vec<(u64, u64)>,
     cancel_percent: u32,
@@ -131,6 +136,9 @@ struct Model {
     /// Each with the time of its results.
     blocks: VecDeque<(MonotonicTime, Vec<Batch>)>,
     executor_free_at: MonotonicTime,
+    /// When each block's execution starts and ends.
+    executions: VecDeque<Range<MonotonicTime>>,
+    height: BlockHeight,
 }
 
 impl Model {
@@ -147,12 +155,17 @@ impl Model {
                 now,
             )
         };
+        let create_matcher = |_| {
+            let mut admission = Admission::default();
+            admission.set_matcher_count(scenario.matcher_count);
+            (admission, BatchedRequests::default())
+        };
         Self {
             now,
             rng: ChaCha8Rng::seed_from_u64(0),
             session: Session::new(SessionId(1), Delivery::Presigned),
             clients: (0..scenario.client_count).map(create_client).collect(),
-            matchers: (0..scenario.matcher_count).map(|_| Default::default()).collect(),
+            matchers: (0..scenario.matcher_count).map(create_matcher).collect(),
             responses: vec![Vec::new(); scenario.client_count],
             request_count: 0,
             cancels: VecDeque::new(),
@@ -160,6 +173,8 @@ impl Model {
             sent_batches: Vec::new(),
             blocks: VecDeque::new(),
             executor_free_at: now,
+            executions: VecDeque::new(),
+            height: BlockHeight(0),
             scenario,
         }
     }
@@ -187,7 +202,11 @@ impl Model {
     fn generate_actions(&mut self, rate: u64) {
         let percent = self.scenario.cancel_percent;
         for _ in 0..rate * STEP_US / SECOND_US * u64::from(100 - percent) / 100 {
-            let account = AccountId(ACCOUNT_COUNT.powf(self.rng.random()) as u32);
+            let maker_percent = self.scenario.maker_percent;
+            let account = match maker_percent > 0 && self.rng.random_ratio(maker_percent, 100) {
+                true => AccountId(MAKER_ACCOUNTS[self.rng.random_range(0..MAKER_ACCOUNTS.len())]),
+                false => AccountId(ACCOUNT_COUNT.powf(self.rng.random()) as u32),
+            };
             let order = create_amend(self.request_count);
             self.submit_action(account, order);
             if self.rng.random_ratio(percent, 100 - percent) {
@@ -286,9 +305,14 @@ impl Model {
             let block = std::mem::replace(&mut self.sent_batches, batches);
             let action_count: usize = block.iter().map(|(_, requests)| requests.len()).sum();
             let execution_us = action_count as u64 * SECOND_US / self.scenario.capacity;
-            self.view_ends_at = now.add_us(EMPTY_VIEW_US + execution_us / 2);
-            self.executor_free_at =
-                self.executor_free_at.max(self.view_ends_at).add_us(execution_us);
+            let empty_view_ms = match self.scenario.empty_view_ms.clone() {
+                range if range.is_empty() => range.start,
+                range => self.rng.random_range(range),
+            };
+            self.view_ends_at = now.add_us(empty_view_ms * MILLISECOND_US + execution_us / 2);
+            let starts_at = self.executor_free_at.max(self.view_ends_at);
+            self.executor_free_at = starts_at.add_us(execution_us);
+            self.executions.push_back(starts_at..self.executor_free_at);
             self.blocks.push_back((
                 self.executor_free_at.max(self.view_ends_at.add_us(FINALITY_US)),
                 block,
@@ -297,6 +321,7 @@ impl Model {
         while let Some((_, block)) =
             self.blocks.pop_front_if(|(executed_at, _)| *executed_at <= now)
         {
+            self.height = self.height.next();
             for (index, requests) in block.into_iter().filter(|(_, requests)| !requests.is_empty())
             {
                 let ((admission, _), mut work) =
@@ -304,7 +329,7 @@ impl Model {
                 let latency_us = now.get_us_since(requests[0].released_at);
                 for waiting in requests {
                     work.add_work(waiting.pipeline_work);
-                    let ack = RequestAck { log_height: BlockHeight(1), results: Vec::new() };
+                    let ack = RequestAck { log_height: self.height, results: Vec::new() };
                     admission.answered.push((waiting.caller, Ok(ack)));
                 }
                 admission.record_batch(now, latency_us, work);
@@ -325,8 +350,11 @@ impl Model {
             }
         }
         self.run_log();
+        self.executions.retain(|execution| execution.end > self.now);
+        let is_executing = self.executions.iter().any(|execution| execution.contains(&self.now));
         for index in 0..self.matchers.len() {
             let (admission, _) = &mut self.matchers[index];
+            admission.record_utilization(self.now, is_executing);
             if admission.has_queue() && self.now.0.is_multiple_of(EXPIRY_INTERVAL_US) {
                 admission.expire_requests(self.now);
             }
@@ -377,6 +405,8 @@ fn create_scenario(capacity: u64, phases: &[(u64, u64)]) -> Scenario {
         matcher_count: 4,
         client_count: 2,
         capacity,
+        empty_view_ms: 6..6,
+        maker_percent: 0,
         phases: phases.into(),
         cancel_percent: 5,
         cancel_delay_us: SECOND_US,
@@ -413,6 +443,51 @@ fn no_cancel_is_lost_while_cancels_alone_take_most_of_the_capacity() {
     let is_late_order = |it: &Outcome| !it.is_cancel && it.sent_at.0 >= 7 * SECOND_US;
     let order_count = outcomes.count_outcomes(|it| it.is_acked && is_late_order(it));
     assert!(order_count >= 3_000, "{order_count} orders in the last second");
+}
+
+#[test]
+#[ignore]
+fn measure_variants() {
+    let slow = |capacity, view: Range<u64>, phases: &[(u64, u64)]| Scenario {
+        matcher_count: 12,
+        client_count: 8,
+        cancel_percent: 20,
+        empty_view_ms: view,
+        maker_percent: 48,
+        ..create_scenario(capacity, phases)
+    };
+    let scenarios = [
+        ("slow step", slow(400_000, 5..45, &[(3_000, 150_000), (8_000, 300_000)])),
+        ("slower step", slow(400_000, 10..70, &[(3_000, 150_000), (8_000, 300_000)])),
+        ("fast step", slow(400_000, 4..10, &[(3_000, 150_000), (8_000, 300_000)])),
+        ("overload", create_scenario(300_000, &[(1_000, 60_000), (7_000, 600_000)])),
+        (
+            "bursts",
+            slow(
+                400_000,
+                4..10,
+                &[
+                    (2_000, 25_000),
+                    (400, 550_000),
+                    (3_000, 25_000),
+                    (600, 380_000),
+                    (2_000, 25_000),
+                ],
+            ),
+        ),
+    ];
+    for (name, scenario) in scenarios {
+        let outcomes = Outcomes::simulate(scenario);
+        println!(
+            "{name}: refused {} of {}, goodput {}, cancel p99 {}, order p99 {}, first 3 s {}",
+            outcomes.count_outcomes(|it| !it.is_acked),
+            outcomes.0.len(),
+            outcomes.compute_goodput(5..8),
+            outcomes.compute_p99_ms(|it| it.is_cancel),
+            outcomes.compute_p99_ms(|it| !it.is_cancel && it.is_acked),
+            outcomes.compute_p99_ms(|it| it.sent_at.0 < 3 * SECOND_US)
+        );
+    }
 }
 
 #[test]

@@ -5,8 +5,8 @@
 
 use bexley_types::{MILLISECOND_US, MonotonicTime};
 
-/// Near capacity, blocks are large and take this much longer than small ones.
-const DELAY_TARGET_US: u64 = 60 * MILLISECOND_US;
+use super::delay_target::DelayTarget;
+
 /// Twelve such windows carry 60,000 actions/s at a latency 100 ms above the target.
 pub(super) const MIN_WINDOW_WORK: usize = 512;
 /// The least window for a burst, so that jitter holds no order.
@@ -78,6 +78,7 @@ impl BaseLatency {
 #[derive(Default)]
 pub(super) struct Window {
     pub matcher_count: usize,
+    pub delay_target: DelayTarget,
     base_latency: BaseLatency,
     /// The throughput times the target latency. The window exceeds it by `MIN_WINDOW_WORK`, so it
     /// shrinks gradually as the latency passes the target.
@@ -109,7 +110,9 @@ impl Window {
     /// Returns the burst size for orders. A sudden burst gets small blocks, so that its cancels stay fast
     /// while its orders wait. A steady load never meets that limit. See `journal/burst-window.md`.
     pub fn get_order_burst_size(&self) -> usize {
-        if self.base_latency.estimate_us.max(self.stall_us) >= BURST_PERIOD_US {
+        if self.base_latency.estimate_us.max(self.stall_us) >= BURST_PERIOD_US
+            || (self.delay_target.is_backlog_lasting() && !crate::is_switched_off('b'))
+        {
             return self.get_burst_size();
         }
         let usage_limit = (MAX_USAGE_FACTOR * self.usage_work_us / USAGE_PERIOD_US) as usize;
@@ -138,7 +141,7 @@ impl Window {
             / (USAGE_PERIOD_US / MILLISECOND_US);
         self.usage_work_us += work as u64 * latency_us.min(USAGE_PERIOD_US);
         let base_us = self.base_latency.estimate_us;
-        let target_us = base_us + DELAY_TARGET_US.max(base_us / 2);
+        let target_us = base_us + self.delay_target.get_delay_us().max(base_us / 2);
         // By Little's law, the throughput is `pipeline_work / latency_us`. A batch's weight is its part
         // of the pipeline, so the mean spans one round trip however many results arrive together.
         let (work, pipeline_work) = (work as u64, pipeline_work.max(work).max(1) as u64);

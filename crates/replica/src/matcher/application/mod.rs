@@ -77,6 +77,7 @@ pub(crate) struct OrderLogApplication {
     /// The settlement block that was last sent for verification, and the view that proposed it.
     last_unverified: (Digest, View),
     last_speculated_digest: Digest,
+    is_speculating: bool,
     first_build_attempt: Option<((Epoch, View), MonotonicTime)>,
 }
 
@@ -116,6 +117,7 @@ impl OrderLogApplication {
             recent_timestamps: VecDeque::new(),
             last_unverified: (Digest::ZERO, View(0)),
             last_speculated_digest: Digest::ZERO,
+            is_speculating: false,
             first_build_attempt: None,
         }
     }
@@ -203,8 +205,13 @@ impl OrderLogApplication {
         if child.payloads.iter().all(is_checked)
             && self.executor.submit_speculation(context, EngineCommand::Speculate(child))
         {
-            self.last_speculated_digest = digest;
+            (self.last_speculated_digest, self.is_speculating) = (digest, true);
         }
+    }
+
+    /// Returns whether the executor has a block, final or not.
+    pub(super) fn is_executing(&self) -> bool {
+        self.is_speculating || self.executor.get_finalized_height() < self.committed_height
     }
 
     pub(super) fn get_last_speculated_digest(&self) -> Digest {
@@ -268,6 +275,9 @@ impl Application for OrderLogApplication {
     }
 
     fn apply_outcome(&mut self, context: &mut Context<'_>, outcome: EngineOutcome) {
+        // A halted executor drops a speculation, and a snapshot follows.
+        self.is_speculating &=
+            !matches!(outcome, EngineOutcome::Speculated | EngineOutcome::Installed(_));
         match outcome {
             EngineOutcome::Speculated => tracing::trace!("block speculated"),
             EngineOutcome::RequestsExecuted {
