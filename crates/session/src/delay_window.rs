@@ -72,3 +72,37 @@ impl DelayWindow {
             (self.ack_count as f64 * target.div_duration_f64(target + elapsed)) as usize;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the window after 5 s with one ack in each ms.
+    fn simulate_window(block_interval_ms: u64, latency_ms: u64) -> usize {
+        let (mut window, latency) = (DelayWindow::default(), Duration::from_millis(latency_ms));
+        window.record_ack(Duration::ZERO);
+        for time_ms in 0..5_000 {
+            let now = MonotonicTime(1_000 * time_ms);
+            window.record_ack(latency);
+            window.record_height(BlockHeight(time_ms / block_interval_ms), latency, now);
+            if time_ms % 20 == 0 {
+                window.decay_acks(now);
+            }
+        }
+        window.decay_acks(MonotonicTime(5_000_000));
+        window.get_size() - MIN_REQUEST_COUNT
+    }
+
+    #[test]
+    fn the_target_follows_slow_blocks_and_not_a_queue_or_an_idle_log() {
+        for (block_interval_ms, latency_ms, expected_count) in
+            [(10, 900, 120), (50, 150, 300), (250, 750, 600), (1_000, 10, 120)]
+        {
+            let count = simulate_window(block_interval_ms, latency_ms);
+            assert!(
+                count.abs_diff(expected_count) < expected_count / 8,
+                "{count} at {latency_ms} ms"
+            );
+        }
+    }
+}

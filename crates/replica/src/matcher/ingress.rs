@@ -630,6 +630,27 @@ mod tests {
     }
 
     #[test]
+    fn a_committed_batch_is_not_resent() {
+        let (mut fixture, mut ingress, mut pool) =
+            (Fixture::new(), Ingress::new(), RequestPool::new());
+        let (signed, now) = (sign_request(&fixture, vec![create_amend(0)]), fixture.now);
+        let context = &mut fixture.create_context();
+        let caller = Caller { connection_id: 0, call_id: 0 };
+        ingress.add_request(now, caller, signed, Vec::new()).unwrap();
+        ingress.validate_requests(context, |_| true);
+        ingress.start_checks(context, true);
+        ingress.send_new_batches(context, &mut pool, &[], false);
+        for is_resent in [true, false] {
+            fixture.now = fixture.now.add_us(RESEND_INTERVAL_US);
+            let context = &mut fixture.create_context();
+            context.outputs.clear();
+            ingress.resend_batches(context, &mut pool, NodeKey::ZERO);
+            assert_eq!(!context.outputs.is_empty(), is_resent);
+            pool.record_commit(now, &[ingress.pending[0].batch.get_digest()]);
+        }
+    }
+
+    #[test]
     fn a_cancel_does_not_follow_an_order_batch_that_no_block_takes() {
         let (mut fixture, mut ingress, mut pool) =
             (Fixture::new(), Ingress::new(), RequestPool::new());

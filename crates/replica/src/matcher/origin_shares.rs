@@ -59,6 +59,19 @@ mod tests {
     use super::*;
 
     #[test]
+    fn four_busy_origins_of_twelve_raise_the_share_and_three_do_not() {
+        for (busy_count, expected_count) in [(3, MIN_SHARE_ACTION_COUNT), (4, 15_000)] {
+            let create_batch = |index: u8| {
+                let mut origin = NodeKey::ZERO;
+                origin.0[0] = index;
+                (origin, if index < busy_count { 5_000 } else { 100 })
+            };
+            let shares = OriginShares::new(12, (0..12).map(create_batch));
+            assert_eq!(shares.share_action_count, expected_count);
+        }
+    }
+
+    #[test]
     fn empty_batches_use_up_a_share() {
         let mut shares = OriginShares::new(4, std::iter::empty());
         let mut charge_batch = || shares.try_charge([NodeKey::ZERO].into_iter(), 0);

@@ -9,7 +9,7 @@ use bexley_types::{MILLISECOND_US, MonotonicTime};
 /// Near the capacity of a fast log, blocks are large and take this much longer than small ones.
 const MIN_TARGET_US: u64 = 60 * MILLISECOND_US;
 /// Three full blocks take about as long at 300,000 actions/s, so a larger pipeline adds no throughput.
-const MAX_TARGET_US: u64 = 260 * MILLISECOND_US;
+const MAX_TARGET_US: u64 = 320 * MILLISECOND_US;
 /// A shorter backlog is a burst, whose cancels need small blocks.
 const LASTING_BACKLOG_US: u64 = 500 * MILLISECOND_US;
 /// The target's change in each ms of a lasting backlog. They balance at a utilization of 90%.
@@ -71,5 +71,31 @@ impl DelayTarget {
             Bottleneck::None => self.backlog_us.saturating_sub(elapsed_us / 2),
             _ => (self.backlog_us + elapsed_us).min(LASTING_BACKLOG_US * 3 / 2),
         };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{Bottleneck::*, *};
+
+    /// Repeats `cycle`, with 1 ms for each element. Returns the target in ms.
+    fn run_cycles(target: &mut DelayTarget, duration_ms: usize, cycle: &[Bottleneck]) -> u64 {
+        for bottleneck in cycle.iter().cycle().take(duration_ms) {
+            target.record_bottleneck(target.updated_at.add_us(MILLISECOND_US), *bottleneck);
+        }
+        target.get_delay_us() / MILLISECOND_US
+    }
+
+    #[test]
+    fn the_target_rises_only_for_a_lasting_backlog_with_idle_processors() {
+        let target = &mut DelayTarget::default();
+        assert_eq!(run_cycles(target, 450, &[Window]), 60);
+        assert_eq!(run_cycles(target, 1_000, &[None]), 60);
+        assert_eq!(run_cycles(target, 5_000, &[Processors]), 60);
+        assert_eq!(run_cycles(target, 600, &[Window, Processors, None]), 164);
+        assert_eq!(run_cycles(target, 1_000, &[Window]), 320);
+        assert_eq!(run_cycles(target, 4_000, &[Processors]), 60);
+        assert_eq!(run_cycles(target, 1_000, &[Window]), 320);
+        assert_eq!(run_cycles(target, 6_600, &[None]), 60);
     }
 }

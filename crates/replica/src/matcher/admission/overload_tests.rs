@@ -491,6 +491,16 @@ fn measure_variants() {
 }
 
 #[test]
+fn a_slow_and_uneven_log_refuses_nothing_at_half_the_capacity() {
+    let scenario = create_scenario(120_000, &[(8_000, 60_000)]);
+    let outcomes =
+        Outcomes::simulate(Scenario { empty_view_ms: 5..90, maker_percent: 48, ..scenario });
+    assert_eq!(outcomes.count_outcomes(|it| !it.is_acked), 0);
+    let late_ms = outcomes.compute_p99_ms(|it| it.sent_at.0 >= 7 * SECOND_US);
+    assert!(late_ms <= 1_000, "ack p99 {late_ms} ms in the last second");
+}
+
+#[test]
 fn the_backlog_of_a_stall_is_absorbed_at_half_the_capacity() {
     let scenario = create_scenario(40_000, &[(11_000, 20_000)]);
     let outcomes = Outcomes::simulate(Scenario { stall_ms: 1_000..5_000, ..scenario });
