@@ -35,10 +35,3 @@ pub use message::*;
 pub use record::*;
 pub use role::{StartError, create_replica};
 pub use voting_obstacle::VotingObstacle;
-
-/// For measurement only.
-fn is_switched_off(switch: char) -> bool {
-    static SWITCHES: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("BEXLEY_SWITCHED_OFF").unwrap_or_default());
-    SWITCHES.contains(switch)
-}

@@ -62,11 +62,8 @@ impl DelayWindow {
 
     pub fn decay_acks(&mut self, now: MonotonicTime) {
         let elapsed = now - std::mem::replace(&mut self.decayed_at, now);
-        static IS_OFF: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| {
-            std::env::var("BEXLEY_SWITCHED_OFF").unwrap_or_default().contains('c')
-        });
-        let delay = (self.block_interval * if *IS_OFF { 0 } else { TARGET_BLOCK_COUNT })
-            .clamp(DELAY_TARGET, MAX_DELAY_TARGET);
+        let delay =
+            (self.block_interval * TARGET_BLOCK_COUNT).clamp(DELAY_TARGET, MAX_DELAY_TARGET);
         let target = self.min_latency.unwrap_or_default() + delay;
         self.ack_count =
             (self.ack_count as f64 * target.div_duration_f64(target + elapsed)) as usize;

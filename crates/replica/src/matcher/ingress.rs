@@ -420,12 +420,9 @@ impl Ingress {
         pool: &mut RequestPool,
         leader: NodeKey,
     ) {
-        let is_old = crate::is_switched_off('r');
-        let timeout_us = RESEND_INTERVAL_US
-            + if is_old { 0 } else { 2 * self.admission.get_delay_increase_us() };
+        let timeout_us = RESEND_INTERVAL_US + 2 * self.admission.get_delay_increase_us();
         // A committed batch only awaits this matcher's execution.
-        let is_uncommitted =
-            |it: &PendingBatch| is_old || !pool.is_committed(&it.batch.get_digest());
+        let is_uncommitted = |it: &PendingBatch| !pool.is_committed(&it.batch.get_digest());
         let Some(first_index) = self.pending.iter().position(is_uncommitted) else { return };
         if context.is_due(self.pending[first_index].created_at.add_us(timeout_us))
             && context.take_interval(&mut self.next_resend_at, RESEND_INTERVAL_US)

@@ -26,14 +26,7 @@ impl OriginShares {
             .for_each(|(origin, action_count)| *demands.entry(origin).or_default() += action_count);
         let mut demands: Vec<_> = demands.into_values().collect();
         demands.sort_unstable();
-        let demand = demands
-            .into_iter()
-            .nth_back(if crate::is_switched_off('s') {
-                member_count / 2
-            } else {
-                compute_fault_limit(member_count)
-            })
-            .unwrap_or(0);
+        let demand = demands.into_iter().nth_back(compute_fault_limit(member_count)).unwrap_or(0);
         let share_action_count = MIN_SHARE_ACTION_COUNT.max(DEMAND_MULTIPLIER * demand);
         Self { share_action_count, used_action_counts: BTreeMap::new() }
     }

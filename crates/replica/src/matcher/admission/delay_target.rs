@@ -48,7 +48,7 @@ impl DelayTarget {
     }
 
     pub fn get_increase_us(&self) -> u64 {
-        if crate::is_switched_off('t') { 0 } else { self.increase_ns / 1_000 }
+        self.increase_ns / 1_000
     }
 
     pub fn is_backlog_lasting(&self) -> bool {

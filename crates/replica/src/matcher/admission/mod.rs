@@ -530,7 +530,7 @@ impl Admission {
         let is_stalled = now.get_us_since(self.progress_at) >= MIN_STALL_US;
         let bottleneck = if self.queue.get_lane_work(Lane::Normal) == 0 || is_stalled {
             Bottleneck::None
-        } else if are_processors_busy && !crate::is_switched_off('g') {
+        } else if are_processors_busy {
             Bottleneck::Processors
         } else {
             Bottleneck::Window

@@ -446,51 +446,6 @@ fn no_cancel_is_lost_while_cancels_alone_take_most_of_the_capacity() {
 }
 
 #[test]
-#[ignore]
-fn measure_variants() {
-    let slow = |capacity, view: Range<u64>, phases: &[(u64, u64)]| Scenario {
-        matcher_count: 12,
-        client_count: 8,
-        cancel_percent: 20,
-        empty_view_ms: view,
-        maker_percent: 48,
-        ..create_scenario(capacity, phases)
-    };
-    let scenarios = [
-        ("slow step", slow(400_000, 5..45, &[(3_000, 150_000), (8_000, 300_000)])),
-        ("slower step", slow(400_000, 10..70, &[(3_000, 150_000), (8_000, 300_000)])),
-        ("fast step", slow(400_000, 4..10, &[(3_000, 150_000), (8_000, 300_000)])),
-        ("overload", create_scenario(300_000, &[(1_000, 60_000), (7_000, 600_000)])),
-        (
-            "bursts",
-            slow(
-                400_000,
-                4..10,
-                &[
-                    (2_000, 25_000),
-                    (400, 550_000),
-                    (3_000, 25_000),
-                    (600, 380_000),
-                    (2_000, 25_000),
-                ],
-            ),
-        ),
-    ];
-    for (name, scenario) in scenarios {
-        let outcomes = Outcomes::simulate(scenario);
-        println!(
-            "{name}: refused {} of {}, goodput {}, cancel p99 {}, order p99 {}, first 3 s {}",
-            outcomes.count_outcomes(|it| !it.is_acked),
-            outcomes.0.len(),
-            outcomes.compute_goodput(5..8),
-            outcomes.compute_p99_ms(|it| it.is_cancel),
-            outcomes.compute_p99_ms(|it| !it.is_cancel && it.is_acked),
-            outcomes.compute_p99_ms(|it| it.sent_at.0 < 3 * SECOND_US)
-        );
-    }
-}
-
-#[test]
 fn a_slow_and_uneven_log_refuses_nothing_at_half_the_capacity() {
     let scenario = create_scenario(120_000, &[(8_000, 60_000)]);
     let outcomes =

@@ -111,7 +111,7 @@ impl Window {
     /// while its orders wait. A steady load never meets that limit. See `journal/burst-window.md`.
     pub fn get_order_burst_size(&self) -> usize {
         if self.base_latency.estimate_us.max(self.stall_us) >= BURST_PERIOD_US
-            || (self.delay_target.is_backlog_lasting() && !crate::is_switched_off('b'))
+            || self.delay_target.is_backlog_lasting()
         {
             return self.get_burst_size();
         }
