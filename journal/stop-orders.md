@@ -23,6 +23,24 @@ The fills of stops count for nothing, so stops do not fire each other by volume.
 A review by an independent model found two delays. One large stop at the head of the queue absorbed all volume, so volume now goes to the first of the next 16 stops that it completes. And a busy market could use every block's budget,
 so the first market now rotates. Sixteen large, funded stops still delay the smaller ones behind them, at worst until the reference price arrives. That delay has unit tests, but was not measured in a crash.
 
+## A count that outlived the price
+
+The first version added a stop's lots up over its whole life. After 99 lots had traded at the trigger of a stop of 100, and the price had recovered, one lot fired it at any later time.
+Reading the code for the fix showed a second hole. A block's fills were one sum with their furthest price, so one lot at 90 made 1,000 lots at 99 count for the stops at 91.
+
+| Option, compared on paper | Result |
+|---|---|
+| Lots expire after some seconds | Within that time one lot still fires the stop, and a slow fall never completes a large one. |
+| Lots on the safe side subtract, lot for lot | A price that recovers by quotes alone leaves the count. |
+| Reset at the end of a block, by its last price | It misses a recovery inside the block, and leaves the second hole. |
+| One sum for each price | Each of 16 candidates needs a range sum in each step. |
+| **A queue of fills in their order (chosen)** | Each fill first restarts the counts of the triggers that it does not reach, and then counts at its own price. The best quote is such an entry, with 0 lots, once a second. |
+
+Each entry and each restart costs one unit of the block's budget. A queue holds 1,024 prices; further fills merge into the last entry at the price that reaches fewer triggers, which can only delay a stop.
+
+The price of the restart: while no ask rests at or below the trigger, a bid of one lot above it restarts the count, so only a single sweep of the stop's size fires it. Once one ask rests there, that bidder has to buy it first.
+A stop that fires late in a spread that straddles its trigger is the smaller harm. Both holes have a test, and the comparison with the reference matcher catches the mutation `CountNeverRestarts`.
+
 ## Other decisions
 
 | Question | Rejected | Chosen |

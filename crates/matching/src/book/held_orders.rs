@@ -6,15 +6,18 @@
 
 use bexley_types::{MarketId, Side, Trigger, TriggerDirection};
 use borsh::{BorshDeserialize, BorshSerialize};
-use imbl::OrdMap;
+use imbl::{OrdMap, Vector};
 
 use super::{Order, OrderSlot};
+
+/// Further fills merge into a queue's last `TradedVolume`. It is a consensus rule.
+const MAX_PENDING_VOLUME_COUNT: usize = 1_024;
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Hold {
     /// `None` once it has fired, while the price band excludes the order's price.
     pub trigger: Option<Trigger>,
-    /// The lots of the fills at or beyond the trigger that have counted toward this order.
+    /// The lots that have counted toward this order since the price was last short of its trigger.
     pub traded_lots: u64,
     /// Selects the price band that applies when the order fires.
     pub is_owner_key: bool,
@@ -28,10 +31,10 @@ pub enum FiringCause {
     Quotes(TriggerDirection),
 }
 
-/// The fills at or beyond a queue's first trigger that have not counted toward an order yet.
-#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+/// Consecutive fills at one price that have not counted toward an order yet. With 0 `lots`, it only
+/// restarts the counts of the triggers that the price does not reach.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub struct TradedVolume {
-    /// The furthest of their prices.
     pub price_ticks: u64,
     pub lots: u64,
 }
@@ -45,12 +48,14 @@ pub struct HeldOrders {
     holds: OrdMap<(MarketId, u64), (OrderSlot, Hold)>,
     /// The nearest trigger comes first.
     untriggered: OrdMap<QueueKey<TriggerDirection>, OrderSlot>,
+    /// The entries of `untriggered` whose `traded_lots` are above 0.
+    counted: OrdMap<QueueKey<TriggerDirection>, OrderSlot>,
     /// The least aggressive price comes first, because the band admits it first.
     triggered: OrdMap<QueueKey<Side>, OrderSlot>,
     /// Both directions of each pair.
     pub(super) siblings: OrdMap<OrderSlot, OrderSlot>,
-    /// Only `FiringCause::Fills` has a volume.
-    pub due_queues: OrdMap<(MarketId, FiringCause), TradedVolume>,
+    /// Only `FiringCause::Fills` has volumes, oldest first.
+    pub due_queues: OrdMap<(MarketId, FiringCause), Vector<TradedVolume>>,
 }
 
 /// By market and `TriggerDirection`, a sort key that no untriggered order is below. It is a cache, which
@@ -93,7 +98,32 @@ impl HeldOrders {
     }
 
     pub fn set_traded_lots(&mut self, order: &Order, traded_lots: u64) {
-        self.holds[&(order.terms.market, order.priority)].1.traded_lots = traded_lots;
+        let (slot, hold) = &mut self.holds[&(order.terms.market, order.priority)];
+        hold.traded_lots = traded_lots;
+        let key = get_untriggered_key(order, hold.trigger.expect("a fired order has no count"));
+        match traded_lots {
+            0 => self.counted.remove(&key),
+            _ => self.counted.insert(key, *slot),
+        };
+    }
+
+    /// Returns an order with `traded_lots` whose trigger `price_ticks` does not reach.
+    pub fn find_recovered_slot(
+        &self,
+        (market, direction): (MarketId, TriggerDirection),
+        price_ticks: u64,
+    ) -> Option<OrderSlot> {
+        let (key, slot) = self.counted.get_prev(&(market, direction, u64::MAX, u64::MAX))?;
+        ((key.0, key.1) == (market, direction) && key.2 > compute_sort_key(direction, price_ticks))
+            .then_some(*slot)
+    }
+
+    /// Returns whether an order of the queue has `traded_lots`, or may get some from earlier fills.
+    #[inline]
+    pub fn is_counting(&self, queue @ (market, direction): (MarketId, TriggerDirection)) -> bool {
+        (!self.counted.is_empty() && find_first(&self.counted, queue).is_some())
+            || (!self.due_queues.is_empty()
+                && self.due_queues.contains_key(&(market, FiringCause::Fills(direction))))
     }
 
     pub fn find_sibling(&self, slot: OrderSlot) -> Option<OrderSlot> {
@@ -129,8 +159,11 @@ impl HeldOrders {
 
     pub(super) fn insert_hold(&mut self, slot: OrderSlot, order: &Order, hold: Hold) {
         self.holds.insert((order.terms.market, order.priority), (slot, hold));
-        match hold.trigger {
-            Some(trigger) => self.untriggered.insert(get_untriggered_key(order, trigger), slot),
+        match hold.trigger.map(|trigger| get_untriggered_key(order, trigger)) {
+            Some(key) => {
+                self.counted.extend((hold.traded_lots > 0).then_some((key, slot)));
+                self.untriggered.insert(key, slot)
+            }
             None => self.triggered.insert(get_triggered_key(order), slot),
         };
     }
@@ -139,22 +172,38 @@ impl HeldOrders {
     pub(super) fn remove_hold(&mut self, order: &Order) {
         let entry = self.holds.remove(&(order.terms.market, order.priority));
         match entry.expect("each order with is_held has a hold").1.trigger {
-            Some(trigger) => self.untriggered.remove(&get_untriggered_key(order, trigger)),
+            Some(trigger) => {
+                let key = get_untriggered_key(order, trigger);
+                self.counted.remove(&key);
+                self.untriggered.remove(&key)
+            }
             None => self.triggered.remove(&get_triggered_key(order)),
         };
     }
 
-    pub(super) fn add_traded_volume(
+    /// Merged volumes have the price that reaches fewer triggers, so no lot counts for one that it missed.
+    pub fn add_traded_volume(
         &mut self,
         (market, direction): (MarketId, TriggerDirection),
-        TradedVolume { price_ticks, lots }: TradedVolume,
+        volume: TradedVolume,
     ) {
-        let entry = self.due_queues.entry((market, FiringCause::Fills(direction)));
-        let volume = entry.or_insert(TradedVolume { price_ticks, lots: 0 });
-        volume.lots = volume.lots.saturating_add(lots);
-        if (Trigger { direction, price_ticks: volume.price_ticks }).is_reached_by(price_ticks) {
-            volume.price_ticks = price_ticks;
+        let volumes = self.due_queues.entry((market, FiringCause::Fills(direction))).or_default();
+        let is_full = volumes.len() >= MAX_PENDING_VOLUME_COUNT;
+        match volumes.back_mut().filter(|last| is_full || last.price_ticks == volume.price_ticks) {
+            Some(last) => {
+                last.lots = last.lots.saturating_add(volume.lots);
+                let get_sort_key = |ticks: &u64| compute_sort_key(direction, *ticks);
+                last.price_ticks =
+                    std::cmp::min_by_key(last.price_ticks, volume.price_ticks, get_sort_key);
+            }
+            None => volumes.push_back(volume),
         }
+    }
+
+    pub fn capture_due_queues(
+        &self,
+    ) -> impl Iterator<Item = ((MarketId, FiringCause), Vec<TradedVolume>)> + use<> {
+        self.due_queues.clone().into_iter().map(|(key, volumes)| (key, Vec::from_iter(volumes)))
     }
 
     pub fn capture_holds(&self) -> impl Iterator<Item = (OrderSlot, Hold)> + use<> {

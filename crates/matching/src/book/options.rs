@@ -115,13 +115,16 @@ impl OrderBooks {
         })
     }
 
-    /// Counts a fill toward the triggers that it reaches.
+    /// Queues a fill for the triggers that it reaches, and for those whose counts it restarts.
     #[inline(never)]
     pub(super) fn record_traded_volume(&mut self, market: MarketId, fill: &Fill) {
-        let volume = TradedVolume { price_ticks: fill.price_ticks, lots: fill.quantity_lots };
-        for direction in TriggerDirection::ALL {
-            if self.reaches_trigger((market, direction), fill.price_ticks) {
-                self.held.add_traded_volume((market, direction), volume);
+        let price_ticks = fill.price_ticks;
+        for queue in TriggerDirection::ALL.map(|direction| (market, direction)) {
+            if self.reaches_trigger(queue, price_ticks) {
+                let lots = fill.quantity_lots;
+                self.held.add_traded_volume(queue, TradedVolume { price_ticks, lots });
+            } else if self.held.is_counting(queue) {
+                self.held.add_traded_volume(queue, TradedVolume { price_ticks, lots: 0 });
             }
         }
     }

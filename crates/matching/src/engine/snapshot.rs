@@ -156,7 +156,7 @@ impl MatchingEngine {
             (Section::ClosedOrders, orders),
             (Section::HeldOrders, encode_items(self.books.held.capture_holds())),
             (Section::OcoPairs, encode_items(self.books.held.capture_pairs())),
-            (Section::DueTriggers, encode_items(self.books.held.due_queues.clone())),
+            (Section::DueTriggers, encode_items(self.books.held.capture_due_queues())),
             (Section::Phases, encode_items(risk.phases.capture_phases())),
         ]
     }

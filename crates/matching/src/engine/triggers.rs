@@ -1,18 +1,26 @@
 //! Fires held orders at the end of a block's requests. See `journal/stop-orders.md`.
 //!
 //! Triggers are public, so no cheap event fires many. Fills count lot for lot toward the orders whose
-//! triggers they reach, and the fills of fired orders count for nothing. An order also fires once the
-//! reference price, which no fill moves, and the quotes have reached its trigger.
+//! triggers they reach, a count restarts when the price recovers, and the fills of fired orders count for
+//! nothing. An order also fires once the reference price, which no fill moves, and the quotes have
+//! reached its trigger.
 
 use bexley_types::{ActionError, MarketId, MarketStatus, Side, Trigger, TriggerDirection};
 
 use super::MatchingEngine;
 use crate::book::{FiringCause, OrderSlot, TradedVolume};
 
-/// A fired order costs 1, and 1 for each fill. It is a consensus rule.
+/// A queue's step costs 1, and 1 for each fill. It is a consensus rule.
 const MAX_FIRING_WORK_PER_BLOCK: usize = 1_024;
 /// Volume counts toward one of this many first orders of a queue. It is a consensus rule.
 const MAX_CANDIDATE_COUNT: usize = 16;
+
+enum Step {
+    /// It changed a count or removed a closed order, and the queue's turn continues.
+    Continued,
+    /// It fired an order, or found nothing due.
+    EndedTurn { fill_count: usize },
+}
 
 /// Returns the side whose best price is the last to reach a trigger.
 fn get_trailing_side(direction: TriggerDirection) -> Side {
@@ -38,9 +46,10 @@ impl MatchingEngine {
                 .all(|it| is_reached(&it))
         };
         // Fills from before the order must not count toward it.
-        let volume =
+        let volumes =
             self.books.held.due_queues.get(&(market, FiringCause::Fills(trigger.direction)));
-        (volume.map(|volume| volume.price_ticks).filter(is_reached))
+        let volumes = volumes.into_iter().flatten().filter(|volume| volume.lots > 0);
+        (volumes.map(|volume| volume.price_ticks).find(is_reached))
             .or_else(|| self.risk.get_reference_price(market).filter(is_reached).filter(is_quoted))
             .map_or(Ok(()), |price_ticks| Err(ActionError::TriggerAlreadyReached { price_ticks }))
     }
@@ -59,14 +68,32 @@ impl MatchingEngine {
         let mut queues: Vec<_> =
             sides.map(|(market, side)| (market, FiringCause::Band(side))).collect();
         for market in (0..self.risk.ledger.get_markets().len() as u16).map(MarketId) {
-            let Some(reference_ticks) = self.risk.get_reference_price(market) else { continue };
+            let reference_ticks = self.risk.get_reference_price(market);
             for direction in TriggerDirection::ALL {
-                if self.books.reaches_trigger((market, direction), reference_ticks) {
+                self.record_recovered_quote((market, direction));
+                if reference_ticks
+                    .is_some_and(|it| self.books.reaches_trigger((market, direction), it))
+                {
                     queues.push((market, FiringCause::Quotes(direction)));
                 }
             }
         }
-        self.books.held.due_queues.extend(queues.into_iter().map(|it| (it, Default::default())));
+        self.books.held.due_queues.extend(queues.into_iter().map(|it| (it, imbl::Vector::new())));
+    }
+
+    /// A price can recover without a fill. The side that is the first to reach a trigger shows that.
+    fn record_recovered_quote(
+        &mut self,
+        queue @ (market, direction): (MarketId, TriggerDirection),
+    ) {
+        let side = get_trailing_side(direction).get_opposite();
+        if self.books.held.is_counting(queue)
+            && let Some(price_ticks) = self.risk.find_best_price(&self.books, market, side)
+            && (self.books.held.due_queues.contains_key(&(market, FiringCause::Fills(direction)))
+                || self.books.held.find_recovered_slot(queue, price_ticks).is_some())
+        {
+            self.books.held.add_traded_volume(queue, TradedVolume { price_ticks, lots: 0 });
+        }
     }
 
     /// Like any order, a held one waits while settlement is behind.
@@ -91,18 +118,24 @@ impl MatchingEngine {
                 if budget == 0 || !self.has_due_triggers() {
                     return;
                 }
-                let fill_count = self.advance_queue(queue);
-                if fill_count.is_none() {
-                    self.books.held.due_queues.remove(&queue);
+                let mut step = Step::Continued;
+                while matches!(step, Step::Continued) && budget > 0 {
+                    step = self.advance_queue(queue).unwrap_or_else(|| {
+                        self.books.held.due_queues.remove(&queue);
+                        Step::EndedTurn { fill_count: 0 }
+                    });
+                    self.process_events();
+                    budget -= 1;
                 }
-                self.process_events();
-                budget = budget.saturating_sub(1 + fill_count.unwrap_or(0));
+                if let Step::EndedTurn { fill_count } = step {
+                    budget = budget.saturating_sub(fill_count);
+                }
             }
         }
     }
 
-    /// Fires or removes the queue's first order, and returns its fill count, or `None` if none is due.
-    fn advance_queue(&mut self, queue @ (market, cause): (MarketId, FiringCause)) -> Option<usize> {
+    /// Returns `None` if nothing is due in the queue.
+    fn advance_queue(&mut self, queue @ (market, cause): (MarketId, FiringCause)) -> Option<Step> {
         if self.risk.get_market(market).status != MarketStatus::Open
             || self.risk.phases.find_auction(market).is_some()
         {
@@ -112,7 +145,19 @@ impl MatchingEngine {
         let slot = match cause {
             FiringCause::Band(side) => held.find_triggered_slot(market, side)?,
             FiringCause::Fills(direction) => {
-                self.select_filled_slot((market, direction), held.due_queues[&queue])?
+                let volume = *held.due_queues[&queue].front()?;
+                if let Some(slot) =
+                    held.find_recovered_slot((market, direction), volume.price_ticks)
+                {
+                    let order = *self.books.get_order(slot);
+                    self.books.held.set_traded_lots(&order, 0);
+                    return Some(Step::Continued);
+                }
+                let Some(slot) = self.select_filled_slot((market, direction), volume) else {
+                    self.books.held.due_queues[&queue].pop_front();
+                    return Some(Step::Continued);
+                };
+                slot
             }
             FiringCause::Quotes(direction) => {
                 let side = get_trailing_side(direction);
@@ -125,7 +170,7 @@ impl MatchingEngine {
         let order = *self.books.get_order(slot);
         if let Some(reason) = self.books.find_close_reason(&order, &self.risk) {
             self.books.close_order(slot, reason, &mut self.events);
-            return Some(0);
+            return Some(Step::Continued);
         }
         let limit_ticks = self.risk.clamp_to_band(&order.terms, held.get_hold(&order).is_owner_key);
         let is_due = match cause {
@@ -136,11 +181,16 @@ impl MatchingEngine {
                 limit_ticks == order.terms.price_ticks
                     || best_ticks.is_some_and(|ticks| limited.accepts_price(ticks))
             }
-            FiringCause::Fills(_) => self.count_traded_lots(queue, slot),
-            FiringCause::Quotes(_) => true,
+            FiringCause::Fills(_) if !self.count_traded_lots(queue, slot) => {
+                return Some(Step::Continued);
+            }
+            FiringCause::Fills(_) | FiringCause::Quotes(_) => true,
         };
         self.risk.fill_capacity = self.post_trade.batcher.compute_fill_capacity();
-        is_due.then(|| self.books.fire_order(slot, limit_ticks, &mut self.risk, &mut self.events))
+        let Self { books, risk, events, .. } = self;
+        is_due.then(|| Step::EndedTurn {
+            fill_count: books.fire_order(slot, limit_ticks, risk, events),
+        })
     }
 
     /// Returns the first order that `volume` completes, or else the one that lacks the least. So a large
@@ -166,16 +216,20 @@ impl MatchingEngine {
         Some(nearest?.1)
     }
 
-    /// Counts the queue's volume toward the order in `slot`, and returns whether that reaches its quantity.
+    /// Counts the queue's oldest volume toward the order in `slot`, and returns whether that reaches its quantity.
     fn count_traded_lots(&mut self, queue: (MarketId, FiringCause), slot: OrderSlot) -> bool {
         let order = *self.books.get_order(slot);
         let held = &mut self.books.held;
         let traded_lots = held.get_hold(&order).traded_lots;
         let missing_lots = order.remaining_lots.saturating_sub(traded_lots);
-        let volume_lots = held.due_queues[&queue].lots;
-        match volume_lots.checked_sub(missing_lots) {
-            Some(lots) => held.due_queues[&queue].lots = lots,
-            None => held.set_traded_lots(&order, traded_lots + volume_lots),
+        let volumes = &mut held.due_queues[&queue];
+        let volume_lots = volumes[0].lots;
+        volumes[0].lots = volume_lots.saturating_sub(missing_lots);
+        if volumes[0].lots == 0 {
+            volumes.pop_front();
+        }
+        if volume_lots < missing_lots {
+            held.set_traded_lots(&order, traded_lots + volume_lots);
         }
         volume_lots >= missing_lots
     }

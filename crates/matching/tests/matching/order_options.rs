@@ -68,6 +68,63 @@ fn fills_trigger_stops_lot_for_lot_by_price_and_age() {
 }
 
 #[test]
+fn count_restarts_when_the_price_recovers() {
+    let (sale, bid) = (to_ioc(create_ask(1, 90, 99)), create_bid(2, 96, 1));
+    let recover_by_fill = |exchange: &mut Exchange| {
+        exchange.enter_order(CAROL, sale);
+        exchange.restart_engine();
+        exchange.enter_order(BOB, bid);
+        exchange.enter_order(CAROL, create_ask(2, 96, 1));
+    };
+    let recover_in_the_same_block = |exchange: &mut Exchange| {
+        exchange.enter_order(BOB, create_ask(2, 96, 1));
+        exchange.submit_actions(CAROL, [sale, bid]);
+    };
+    let recover_by_quote = |exchange: &mut Exchange| {
+        exchange.enter_order(CAROL, sale);
+        exchange.enter_order(BOB, bid);
+        exchange.execute_block(SECOND_US, Vec::new());
+        exchange.submit_action(BOB, create_cancel(2)).unwrap();
+    };
+    let recoveries: [&dyn Fn(&mut Exchange); 3] =
+        [&recover_by_fill, &recover_in_the_same_block, &recover_by_quote];
+    for (index, recover_price) in recoveries.into_iter().enumerate() {
+        let mut exchange = create_exchange();
+        exchange.submit_action(ALICE, create_stop(Below, 95, create_ask(1, 80, 100))).unwrap();
+        exchange.enter_order(BOB, create_bid(1, 90, 1_000));
+        recover_price(&mut exchange);
+        for (sold_lots, expected_lots) in [(1, 0), (98, 0), (1, 100)] {
+            exchange.enter_order(CAROL, to_ioc(create_ask(3, 90, sold_lots)));
+            assert_eq!(get_filled_lots(&exchange, ALICE, 1), expected_lots, "recovery {index}");
+        }
+    }
+}
+
+/// The second case has more prices than a queue has pending volumes.
+#[test]
+fn lots_short_of_a_trigger_do_not_count_with_a_deeper_fill_of_their_block() {
+    for level_count in [1, 1_100] {
+        let mut exchange =
+            Exchange::with_config(|config| config.parameters.max_open_orders_per_account = 100_000);
+        exchange.submit_actions(
+            ALICE,
+            [
+                create_stop(Below, 2_000, create_ask(1, 1, 20_000)),
+                create_stop(Below, 90, create_ask(2, 1, 10)),
+            ],
+        );
+        exchange.submit_actions(BOB, (0..level_count).map(|id| create_bid(id + 1, 100 + id, 10)));
+        exchange.enter_order(BOB, create_bid(0, 90, 1_000));
+        for (sold_lots, expected_lots) in [(10 * level_count + 1, 0), (10, 10)] {
+            exchange.enter_order(CAROL, to_ioc(create_ask(1, 90, sold_lots)));
+            exchange.restart_engine();
+            exchange.execute_block(BLOCK_INTERVAL_US, Vec::new());
+            assert_eq!(get_filled_lots(&exchange, ALICE, 2), expected_lots, "{level_count} levels");
+        }
+    }
+}
+
+#[test]
 fn large_stop_does_not_delay_a_small_one_behind_it() {
     let mut exchange = create_exchange();
     exchange.submit_action(BOB, create_stop(Below, 99, create_ask(2, 80, 10_000))).unwrap();

@@ -226,6 +226,7 @@ fn comparison_detects_each_mutation() {
         SuspensionIsIgnored,
         SuspensionNeverEnds,
         AnyFillTriggers,
+        CountNeverRestarts,
         StopsCascade,
         QuotesNeverTrigger,
         StopIgnoresBand,

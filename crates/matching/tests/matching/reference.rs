@@ -27,6 +27,7 @@ pub enum Mutation {
     SuspensionIsIgnored,
     SuspensionNeverEnds,
     AnyFillTriggers,
+    CountNeverRestarts,
     StopsCascade,
     QuotesNeverTrigger,
     StopIgnoresBand,
@@ -143,7 +144,9 @@ impl Reference {
             let limits = self.ledger.get_market_limits(market).unwrap();
             self.prices[index].advance_second(best_prices, limits, log_time);
         }
-        self.schedule_checks(&held);
+        if is_new_second {
+            self.schedule_checks(&held);
+        }
     }
 
     pub fn apply_settlement(&mut self, block: &SettlementBlock) {

@@ -22,7 +22,7 @@ pub enum Cause {
     Quotes(TriggerDirection),
 }
 
-/// `Cause::Fills` has the price and the quantity of each fill.
+/// `Cause::Fills` has the price and the quantity of each run of fills at one price, oldest first.
 pub type DueCauses = BTreeMap<(MarketId, Cause), Vec<(u64, u64)>>;
 
 fn is_reached(trigger: Trigger, price_ticks: u64) -> bool {
@@ -143,16 +143,12 @@ impl Reference {
         let quotes = [Side::Buy, Side::Sell].map(|side| self.find_best_price(market, side));
         let reference = (self.prices[usize::from(market.0)].price_ticks)
             .filter(|_| quotes.iter().flatten().all(|ticks| is_reached(trigger, *ticks)));
-        let prices = [self.find_furthest_fill(market, trigger.direction), reference];
-        match prices.into_iter().flatten().find(|ticks| is_reached(trigger, *ticks)) {
+        let fills = self.due_causes.get(&(market, Cause::Fills(trigger.direction)));
+        let prices = fills.into_iter().flatten().filter(|fill| fill.1 > 0).map(|fill| fill.0);
+        match prices.chain(reference).find(|ticks| is_reached(trigger, *ticks)) {
             Some(price_ticks) => Err(ActionError::TriggerAlreadyReached { price_ticks }),
             None => Ok(()),
         }
-    }
-
-    fn find_furthest_fill(&self, market: MarketId, direction: TriggerDirection) -> Option<u64> {
-        let prices = self.due_causes.get(&(market, Cause::Fills(direction)))?.iter().map(|it| it.0);
-        if direction == TriggerDirection::Above { prices.max() } else { prices.min() }
     }
 
     /// Returns the indexes of the untriggered orders that `price_ticks` reaches, by trigger and age.
@@ -171,16 +167,58 @@ impl Reference {
         orders.into_iter().map(|(index, _)| index).collect()
     }
 
-    pub fn record_fill(&mut self, market: MarketId, fill: (u64, u64)) {
+    pub fn record_fill(&mut self, market: MarketId, (price_ticks, lots): (u64, u64)) {
         for direction in TriggerDirection::ALL {
-            if !self.list_reached(market, direction, fill.0).is_empty() {
-                self.due_causes.entry((market, Cause::Fills(direction))).or_default().push(fill);
+            let is_reached = !self.list_reached(market, direction, price_ticks).is_empty();
+            if is_reached
+                || self.due_causes.contains_key(&(market, Cause::Fills(direction)))
+                || !self.list_recovered(market, direction, price_ticks).is_empty()
+            {
+                self.queue_fill(
+                    market,
+                    direction,
+                    (price_ticks, if is_reached { lots } else { 0 }),
+                );
             }
         }
     }
 
+    fn queue_fill(&mut self, market: MarketId, direction: TriggerDirection, fill: (u64, u64)) {
+        let fills = self.due_causes.entry((market, Cause::Fills(direction))).or_default();
+        let earlier_lots = fills.pop_if(|last| last.0 == fill.0).map_or(0, |last| last.1);
+        fills.push((fill.0, earlier_lots + fill.1));
+    }
+
+    /// Returns the indexes of the orders with counted lots whose triggers `price_ticks` does not reach.
+    fn list_recovered(
+        &self,
+        market: MarketId,
+        direction: TriggerDirection,
+        price_ticks: u64,
+    ) -> Vec<usize> {
+        let is_recovered = |order: &ReferenceOrder| {
+            order.terms.market == market
+                && order.hold.is_some_and(|hold| hold.traded_lots > 0)
+                && (order.get_trigger())
+                    .is_some_and(|it| it.direction == direction && !is_reached(it, price_ticks))
+        };
+        (0..self.orders.len()).filter(|index| is_recovered(&self.orders[*index])).collect()
+    }
+
     /// Follows the step of the reference prices. `held` are the held orders before this block.
     pub fn schedule_checks(&mut self, held: &[ReferenceOrder]) {
+        for market in (0..self.prices.len() as u16).map(MarketId) {
+            for (direction, side) in
+                [(TriggerDirection::Above, Side::Sell), (TriggerDirection::Below, Side::Buy)]
+            {
+                if let Some(price_ticks) = self.find_best_price(market, side)
+                    && (self.due_causes.contains_key(&(market, Cause::Fills(direction)))
+                        || !self.list_recovered(market, direction, price_ticks).is_empty())
+                {
+                    self.queue_fill(market, direction, (price_ticks, 0));
+                }
+            }
+        }
         for order in held {
             let NewOrder { market, side, .. } = order.terms;
             let reference = self.prices[usize::from(market.0)].price_ticks;
@@ -218,27 +256,40 @@ impl Reference {
                 let limited = self.limit_to_band(order);
                 (limited == order.terms || self.find_maker(&limited).is_some()).then_some(index)
             }
-            Cause::Fills(direction) => {
-                let price_ticks = self.find_furthest_fill(market, direction)?;
-                let volume_lots: u64 = self.due_causes[&key].iter().map(|fill| fill.1).sum();
-                let count_missing_lots = |index: &usize| {
-                    let order = &self.orders[*index];
-                    (order.terms.quantity_lots - order.hold.unwrap().traded_lots)
-                        .saturating_sub(volume_lots)
+            Cause::Fills(direction) => loop {
+                let (price_ticks, lots) = *self.due_causes[&key].first()?;
+                if self.mutation != Some(Mutation::CountNeverRestarts) {
+                    for index in self.list_recovered(market, direction, price_ticks) {
+                        self.orders[index].hold.as_mut().unwrap().traded_lots = 0;
+                    }
+                }
+                let count_missing_lots = |index: usize| {
+                    let order = &self.orders[index];
+                    order.terms.quantity_lots - order.hold.unwrap().traded_lots
                 };
                 let candidates =
                     self.list_reached(market, direction, price_ticks).into_iter().take(16);
-                let index = candidates.min_by_key(count_missing_lots)?;
-                let ReferenceOrder { terms, hold, .. } = &mut self.orders[index];
-                let hold = hold.as_mut().unwrap();
-                for (_, lots) in self.due_causes.get_mut(&key).unwrap() {
-                    let counted_lots = (terms.quantity_lots - hold.traded_lots).min(*lots);
-                    (*lots, hold.traded_lots) =
-                        (*lots - counted_lots, hold.traded_lots + counted_lots);
+                let nearest =
+                    candidates.min_by_key(|it| count_missing_lots(*it).saturating_sub(lots));
+                let missing_lots = nearest.map(count_missing_lots);
+                let fills = self.due_causes.get_mut(&key).unwrap();
+                match missing_lots {
+                    Some(missing_lots) if missing_lots <= lots => {
+                        fills[0].1 -= missing_lots;
+                        if fills[0].1 == 0 {
+                            fills.remove(0);
+                        }
+                        break nearest;
+                    }
+                    _ => fills.remove(0),
+                };
+                if let Some(index) = nearest {
+                    self.orders[index].hold.as_mut().unwrap().traded_lots += lots;
+                    if self.mutation == Some(Mutation::AnyFillTriggers) {
+                        break nearest;
+                    }
                 }
-                let is_mutated = self.mutation == Some(Mutation::AnyFillTriggers);
-                (hold.traded_lots == terms.quantity_lots || is_mutated).then_some(index)
-            }
+            },
             Cause::Quotes(direction) => {
                 let side =
                     if direction == TriggerDirection::Above { Side::Buy } else { Side::Sell };

@@ -255,11 +255,11 @@ impl MatchingEngine {
             risk.find_market(market).map_err(create_error)?;
             risk.halt_cancels.insert(market, cancel);
         }
-        for (market, cause, volume) in
-            bodies.take_items::<(_, FiringCause, TradedVolume)>(Section::DueTriggers)?
+        for (market, cause, volumes) in
+            bodies.take_items::<(_, FiringCause, Vec<TradedVolume>)>(Section::DueTriggers)?
         {
             risk.find_market(market).map_err(create_error)?;
-            books.held.due_queues.insert((market, cause), volume);
+            books.held.due_queues.insert((market, cause), volumes.into());
         }
         books
             .earlier_statuses
