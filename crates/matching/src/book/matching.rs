@@ -20,6 +20,22 @@ impl Scan {
     }
 }
 
+/// Returns how self-trade prevention separates the two orders, or `None` if they may trade. No account
+/// may cancel the orders of another in its family.
+#[inline(always)]
+pub(super) fn find_self_trade_mode(
+    maker: &Order,
+    taker: &Order,
+    policy: &impl MatchPolicy,
+) -> Option<SelfTradeMode> {
+    let is_own = maker.account == taker.account;
+    (policy.is_same_family(maker.account, taker.account)).then_some(if is_own {
+        taker.terms.self_trade_mode
+    } else {
+        SelfTradeMode::CancelTaker
+    })
+}
+
 impl OrderBooks {
     /// Matches `order`, whose quantity is above zero and whose key is not in use, and rests its
     /// remainder if its `time_in_force` allows. The caller assigns `first_fill_sequence`.
@@ -104,13 +120,12 @@ impl OrderBooks {
     }
 
     fn can_fill(&self, taker: &Order, scan: &Scan, policy: &impl MatchPolicy) -> bool {
-        let skips_own_orders = taker.terms.self_trade_mode == SelfTradeMode::CancelMaker;
         let fill_prices = policy.find_fill_prices(taker.terms.market);
         let level_lots = self.iter_crossed_levels(taker, scan).map(|level| level.total_lots);
         let maker_lots = (self.iter_makers(taker, scan, policy))
             .take_while(|maker| {
-                (skips_own_orders && maker.account == taker.account)
-                    || !policy.is_same_family(maker.account, taker.account)
+                find_self_trade_mode(maker, taker, policy)
+                    .is_none_or(|it| it == SelfTradeMode::CancelMaker)
             })
             .filter(|maker| maker.account != taker.account)
             .take_while(|maker| fill_prices.is_some_and(|it| it.contains(maker.terms.price_ticks)))
@@ -173,7 +188,15 @@ impl OrderBooks {
             if let Some(reason) = self.find_close_reason(maker, policy) {
                 self.close_order(slot, reason, events);
                 sweep.removal_count += 1;
-            } else if !policy.is_same_family(maker.account, taker.account) {
+            } else if let Some(mode) = find_self_trade_mode(maker, taker, policy) {
+                if mode != SelfTradeMode::CancelTaker {
+                    self.close_order(slot, CloseReason::SelfTrade, events);
+                    sweep.removal_count += 1;
+                }
+                if mode != SelfTradeMode::CancelMaker {
+                    break Some(CloseReason::SelfTrade);
+                }
+            } else {
                 let price_ticks = maker.terms.price_ticks;
                 let max_lots = max_tick_lots.map_or(u64::MAX, |tick_lots| tick_lots / price_ticks);
                 if max_lots > 0 {
@@ -184,7 +207,7 @@ impl OrderBooks {
                     if maker.has_sibling {
                         self.cancel_sibling(slot, policy, events);
                     }
-                    let lots = self.fill_order(slot, taker, max_lots, events);
+                    let lots = self.fill_order(slot, taker, price_ticks, max_lots, events);
                     max_tick_lots = max_tick_lots.map(|tick_lots| tick_lots - lots * price_ticks);
                     effect.filled_lots += lots;
                     sweep.fill_count += 1;
@@ -198,17 +221,6 @@ impl OrderBooks {
                 if taker.remaining_lots == 0 {
                     break Some(CloseReason::Filled);
                 }
-            } else if maker.account != taker.account {
-                // No account may cancel the orders of another in its family.
-                break Some(CloseReason::SelfTrade);
-            } else {
-                if taker.terms.self_trade_mode != SelfTradeMode::CancelTaker {
-                    self.close_order(slot, CloseReason::SelfTrade, events);
-                    sweep.removal_count += 1;
-                }
-                if taker.terms.self_trade_mode != SelfTradeMode::CancelMaker {
-                    break Some(CloseReason::SelfTrade);
-                }
             }
             let Some(next_slot) = self.levels.find_maker_slot(&taker.terms) else { break None };
             slot = next_slot;
@@ -220,10 +232,11 @@ impl OrderBooks {
 
     /// Returns the filled quantity.
     #[inline(always)]
-    fn fill_order(
+    pub(super) fn fill_order(
         &mut self,
         maker_slot: OrderSlot,
         taker: &mut Order,
+        price_ticks: u64,
         max_lots: u64,
         events: &mut Vec<MatchEvent>,
     ) -> u64 {
@@ -237,7 +250,7 @@ impl OrderBooks {
             taker_account: taker.account,
             taker_client_order_id: taker.terms.client_order_id,
             taker_side: taker.terms.side,
-            price_ticks: maker.terms.price_ticks,
+            price_ticks,
             quantity_lots,
         };
         let level_lots = self.store_fill(maker_slot, maker);

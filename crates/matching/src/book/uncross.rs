@@ -3,9 +3,11 @@
 //! Both take the best bid and the best ask in turn, and treat the newer one as the taker. So the price
 //! reflects no order that is closed, or that self-trade prevention would cancel.
 
-use bexley_types::{Fill, MarketId, PriceRange, SelfTradeMode, Side};
+use bexley_types::{MarketId, PriceRange, SelfTradeMode, Side};
 
-use super::{MatchEvent, MatchPolicy, Order, OrderBooks, OrderSlot};
+use super::{
+    MatchEvent, MatchPolicy, Order, OrderBooks, OrderSlot, matching::find_self_trade_mode,
+};
 use crate::CloseReason;
 
 /// A search ends here, with a price at which the orders so far can trade. It is a consensus rule.
@@ -24,13 +26,10 @@ pub struct Clearing {
 fn find_self_trade([bid, ask]: [&Order; 2], policy: &impl MatchPolicy) -> Option<[bool; 2]> {
     let is_bid_newer = bid.priority > ask.priority;
     let (maker, taker) = if is_bid_newer { (ask, bid) } else { (bid, ask) };
-    policy.is_same_family(maker.account, taker.account).then(|| {
-        let mode = (maker.account == taker.account).then_some(taker.terms.self_trade_mode);
-        match mode.unwrap_or(SelfTradeMode::CancelTaker) {
-            SelfTradeMode::CancelMaker => [!is_bid_newer, is_bid_newer],
-            SelfTradeMode::CancelTaker => [is_bid_newer, !is_bid_newer],
-            SelfTradeMode::CancelBoth => [true; 2],
-        }
+    find_self_trade_mode(maker, taker, policy).map(|mode| match mode {
+        SelfTradeMode::CancelMaker => [!is_bid_newer, is_bid_newer],
+        SelfTradeMode::CancelTaker => [is_bid_newer, !is_bid_newer],
+        SelfTradeMode::CancelBoth => [true; 2],
     })
 }
 
@@ -125,7 +124,7 @@ impl OrderBooks {
         price_ticks: u64,
         events: &mut Vec<MatchEvent>,
     ) {
-        let [mut maker, mut taker] = slots.map(|slot| *self.get_order(slot));
+        let [maker, mut taker] = slots.map(|slot| *self.get_order(slot));
         let quantity_lots = maker.remaining_lots.min(taker.remaining_lots);
         // `Filled` takes the maker's debit from its reservation, and adds the taker's.
         events.push(MatchEvent::Released { order: taker, lots: quantity_lots });
@@ -133,23 +132,8 @@ impl OrderBooks {
             let excess = maker.to_amended(maker.terms.price_ticks - price_ticks, quantity_lots);
             events.push(MatchEvent::Released { order: excess, lots: quantity_lots });
         }
-        let fill = Fill {
-            maker_account: maker.account,
-            maker_client_order_id: maker.terms.client_order_id,
-            taker_account: taker.account,
-            taker_client_order_id: taker.terms.client_order_id,
-            taker_side: taker.terms.side,
-            price_ticks,
-            quantity_lots,
-        };
-        maker.remaining_lots -= quantity_lots;
-        taker.remaining_lots -= quantity_lots;
-        let level_lots = self.store_fill(slots[0], maker);
-        events.push(MatchEvent::Filled { order: maker, fill, level_lots });
+        self.fill_order(slots[0], &mut taker, price_ticks, quantity_lots, events);
         let level_lots = self.store_fill(slots[1], taker);
         events.push(MatchEvent::TakerFilled { order: taker, level_lots });
-        if !self.held.is_empty() {
-            self.record_traded_volume(maker.terms.market, &fill);
-        }
     }
 }
