@@ -61,3 +61,16 @@ blocks that only the other had, and nobody sent those changes again.
 | **Refuse any cursor below the end of the last gap**, with `history_gap` | Chosen. It is the rule of the `orders:` stream. A client asks another gateway, or lists again. |
 
 The adapter passes `skip_gaps=true`, because it looks up each of its open orders after a gap anyway.
+
+## Fills that a forced closure voids
+
+An order kept `filled` after its fills had become void. The order log cannot say which those are: only the settlement chain shows where a closed generation ended.
+
+| Option, compared on paper | Verdict |
+|---|---|
+| Rewrite the records at the closure | Tables are immutable, and the writer would have to store every unsettled fill. A gateway that was down during the closure would need the same search anyway. |
+| Compare a record's time with the last final batch's | One batch holds several blocks, so an ID that was reused within it would get the earlier order's fills. |
+| **Store each order's first and last fill sequence, and correct the record in each read** | Chosen. A market's void fills follow all of its final ones, so one comparison clears almost every record. It costs about 4 bytes for each order with a fill. |
+
+For an order with both kinds, the read sums the account's final fills from the closure backward, through at most 16 pages for each market. Beyond that, after pruning, or if the order filled in a gap, `filled_lots` is a lower bound
+and `filled_quote` is null. The status is null, as for every order that a closure ended. A closure is always a gap, so a client that follows changes lists again and sees the correction.

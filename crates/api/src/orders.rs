@@ -91,11 +91,12 @@ json_types! {
         pub price_ticks: Uint64,
         /// The filled plus the remaining quantity, as of the last place or amend.
         pub quantity_lots: Uint64,
-        /// Matched, whether or not it has settled. If `status` is null, more may have filled.
+        /// Matched, whether or not it has settled, without the fills that a forced closure has voided.
+        /// If `status` is null, more may have filled.
         pub filled_lots: Uint64,
         pub resting_lots: Uint64,
-        /// Null if the order rested before a gap, and its outcome is unknown. The gateway is still
-        /// looking for it while `close_reason` is null.
+        /// Null if the order rested before a gap, and its outcome is unknown, or if a forced closure
+        /// has voided a fill of it. The gateway is still looking for it while `close_reason` is null.
         pub status: Option<OrderStatus>,
         /// The value of `filled_lots` in atoms of the quote asset, before fees. Null if the order
         /// may have filled in a gap.

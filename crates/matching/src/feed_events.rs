@@ -71,6 +71,8 @@ pub struct OrderEvent {
     pub filled_lots: u64,
     /// The value of `filled_lots` in atoms of the quote asset, before fees.
     pub filled_quote: u128,
+    /// Those of the first and the last fill of `filled_lots`, if that is above 0.
+    pub fill_sequences: (u64, u64),
     /// `None` while the order rests.
     pub close_reason: Option<CloseReason>,
 }

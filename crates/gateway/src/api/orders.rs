@@ -24,7 +24,7 @@ use super::{
 };
 use crate::{
     index::IndexError,
-    order_history::HistoryReader,
+    order_history::{HistoryReader, remove_void_fills},
     state::{CATCH_UP_TIMEOUT, GatewayState, SharedState, query_follower},
 };
 
@@ -180,11 +180,27 @@ pub async fn list_order_history(
             ApiError::new(ErrorCode::UnknownCursor, message)
         })?;
     }
+    let generation = BookGeneration::from_log_height(state.order_history.get_height());
+    if state.index.get_book_generation() < generation {
+        state.wait_for_current_index().await?;
+    }
+    // Only the value of the fills that precede a forced closure needs the listings.
+    if state.index.get_book_generation() > BookGeneration(0) {
+        _ = state.get_ledger().await;
+    }
+    let markets = state.feeds.fills.get_markets();
     let read_page = move |state: &GatewayState| {
         let reader = state.order_history.create_reader(account);
+        let (generation, index) =
+            (BookGeneration::from_log_height(reader.get_position().0), &state.index);
+        if index.get_book_generation() < generation {
+            return Err(CallError::Behind { height: index.get_staged_height() }.into());
+        }
         let id = client_order_id.map(|id| ClientOrderId(id.0));
         let Some(Uint64(height)) = updated_after else {
-            return Ok(reader.describe_page(reader.list_orders(id, range, limit)?));
+            let mut page = reader.list_orders(id, range, limit)?;
+            remove_void_fills(index, &markets, account, &mut page.items)?;
+            return Ok(reader.describe_page(page));
         };
         let (gap_end, _) = reader.get_complete_position();
         if height < gap_end.0 && !parameters.skip_gaps {
@@ -194,7 +210,9 @@ pub async fn list_order_history(
             );
             return Err(ApiError::new(ErrorCode::HistoryGap, message));
         }
-        Ok(reader.describe_page(reader.list_changed_orders(BlockHeight(height), limit)?))
+        let mut page = reader.list_changed_orders(BlockHeight(height), limit)?;
+        remove_void_fills(index, &markets, account, &mut page.items)?;
+        Ok(reader.describe_page(page))
     };
     let page = state.run_blocking(read_page).await??;
     if page.orders.is_empty() {

@@ -1,6 +1,6 @@
 //! Reads final fills from the fill log and from the staged blocks.
 
-use bexley_types::{AccountId, BlockHeight, FillId, MarketId};
+use bexley_types::{AccountId, BlockHeight, BookGeneration, FillId, MarketId};
 
 use super::{
     FillRecord, FillRun, Index, IndexError, IndexState, RunOwner,
@@ -77,6 +77,17 @@ impl Index {
             FillLookup::Void
         } else {
             FillLookup::Unknown
+        })
+    }
+
+    /// Returns the sequence of the market's last final fill in `generation`, or 0, once that has ended.
+    pub fn find_closing_fill_sequence(
+        &self,
+        market: MarketId,
+        generation: BookGeneration,
+    ) -> Option<u64> {
+        (generation < self.get_book_generation()).then(|| {
+            self.staged_fill_sequences.lock().get(&(market, generation)).copied().unwrap_or(0)
         })
     }
 

@@ -6,7 +6,7 @@ use bexley_types::client_protocol::{LogPosition, OrderView};
 
 use super::{
     codec::Codec,
-    records::{ClientKey, OrderRecord, convert_close_reason},
+    records::{ClientKey, FillRange, OrderRecord, convert_close_reason},
     state::HistoryState,
 };
 
@@ -75,12 +75,14 @@ impl<'a> Changes<'a> {
     pub fn apply_event(&mut self, event: &OrderEvent) {
         let key = (event.account, event.order.order.client_order_id);
         let (height, log_height) = (self.position.log_height, self.position.log_height.0);
+        let (first_sequence, last_sequence) = event.fill_sequences;
         let create_record = |log_height, index| OrderRecord {
             account: event.account,
             order_id: OrderId { log_height, index },
             view: event.order,
             session: event.session,
             filled_quote: Some(event.filled_quote),
+            fills: (event.filled_lots > 0).then_some(FillRange { first_sequence, last_sequence }),
             created_at: Some(event.log_time),
             updated_at: event.log_time,
             height,
@@ -124,6 +126,15 @@ impl<'a> Changes<'a> {
                     _ => (earlier_lots == 0).then_some(0),
                 };
                 record.filled_quote = earlier_quote.map(|quote| quote + event.filled_quote);
+                if earlier_lots > 0 {
+                    let earlier =
+                        previous.filter(|previous| previous.view.filled_lots == earlier_lots);
+                    record.fills =
+                        earlier.and_then(|earlier| earlier.fills).map(|earlier| FillRange {
+                            first_sequence: earlier.first_sequence,
+                            ..record.fills.unwrap_or(earlier)
+                        });
+                }
                 record.created_at = previous.and_then(|previous| previous.created_at);
                 record.trigger = record.trigger.or(previous.and_then(|previous| previous.trigger));
                 match known_id.or(previous.map(|previous| previous.order_id)) {
@@ -156,7 +167,9 @@ impl<'a> Changes<'a> {
         if view != record.view {
             record.updated_at = self.position.log_time;
         }
-        record.filled_quote.take_if(|_| view.filled_lots != record.view.filled_lots);
+        if view.filled_lots != record.view.filled_lots {
+            (record.filled_quote, record.fills) = (None, None);
+        }
         record.view = view;
         self.store_record(record)
     }

@@ -8,7 +8,7 @@ use bexley_types::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Serialize, de::DeserializeOwned};
 
-use super::records::OrderRecord;
+use super::records::{FillRange, OrderRecord};
 use crate::index::IndexError;
 
 const HAS_CREATED_AT: u8 = 1;
@@ -17,6 +17,7 @@ const HAS_FILLED_QUOTE: u8 = 4;
 const HAS_REJECTION: u8 = 8;
 const IS_REPEAT: u8 = 16;
 const HAS_TRIGGER: u8 = 32;
+const HAS_FILLS: u8 = 64;
 /// In place of the index of an `OrderStatus` whose encoding has a body. That encoding follows.
 const FRAMED_STATUS: u8 = 15;
 
@@ -78,6 +79,7 @@ impl Codec {
             (record.rejection.is_some(), HAS_REJECTION),
             (record.is_repeat, IS_REPEAT),
             (record.trigger.is_some(), HAS_TRIGGER),
+            (record.fills.is_some(), HAS_FILLS),
         ];
         let status_index = find_variant_index(status).unwrap_or(FRAMED_STATUS);
         output.extend([
@@ -107,6 +109,10 @@ impl Codec {
         record.filled_quote.inspect(|quote| write_varint(output, quote));
         record.rejection.inspect(|error| write_borsh(output, error));
         record.trigger.inspect(|trigger| write_borsh(output, trigger));
+        if let Some(FillRange { mut first_sequence, last_sequence }) = record.fills {
+            write_varint(output, first_sequence);
+            write_difference(output, &mut first_sequence, last_sequence);
+        }
     }
 
     /// Calls `visit_record` with each record of `input`, in order.
@@ -150,6 +156,7 @@ impl Codec {
             view: OrderView { order, status, filled_lots, resting_lots },
             session: None,
             filled_quote: None,
+            fills: None,
             created_at: None,
             updated_at,
             height,
@@ -178,6 +185,11 @@ impl Codec {
         }
         if flags & HAS_TRIGGER != 0 {
             record.trigger = Some(read_borsh(input)?);
+        }
+        if flags & HAS_FILLS != 0 {
+            let first_sequence = read_varint(input)?;
+            let last_sequence = read_difference(input, &mut { first_sequence })?;
+            record.fills = Some(FillRange { first_sequence, last_sequence });
         }
         Some(record)
     }

@@ -17,6 +17,7 @@ mod state;
 mod table;
 #[cfg(test)]
 mod tests;
+mod void_fills;
 mod writer;
 
 use std::{fs, io, path::Path, sync::Arc};
@@ -28,6 +29,7 @@ pub use reads::HistoryReader;
 pub use recorder::{create_block_queue, write_blocks};
 pub use records::convert_close_reason;
 use tokio::sync::watch;
+pub use void_fills::remove_void_fills;
 pub use writer::HistoryWriter;
 
 use crate::index::IndexError;

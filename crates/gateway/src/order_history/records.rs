@@ -26,6 +26,8 @@ pub struct OrderRecord {
     pub session: Option<OrderSession>,
     /// `None` if the order filled in a gap.
     pub filled_quote: Option<u128>,
+    /// `None` if the order has no fill, or filled in a gap.
+    pub fills: Option<FillRange>,
     /// `None` if the order may have been placed in a gap.
     pub created_at: Option<Timestamp>,
     pub updated_at: Timestamp,
@@ -36,6 +38,13 @@ pub struct OrderRecord {
     pub is_repeat: bool,
     /// That of its last `Untriggered` view.
     pub trigger: Option<Trigger>,
+}
+
+/// The sequences of an order's first and last fill in its market.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FillRange {
+    pub first_sequence: u64,
+    pub last_sequence: u64,
 }
 
 /// Which closed order answers a lookup of a reused `client_order_id`.
@@ -76,7 +85,7 @@ impl OrderRecord {
     /// Only the engine's order ID proves that no equal order took this one's `client_order_id` in a gap. Without that
     /// proof, the record continues as that of an order that may have been placed there.
     pub fn clear_origin(&mut self) {
-        self.created_at = None;
+        (self.created_at, self.fills) = (None, None);
         self.filled_quote.take_if(|_| self.view.filled_lots > 0);
     }
 

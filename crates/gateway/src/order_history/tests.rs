@@ -70,6 +70,7 @@ impl Model {
             order_id: OrderId { log_height: log_height.0, index },
             view: OrderView { order, status, filled_lots: 0, resting_lots: 9 },
             session: random.random_bool(0.5).then_some(session),
+            fills: None,
             filled_quote: Some(0),
             created_at: Some(log_time),
             updated_at: log_time,
@@ -95,6 +96,9 @@ impl Model {
             record = OrderRecord { updated_at: log_time, height: log_height, ..previous };
             (kind, filled_lots) = (OrderEventKind::Filled, 1);
             record.view.filled_lots += 1;
+            let first_sequence = previous.fills.map_or(log_height.0, |fills| fills.first_sequence);
+            record.fills =
+                Some(super::records::FillRange { first_sequence, last_sequence: log_height.0 });
             record.view.status = OrderStatus::Triggered;
             record.filled_quote = Some(u128::from(record.view.filled_lots) << 70);
             if random.random_bool(0.7) {
@@ -118,6 +122,7 @@ impl Model {
             kind,
             filled_lots,
             filled_quote,
+            fill_sequences: (log_height.0, log_height.0),
             close_reason,
         })
     }

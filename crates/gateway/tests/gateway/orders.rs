@@ -274,6 +274,40 @@ fn an_order_from_a_gap_precedes_its_replacement_in_one_block() {
     }
 }
 
+/// The seller's ID 1 is reused within one receipt batch, and its second order has fills of both kinds.
+#[test]
+fn a_forced_closure_removes_void_fills_from_the_history() {
+    let mut gateway = TestGateway::start();
+    let place_ask = |id, price_ticks, lots| {
+        gateway
+            .execute_actions(SELLER, [Action::Place(create_ask(&gateway, id, price_ticks, lots))]);
+    };
+    let buy_lots = |lots| gateway.place_order(BUYER, Side::Buy, 200, lots);
+    place_ask(1, 100, 2);
+    buy_lots(2);
+    place_ask(1, 100, 10);
+    buy_lots(1);
+    buy_lots(2);
+    gateway.settle_fills();
+    place_ask(2, 101, 1);
+    place_ask(3, 102, 5);
+    buy_lots(9);
+    read_history(&gateway, SELLER, "");
+    gateway.cluster.lock().force_rotation();
+    for _ in 0..2 {
+        let closed =
+            ["1 null forced_closure 3", "2 null forced_closure 0", "3 null forced_closure 0"];
+        let page =
+            wait_for_orders(&gateway, SELLER, &[&["1 filled filled 2"], &closed[..]].concat());
+        let quotes = list_fields(&page["orders"], "filled_quote");
+        let lot_quote = quotes[0].parse::<u64>().unwrap() / 2;
+        assert_eq!(quotes[1..], [3 * lot_quote, 0, 0].map(|atoms| atoms.to_string()));
+        let page = read_history(&gateway, BUYER, "updated_after=0&skip_gaps=true");
+        assert_eq!(list_fields(&page["orders"], "filled_lots"), ["2", "1", "2", "0"]);
+        gateway.restart_gateway(false);
+    }
+}
+
 #[test]
 fn a_cursor_does_not_pass_a_gap_unnoticed() {
     let gateway = TestGateway::start();

@@ -17,6 +17,8 @@ use crate::{
 struct FillTotal {
     lots: u64,
     quote: u128,
+    /// The first and the last.
+    sequences: (u64, u64),
 }
 
 #[derive(Clone, Default)]
@@ -64,7 +66,15 @@ impl Feed {
                 let quote = context.ledger.get_markets()[usize::from(market.0)]
                     .compute_quote_amount(fill.price_ticks, fill.quantity_lots)
                     .expect("admission checked the maker's amounts");
-                let fills = FillTotal { lots: fill.quantity_lots, quote: quote.0.into() };
+                let fills = FillTotal {
+                    lots: fill.quantity_lots,
+                    quote: quote.0.into(),
+                    sequences: (fill_sequence, fill_sequence),
+                };
+                if self.taker_fills.lots == 0 {
+                    self.taker_fills.sequences.0 = fill_sequence;
+                }
+                self.taker_fills.sequences.1 = fill_sequence;
                 self.taker_fills.lots += fills.lots;
                 self.taker_fills.quote += fills.quote;
                 let reason = (order.remaining_lots == 0).then_some(CloseReason::Filled);
@@ -133,6 +143,7 @@ impl Feed {
             kind,
             filled_lots: fills.lots,
             filled_quote: fills.quote,
+            fill_sequences: fills.sequences,
             close_reason,
         }));
     }
