@@ -33,6 +33,20 @@ The cost: a request with two schedules is not exempt from the allowance. An acco
 Binance's countdown cancels the whole account, and so did the adapter's. Keeping that needs the account's schedule, with all three faults. So it now uses the
 session's switch. A trigger that passes on its way to the matchers used to become a cancel-all; it now becomes one cancel for each of the adapter's orders.
 
+## A countdown for one symbol
+
+A symbol's countdown cancelled the adapter's orders in every symbol, because a session has one switch.
+
+| Option, compared on paper | Verdict |
+|---|---|
+| A session for each symbol | An account has 16 switches. |
+| A switch for each market in the matchers | Exact, but each needs its own order of schedules, its own bound on late orders, and its own recovery in the adapter. It differs only when the adapter is dead, and the adapter's own switch then cancels everything anyway. |
+| The adapter cancels at the end, and the switch fires later | A countdown would end late whenever the adapter dies with the bot. |
+| **The adapter cancels shortly before the end, and then postpones the switch** | Chosen. No order outlives its countdown. |
+
+The lead is a quarter of the countdown, and at most 1 s. It must cover two round trips, because the switch may move only after the cancels' acks. If it does not, every symbol is cancelled, as before.
+A bot that renews within the lead loses that symbol's orders early. So the adapter does nothing while it has no order in another symbol.
+
 ## Traps
 
 - `Session::add_header` raises an expiry that has passed to the sequence. That would execute an order after its `recvWindow`, so the adapter rejects such a request itself.

@@ -91,6 +91,23 @@ def test_countdown_cancels_only_the_adapters_orders(adapter, countdown_ms):
     wait_for_bids(adapter, [9])
 
 
+def test_countdown_of_a_symbol_spares_the_others_unless_the_adapter_is_down(cluster, adapter):
+    restart_with_timeout(adapter, 0)
+    other_market = next(cluster.unused_markets)
+    other_symbol = f"COIN{other_market}/USD"
+    set_countdown = adapter.exchange.fapiprivate_post_countdowncancelall
+    place_bid(adapter, 10)
+    adapter.exchange.create_order(other_symbol, "limit", "buy", 1, 10)
+    wait_until(lambda: cluster.client.get_book(other_market).bids)
+    set_countdown({"symbol": other_symbol.replace("/", ""), "countdownTime": 4000})
+    wait_until(lambda: not cluster.client.get_book(other_market).bids)
+    wait_for_log_time(cluster, 2)
+    assert list_bid_prices(adapter) == [10]
+    set_countdown({"symbol": other_symbol.replace("/", ""), "countdownTime": 4000})
+    adapter.kill()
+    wait_for_bids(adapter, [])
+
+
 def test_matchers_refuse_an_order_without_the_switch(cluster, adapter):
     """A command in the adapter's session removes the switch, as a forced closure does."""
     restart_with_timeout(adapter, 3600)

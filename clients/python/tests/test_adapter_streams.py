@@ -96,14 +96,18 @@ def test_user_stream_needs_valid_signature(adapter):
         adapter.exchange.create_order(adapter.symbol, "limit", "buy", 1, 1)
         socket.send(json.dumps({"id": 2, "method": "ping"}))
         assert receive_json(socket) == {"id": 2, "status": 200, "result": {}}
+        socket.send("{")
+        assert receive_json(socket)["error"]["code"] == -1135
 
 
 def test_combined_stream_closes_instead_of_skipping(adapter):
     name = f"{adapter.symbol_id.lower()}@depth"
     with connect(f"ws://{adapter.address}/stream?streams={name}") as socket:
-        for text in ["{", json.dumps({"method": "SUBSCRIBE", "params": ["none@depth"], "id": 1})]:
-            socket.send(text)
-            assert receive_json(socket)["error"]["code"] == 2
+        socket.send("{")
+        message = "Invalid JSON: EOF while parsing an object at line 1 column 1"
+        assert receive_json(socket)["error"] == {"code": 3, "msg": message}
+        socket.send(json.dumps({"method": "SUBSCRIBE", "params": ["none@depth"], "id": 1}))
+        assert receive_json(socket)["error"]["code"] == 2
         socket.send(json.dumps({"method": "LIST_SUBSCRIPTIONS", "id": 2}))
         assert receive_json(socket) == {"id": 2, "result": [name]}
         messages = []

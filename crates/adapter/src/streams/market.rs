@@ -160,7 +160,10 @@ impl Session {
                 // A hung gateway sends nothing, like a quiet market. The tracker's calls detect it.
                 _ = is_synced.changed() => self.state.manager.check_synced()?,
                 Some((name, event)) = self.events.next() => self.handle_event(&name, event?),
-                call = socket.receive_call() => self.handle_call(call?).await?,
+                call = socket.receive_call() => match call? {
+                    Ok(call) => self.handle_call(call).await?,
+                    Err(error) => self.output.push(json!({ "id": null, "error": { "code": 3, "msg": format!("Invalid JSON: {error}") } })),
+                },
                 message = self.upstream.receive_message() => self.handle_message(message?).await?,
             }
         }

@@ -28,7 +28,7 @@ const PING_INTERVAL: Duration = Duration::from_secs(20);
 /// As on Binance, a client has a minute to answer a ping.
 const MAX_UNANSWERED_PING_COUNT: u32 = 3;
 
-/// A client's message. Malformed JSON becomes a call with an empty `method`.
+/// A client's message.
 #[derive(Default, Deserialize)]
 #[serde(default)]
 struct Call {
@@ -53,12 +53,12 @@ impl ClientSocket {
         Self { socket, next_ping_at: Instant::now() + PING_INTERVAL, unanswered_ping_count: 0 }
     }
 
-    /// Sends the pings that become due meanwhile. It is cancel-safe.
-    async fn receive_call(&mut self) -> ApiResult<Call> {
+    /// Sends the pings that become due meanwhile. It is cancel-safe. The inner error is a malformed message's.
+    async fn receive_call(&mut self) -> ApiResult<serde_json::Result<Call>> {
         loop {
             match timeout_at(self.next_ping_at, self.socket.recv()).await {
                 Ok(Some(Ok(Message::Text(text)))) => {
-                    return Ok(serde_json::from_str(&text).unwrap_or_default());
+                    return Ok(serde_json::from_str(&text));
                 }
                 Ok(Some(Ok(Message::Pong(_)))) => self.unanswered_ping_count = 0,
                 Ok(Some(Ok(_))) => {}

@@ -79,6 +79,15 @@ async fn serve_socket(
                 continue;
             }
         };
+        let call = match call {
+            Ok(call) => call,
+            Err(error) => {
+                let error =
+                    ApiError::new(Code::InvalidJson, format!("Invalid JSON request: {error}."));
+                socket.send_json(format_result(Value::Null, Err(error))).await?;
+                continue;
+            }
+        };
         let was_subscribed = events.is_some();
         let result = match execute_subscription_call(state, &call, &mut events, unit) {
             Some(result) => result,

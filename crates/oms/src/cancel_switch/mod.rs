@@ -8,6 +8,7 @@
 
 mod schedule;
 mod state;
+mod symbols;
 #[cfg(test)]
 mod tests;
 
@@ -19,6 +20,7 @@ use futures_util::future::try_join_all;
 use schedule::{Observation, Renewal, RenewalInput, Schedule, Target};
 pub use state::CancelSwitch;
 use state::SCHEDULE_KEY;
+pub use symbols::end_symbol_countdowns;
 use tokio::time::{sleep, timeout};
 
 use crate::{
@@ -177,7 +179,9 @@ pub async fn set_countdown(
     end_us: Option<u64>,
     expires_at_us: u64,
 ) -> OrderResult<()> {
-    let _guard = manager.switch.countdown_lock.lock().await;
+    let mut durations_us = manager.switch.countdown_durations_us.lock().await;
+    let duration_us = end_us.map(|end_us| end_us.saturating_sub(manager.client.get_log_time().0));
+    durations_us.extend(duration_us.map(|duration_us| (name.clone(), duration_us)));
     let (previous, outcome) = {
         let mut schedule = manager.switch.schedule.lock();
         let input = read_renewal_input(&manager);
@@ -244,15 +248,27 @@ async fn cancel_quotes(
     target: Target,
     envelope: Envelope,
 ) -> OrderResult<()> {
-    let mut actions = vec![Action::CancelAll { market: None }];
-    if !target.has_account {
-        let records =
-            manager.orders.list_open_records()?.into_iter().filter(OrderRecord::is_own_quote);
-        actions = Vec::from_iter(records.map(|record| Action::Cancel {
-            client_order_id: ClientOrderId(record.native_id),
-            market: MarketId(record.key.0),
-        }));
+    if target.has_account {
+        manager
+            .submitter
+            .submit_actions(vec![Action::CancelAll { market: None }], envelope)
+            .await?;
+        return Ok(());
     }
+    cancel_own_quotes(manager, envelope, |_| true).await
+}
+
+async fn cancel_own_quotes(
+    manager: &OrderManager,
+    envelope: Envelope,
+    is_market_selected: impl Fn(u16) -> bool,
+) -> OrderResult<()> {
+    let records = manager.orders.list_open_records()?.into_iter().filter(OrderRecord::is_own_quote);
+    let records = records.filter(|record| is_market_selected(record.key.0));
+    let actions = Vec::from_iter(records.map(|record| Action::Cancel {
+        client_order_id: ClientOrderId(record.native_id),
+        market: MarketId(record.key.0),
+    }));
     let requests = actions.chunks(MAX_ACTIONS_PER_REQUEST);
     try_join_all(requests.map(|it| manager.submitter.submit_actions(it.to_vec(), envelope)))
         .await?;

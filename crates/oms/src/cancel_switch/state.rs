@@ -1,6 +1,6 @@
 //! The switch's state, which the renewals, the orders and the clients' countdowns share.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -20,8 +20,8 @@ pub struct CancelSwitch {
     pub(super) schedule: Mutex<Schedule>,
     /// The outcome of the last renewal, for the order that waits for it.
     pub(super) renewal_outcome: watch::Sender<OrderResult<()>>,
-    /// Held for the whole of a client's call.
-    pub(super) countdown_lock: tokio::sync::Mutex<()>,
+    /// By name, as last requested. It is held for the whole of each change to a countdown.
+    pub(super) countdown_durations_us: tokio::sync::Mutex<BTreeMap<String, u64>>,
     /// This machine's time at the gateway's last healthy answer.
     pub(super) last_answer_us: Mutex<u64>,
 }
@@ -33,7 +33,7 @@ impl CancelSwitch {
             timeout,
             schedule: Schedule::restore(stored).into(),
             renewal_outcome: watch::Sender::new(Ok(())),
-            countdown_lock: Default::default(),
+            countdown_durations_us: Default::default(),
             last_answer_us: get_time_us().into(),
         })
     }

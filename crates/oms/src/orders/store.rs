@@ -180,6 +180,10 @@ impl OrderStore {
         !self.summary.lock().own_quote_keys.is_empty()
     }
 
+    pub fn has_own_quotes_outside(&self, markets: &BTreeSet<u16>) -> bool {
+        self.summary.lock().own_quote_keys.iter().any(|(_, (market, _))| !markets.contains(market))
+    }
+
     pub fn has_quotes_without_session(&self) -> bool {
         self.summary.lock().own_quote_keys.first().is_some_and(|(has_session, _)| !has_session)
     }

@@ -1,0 +1,52 @@
+//! Limits a symbol's countdown to that symbol. See `journal/adapter-session-switch.md`.
+//!
+//! The matchers' switch cancels in every symbol. So shortly before a countdown ends, the adapter cancels
+//! that symbol's orders itself, and only then postpones the switch. If it fails, the switch fires on time.
+
+use std::collections::BTreeSet;
+
+use bexley_types::SECOND_US;
+use tokio::time::sleep;
+
+use super::{MIN_POLL_INTERVAL, SCHEDULE_KEY, cancel_own_quotes, renew_switch};
+use crate::{error::OrderResult, manager::SharedManager};
+
+/// It has to cover two round trips to the matchers.
+const MAX_LEAD_US: u64 = SECOND_US;
+/// The lead of a short countdown is its duration divided by this.
+const LEAD_DIVISOR: u64 = 4;
+
+pub async fn end_symbol_countdowns(manager: SharedManager) {
+    loop {
+        if let Err(error) = end_due_countdowns(&manager).await {
+            tracing::warn!(%error, "cannot cancel the orders of a symbol whose countdown is ending");
+        }
+        sleep(MIN_POLL_INTERVAL).await;
+    }
+}
+
+async fn end_due_countdowns(manager: &SharedManager) -> OrderResult<()> {
+    let durations_us = manager.switch.countdown_durations_us.lock().await;
+    let get_lead_us = |symbol: &str| {
+        durations_us.get(symbol).map_or(MAX_LEAD_US, |us| MAX_LEAD_US.min(us / LEAD_DIVISOR))
+    };
+    let now_us = manager.client.get_log_time().0;
+    let symbols = manager.switch.schedule.lock().list_ending_countdowns(now_us, get_lead_us);
+    let mut markets = BTreeSet::new();
+    for symbol in &symbols {
+        markets.extend(manager.get_catalog().find_pair_listings(symbol)?.iter().map(|it| it.id));
+    }
+    // Without an order to spare, the switch does the same at the exact time.
+    if symbols.is_empty() || !manager.orders.has_own_quotes_outside(&markets) {
+        return Ok(());
+    }
+    let envelope = manager.submitter.create_envelope(now_us + MAX_LEAD_US);
+    cancel_own_quotes(manager, envelope, |market| markets.contains(&market)).await?;
+    {
+        let mut schedule = manager.switch.schedule.lock();
+        schedule.remove_countdowns(&symbols);
+        manager.orders.set_metadata(SCHEDULE_KEY, &*schedule);
+    }
+    renew_switch(manager);
+    Ok(())
+}
