@@ -37,10 +37,12 @@ A client that sends no pong for a minute is disconnected, as on Binance. Without
 
 The addresses of a gateway's host name share the connect timeout. The test resolves a name to a listener with a full backlog, which answers no SYN, and then to a working one.
 
-## Left as it is
+## A cancel that needs no fill
 
-- `cancelRestrictions=ONLY_NEW` is refused. A check in the adapter would race with a fill, and then report a cancel that the client forbade. It needs a conditional cancel in
-  the matchers, which is a new signed action.
-- A countdown cancels in every symbol. The matchers hold it, so that it also fires when the adapter has died, and a session has one scheduled cancel, without a market.
-  A timer in the adapter could cancel one symbol, but would miss its deadline whenever the adapter or its link fails together with the bot. Cancelling too much is the
-  safer error. A fix needs a session for each symbol, or a schedule for each market in the matchers. Neither was built.
+`cancelRestrictions=ONLY_NEW` was first refused, because a check in the adapter would race with a fill. No sequence of existing actions helps: `AmendTotal` cancels when much has filled, which is the opposite condition.
+So rules version 4 has `CancelUnfilled`. It can leave its order open, so it neither supersedes that order nor skips the allowance, as a cancel does. It is sequenced and charged as an amend, which needed no change in admission.
+
+## Left out
+
+- `allOrderList` needs an index of lists, or else scans every order of every market. `listStatus` repeats what the two orders' reports say with their `orderListId`. Neither was built.
+- A symbol's countdown was [fixed later](adapter-session-switch.md#a-countdown-for-one-symbol).

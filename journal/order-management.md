@@ -29,9 +29,6 @@ The test of the Python client of 0.1.0 was deleted. The upgrade fault test runs 
 
 Two libraries were rejected by reading. `hdrhistogram` has no rank for a miss, so the 60-line histogram would keep most of its code. The Prometheus parser is 6 lines.
 
-## Not done: a countdown for one symbol
+## Done later
 
-The matchers hold one switch for each session. If the adapter cancelled one symbol's orders by itself, the switch would have to fire later as a fallback, and a countdown would end late whenever the adapter is dead.
-A session for each symbol would lose the order between symbols, and an account has only 16 switches. The fix is an optional market in `ScheduleSessionCancel`.
-
-`cancelRestrictions=ONLY_NEW` likewise needs the engine: a cancel that fails if the order's `filled_lots` is not 0. Such a cancel can fail, so it must not supersede its order or skip the allowance as other cancels do.
+A [countdown for one symbol](adapter-session-switch.md#a-countdown-for-one-symbol), and [`cancelRestrictions=ONLY_NEW`](adapter-binance-forms.md#a-cancel-that-needs-no-fill).

@@ -108,13 +108,20 @@ def test_rate_limits_and_their_headers(adapter):
 
 
 def test_cancel_restrictions(adapter):
-    query = f"orderId={call_json(adapter, 'POST', 'order', BUY)['orderId']}"
-    for restriction, expected_code in [("ONLY_NEW", -1145), ("ONLY_PARTIALLY_FILLED", -2011)]:
-        cancel = f"{query}&cancelRestrictions={restriction}"
-        assert call_json(adapter, "DELETE", "order", cancel)["code"] == expected_code
+    def cancel_order(query, restriction):
+        answer = call_json(adapter, "DELETE", "order", f"{query}&cancelRestrictions={restriction}")
+        return answer.get("status") or (answer["code"], answer["msg"])
+
+    refusal = (-2011, "Order was not canceled due to cancel restrictions.")
+    filled, unfilled = (
+        f"orderId={call_json(adapter, 'POST', 'order', BUY)['orderId']}" for _ in range(2)
+    )
+    assert cancel_order(filled, "ONLY_PARTIALLY_FILLED") == refusal
     adapter.place_native_order(Side.SELL, 1, 0.5)
-    wait_until(lambda: call_json(adapter, "GET", "order", query)["status"] == "PARTIALLY_FILLED")
-    assert call_json(adapter, "DELETE", "order", cancel)["status"] == "CANCELED"
+    assert cancel_order(filled, "ONLY_NEW") == refusal
+    wait_until(lambda: call_json(adapter, "GET", "order", filled)["status"] == "PARTIALLY_FILLED")
+    assert cancel_order(filled, "ONLY_PARTIALLY_FILLED") == "CANCELED"
+    assert cancel_order(unfilled, "ONLY_NEW") == "CANCELED"
 
 
 def test_klines_in_a_time_zone(adapter):

@@ -5,7 +5,7 @@ import pytest
 from cluster_support import run_cluster
 from harness import TIMEOUT_S, wait_until
 
-from bexley import ActionError, Ioc, Side, Trigger, TriggerDirection
+from bexley import ActionError, CancelUnfilled, Ioc, Side, Trigger, TriggerDirection
 
 
 @pytest.fixture(scope="module")
@@ -53,6 +53,22 @@ def test_buy_with_a_stop_and_a_take_profit(cluster):
     closes = {it.client_order_id: (it.close_reason, it.trigger) for it in records}
     assert closes[first_id] == ("replaced", Trigger(TriggerDirection.BELOW, 92))
     assert closes[stop_id] == ("filled", Trigger(TriggerDirection.BELOW, 95))
+
+
+def test_cancel_of_an_unfilled_order_only(cluster):
+    market = next(cluster.unused_markets)
+    maker, taker = (cluster.create_trader(account) for account in (market, market - 1))
+    filled_id, *unfilled_ids = (
+        maker.place_order(market, Side.SELL, price_ticks=100, quantity_lots=5).client_order_id
+        for _ in range(3)
+    )
+    taker.place_order(market, Side.BUY, price_ticks=100, quantity_lots=2)
+    with pytest.raises(ActionError, match="filled 2 lots"):
+        maker.submit_action(CancelUnfilled(filled_id, market))
+    maker.submit_action(CancelUnfilled(unfilled_ids[0], market))
+    command = f"order cancel --account {market} --market {market} --only-unfilled"
+    cluster.run_command(f"{command} --client-order-id {unfilled_ids[1]}")
+    wait_until(lambda: cluster.client.get_book(market).asks == [[100, 3]])
 
 
 def call_json(adapter, *arguments, **options):

@@ -15,6 +15,8 @@ use bexley_oms::{OrderError, RENEWAL_ADVICE, orders::StoreError};
 use bexley_types::{ActionError, RequestError, SECOND_US};
 use serde::Serialize;
 
+const RESTRICTED_CANCEL_MESSAGE: &str = "Order was not canceled due to cancel restrictions.";
+
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
     #[error("cannot listen on {address}: {source}")]
@@ -142,6 +144,9 @@ impl From<ActionError> for ApiError {
                 &format!("The account's lock deadline is too near. {RENEWAL_ADVICE}")
             }
             ActionError::OrderNotResting { .. } => return Self::for_unknown_order(),
+            ActionError::OrderHasFills { .. } => {
+                return Self::new(Code::CancelRejected, RESTRICTED_CANCEL_MESSAGE);
+            }
             ActionError::TooManyOpenOrders { .. } => {
                 return Self::for_filter("EXCHANGE_MAX_NUM_ORDERS", error);
             }
@@ -184,9 +189,7 @@ impl From<OrderError> for ApiError {
                 let detail = format!("quoteOrderQty trades a quantity of {quantity}");
                 return Self::for_filter("MARKET_LOT_SIZE", detail);
             }
-            OrderError::OrderUnfilled => {
-                (Code::CancelRejected, "Order was not canceled due to cancel restrictions.")
-            }
+            OrderError::OrderUnfilled => (Code::CancelRejected, RESTRICTED_CANCEL_MESSAGE),
             OrderError::AmendRaisesQuantity { max_quantity_lots: None } => {
                 (Code::AmendRejected, AMEND_INCREASE)
             }

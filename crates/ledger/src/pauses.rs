@@ -103,6 +103,11 @@ impl Pauses {
         let all_markets = || (0..listings.markets.len() as u16).map(MarketId).collect();
         let markets = command.markets.clone().unwrap_or_else(all_markets);
         markets.iter().try_for_each(|market| listings.get_market(*market).map(drop))?;
+        let is_open =
+            |market| listings.get_market(market).is_ok_and(|it| it.status == MarketStatus::Open);
+        if !markets.iter().any(|market| is_open(*market) || self.ends.contains_key(market)) {
+            return Err(ErrorCode::NoMarketToPause.into());
+        }
         let end = self.charge_budget(clock, clock.add_us(command.duration_us))?;
         self.first_end = if self.ends.is_empty() { end } else { self.first_end.min(end) };
         let ends = Arc::make_mut(&mut self.ends);

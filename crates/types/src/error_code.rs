@@ -193,5 +193,7 @@ framed_enum! {
              of at least a second"
         )]
         InvalidAuctionRules,
+        #[error("none of the markets is open or paused; a pause leaves the status that governance has set")]
+        NoMarketToPause,
     }
 }

@@ -121,6 +121,9 @@ framed_enum! {
         MoveLocked { recipient: AccountId, asset: AssetId, amount: Amount },
         /// A stop order, one of a one-cancels-other pair, a replacement, or an order for a quote amount.
         PlaceWithOptions { order: NewOrder, options: OrderOptions },
+        /// Cancels the order only if it has no fill. It may leave the order open, so sessions, allowances
+        /// and backpressure treat it as an amend.
+        CancelUnfilled { client_order_id: ClientOrderId, market: MarketId },
     }
 }
 
@@ -174,6 +177,7 @@ impl Action {
             | Self::PlaceWithOptions { order: NewOrder { client_order_id, market, .. }, .. }
             | Self::Amend { client_order_id, market, .. }
             | Self::AmendTotal { client_order_id, market, .. }
+            | Self::CancelUnfilled { client_order_id, market }
             | Self::Cancel { client_order_id, market } => Some((client_order_id, market)),
             _ => None,
         }
@@ -208,7 +212,8 @@ impl Action {
             | Self::FenceAccount
             | Self::SuspendKey { .. }
             | Self::MoveLocked { .. }
-            | Self::PlaceWithOptions { .. } => RulesVersion::V4,
+            | Self::PlaceWithOptions { .. }
+            | Self::CancelUnfilled { .. } => RulesVersion::V4,
         }
     }
 }

@@ -146,6 +146,8 @@ framed_enum! {
              order while it uncrosses"
         )]
         MarketInAuction { market: MarketId, ends_at: Timestamp },
+        #[error("the order has filled {filled_lots} lots, so it was not cancelled")]
+        OrderHasFills { filled_lots: u64 },
     }
 }
 

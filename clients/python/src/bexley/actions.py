@@ -215,6 +215,15 @@ class MoveLocked(Framed):
     amount: U64
 
 
+@dataclass(frozen=True)
+class CancelUnfilled(Framed):
+    """Cancels an order that has no fill. It counts as an amend, and needs rules version 4."""
+
+    VARIANT_INDEX: ClassVar[int] = 13
+    client_order_id: U64
+    market: U16
+
+
 Action = (
     Place
     | Amend
@@ -229,6 +238,7 @@ Action = (
     | SuspendKey
     | PlaceWithOptions
     | MoveLocked
+    | CancelUnfilled
 )
 
 
@@ -251,10 +261,11 @@ class Request:
 
     def has_order(self) -> bool:
         """Returns whether it places, amends or unlocks. Any other counts as a cancel."""
-        return any(isinstance(it, (Place, Amend, AmendTotal, Unlock)) for it in self.actions)
+        order_actions = (Place, Amend, AmendTotal, CancelUnfilled, Unlock)
+        return any(isinstance(it, order_actions) for it in self.actions)
 
     def list_client_order_ids(self) -> list[int]:
-        order_actions = (Place, Amend, AmendTotal, Cancel)
+        order_actions = (Place, Amend, AmendTotal, Cancel, CancelUnfilled)
         return [it.client_order_id for it in self.actions if isinstance(it, order_actions)]
 
 

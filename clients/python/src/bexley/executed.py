@@ -50,7 +50,7 @@ _ERROR_CODE_NAMES = """
     ZeroTimeout ClosureCancelLimitReached InvalidRegions InvalidListingChangeCount
     TooManyAvailableAssets InvalidSubaccountName SubaccountLimitReached ParentAccountRequired
     InvalidPauseDuration InvalidPausedMarketCount PauseBudgetExhausted PauseTooFrequent
-    InvalidAuctionRules
+    InvalidAuctionRules NoMarketToPause
 """
 _ERROR_CODES = _define_variants(52, **{name: [] for name in _ERROR_CODE_NAMES.split()})
 # These errors and codes consume no sequence and no idempotency key.

@@ -42,6 +42,7 @@ const AnyAction = union(
       replaces: option(u64),
       max_quote_atoms: option(u64),
     },
+    cancel_unfilled: ORDER_FIELDS,
   },
   7,
 );

@@ -176,7 +176,7 @@ const ERROR_CODES = `
   closure_cancel_limit_reached invalid_regions invalid_listing_change_count too_many_available_assets
   invalid_subaccount_name subaccount_limit_reached parent_account_required invalid_pause_duration
   invalid_paused_market_count pause_budget_exhausted pause_too_frequent
-  invalid_auction_rules`;
+  invalid_auction_rules no_market_to_pause`;
 const ErrorCode = union(
   Object.fromEntries(Array.from(ERROR_CODES.matchAll(/\w+/g), ([code]) => [code, {}])),
   52,

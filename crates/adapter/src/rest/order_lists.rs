@@ -117,7 +117,7 @@ pub async fn cancel_list(
     let open_record = records.iter().find(|record| record.is_open() && !record.is_off_book());
     let order_id = Some(open_record.ok_or_else(ApiError::for_unknown_order)?.key.1);
     let selector = OrderSelector { listings, order_id, name: None };
-    let request = CancelRequest { selector, name, requires_fill: false };
+    let request = CancelRequest { selector, name, requires_fill: false, requires_no_fill: false };
     request.cancel_order(&state.manager, slot, expires_at_us).await?;
     let (deadline, mut closed_records) = (Instant::now() + SETTLEMENT_TIMEOUT, Vec::new());
     for record in records {

@@ -66,7 +66,7 @@ pub async fn cancel_order(
 ) -> JsonResult {
     let listings = state.take_pair_listings(&mut parameters)?;
     let keys = ["orderId", "origClientOrderId", "newClientOrderId"];
-    let request = take_cancel(listings, &mut parameters, keys)?;
+    let request = take_cancel(&state, listings, &mut parameters, keys)?;
     parameters.finish()?;
     let (slot, expires_at_us) =
         (state.manager.reserve_slot(None)?, state.manager.compute_expiry_us(deadline_us));
@@ -74,7 +74,7 @@ pub async fn cancel_order(
     report_cancel(&state, key, unit).await.map(Json)
 }
 
-/// Like the call of Binance's futures. Each symbol has a countdown, but it cancels in all of them.
+/// Like the call of Binance's futures. A countdown without a symbol cancels in all of them.
 pub async fn set_cancel_countdown(
     State(state): State<SharedState>,
     Signed { mut parameters, deadline_us }: Signed,
@@ -129,7 +129,7 @@ pub async fn replace_order(
     let mode: ReplaceMode = parameters.require_enum("cancelReplaceMode", Code::InvalidParameter)?;
     let keys = ["cancelOrderId", "cancelOrigClientOrderId", "cancelNewClientOrderId"];
     let listings = state.manager.get_catalog().find_pair_listings(&order.request.listing.symbol)?;
-    let cancel = take_cancel(listings, &mut parameters, keys)?;
+    let cancel = take_cancel(&state, listings, &mut parameters, keys)?;
     parameters.finish()?;
     let slot = state.manager.reserve_slot(Some(&order.request.terms.name))?;
     let expires_at_us = state.manager.compute_expiry_us(deadline_us);
@@ -175,6 +175,7 @@ fn format_replacement(
 }
 
 fn take_cancel(
+    state: &AdapterState,
     listings: Vec<Arc<Listing>>,
     parameters: &mut Parameters,
     [id_key, order_name_key, cancel_name_key]: [&str; 3],
@@ -182,13 +183,14 @@ fn take_cancel(
     let selector = take_selector(listings, parameters, [id_key, order_name_key])?;
     let code = Code::InvalidCancelRestrictions;
     let restriction = parameters.take_enum("cancelRestrictions", code)?;
-    if restriction == Some(CancelRestriction::OnlyNew) {
-        let message = "Invalid cancelRestrictions: ONLY_NEW is not supported, because the order \
-                could fill before the matchers execute the cancel.";
+    let requires_no_fill = restriction == Some(CancelRestriction::OnlyNew);
+    if requires_no_fill && !state.manager.get_catalog().has_order_options() {
+        let message = "Invalid cancelRestrictions: ONLY_NEW needs rules version 4.";
         return Err(ApiError::new(code, message));
     }
     let name = take_order_name(parameters, cancel_name_key)?;
-    Ok(CancelRequest { selector, name, requires_fill: restriction.is_some() })
+    let requires_fill = restriction.is_some() && !requires_no_fill;
+    Ok(CancelRequest { selector, name, requires_fill, requires_no_fill })
 }
 
 /// Waits for the order's earlier fills, so that `executedQty` is final.

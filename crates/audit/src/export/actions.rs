@@ -279,6 +279,10 @@ pub fn convert_action(action: Action, market_count: u16) -> (Vec<Action>, bool) 
             let markets = (0..market_count).map(|index| Some(MarketId(index)));
             (markets.map(|market| Action::CancelAll { market }).collect(), true)
         }
+        // One that found a fill has not reached the book.
+        Action::CancelUnfilled { client_order_id, market } => {
+            (vec![Action::Cancel { client_order_id, market }], true)
+        }
         Action::Amend { .. } | Action::Cancel { .. } | Action::CancelAll { .. } => {
             (vec![action], true)
         }

@@ -48,7 +48,13 @@ enum OrderAction {
         quantity: AmendedQuantity,
     },
     /// Cancel a resting order
-    Cancel(OrderSelector),
+    Cancel {
+        #[command(flatten)]
+        order: OrderSelector,
+        /// Fail instead if the order has a fill
+        #[arg(long)]
+        only_unfilled: bool,
+    },
     /// Cancel the account's resting orders
     CancelAll {
         /// The market's ID [default: every market]
@@ -212,9 +218,13 @@ impl OrderCommand {
                 }
                 (None, None) => unreachable!("clap requires one quantity"),
             },
-            OrderAction::Cancel(OrderSelector { market, client_order_id }) => {
-                Action::Cancel { client_order_id, market }
-            }
+            OrderAction::Cancel {
+                order: OrderSelector { market, client_order_id },
+                only_unfilled,
+            } => match only_unfilled {
+                true => Action::CancelUnfilled { client_order_id, market },
+                false => Action::Cancel { client_order_id, market },
+            },
             OrderAction::CancelAll { market } => Action::CancelAll { market },
             OrderAction::Fence => Action::FenceAccount,
             OrderAction::CancelAfterClosure { after_s } => {
@@ -281,7 +291,8 @@ async fn execute_and_print(
     output: Output,
 ) -> Result<()> {
     let effect = execute_action(client, trader, action).await;
-    if let Some((client_order_id, _)) = action.get_order_key().filter(|_| !action.is_cancel()) {
+    let is_cancel = action.is_cancel() || matches!(action, Action::CancelUnfilled { .. });
+    if let Some((client_order_id, _)) = action.get_order_key().filter(|_| !is_cancel) {
         let effect = effect.with_context(|| format!("client_order_id {client_order_id}"))?;
         return print_effect(client_order_id, &action, effect, output);
     }

@@ -62,7 +62,10 @@ fn no_pause_changes_a_status_that_governance_has_set() {
     pause_markets(&mut chain, None, MINUTE_US).unwrap();
     assert_eq!(run_proposal(&mut chain, set_status(1, CancelOnly)), APPLIED);
     assert_eq!(run_proposal(&mut chain, DelistMarket { market: MarketId(2) }), APPLIED);
-    pause_markets(&mut chain, None, MINUTE_US).unwrap();
+    for market in [None, Some(0), Some(1)] {
+        let expected = Err(ErrorCode::NoMarketToPause.into());
+        assert_eq!(pause_markets(&mut chain, market, MINUTE_US), expected);
+    }
     chain.advance_clock(2 * MINUTE_US);
     assert_eq!(list_market_statuses(&chain), [Halted, CancelOnly, Halted]);
 }

@@ -53,9 +53,15 @@ impl MatchingEngine {
                 self.books.close_order(slot, CloseReason::UserCancel, &mut self.events);
                 Ok(ActionEffect::Order(OrderEffect::default()))
             }
-            Action::Cancel { client_order_id, market } => {
+            Action::Cancel { client_order_id, market }
+            | Action::CancelUnfilled { client_order_id, market } => {
                 self.risk.find_market(market)?;
                 let slot = self.find_slot_in_market((account, client_order_id), market)?;
+                if matches!(action, Action::CancelUnfilled { .. })
+                    && let filled_lots @ 1.. = self.books.get_order(slot).get_filled_lots()
+                {
+                    return Err(ActionError::OrderHasFills { filled_lots });
+                }
                 self.books.close_order(slot, CloseReason::UserCancel, &mut self.events);
                 Ok(ActionEffect::Cancelled { order_count: 1 })
             }

@@ -194,8 +194,8 @@ fn engine_equals_reference_matcher() {
     let results: BTreeSet<_> = (0..SEED_COUNT)
         .flat_map(|seed| Comparison::run_seed(seed, None).unwrap_or_else(|error| panic!("{error}")))
         .collect();
-    // 6 effects, and 27 errors. The others need key limits, market limits, or many sessions or keys.
-    assert_eq!(results.len(), 6 + 27, "{results:?}");
+    // 6 effects, and 28 errors. The others need key limits, market limits, or many sessions or keys.
+    assert_eq!(results.len(), 6 + 28, "{results:?}");
 }
 
 #[test]

@@ -255,7 +255,8 @@ impl RandomTraffic {
                 Action::AmendTotal { client_order_id, market, price_ticks, total_quantity_lots }
             }
             70..86 => Action::Amend { client_order_id, market, price_ticks, quantity_lots },
-            86..95 => Action::Cancel { client_order_id, market },
+            86..93 => Action::Cancel { client_order_id, market },
+            93..95 => Action::CancelUnfilled { client_order_id, market },
             95 => Action::CancelAll { market: self.choose_value(&[None, Some(market)]) },
             96 => Action::ScheduleCancelAll { trigger_at: self.choose_value(&[None, Some(time)]) },
             100 => Action::FenceAccount,

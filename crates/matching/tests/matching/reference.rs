@@ -292,6 +292,15 @@ impl Reference {
                 self.orders.remove(self.find_order(account, client_order_id, market)?);
                 Ok(ActionEffect::Cancelled { order_count: 1 })
             }
+            Action::CancelUnfilled { client_order_id, market } => {
+                self.find_market(market)?;
+                let index = self.find_order(account, client_order_id, market)?;
+                match self.orders[index].filled_lots {
+                    0 => _ = self.orders.remove(index),
+                    filled_lots => return Err(ActionError::OrderHasFills { filled_lots }),
+                }
+                Ok(ActionEffect::Cancelled { order_count: 1 })
+            }
             Action::CancelAll { market } => {
                 self.find_market(market.unwrap_or_default())?;
                 let is_cancelled = |order: &ReferenceOrder| {

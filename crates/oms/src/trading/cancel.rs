@@ -21,6 +21,8 @@ pub struct CancelRequest {
     pub name: Option<String>,
     /// Whether only an order with a settled fill is cancelled.
     pub requires_fill: bool,
+    /// Whether only an order without a matched fill is cancelled. It needs rules version 4.
+    pub requires_no_fill: bool,
 }
 
 /// The results of a replacement's cancel and order. Neither is ambiguous.
@@ -41,7 +43,9 @@ impl CancelRequest {
         if !slot.wait_briefly_for_predecessors().await && !self.can_pass_calls(manager, &slot)? {
             slot.wait_for_predecessors().await;
         }
-        let outcome = submit_cancel(manager, &self.find_target(manager)?, expires_at_us);
+        let requires_no_fill = self.requires_no_fill;
+        let outcome =
+            submit_cancel(manager, &self.find_target(manager)?, requires_no_fill, expires_at_us);
         drop(slot);
         outcome.await
     }
@@ -58,14 +62,17 @@ impl CancelRequest {
     ) -> OrderResult<Replacement> {
         slot.mark_cancel();
         slot.wait_for_barriers(self.selector.name.as_deref()).await;
+        let requires_no_fill = self.requires_no_fill;
         let target = self.find_target(manager);
         if let Ok(target) = &target
             && stops_on_failure
+            && !requires_no_fill
             && is_replaceable(manager, target, order)
         {
             return replace_atomically(manager, slot, target, order, expires_at_us).await;
         }
-        let submission = target.map(|target| submit_cancel(manager, &target, expires_at_us));
+        let submission =
+            target.map(|target| submit_cancel(manager, &target, requires_no_fill, expires_at_us));
         slot.let_cancels_pass();
         let cancelled_key = raise_ambiguous(async { submission?.await }.await)?;
         let mut placement = None;
@@ -104,22 +111,26 @@ impl CancelRequest {
 }
 
 /// Yields the cancel of `target`, and then that of the other order in its list.
-fn iter_cancels(target: &OrderRecord) -> impl Iterator<Item = Action> {
+fn iter_cancels(target: &OrderRecord, requires_no_fill: bool) -> impl Iterator<Item = Action> {
     let members = target.order_list.iter().flat_map(|list| list.order_ids);
     let ids = std::iter::once(target.native_id).chain(members.filter(|id| *id != target.native_id));
-    ids.map(|id| Action::Cancel {
-        client_order_id: ClientOrderId(id),
-        market: MarketId(target.key.0),
+    let market = MarketId(target.key.0);
+    ids.map(ClientOrderId).map(move |client_order_id| match requires_no_fill {
+        true => Action::CancelUnfilled { client_order_id, market },
+        false => Action::Cancel { client_order_id, market },
     })
 }
 
 fn submit_cancel(
     manager: &OrderManager,
     target: &OrderRecord,
+    requires_no_fill: bool,
     expires_at_us: u64,
 ) -> impl Future<Output = OrderResult<OrderKey>> + use<> {
     let (key, envelope) = (target.key, manager.submitter.create_envelope(expires_at_us));
-    let outcome = manager.submitter.submit_actions(iter_cancels(target).collect(), envelope);
+    let outcome = manager
+        .submitter
+        .submit_actions(iter_cancels(target, requires_no_fill).collect(), envelope);
     async move { Ok(select_result(&outcome.await, 0).map(|_| key)?) }
 }
 
@@ -146,7 +157,7 @@ async fn replace_atomically(
     let (record, envelope) = match raise_ambiguous(prepared)? {
         Ok(prepared) => prepared,
         Err(error) => {
-            let outcome = submit_cancel(manager, target, expires_at_us);
+            let outcome = submit_cancel(manager, target, false, expires_at_us);
             drop(slot);
             let cancelled_key = raise_ambiguous(outcome.await)?;
             let placement = cancelled_key.is_ok().then_some(Err(error));
@@ -155,7 +166,7 @@ async fn replace_atomically(
     };
     let replacement = order.create_action(&record, None, Some(ClientOrderId(target.native_id)));
     let _guard = manager.unanswered_orders.read().await;
-    let actions = std::iter::once(replacement).chain(iter_cancels(target)).collect();
+    let actions = std::iter::once(replacement).chain(iter_cancels(target, false)).collect();
     let outcome = manager.submitter.submit_actions(actions, envelope);
     drop(slot);
     let ack = outcome.await;

@@ -241,6 +241,12 @@ impl Simulation {
             (2, Some(NewOrder { client_order_id, market, .. })) => {
                 Action::Cancel { client_order_id, market }
             }
+            (3, Some(NewOrder { client_order_id, market, .. }))
+                if quantity_lots.is_multiple_of(3)
+                    && self.checkers.ledger.get_rules_version() >= RulesVersion::V4 =>
+            {
+                Action::CancelUnfilled { client_order_id, market }
+            }
             (3, Some(NewOrder { client_order_id, market, .. })) => {
                 Action::Amend { client_order_id, market, price_ticks, quantity_lots }
             }

@@ -234,7 +234,8 @@ impl SessionSequences {
             Action::Place(_)
             | Action::PlaceWithOptions { .. }
             | Action::Amend { .. }
-            | Action::AmendTotal { .. } => {
+            | Action::AmendTotal { .. }
+            | Action::CancelUnfilled { .. } => {
                 is_below_floor || self.is_order_covered(session, action, log_time)
             }
             Action::Unlock { .. } | Action::MoveLocked { .. } => is_below_floor,
