@@ -164,6 +164,10 @@ pub enum ChainMessage<P> {
     LimitResponse {
         limit_bytes: u32,
     },
+    /// To a member's neighbors, from rules version 4 on: it has the root of the checkpoint at `height`.
+    ScanFinished {
+        height: BlockHeight,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

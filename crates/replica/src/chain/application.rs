@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bexley_crypto::{Committee, SharedCrypto};
 use bexley_types::{
     Block, BlockHeader, BookGeneration, Digest, Epoch, FinalizedBlock, GenesisHeader,
-    MonotonicTime, NodeKey, Payload, Tier,
+    MonotonicTime, NodeKey, Payload, RulesVersion, Tier,
 };
 
 use super::ChainCompletion;
@@ -98,6 +98,9 @@ pub(crate) trait Application: Sized + 'static {
     fn apply_outcome(&mut self, context: &mut Context<'_>, outcome: Outcome<Self>);
 
     fn get_committee(&self, epoch: Epoch) -> Option<Arc<Committee>>;
+
+    /// Returns that of the last executed block.
+    fn get_rules_version(&self) -> RulesVersion;
 
     /// Returns `get_committee` for a job.
     fn create_committee_lookup(&self) -> CommitteeLookup {

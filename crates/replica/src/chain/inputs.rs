@@ -1,6 +1,6 @@
 //! Passes a chain's messages, completions and polls to its components, and acts on their events.
 
-use bexley_types::{FinalizedBlock, MonotonicTime, NodeKey, Vote};
+use bexley_types::{FinalizedBlock, MonotonicTime, NodeKey, RulesVersion, Vote};
 
 use super::{
     Application, Chain, ChainCompletion,
@@ -11,6 +11,12 @@ use super::{
     voter::{Voter, VoterEvent},
 };
 use crate::{ChainMessage, ProvenBlock, context::Context};
+
+/// Returns the members with which this one exchanges `ScanFinished`. Older releases cannot decode it.
+fn list_report_peers<'a, A: Application>(voter: &'a Voter<A>, application: &A) -> &'a [NodeKey] {
+    let has_reports = application.get_rules_version() >= RulesVersion::V4;
+    voter.get_neighbors().filter(|_| has_reports).unwrap_or_default()
+}
 
 impl<A: Application> Chain<A> {
     pub fn handle_message(
@@ -66,6 +72,10 @@ impl<A: Application> Chain<A> {
             ChainMessage::StoredHeights(runs) => history.handle_stored_heights(sender, runs),
             ChainMessage::Ancestors { end_height, encoded_blocks: blocks } => {
                 history.handle_ancestors(context, state, application, sender, end_height, blocks);
+            }
+            ChainMessage::ScanFinished { height } => {
+                let report_peers = list_report_peers(voter, application);
+                self.checkpoints.record_report(report_peers, sender, height);
             }
             // The matcher role takes the answers to its own query.
             ChainMessage::CurrentView { .. } => {}
@@ -199,6 +209,8 @@ impl<A: Application> Chain<A> {
             self.synchronizer.poll_tip_probe(context, &self.state, self.backlog.get_final_height());
         }
         self.checkpoints.poll::<A>(context);
+        let report_peers = list_report_peers(&self.voter, application);
+        self.checkpoints.send_due_report::<A>(context, self.state.get_header(), report_peers);
         self.poll_download(context, application);
         if self.accepts_blocks() {
             let max_generation = self.synchronizer.get_started_generation();
@@ -211,7 +223,8 @@ impl<A: Application> Chain<A> {
     fn poll_proposals(&mut self, context: &mut Context<'_>, application: &mut A) {
         let Some(view) = self.voter.get_view().filter(|_| self.accepts_blocks()) else { return };
         let Self { state, checkpoints, backlog, voter, proposer, .. } = self;
-        let inputs = ProposalInputs { state, checkpoints, backlog, application };
+        let report_peers = list_report_peers(voter, application);
+        let inputs = ProposalInputs { state, checkpoints, report_peers, backlog, application };
         if let Some(review) = proposer.poll_verification(context, inputs, view) {
             if let Some(proposal) = review.unlogged {
                 backlog.add_logged_block(proposal.block.clone(), &proposal.payloads);
@@ -225,7 +238,8 @@ impl<A: Application> Chain<A> {
         }
 
         let Self { state, checkpoints, backlog, voter, proposer, .. } = self;
-        let inputs = ProposalInputs { state, checkpoints, backlog, application };
+        let report_peers = list_report_peers(voter, application);
+        let inputs = ProposalInputs { state, checkpoints, report_peers, backlog, application };
         let view = voter.get_view().unwrap_or(view);
         if let Some(proposal) = proposer.poll_build(context, inputs, view) {
             backlog.add_logged_block(proposal.block.clone(), &proposal.payloads);

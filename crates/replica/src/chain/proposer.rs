@@ -2,7 +2,7 @@
 
 use bexley_types::{
     Block, BlockHeader, BlockReference, Digest, Epoch, MAX_BLOCK_BATCH_BYTES,
-    MAX_TRANSACTIONS_PER_BLOCK, MemberIndex, MonotonicTime, Payload, Timestamp, View,
+    MAX_TRANSACTIONS_PER_BLOCK, MemberIndex, MonotonicTime, NodeKey, Payload, Timestamp, View,
 };
 
 use super::{
@@ -49,6 +49,8 @@ pub(super) struct Review<P> {
 pub(super) struct ProposalInputs<'a, A: Application> {
     pub state: &'a ChainState,
     pub checkpoints: &'a Checkpoints,
+    /// See `Checkpoints::find_publishable_root`.
+    pub report_peers: &'a [NodeKey],
     pub backlog: &'a mut Backlog<A>,
     pub application: &'a mut A,
 }
@@ -203,13 +205,19 @@ impl<A: Application> ProposalInputs<'_, A> {
             return None;
         }
         let height = parent.height.next();
-        let root = self.checkpoints.get_root(parent.checkpoints.started_height);
         let parameters = &context.environment.genesis.parameters;
         // Voters of release 0.3.0 may have nullified the previous view for the optional step.
         let is_next_view = request.view == parent_view.next();
         let checkpoints = match is_next_view && self.application.precedes_book_start(parent) {
-            true => advance_suspended_checkpoints(parameters, parent, timestamp, root),
-            false => advance_checkpoints(parameters, parent, timestamp, root),
+            true => {
+                let root = self.checkpoints.get_root(parent.checkpoints.started_height);
+                advance_suspended_checkpoints(parameters, parent, timestamp, root)
+            }
+            false => {
+                let root =
+                    self.checkpoints.find_publishable_root(parameters, parent, self.report_peers);
+                advance_checkpoints(parameters, parent, timestamp, root)
+            }
         };
         let header = BlockHeader {
             epoch,

@@ -11,7 +11,8 @@ use bexley_ledger::{BlockError, KeyDirectory, Ledger, LedgerRestorer, SignatureV
 use bexley_types::{
     ArchiveNode, Block, BlockHeader, BlockHeight, BookGeneration, Digest, Epoch, EpochStart,
     EpochStatus, GenesisHeader, MAX_BLOCK_BATCH_BYTES, MatcherSet, MonotonicTime, NodeKey, Payload,
-    ReceiptBatch, ReceiptOutcome, SettlementBlock, Tier, Transaction, client_protocol::EpochView,
+    ReceiptBatch, ReceiptOutcome, RulesVersion, SettlementBlock, Tier, Transaction,
+    client_protocol::EpochView,
 };
 
 use super::{
@@ -457,6 +458,10 @@ impl Application for SettlementApplication {
 
     fn is_trusted_tip(&self, tip: &Block) -> bool {
         self.tracker.is_current(tip.get_header())
+    }
+
+    fn get_rules_version(&self) -> RulesVersion {
+        self.get_view().finalized.get_rules_version()
     }
 
     fn precedes_book_start(&self, parent: &BlockHeader) -> bool {

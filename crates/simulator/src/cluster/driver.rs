@@ -53,7 +53,7 @@ pub(crate) struct Process {
     pub(super) requested_record_count: u64,
     /// The vote log and the background jobs each have one thread.
     pub vote_log_busy_until_us: u64,
-    pub(super) background_busy_until_us: u64,
+    pub(crate) background_busy_until_us: u64,
 }
 
 impl Process {

@@ -2,6 +2,7 @@
 //! Every checker runs, and each script ends with the convergence goals.
 
 mod catch_up;
+mod checkpoints;
 mod history;
 mod lease;
 mod near_leaders;

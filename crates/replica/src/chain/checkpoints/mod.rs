@@ -1,13 +1,14 @@
 //! Checkpoints: when they start and are published, and the snapshots behind them.
 //!
 //! A block starts a checkpoint of the state after it. Each node scans that state in the
-//! background. A leader that has the root publishes it once `checkpoint_delay_us` has passed, and
-//! voters compare it with their own. A snapshot's chunk 0 is the block's header.
+//! background. A leader publishes the root once `checkpoint_delay_us` has passed and a quorum has it,
+//! and voters compare it with their own. A snapshot's chunk 0 is the block's header.
 
 mod chunk_reader;
 mod leases;
 mod loading;
 mod local;
+mod publication;
 mod reload;
 mod rules;
 mod scan;
@@ -16,11 +17,13 @@ mod stride;
 use std::collections::BTreeMap;
 
 use bexley_types::{
-    BlockHeader, BlockHeight, ChainParameters, Checkpoint, Digest, MonotonicTime, SnapshotId, Tier,
-    encode_value, merkle::MerkleTree,
+    BlockHeader, BlockHeight, ChainParameters, Checkpoint, Digest, MonotonicTime, NodeKey,
+    SnapshotId, Tier, encode_value, merkle::MerkleTree,
 };
 
-use self::{leases::SnapshotLeases, local::LocalSchedule, scan::SnapshotScan};
+use self::{
+    leases::SnapshotLeases, local::LocalSchedule, publication::ScanReports, scan::SnapshotScan,
+};
 pub(crate) use self::{loading::SnapshotLoader, rules::apply_checkpoint_suspension};
 pub(super) use self::{
     loading::restore_snapshot,
@@ -33,7 +36,10 @@ use super::{
     Application, ChainCompletion,
     state::{ChainState, Lifecycle},
 };
-use crate::{ChainConfig, Event, JobPriority, Output, context::Context, executor::CapturedState};
+use crate::{
+    ChainConfig, ChainMessage, Event, JobPriority, Output, context::Context,
+    executor::CapturedState,
+};
 
 struct ActiveScan {
     height: BlockHeight,
@@ -51,6 +57,7 @@ pub(super) struct Checkpoints {
     /// The roots of the snapshots in the store.
     roots: BTreeMap<BlockHeight, Digest>,
     leases: SnapshotLeases,
+    reports: ScanReports,
     /// When `poll_reload` last ended. `None` while its job runs.
     reloaded_at: Option<MonotonicTime>,
     /// Whether the next reload also tries the listed snapshots above the committed block.
@@ -86,6 +93,7 @@ impl Checkpoints {
             local: LocalSchedule::new(tier, &context.environment.config),
             roots: roots.collect(),
             leases: SnapshotLeases::default(),
+            reports: ScanReports::default(),
             reloaded_at: Some(context.now),
             reloads_listed: false,
             has_diverged: false,
@@ -108,6 +116,43 @@ impl Checkpoints {
     pub fn get_root(&self, height: BlockHeight) -> Option<Digest> {
         let unstored = self.unstored.filter(|unstored| unstored.height == height);
         self.roots.get(&height).copied().or(unstored.map(|unstored| unstored.root))
+    }
+
+    /// Returns the root that a child of `parent` may publish, once enough of `report_peers` have it.
+    pub fn find_publishable_root(
+        &self,
+        parameters: &ChainParameters,
+        parent: &BlockHeader,
+        report_peers: &[NodeKey],
+    ) -> Option<Digest> {
+        self.get_root(parent.checkpoints.started_height)
+            .filter(|_| self.reports.allows_publication(parameters, parent, report_peers))
+    }
+
+    /// See `ScanReports::record_report`.
+    pub fn record_report(
+        &mut self,
+        report_peers: &[NodeKey],
+        sender: NodeKey,
+        height: BlockHeight,
+    ) {
+        self.reports.record_report(report_peers, sender, height);
+    }
+
+    pub fn send_due_report<A: Application>(
+        &mut self,
+        context: &mut Context<'_>,
+        committed: &BlockHeader,
+        report_peers: &[NodeKey],
+    ) {
+        let height = committed.checkpoints.started_height;
+        if !report_peers.is_empty()
+            && self.get_root(height).is_some()
+            && self.reports.take_due_report(&context.environment.genesis.parameters, committed)
+        {
+            let report = ChainMessage::ScanFinished { height };
+            A::send_message(context, report_peers.iter().copied(), report);
+        }
     }
 
     /// Returns whether a restart would find a state from which to replay up to `height`. That of the

@@ -59,7 +59,7 @@ pub(super) fn compute_period_us(parameters: &ChainParameters) -> u64 {
     parameters.checkpoint_interval_us.max(parameters.checkpoint_delay_us).max(1)
 }
 
-fn awaits_publication(state: &CheckpointState) -> bool {
+pub(super) fn awaits_publication(state: &CheckpointState) -> bool {
     state.published.is_none_or(|published| published.height != state.started_height)
 }
 

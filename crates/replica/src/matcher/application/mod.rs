@@ -11,7 +11,8 @@ use bexley_crypto::{Committee, SharedCrypto, ValidatorHistory};
 use bexley_matching::{BookEvent, EngineRestorer, MatchingEngine, PayloadResults, PayloadUsage};
 use bexley_types::{
     Block, BlockHeader, BlockHeight, BookGeneration, Digest, Epoch, GenesisHeader, LogPayload,
-    MonotonicTime, OrderLogBlock, ReceiptBatch, SettlementBlock, Tier, Timestamp, View,
+    MonotonicTime, OrderLogBlock, ReceiptBatch, RulesVersion, SettlementBlock, Tier, Timestamp,
+    View,
 };
 
 use super::{
@@ -326,6 +327,10 @@ impl Application for OrderLogApplication {
                 self.events.push_back(OrderLogEvent::RequestsInspected(results));
             }
         }
+    }
+
+    fn get_rules_version(&self) -> RulesVersion {
+        self.get_view().rules_version
     }
 
     fn get_committee(&self, epoch: Epoch) -> Option<Arc<Committee>> {
