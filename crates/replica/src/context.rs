@@ -16,6 +16,7 @@ use crate::{
     bundles::BundleStore,
     clock::{TimestampTrend, WallClock},
     completion::Completion,
+    disk_latency::DiskLatency,
 };
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -85,6 +86,7 @@ pub(crate) struct Environment {
     pub timestamp_trends: [TimestampTrend; 2],
     pub appended_record_count: u64,
     pub synced_record_count: u64,
+    pub disk_latency: DiskLatency,
     /// The earliest time that a component asked to be polled, since the last poll began.
     pub deadline: MonotonicTime,
     /// The peer that was last asked for handovers. It may answer once, even if it is unregistered.
@@ -111,6 +113,7 @@ impl Environment {
             timestamp_trends: Default::default(),
             appended_record_count: 0,
             synced_record_count: 0,
+            disk_latency: DiskLatency::default(),
             deadline: MonotonicTime(0),
             handover_source: None,
             bundles: BundleStore::default(),

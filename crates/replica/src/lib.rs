@@ -10,6 +10,7 @@ mod clock;
 mod completion;
 mod config;
 mod context;
+mod disk_latency;
 mod executor;
 mod frame_decoder;
 mod interface;

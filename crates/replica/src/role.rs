@@ -228,6 +228,7 @@ impl Replica for RoleReplica {
             }
             Input::VoteLogSynced { record_count } => {
                 context.environment.synced_record_count = record_count;
+                context.environment.disk_latency.record_sync(context.now, record_count);
                 self.role.handle_vote_log_sync(context);
             }
             Input::DiskSpaceLow => self.role.handle_low_disk_space(context),

@@ -177,8 +177,9 @@ impl<A: Application> Chain<A> {
         application: &mut A,
         source: CommitSource,
     ) {
-        let parameters = &context.environment.genesis.parameters;
-        if self.state.is_intact() && self.checkpoints.begin_capture(parameters, &self.state) {
+        if self.state.is_intact()
+            && self.checkpoints.begin_capture(context.environment, &self.state)
+        {
             let capture = Command::Capture(Box::new(self.state.get_header().clone()));
             self.run_commands(context, application, [capture], source);
         }

@@ -192,6 +192,28 @@ fn a_large_scan_is_spread_over_the_delay_in_short_jobs() {
 }
 
 #[test]
+fn a_scan_is_three_times_slower_while_the_disk_is_congested() {
+    let mut fixture = Fixture::new();
+    let mut schedule = ScanSchedule::new(START, (0, 20 * SECOND_US), 800 << 20, SLICE_BYTES);
+    schedule.set_yields_to_votes(true);
+    let mut scanned_bytes = 0;
+    // The undisturbed rate is 56 MiB/s, and no burst follows the congestion.
+    for (sync_us, expected_mib) in [(1_000, 165..172), (9_000, 54..62), (1_000, 160..172)] {
+        let (start_bytes, end) = (scanned_bytes, fixture.now.add_us(3 * SECOND_US));
+        while fixture.now < end {
+            let context = &mut fixture.create_context();
+            let (now, latency) = (context.now, &mut context.environment.disk_latency);
+            latency.record_request(now, 0);
+            latency.record_sync(now.add_us(sync_us), 0);
+            scanned_bytes = schedule.poll_slice(context, scanned_bytes).unwrap_or(scanned_bytes);
+            fixture.now = now.add_us(1_000);
+        }
+        let scanned_mib = (scanned_bytes - start_bytes) >> 20;
+        assert!(expected_mib.contains(&scanned_mib), "{scanned_mib} MiB at {sync_us} us");
+    }
+}
+
+#[test]
 fn a_small_late_or_underestimated_scan_ends_in_time() {
     assert_eq!(list_scan_jobs(0, 1_000, 1_000), [(0, SLICE_BYTES)]);
     for (elapsed_us, estimated_bytes, total_bytes, max_end_us) in [

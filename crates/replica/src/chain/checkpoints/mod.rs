@@ -37,7 +37,8 @@ use super::{
     state::{ChainState, Lifecycle},
 };
 use crate::{
-    ChainConfig, ChainMessage, Event, JobPriority, Output, context::Context,
+    ChainConfig, ChainMessage, Event, JobPriority, Output,
+    context::{Context, Environment},
     executor::CapturedState,
 };
 
@@ -174,10 +175,13 @@ impl Checkpoints {
     }
 
     /// Returns whether the committed block's state must be captured, and counts it as captured.
-    pub fn begin_capture(&mut self, parameters: &ChainParameters, state: &ChainState) -> bool {
+    pub fn begin_capture(&mut self, environment: &Environment, state: &ChainState) -> bool {
+        let parameters = &environment.genesis.parameters;
         let (header, height) = (state.get_header(), state.get_height());
-        let is_idle =
-            state.lifecycle == Lifecycle::Ready && self.active.is_none() && self.queued.is_none();
+        let is_idle = state.lifecycle == Lifecycle::Ready
+            && self.active.is_none()
+            && self.queued.is_none()
+            && !environment.disk_latency.is_congested();
         let is_due = header.checkpoints.started_height == height
             || (is_idle && self.local.is_due(parameters, header));
         if is_due {
@@ -224,12 +228,13 @@ impl Checkpoints {
             (false, true) => self.local.compute_scan_duration_us(parameters),
             (false, false) => parameters.checkpoint_delay_us,
         };
-        let schedule = ScanSchedule::new(
+        let mut schedule = ScanSchedule::new(
             context.now,
             (context.wall_time.get_us_since(timestamp), delay_us),
             state.estimated_bytes,
             self.slice_bytes,
         );
+        schedule.set_yields_to_votes(is_stored);
         let scan = SnapshotScan::new(SnapshotId { tier: self.tier, height }, state, is_stored);
         Some(ActiveScan { height, schedule, scan: Some(scan), is_cancelled: false })
     }

@@ -20,6 +20,10 @@ const MAX_SLICE_INTERVAL_US: u64 = 50 * MILLISECOND_US;
 /// A late scan does this many slices per job.
 const MAX_SLICES_PER_JOB: u64 = 16;
 
+/// While the disk is congested, a stored checkpoint's scan is this many times slower. It still ends
+/// before a leader stops waiting for it.
+const CONGESTION_SLOWDOWN: u64 = 3;
+
 /// What a slice's job borrows.
 pub(crate) struct SnapshotScan {
     id: SnapshotId,
@@ -66,7 +70,10 @@ impl SnapshotScan {
 
 /// When each byte of a scan is due.
 pub(in crate::chain) struct ScanSchedule {
+    /// It advances by the time that the scan has yielded.
     started_at: MonotonicTime,
+    polled_at: MonotonicTime,
+    yields_to_votes: bool,
     /// Zero if the whole scan is due.
     duration_us: u64,
     slice_bytes: u64,
@@ -86,7 +93,20 @@ impl ScanSchedule {
         // The margin keeps a low estimate from ending in a burst.
         let slice_count = (estimated_bytes + estimated_bytes / 8) / slice_bytes + 1;
         let slice_interval_us = (duration_us / slice_count).clamp(1, MAX_SLICE_INTERVAL_US);
-        Self { started_at: now, duration_us, slice_bytes, slice_interval_us, next_slice_at: now }
+        Self {
+            started_at: now,
+            polled_at: now,
+            yields_to_votes: false,
+            duration_us,
+            slice_bytes,
+            slice_interval_us,
+            next_slice_at: now,
+        }
+    }
+
+    /// Slows the scan down while the disk is congested.
+    pub fn set_yields_to_votes(&mut self, yields_to_votes: bool) {
+        self.yields_to_votes = yields_to_votes;
     }
 
     pub fn stop_pacing(&mut self) {
@@ -95,6 +115,11 @@ impl ScanSchedule {
 
     /// Returns where the next job ends, if one is due.
     pub fn poll_slice(&mut self, context: &mut Context<'_>, scanned_bytes: u64) -> Option<u64> {
+        let is_yielding = self.yields_to_votes && context.environment.disk_latency.is_congested();
+        let slowdown = if is_yielding { CONGESTION_SLOWDOWN } else { 1 };
+        let passed_us = context.now.get_us_since(self.polled_at);
+        self.started_at = self.started_at.add_us(passed_us - passed_us.div_ceil(slowdown));
+        self.polled_at = context.now;
         let end_bytes = self.compute_job_end(context.now, scanned_bytes);
         let is_late = end_bytes - scanned_bytes == MAX_SLICES_PER_JOB * self.slice_bytes;
         if !is_late && !context.is_due(self.next_slice_at) {
@@ -105,7 +130,7 @@ impl ScanSchedule {
             0 => self.slice_interval_us,
             _ => context.add_jitter(self.slice_interval_us),
         };
-        self.next_slice_at = context.now.add_us(interval_us);
+        self.next_slice_at = context.now.add_us(slowdown * interval_us);
         Some(end_bytes)
     }
 

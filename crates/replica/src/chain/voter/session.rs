@@ -206,6 +206,7 @@ impl Session {
                     vote,
                     is_first_vote_of_view,
                 });
+                context.environment.disk_latency.record_request(context.now, end);
                 context.outputs.push(crate::Output::SyncVoteLog);
                 None
             }
