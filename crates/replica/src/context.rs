@@ -92,6 +92,8 @@ pub(crate) struct Environment {
     /// The peer that was last asked for handovers. It may answer once, even if it is unregistered.
     pub handover_source: Option<NodeKey>,
     pub bundles: BundleStore,
+    /// Whether request batches have arrived that jobs are still decoding.
+    pub is_decoding_batches: bool,
     peers: BTreeMap<NodeKey, Peer>,
     /// Of the unregistered peers with an open link.
     sources: BTreeMap<NodeKey, IpAddr>,
@@ -117,6 +119,7 @@ impl Environment {
             deadline: MonotonicTime(0),
             handover_source: None,
             bundles: BundleStore::default(),
+            is_decoding_batches: false,
             peers: BTreeMap::new(),
             sources: BTreeMap::new(),
         }

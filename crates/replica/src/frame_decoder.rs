@@ -81,6 +81,7 @@ impl FrameDecoder {
             let sequence = self.first_sequence + self.offloaded.len();
             self.offloaded.push_back(OffloadedFrame { sender, byte_count, result: None });
             self.offloaded_bytes += byte_count.max(MIN_METERED_FRAME_BYTES);
+            context.environment.is_decoding_batches = true;
             context.run_job(JobPriority::Decoding, move |_| {
                 Completion::FrameDecoded(FrameDecoded {
                     sequence,
@@ -122,6 +123,7 @@ impl FrameDecoder {
             let OffloadedFrame { sender, byte_count, result } =
                 self.offloaded.pop_front_if(|frame| frame.result.is_some())?;
             self.first_sequence += 1;
+            context.environment.is_decoding_batches = !self.offloaded.is_empty();
             self.offloaded_bytes -= byte_count.max(MIN_METERED_FRAME_BYTES);
             let message = result.and_then(|decoded| decoded.message);
             if let Some(message) = self.charge_frame(context, sender, byte_count, message) {

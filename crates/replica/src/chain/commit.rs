@@ -9,8 +9,8 @@ use bexley_types::{
 };
 
 use super::{
-    Application, Chain, CommitSource, CompleteBlock, State, state::Lifecycle,
-    sync::MAX_READY_LAG_US,
+    Application, Chain, CommitSource, CompleteBlock, State, backlog::estimate_transit_us,
+    state::Lifecycle, sync::MAX_READY_LAG_US,
 };
 use crate::{
     ProvenBlock,
@@ -111,6 +111,7 @@ impl<A: Application> Chain<A> {
         self.check_published_root();
         let payload_bytes: usize = finalized.payloads.iter().map(Payload::count_bytes).sum();
         self.checkpoints.add_payload_bytes(payload_bytes as u64);
+        self.state.transit_us = estimate_transit_us(A::TIER, payload_bytes);
         self.capture_due_checkpoint(context, application, source);
         if source == CommitSource::Network {
             self.synchronizer.record_commit(context, &self.state);

@@ -190,7 +190,9 @@ impl<A: Application> Chain<A> {
             self.backlog.reset_final_height(self.get_height());
         }
         self.history.poll_repair(context, &self.state, application);
-        self.synchronizer.poll_continuation(context, &self.state);
+        self.synchronizer.poll_continuation(context, &self.state, |height| {
+            self.backlog.has_final_block(application, height)
+        });
         self.backlog.begin_fetch_round();
         let is_follower = self.voter.get_committee().is_none();
         let is_in_bulk_transfer =

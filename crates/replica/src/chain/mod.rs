@@ -150,6 +150,7 @@ impl<A: Application> Chain<A> {
                 config,
                 committed: Block::from_header(committed),
                 committed_at: context.now,
+                transit_us: 0,
                 tip,
                 lifecycle: Lifecycle::CatchingUp,
                 sync_peers: Vec::new(),

@@ -23,6 +23,8 @@ pub(super) struct ChainState {
     /// Without its transactions after a snapshot is loaded; only `tip` is served.
     pub committed: Block,
     pub committed_at: MonotonicTime,
+    /// How long payloads like the committed block's may arrive after their proposal. See `estimate_transit_us`.
+    pub transit_us: u64,
     pub tip: Option<ProvenBlock>,
     pub lifecycle: Lifecycle,
     /// The nodes to ask for blocks and snapshots, besides the archives.

@@ -167,6 +167,21 @@ fn a_flood_of_proposals_evicts_no_block_of_the_vote_log() {
     assert!(matches!(evicted, Err(BranchError::Incomplete(_))));
 }
 
+#[test]
+fn the_ancestors_of_a_final_block_are_not_evicted() {
+    let (fixture, mut pool) = (Fixture::new(), BlockPool::<ReceiptBatch>::new());
+    let committed = Block::from_header(BlockHeader::from_genesis(&fixture.genesis.header));
+    let mut tip = committed.clone();
+    for height in 1..=200 {
+        tip = Block::from_header(create_child(&fixture, tip.get_header(), 0, |_| {}));
+        pool.insert_block(tip.clone(), &[]);
+        if height % 10 == 0 {
+            pool.mark_final(tip.get_digest());
+        }
+    }
+    assert!(pool.collect_branch(&committed, tip.get_digest()).is_ok());
+}
+
 const SLICE_BYTES: u64 = 512 << 10;
 
 /// Returns the start time and the length of each job of a scan with a 20 s delay. A job takes 1 ms.

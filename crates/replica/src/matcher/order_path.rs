@@ -107,6 +107,7 @@ impl Matcher {
         }
         // A final block executes without a check, so a node that cannot vote saves its CPU.
         let order_log = &self.chains.order_log;
+        pool.is_lagging = order_log.count_missing_blocks() > 1;
         let is_behind = order_log.count_missing_blocks() > MAX_CHECKING_LAG_BLOCK_COUNT;
         if !order_log.is_voting_paused() && (!is_behind || pool.is_check_urgent()) {
             pool.start_checks(context, leader == Some(context.environment.node_key));

@@ -15,6 +15,11 @@ use crate::{JobPriority, budget::Budget, completion::MatcherCompletion, context:
 
 /// About three times what an honest matcher has in flight.
 const MAX_BYTES_PER_ORIGIN: usize = 16 << 20;
+/// The same while this node's execution lags: about 4 s of a busy origin. It would have to download again
+/// what it drops. See `journal/lagging-matchers.md`.
+const MAX_LAGGING_BYTES_PER_ORIGIN: usize = 128 << 20;
+/// That limit applies only below this count of all origins' entries.
+const MAX_LAGGING_ENTRY_COUNT: usize = 32_768;
 /// Limits an origin to 8,192 entries, because each proposal visits them all.
 const MIN_ENTRY_BYTES: usize = 2 << 10;
 /// Digests stay known this long after their commit, to recognize late copies and predecessors.
@@ -77,6 +82,8 @@ pub(super) struct RequestPool {
     queued_signature_count: usize,
     is_check_urgent: bool,
     job_count: usize,
+    /// Whether final blocks await their commit, which will take their batches from here.
+    pub is_lagging: bool,
     invalid_batches: Budget<NodeKey>,
 }
 
@@ -120,6 +127,7 @@ impl RequestPool {
             queued_signature_count: 0,
             is_check_urgent: false,
             job_count: 0,
+            is_lagging: false,
             invalid_batches: Budget::new(INVALID_BATCHES_PER_SECOND),
         }
     }
@@ -147,8 +155,12 @@ impl RequestPool {
     ) {
         let digest = batch.get_digest();
         let origin_bytes = self.bytes_by_origin.get(&Some(origin)).copied().unwrap_or_default();
+        let max_bytes = match self.is_lagging && self.entries.len() < MAX_LAGGING_ENTRY_COUNT {
+            true => MAX_LAGGING_BYTES_PER_ORIGIN,
+            false => MAX_BYTES_PER_ORIGIN,
+        };
         if self.committed.contains(&digest)
-            || origin_bytes >= MAX_BYTES_PER_ORIGIN
+            || origin_bytes >= max_bytes
             || !self.invalid_batches.has_allowance(now, &origin)
         {
             return;
@@ -206,6 +218,16 @@ impl RequestPool {
             self.arrival_order.remove(&entry.sequence);
             if self.check_queue.remove(&entry.sequence).is_some() {
                 self.queued_signature_count -= entry.batch.get_requests().len();
+            }
+        }
+    }
+
+    /// Keeps only the newest `MAX_BYTES_PER_ORIGIN` of each origin. A snapshot may have skipped the blocks
+    /// of the older batches, which this node would otherwise check and propose again.
+    pub fn trim_origins(&mut self) {
+        for digest in Vec::from_iter(self.arrival_order.values().copied()) {
+            if self.bytes_by_origin[&self.entries[&digest].origin] > MAX_BYTES_PER_ORIGIN {
+                self.remove_entry(&digest);
             }
         }
     }

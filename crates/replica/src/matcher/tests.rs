@@ -307,6 +307,25 @@ fn limits_an_origin_by_entry_count_and_by_decoded_size() {
 }
 
 #[test]
+fn a_lagging_pool_keeps_more_batches_until_a_snapshot_is_installed() {
+    let requests = vec![sign_request(&Fixture::new(), vec![CANCEL; 256]); 256];
+    let batches = Vec::from_iter((0..64).map(|nonce| RequestBatch::new(nonce, requests.clone())));
+    let list_indexes = |pool: &RequestPool| -> Vec<_> {
+        (0..64).filter(|index| pool.find_batch(&batches[*index].get_digest()).is_some()).collect()
+    };
+    let mut pool = RequestPool::new();
+    pool.is_lagging = true;
+    for batch in &batches {
+        pool.add_batch(START, HONEST, batch.clone(), None, CheckState::Queued);
+    }
+    let kept = list_indexes(&pool);
+    assert!((16..64).contains(&kept.len()), "{kept:?}");
+    pool.trim_origins();
+    let trimmed = list_indexes(&pool);
+    assert!((1..=8).contains(&trimmed.len()) && kept.ends_with(&trimmed), "{trimmed:?}");
+}
+
+#[test]
 fn a_request_in_a_batch_is_not_refused() {
     let (mut fixture, mut ingress) = (Fixture::new(), Ingress::new());
     let (caller, signed) =

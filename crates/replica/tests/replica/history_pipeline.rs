@@ -82,6 +82,21 @@ fn holds_at_most_three_unverified_histories_and_commits_none_of_them() {
 }
 
 #[test]
+fn a_history_is_not_continued_with_a_block_that_is_here() {
+    let mut chain = create_chain();
+    let mut node = TestNode::start(&chain, ReplicaConfig::new(Role::Validator), Default::default());
+    let blocks: Vec<_> = (0..8).map(|_| chain.commit_block(1, &[], &[]).unwrap()).collect();
+    node.advance_time(0);
+    let request = take_request(&mut node).unwrap();
+    blocks[2..6].iter().for_each(|block| node.announce_block(&chain, block.clone()));
+    node.critical_job_us = MILLISECOND_US;
+    answer_request(&mut node, request, &blocks);
+    assert_eq!(take_request(&mut node), None);
+    node.advance_time(MILLISECOND_US);
+    assert_eq!(answer_requests(&mut node, &blocks), [7]);
+}
+
+#[test]
 fn requests_an_invalid_block_again_and_commits_no_later_one_before_it() {
     let (mut node, blocks) = start_follower(20);
     let mut forged = blocks.clone();
@@ -91,9 +106,11 @@ fn requests_an_invalid_block_again_and_commits_no_later_one_before_it() {
     assert_eq!(answer_requests(&mut node, &forged), [1, 3, 5]);
     node.advance_time(MILLISECOND_US);
     assert_eq!(node.get_status().settlement.height.0, 1);
-    assert_eq!(answer_requests(&mut node, &blocks)[0], 2);
+    // The blocks from 3 to 6 are here already.
+    assert_eq!(answer_requests(&mut node, &blocks), [2]);
     node.advance_time(MILLISECOND_US);
-    assert_eq!(node.get_status().settlement.height.0, 7);
+    assert_eq!(node.get_status().settlement.height.0, 6);
+    assert_eq!(answer_requests(&mut node, &blocks)[0], 7);
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use bexley_types::{Digest, MILLISECOND_US, MemberIndex, MonotonicTime, NodeKey, Payload};
+use bexley_types::{Digest, MILLISECOND_US, MemberIndex, MonotonicTime, NodeKey, Payload, Tier};
 use rand::seq::SliceRandom;
 
 use super::{BlockPool, pool::PooledBlock};
@@ -18,6 +18,8 @@ const MAX_RETRY_DELAY_US: u64 = 400 * MILLISECOND_US;
 /// A relay sends each payload to a whole row, so a large one is still on its way after
 /// `TRANSIT_DELAY_US`. Pulling it then would only add to the load that delays it.
 const RELAYED_BYTES_PER_MILLISECOND: u64 = 2_000;
+/// About what a matcher on a slow host receives.
+const RECEIVED_BYTES_PER_MILLISECOND: u64 = 50_000;
 const SIZE_SAMPLE_COUNT: usize = 8;
 /// In a grid, this many attempts follow each other without backoff. With a third of the members
 /// silent, a quorum needs nearly all others, and two peers both fail to answer one time in nine.
@@ -125,8 +127,16 @@ impl Fetcher {
             }
             let deadline = fetch.next_attempt_at.get_or_insert(context.now.add_us(base_delay_us));
             let attempt_index = fetch.attempt_count;
-            let delay_us = (base_delay_us << attempt_index.saturating_sub(prompt_count).min(8))
-                .min(MAX_RETRY_DELAY_US.max(base_delay_us));
+            if attempt_index == 0
+                && let Some(pooled) = pool.get_block(&digest)
+                && !context
+                    .is_due(deadline.add_us(compute_extra_delay_us::<A>(context, state, pooled)))
+            {
+                continue;
+            }
+            let delay_us = ((base_delay_us + state.transit_us)
+                << attempt_index.saturating_sub(prompt_count).min(8))
+            .min(MAX_RETRY_DELAY_US.max(base_delay_us));
             if !context.take_interval(deadline, delay_us) {
                 continue;
             }
@@ -149,6 +159,30 @@ impl Fetcher {
             request_payloads(context, application, pooled, peers);
         }
     }
+}
+
+/// Returns the time to receive an order log block's `payload_bytes`. A node that asks for them again any
+/// sooner only adds to the load that delays them. See `journal/lagging-matchers.md`.
+pub(in crate::chain) fn estimate_transit_us(tier: Tier, payload_bytes: usize) -> u64 {
+    match tier {
+        Tier::OrderLog => payload_bytes as u64 * MILLISECOND_US / RECEIVED_BYTES_PER_MILLISECOND,
+        Tier::Settlement => 0,
+    }
+}
+
+/// Returns how much longer the first pull of payloads waits. A quorum has those of a final block, so they
+/// are probably on their way, and no vote waits for them.
+fn compute_extra_delay_us<A: Application>(
+    context: &Context<'_>,
+    state: &ChainState,
+    pooled: &PooledBlock<A::Payload>,
+) -> u64 {
+    let is_decoding = A::TIER == Tier::OrderLog && context.environment.is_decoding_batches;
+    (if is_decoding { TRANSIT_DELAY_US } else { 0 }).max(if pooled.is_final {
+        state.transit_us
+    } else {
+        0
+    })
 }
 
 fn request_payloads<A: Application>(

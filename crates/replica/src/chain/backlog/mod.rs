@@ -7,12 +7,12 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bexley_types::{
     Block, BlockHeader, BlockHeight, Digest, Epoch, FinalityProof, FinalizedBlock, MonotonicTime,
-    NodeKey, Payload, SECOND_US, Vote, VoteCertificate,
+    NodeKey, Payload, SECOND_US, Tier, Vote, VoteCertificate,
 };
 
 use self::fetch::Fetcher;
 pub(super) use self::{
-    fetch::has_bounded_overhead,
+    fetch::{estimate_transit_us, has_bounded_overhead},
     pool::{BlockPool, BranchError},
 };
 use super::{Application, Branch, CompleteBlock, state::ChainState, voter::Voter};
@@ -169,8 +169,21 @@ impl<A: Application> Backlog<A> {
             self.distant_finalization =
                 is_distant(state, block.height).then(|| (block.height, certificate.clone()));
             let proof = FinalityProof { descendants: Vec::new(), certificate };
-            self.record_proof(state, block.height, block.digest, proof);
+            // A matcher whose execution lags would otherwise evict these blocks, and download them again.
+            if self.record_proof(state, block.height, block.digest, proof)
+                && A::TIER == Tier::OrderLog
+            {
+                self.pool.mark_final(block.digest);
+            }
         }
+    }
+
+    /// Returns whether the final block at `height` is here with all its payloads.
+    pub fn has_final_block(&mut self, application: &A, height: BlockHeight) -> bool {
+        self.pool.find_final_block_mut(height).is_some_and(|pooled| {
+            pooled.fill_payloads(|digest| application.find_payload(digest));
+            pooled.list_missing_payloads().is_empty()
+        })
     }
 
     /// `proof` is verified. Returns whether it is kept.

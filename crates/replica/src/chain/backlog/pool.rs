@@ -5,7 +5,7 @@ use std::{
     sync::Arc,
 };
 
-use bexley_types::{Block, BlockHeader, Digest, FinalizedBlock, NodeKey, Payload};
+use bexley_types::{Block, BlockHeader, BlockHeight, Digest, FinalizedBlock, NodeKey, Payload};
 
 use crate::chain::{Branch, CompleteBlock};
 
@@ -97,6 +97,18 @@ impl<P: Payload> BlockPool<P> {
 
     pub fn get_block_mut(&mut self, digest: &Digest) -> Option<&mut PooledBlock<P>> {
         self.blocks.get_mut(digest)
+    }
+
+    pub fn find_final_block_mut(&mut self, height: BlockHeight) -> Option<&mut PooledBlock<P>> {
+        self.blocks.values_mut().find(|it| it.is_final && it.block.get_header().height == height)
+    }
+
+    /// Keeps the final block `digest` and its ancestors from eviction.
+    pub fn mark_final(&mut self, mut digest: Digest) {
+        while let Some(pooled) = self.blocks.get_mut(&digest).filter(|pooled| !pooled.is_final) {
+            pooled.is_final = true;
+            digest = pooled.block.get_header().parent_digest;
+        }
     }
 
     /// Adds `block` unless it is present, and fills its slots from `payloads`.

@@ -26,6 +26,7 @@ pub(in crate::chain) fn create_state(
     let archives = (1..=listed_count).map(create_archive).collect();
     let config = ChainConfig { archives, required_archive_count, ..ChainConfig::for_settlement() };
     ChainState {
+        transit_us: 0,
         pace: Pacer::default().compute_pace(&config, false),
         config,
         committed: Block::from_header(BlockHeader::from_genesis(&fixture.genesis.header)),

@@ -123,7 +123,7 @@ impl CatchUp {
         let stall_us = if self.is_urgent {
             0
         } else if final_height > state.get_height() {
-            (4 * state.pace.block_interval_us).max(MIN_RETRY_DELAY_US)
+            (4 * (state.pace.block_interval_us + state.transit_us)).max(MIN_RETRY_DELAY_US)
         } else {
             2 * config.idle_block_interval_us + config.min_view_timeout_us
         };

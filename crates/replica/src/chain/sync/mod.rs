@@ -258,11 +258,18 @@ impl<A: Application> Synchronizer<A> {
         }
     }
 
-    /// Asks for the blocks after those that await their verification or their commit.
-    pub fn poll_continuation(&mut self, context: &mut Context<'_>, state: &ChainState) {
+    /// Asks for the blocks after those that await their verification or their commit, unless
+    /// `has_final_block` selects the first one's height.
+    pub fn poll_continuation(
+        &mut self,
+        context: &mut Context<'_>,
+        state: &ChainState,
+        has_final_block: impl FnOnce(BlockHeight) -> bool,
+    ) {
         if let Some(from_height) = self.catch_up.find_continuation(state.get_height())
             && state.is_intact()
             && !self.is_downloading()
+            && !has_final_block(from_height)
         {
             self.request_history(context, state, from_height, from_height);
         }

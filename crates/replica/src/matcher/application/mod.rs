@@ -320,6 +320,7 @@ impl Application for OrderLogApplication {
             }
             EngineOutcome::Installed(batches) => {
                 self.committed_height = self.executor.get_finalized_height();
+                self.requests.trim_origins();
                 self.events.push_back(OrderLogEvent::EngineReplaced);
                 self.replace_batches(batches);
             }
