@@ -80,9 +80,13 @@ pub fn build_batch<R: AsRef<[u8]>>(
     ReceiptBatch::new(header, body)
 }
 
-/// Returns a well-formed batch whose first receipt has another amount.
+/// Returns a well-formed batch whose first receipt has another amount. An empty batch, which
+/// renews the lease, gets another deadline.
 pub fn change_amount(batch: &ReceiptBatch) -> ReceiptBatch {
     let mut receipts: Vec<_> = batch.get_body().iter().map(<[u8]>::to_vec).collect();
+    if receipts.is_empty() {
+        return change_header(batch, |header| header.deadline = header.deadline.add_us(1));
+    }
     let mut receipt = Receipt::decode(&receipts[0]).expect("matchers encode valid receipts");
     match &mut receipt.body {
         ReceiptBody::Fills { fills, .. } => fills[0].price_ticks ^= 1,
