@@ -71,3 +71,6 @@ I replaced the `peak`'s first load machine before I had checked that its report 
 
 **In `quote-heavy`, three matchers had fallen behind for good.** They sent under 9 MB/s and had idle cores, but received 102 to 180 MB/s against the others' 51. Six peers uploaded 90 to 114 MB/s instead of 64. So a lagging matcher
 downloads each batch two or three times, and the nine others are in every quorum. The first load machine was saturated too.
+
+**Question for the cluster.** Three causes have fixes now: the admission window follows a slow log, a lagging matcher keeps its live batches, and a leader publishes a checkpoint only once a quorum has its root. Which refusals remain on twelve machines?
+`quote-heavy` gets a third load machine.
