@@ -152,7 +152,8 @@ pub enum JobPriority {
     /// certificates and announced settlement blocks. One thread, which goes ahead of other execution
     /// and signature checks.
     Leading,
-    /// Other matchers' large request batches, which would otherwise delay the votes behind them. One thread.
+    /// Other matchers' large request batches, which would otherwise delay the votes behind them, and
+    /// the signatures of a validator's submitted transactions, which a leader checks for all. One thread.
     Decoding,
     /// Signature checks that no vote waits for. They yield the CPU to those above.
     Deferred,

@@ -7,7 +7,7 @@
 //! Invariants:
 //! - Commands run in the order of their submission, and their events arrive in that order.
 //! - A request runs after every earlier command. Later commands overtake it, so a block waits for
-//!   at most one request.
+//!   at most one request. Other requests overtake a background task.
 //! - A request never sees a speculative command's effects. It waits for the next command, and if that
 //!   is late, the machine reverts them.
 //! - After a command fails, no command runs until a state is installed.
@@ -167,7 +167,9 @@ impl<M: StateMachine> Shared<M> {
             drop(queues);
             worker.run_command(command)
         } else {
-            let request = queues.requests.pop_front();
+            let is_awaited = |request: &_| !matches!(request, Request::BackgroundTask(_));
+            let index = queues.requests.iter().position(is_awaited).unwrap_or(0);
+            let request = queues.requests.remove(index);
             drop(queues);
             is_background = matches!(request, Some(Request::BackgroundTask(_)));
             request.map(|request| worker.run_request(request))

@@ -174,6 +174,7 @@ impl Matcher {
                     self.handle_order_log_events(context);
                 }
                 SettlementEvent::TransactionsChecked(_)
+                | SettlementEvent::TransactionsAdded(_)
                 | SettlementEvent::OverdueTransactionsListed(_)
                 | SettlementEvent::BlockBuilt
                 | SettlementEvent::ReportChecked(_) => {}

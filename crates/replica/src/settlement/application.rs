@@ -68,6 +68,7 @@ pub(crate) enum SettlementEvent {
     ArchivesChanged,
     BlockBuilt,
     TransactionsChecked(CheckedTransactions),
+    TransactionsAdded(CheckedTransactions),
     OverdueTransactionsListed(Vec<Transaction>),
     ReportChecked(CheckedReport),
 }
@@ -273,6 +274,11 @@ impl SettlementApplication {
         }
     }
 
+    /// Makes `forward_transactions` cover the transactions that a queued task adds to the pool.
+    pub fn expect_transactions(&mut self) {
+        self.forwarder.expects_transactions = true;
+    }
+
     pub fn forward_transactions(&mut self, context: &mut Context<'_>, leader: Option<NodeKey>) {
         self.forwarder.poll(context, &self.executor, leader);
     }
@@ -433,6 +439,9 @@ impl Application for SettlementApplication {
             }
             LedgerOutcome::TransactionsChecked(checked) => {
                 self.events.push_back(SettlementEvent::TransactionsChecked(checked));
+            }
+            LedgerOutcome::TransactionsAdded(checked) => {
+                self.events.push_back(SettlementEvent::TransactionsAdded(checked));
             }
             LedgerOutcome::OverdueTransactionsListed(overdue) => {
                 self.events.push_back(SettlementEvent::OverdueTransactionsListed(overdue));

@@ -41,7 +41,7 @@ impl Harness {
             transaction,
             submitter: Submitter::Client { connection_id: 0 },
             caller: Some(Caller { connection_id: 0, call_id: self.call_count }),
-            should_forward: true,
+            forwarding: super::Forwarding::UntilResolved,
         };
         let state = (&self.ledger, &mut self.chain.verifier);
         self.pool.admit_transaction(START.add_us(self.call_count), state, &submission)

@@ -72,6 +72,7 @@ pub(crate) enum LedgerOutcome {
         is_kept: bool,
     },
     TransactionsChecked(CheckedTransactions),
+    TransactionsAdded(CheckedTransactions),
     OverdueTransactionsListed(Vec<Transaction>),
     ReportChecked(CheckedReport),
     TransactionsForwarded {
@@ -179,15 +180,12 @@ impl LedgerMachine {
         LedgerOutcome::BundleVerified
     }
 
-    /// Adds `submissions` to the pool in order, up to the first with an invalid signature. The
-    /// transactions with `verified_digests` have a sender and valid signatures.
+    /// Adds `submissions` to the pool in order, up to the first with an invalid signature.
     pub fn add_transactions(
         &mut self,
         now: MonotonicTime,
         submissions: Vec<Submission>,
-        verified_digests: Vec<Digest>,
-    ) -> LedgerOutcome {
-        verified_digests.into_iter().for_each(|it| self.verifier.record_verified_transaction(it));
+    ) -> CheckedTransactions {
         let (mut checked, mut submissions) =
             (CheckedTransactions::default(), submissions.into_iter());
         for submission in submissions.by_ref() {
@@ -205,18 +203,31 @@ impl LedgerMachine {
             }
         }
         checked.unchecked = submissions.collect();
-        LedgerOutcome::TransactionsChecked(checked)
+        checked
     }
 
-    /// Expires old transactions, and returns those for `leader`: all, or only the new ones.
+    /// The transactions of `submissions` have a sender, valid signatures and `digests`, so none is
+    /// returned as unverified.
+    pub fn add_verified_transactions(
+        &mut self,
+        now: MonotonicTime,
+        submissions: Vec<Submission>,
+        digests: Vec<Digest>,
+    ) -> LedgerOutcome {
+        digests.into_iter().for_each(|it| self.verifier.record_verified_transaction(it));
+        LedgerOutcome::TransactionsAdded(self.add_transactions(now, submissions))
+    }
+
+    /// Returns the transactions for `leader`, as `TransactionPool::list_for_forwarding` selects them. With
+    /// `min_age_us`, it first expires old ones.
     pub fn forward_transactions(
         &mut self,
         now: MonotonicTime,
         leader: Option<NodeKey>,
-        sends_all: bool,
+        min_age_us: Option<u64>,
     ) -> LedgerOutcome {
-        let expired = if sends_all { self.transactions.expire_entries(now) } else { Vec::new() };
-        let transactions = self.transactions.list_for_forwarding(&self.ledger, sends_all);
+        let expired = min_age_us.map(|_| self.transactions.expire_entries(now)).unwrap_or_default();
+        let transactions = self.transactions.list_for_forwarding(now, &self.ledger, min_age_us);
         LedgerOutcome::TransactionsForwarded { leader, transactions, expired }
     }
 

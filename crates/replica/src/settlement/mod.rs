@@ -25,10 +25,12 @@ mod waiting_transactions;
 pub(crate) use application::{SettlementApplication, SettlementEvent};
 pub(crate) use batch_pool::{BatchSource, CertificateChecked};
 pub(crate) use batch_puller::BatchPuller;
-pub(crate) use machine::{BookStart, CheckedTransactions, LedgerCommand, is_invalid_signature};
+pub(crate) use machine::{
+    BookStart, CheckedTransactions, LedgerCommand, LedgerOutcome, is_invalid_signature,
+};
 pub(crate) use queries::answer_ledger_query;
 pub(crate) use reported_transactions::{CheckedReport, ReportSource, limit_report};
-pub(crate) use transaction_pool::{Submission, Submitter};
+pub(crate) use transaction_pool::{Forwarding, Submission, Submitter};
 pub(crate) use validators::{TrackerCompletion, ValidatorTracker};
 
 use crate::{

@@ -14,7 +14,7 @@ use super::{
     BatchSource, Submission, Submitter,
     batch_pool::BatchPool,
     preexecutor::Preexecutor,
-    transaction_pool::{Admission, TransactionPool},
+    transaction_pool::{Admission, Forwarding, TransactionPool},
 };
 use crate::{
     Caller,
@@ -27,7 +27,7 @@ const FIRST_VALIDATOR_BYTE: u8 = 16;
 
 fn create_submission(transaction: Transaction, caller: Option<Caller>) -> Submission {
     let submitter = Submitter::Client { connection_id: 0 };
-    Submission { transaction, submitter, caller, should_forward: true }
+    Submission { transaction, submitter, caller, forwarding: Forwarding::UntilResolved }
 }
 
 impl TransactionPool {
@@ -524,9 +524,32 @@ fn a_transaction_enters_the_pool_only_after_its_signature_check_and_is_listed_as
         .rev()
         .for_each(|(account, nonce)| pools.add_command(account, nonce).unwrap());
     let expected = commands.map(|(account, nonce)| pools.sign_command(account, nonce));
-    assert_eq!(pools.transactions.list_for_forwarding(&pools.ledger, false), expected);
-    assert_eq!(pools.transactions.list_for_forwarding(&pools.ledger, false), []);
-    assert_eq!(pools.transactions.list_for_forwarding(&pools.ledger, true), expected);
+    assert_eq!(pools.transactions.list_for_forwarding(START, &pools.ledger, None), expected);
+    assert_eq!(pools.transactions.list_for_forwarding(START, &pools.ledger, None), []);
+    assert_eq!(pools.transactions.list_for_forwarding(START, &pools.ledger, Some(0)), expected);
+}
+
+#[test]
+fn a_transaction_is_repeated_only_after_its_delay_and_only_by_its_first_validator() {
+    let mut pools = Pools::new();
+    pools.add_command(1, 0).unwrap();
+    let [own, relayed] = [1, 2].map(|account| pools.sign_command(account, 0));
+    let submission =
+        Submission { forwarding: Forwarding::Once, ..create_submission(relayed.clone(), None) };
+    pools.verifier.record_verified_transaction(relayed.compute_digest());
+    for (elapsed_us, is_relayed_again, expected) in [
+        (0, true, vec![own.clone(), relayed.clone()]),
+        (999, false, vec![]),
+        (1_000, false, vec![own.clone()]),
+        (1_999, true, vec![relayed]),
+        (9_000, false, vec![own]),
+    ] {
+        let (now, pool) = (START.add_us(elapsed_us), &mut pools.transactions);
+        if is_relayed_again {
+            pool.add_transaction(now, (&pools.ledger, &mut pools.verifier), &submission).unwrap();
+        }
+        assert_eq!(pool.list_for_forwarding(now, &pools.ledger, Some(1_000)), expected);
+    }
 }
 
 #[test]
@@ -541,7 +564,7 @@ fn a_transaction_of_a_speculative_block_is_forwarded_again_only_after_its_revers
         batches: &[],
     };
     pools.ledger.execute_block(input, &mut pools.verifier).unwrap();
-    assert_eq!(pools.transactions.list_for_forwarding(&pools.ledger, true), []);
+    assert_eq!(pools.transactions.list_for_forwarding(START, &pools.ledger, Some(0)), []);
     pools.ledger.revert_block();
-    assert_eq!(pools.transactions.list_for_forwarding(&pools.ledger, true), transactions);
+    assert_eq!(pools.transactions.list_for_forwarding(START, &pools.ledger, Some(0)), transactions);
 }

@@ -1,6 +1,6 @@
 //! The ledger transactions that wait for a block. Every entry has valid signatures.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bexley_ledger::{Ledger, SignatureVerifier};
 use bexley_types::{
@@ -45,8 +45,16 @@ pub(crate) struct Submission {
     pub transaction: Transaction,
     pub submitter: Submitter,
     pub caller: Option<Caller>,
-    /// Whether this node sends the transaction on to each leader.
-    pub should_forward: bool,
+    pub forwarding: Forwarding,
+}
+
+/// How often this node sends a transaction on to the leader.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Forwarding {
+    Never,
+    /// For a distant validator, which repeats the transaction itself.
+    Once,
+    UntilResolved,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -72,6 +80,11 @@ enum Counter {
 type EntryKey = (Counter, u128, Digest);
 
 fn create_key(transaction: &Transaction) -> EntryKey {
+    let (counter, sequence) = get_position(transaction);
+    (counter, sequence, transaction.compute_digest())
+}
+
+fn get_position(transaction: &Transaction) -> (Counter, u128) {
     let (counter, sequence) = match transaction {
         Transaction::Seal { seal, .. } => (Counter::Seal, seal.epoch.0),
         Transaction::Handover(proof) => (Counter::Seal, proof.header.epoch.0),
@@ -93,11 +106,11 @@ fn create_key(transaction: &Transaction) -> EntryKey {
             (Sender::Guardian, Some(nonce)) => (Counter::Guardian, nonce),
             (sender, None) => {
                 let key = u128::from_be_bytes(command.idempotency_key.0);
-                return (Counter::Unordered(sender), key, transaction.compute_digest());
+                return (Counter::Unordered(sender), key);
             }
         },
     };
-    (counter, sequence.into(), transaction.compute_digest())
+    (counter, sequence.into())
 }
 
 /// Returns how many transactions must execute before `transaction`, whose counter value is
@@ -144,7 +157,8 @@ struct Entry {
     callers: Vec<Caller>,
     added_at: MonotonicTime,
     /// Whether this node sends the entry on to each leader.
-    should_forward: bool,
+    is_repeated: bool,
+    forwarded_at: MonotonicTime,
     /// While the entry's check fails: the commits after which that is trusted.
     remaining_check_count: Option<usize>,
     /// The error for which no block can hold the transaction.
@@ -158,8 +172,8 @@ pub(crate) struct TransactionPool {
     unordered_counts: BTreeMap<Sender, u64>,
     total_bytes: usize,
     meter: TransactionMeter,
-    /// The entries that `list_for_forwarding` has never returned. Some may have been removed.
-    unforwarded_keys: Vec<EntryKey>,
+    /// The entries that `list_for_forwarding` has not returned since their submission. Some may have been removed.
+    unforwarded_keys: BTreeSet<EntryKey>,
 }
 
 impl TransactionPool {
@@ -180,7 +194,7 @@ impl TransactionPool {
         &mut self,
         now: MonotonicTime,
         (ledger, verifier): (&Ledger, &mut SignatureVerifier),
-        &Submission { ref transaction, caller, should_forward, .. }: &Submission,
+        &Submission { ref transaction, caller, forwarding, .. }: &Submission,
     ) -> Result<Admission, Response> {
         ledger.check_admission(transaction).map_err(refuse)?;
         let key = create_key(transaction);
@@ -189,8 +203,9 @@ impl TransactionPool {
                 return Err(Response::Error(CallError::Overloaded));
             }
             entry.callers.extend(caller);
-            if should_forward && !std::mem::replace(&mut entry.should_forward, true) {
-                self.unforwarded_keys.push(key);
+            if forwarding != Forwarding::Never && !entry.is_repeated {
+                entry.is_repeated = forwarding == Forwarding::UntilResolved;
+                self.unforwarded_keys.insert(key);
             }
             return Ok(Admission::Added);
         }
@@ -229,13 +244,14 @@ impl TransactionPool {
         if let Counter::Unordered(sender) = key.0 {
             *self.unordered_counts.entry(sender).or_default() += 1;
         }
-        self.unforwarded_keys.extend(should_forward.then_some(key));
+        self.unforwarded_keys.extend((forwarding != Forwarding::Never).then_some(key));
         let entry = Entry {
             transaction: transaction.clone(),
             byte_count,
             callers: caller.into_iter().collect(),
             added_at: now,
-            should_forward,
+            is_repeated: forwarding == Forwarding::UntilResolved,
+            forwarded_at: now,
             remaining_check_count: None,
             invalidity: None,
         };
@@ -308,6 +324,16 @@ impl TransactionPool {
     /// oldest first. A block takes one proposal, so that the next is checked against its result, and one
     /// command of the guardian.
     pub fn select_transactions(&self, ledger: &Ledger) -> Vec<Transaction> {
+        self.select_entries(ledger).map(|(_, entry)| entry.transaction.clone()).collect()
+    }
+
+    /// Yields the selected transactions that this node sends on to each leader, with their digests.
+    pub fn select_repeated(&self, ledger: &Ledger) -> impl Iterator<Item = (Digest, &Transaction)> {
+        let repeated = self.select_entries(ledger).filter(|(_, entry)| entry.is_repeated);
+        repeated.map(|(key, entry)| (key.2, &entry.transaction))
+    }
+
+    fn select_entries(&self, ledger: &Ledger) -> impl Iterator<Item = (&EntryKey, &Entry)> {
         let mut candidates = self.list_candidates(ledger);
         candidates.sort_by_key(|(depth, key, entry)| {
             (key.0 > Counter::Governance, *depth, entry.added_at)
@@ -327,12 +353,7 @@ impl TransactionPool {
             })
             .collect();
         selected.sort_by_key(|(depth, key, _)| (key.0, *depth));
-        selected.into_iter().map(|(.., entry)| entry.transaction.clone()).collect()
-    }
-
-    /// Returns whether this node sends `transaction` on to each leader.
-    pub fn is_forwarded(&self, transaction: &Transaction) -> bool {
-        self.entries.get(&create_key(transaction)).is_some_and(|entry| entry.should_forward)
+        selected.into_iter().map(|(_, key, entry)| (key, entry))
     }
 
     pub fn mark_invalid(&mut self, transaction: &Transaction, error: TransactionError) {
@@ -357,9 +378,11 @@ impl TransactionPool {
         // A leader can include a transaction too early. It may then execute later, even in `block`.
         let is_early = |outcome: &_| matches!(outcome, Err(TransactionError::SequenceAhead { .. }));
         for executed in block.get_transactions().iter().filter(|it| !is_early(&it.outcome)) {
-            let height = Some(block.get_header().height);
-            let response = Response::Transaction { height, outcome: executed.outcome.clone() };
-            self.remove_entry(&mut responses, &create_key(&executed.transaction), &response);
+            if let Some(key) = self.find_key(&executed.transaction) {
+                let height = Some(block.get_header().height);
+                let response = Response::Transaction { height, outcome: executed.outcome.clone() };
+                self.remove_entry(&mut responses, &key, &response);
+            }
         }
         let mut failures = Vec::new();
         for (key, entry) in &mut self.entries {
@@ -382,6 +405,14 @@ impl TransactionPool {
         responses
     }
 
+    /// It computes no digest, because it runs for each transaction of each block.
+    fn find_key(&self, transaction: &Transaction) -> Option<EntryKey> {
+        let position @ (counter, sequence) = get_position(transaction);
+        let entries = self.entries.range((counter, sequence, Digest::ZERO)..);
+        let mut entries = entries.take_while(|(key, _)| (key.0, key.1) == position);
+        entries.find(|(_, entry)| entry.transaction == *transaction).map(|(key, _)| *key)
+    }
+
     fn remove_entry(&mut self, responses: &mut Responses, key: &EntryKey, response: &Response) {
         if let Some(entry) = self.entries.remove(key) {
             self.total_bytes -= entry.byte_count;
@@ -398,25 +429,36 @@ impl TransactionPool {
         }
     }
 
-    /// Returns the transactions for the leader: all, or only those that it never returned. A busy
-    /// leader drops the last ones, so every counter's first goes before any counter's second. It omits
-    /// those whose sequence or key a speculative block has used.
-    pub fn list_for_forwarding(&mut self, ledger: &Ledger, sends_all: bool) -> Vec<Transaction> {
+    /// Returns the transactions for the leader: the new ones, and with `min_age_us` the repeated ones that
+    /// it last returned at least that long ago. A busy leader drops the last ones, so every counter's first
+    /// goes before any counter's second. It omits those whose sequence or key a speculative block has used.
+    pub fn list_for_forwarding(
+        &mut self,
+        now: MonotonicTime,
+        ledger: &Ledger,
+        min_age_us: Option<u64>,
+    ) -> Vec<Transaction> {
         let mut keys = std::mem::take(&mut self.unforwarded_keys);
-        keys.sort_unstable();
-        let mut entries: Vec<_> = match sends_all {
-            true => self.entries.iter().filter(|(_, entry)| entry.should_forward).collect(),
-            false => keys.iter().filter_map(|key| self.entries.get_key_value(key)).collect(),
-        };
-        entries.retain(|(key, entry)| {
-            !matches!(check_sequence(ledger, &entry.transaction, key.1), Ok(None))
-        });
-        let counters = entries.chunk_by(|left, right| left.0.0 == right.0.0);
-        let mut listed: Vec<_> = counters
-            .flat_map(|it| it.iter().map(|(_, entry)| &entry.transaction).enumerate())
-            .collect();
-        listed.sort_by_key(|(depth, _)| *depth);
-        listed.into_iter().map(|(_, transaction)| transaction.clone()).collect()
+        if let Some(min_age_us) = min_age_us {
+            let is_due = |entry: &Entry| {
+                entry.is_repeated && now.get_us_since(entry.forwarded_at) >= min_age_us
+            };
+            keys.extend(
+                self.entries.iter().filter(|(_, entry)| is_due(entry)).map(|(key, _)| *key),
+            );
+        }
+        let (mut listed, mut last_counter, mut depth) = (Vec::new(), None, 0);
+        for key in keys {
+            if let Some(entry) = self.entries.get_mut(&key)
+                && !matches!(check_sequence(ledger, &entry.transaction, key.1), Ok(None))
+            {
+                depth = if last_counter.replace(key.0) == Some(key.0) { depth + 1 } else { 0 };
+                entry.forwarded_at = now;
+                listed.push((depth, entry.transaction.clone()));
+            }
+        }
+        listed.sort_by_cached_key(|(depth, _)| *depth);
+        listed.into_iter().map(|(_, transaction)| transaction).collect()
     }
 
     pub fn expire_entries(&mut self, now: MonotonicTime) -> Responses {

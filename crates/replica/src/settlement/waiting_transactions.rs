@@ -24,16 +24,16 @@ impl WaitingTransactions {
         pool: &TransactionPool,
         ledger: &Ledger,
     ) -> Vec<Transaction> {
-        let mut waiting: Vec<_> = (pool.select_transactions(ledger).into_iter())
-            .filter(|it| pool.is_forwarded(it) && ledger.check_transaction(it).is_ok())
-            .map(|transaction| {
-                let digest = transaction.compute_digest();
+        let mut waiting: Vec<_> = pool
+            .select_repeated(ledger)
+            .filter(|(_, transaction)| ledger.check_transaction(transaction).is_ok())
+            .map(|(digest, transaction)| {
                 (self.first_scanned_at.get(&digest).copied().unwrap_or(now), digest, transaction)
             })
             .collect();
         self.first_scanned_at = waiting.iter().map(|(at, digest, _)| (*digest, *at)).collect();
         waiting.retain(|(scanned_at, ..)| now.get_us_since(*scanned_at) >= MAX_WAIT_US);
         waiting.sort_by_key(|(scanned_at, ..)| *scanned_at);
-        waiting.into_iter().map(|(.., transaction)| transaction).collect()
+        waiting.into_iter().map(|(.., transaction)| transaction.clone()).collect()
     }
 }

@@ -36,7 +36,7 @@ use crate::{
     context::Context,
     role::{RoleLogic, create_status},
     settlement::{
-        BatchPuller, BatchSource, ReportSource, SettlementApplication, SettlementChain,
+        BatchPuller, BatchSource, Forwarding, ReportSource, SettlementApplication, SettlementChain,
         SettlementEvent, Submission, Submitter, answer_ledger_query, create_settlement_chain,
         load_ledger,
     },
@@ -131,6 +131,9 @@ impl Validator {
                 SettlementEvent::TransactionsChecked(checked) => {
                     self.finish_transaction_checks(context, checked);
                 }
+                SettlementEvent::TransactionsAdded(checked) => {
+                    self.return_transactions(context, checked);
+                }
                 SettlementEvent::OverdueTransactionsListed(overdue) => {
                     self.omission_reporter.finish_scan(context, &self.chain, overdue);
                 }
@@ -175,8 +178,12 @@ impl Validator {
     fn send_report(&mut self, context: &mut Context<'_>, transaction: Transaction) {
         if self.chain.get_voting_committee().is_some() {
             let submitter = Submitter::Peer(context.environment.node_key);
-            let submission =
-                Submission { transaction, submitter, caller: None, should_forward: true };
+            let submission = Submission {
+                transaction,
+                submitter,
+                caller: None,
+                forwarding: Forwarding::UntilResolved,
+            };
             return self.unchecked_transactions.push_back(submission);
         }
         let proposer = self.ledger.find_proposer(self.chain.get_committed().get_header());
@@ -286,15 +293,18 @@ impl RoleLogic for Validator {
                     || self.is_own_report(&sender, &transactions) =>
             {
                 let capacity = self.unchecked_transactions.get_peer_capacity();
-                let (submitter, should_forward) = (
-                    Submitter::Peer(sender),
-                    self.matchers.contains(&sender)
-                        || !self.is_committee_member(&sender)
-                        || self.chain.is_distant(&sender),
-                );
+                let submitter = Submitter::Peer(sender);
+                let forwarding =
+                    if self.matchers.contains(&sender) || !self.is_committee_member(&sender) {
+                        Forwarding::UntilResolved
+                    } else if self.chain.is_distant(&sender) {
+                        Forwarding::Once
+                    } else {
+                        Forwarding::Never
+                    };
                 for transaction in transactions.into_iter().take(capacity) {
                     let submission =
-                        Submission { transaction, submitter, caller: None, should_forward };
+                        Submission { transaction, submitter, caller: None, forwarding };
                     self.unchecked_transactions.push_back(submission);
                 }
             }
@@ -382,7 +392,7 @@ impl RoleLogic for Validator {
                     transaction: *transaction,
                     submitter,
                     caller: Some(caller),
-                    should_forward: true,
+                    forwarding: Forwarding::UntilResolved,
                 });
                 Ok(None)
             }

@@ -7,8 +7,8 @@ use crate::{
     settlement::{Submission, Submitter},
 };
 
-/// The node limits the pending calls of clients.
-const MAX_PEER_TRANSACTION_COUNT: usize = 4 * MAX_TRANSACTIONS_PER_BLOCK;
+/// A new leader gets every waiting transaction at once. The node limits the pending calls of clients.
+const MAX_PEER_TRANSACTION_COUNT: usize = 8 * MAX_TRANSACTIONS_PER_BLOCK;
 
 type Source = (Submitter, Option<AccountId>);
 
@@ -61,7 +61,7 @@ mod tests {
     use bexley_types::{Ed25519PublicKey, LedgerTime, OwnerCommand, OwnerOperation};
 
     use super::*;
-    use crate::tests::Fixture;
+    use crate::{settlement::Forwarding, tests::Fixture};
 
     #[test]
     fn one_accounts_long_messages_neither_exclude_nor_delay_another_account() {
@@ -71,20 +71,20 @@ mod tests {
             fixture.genesis.sign_command(OwnerCommand::new(account, 0, operation))
         });
         let submitter = Submitter::Peer(Ed25519PublicKey([1; 32]));
-        for (transaction, message_length) in [(&busy, 1_024); 16].into_iter().chain([(&quiet, 1)]) {
+        for (transaction, message_length) in [(&busy, 1_024); 24].into_iter().chain([(&quiet, 1)]) {
             for _ in 0..queue.get_peer_capacity().min(message_length) {
                 let transaction = transaction.clone();
                 queue.push_back(Submission {
                     transaction,
                     submitter,
                     caller: None,
-                    should_forward: false,
+                    forwarding: Forwarding::Never,
                 });
             }
         }
         let checked: Vec<_> =
             std::iter::from_fn(|| queue.pop_front()).map(|it| it.transaction).collect();
         assert!(checked.len() <= MAX_PEER_TRANSACTION_COUNT && checked[1] == quiet);
-        assert_eq!(queue.get_peer_capacity(), MAX_TRANSACTIONS_PER_BLOCK);
+        assert_eq!(queue.get_peer_capacity(), MAX_PEER_TRANSACTION_COUNT / 4);
     }
 }

@@ -16,7 +16,10 @@ use crate::{
     chain::Application,
     completion::ValidatorCompletion,
     context::Context,
-    settlement::{BatchSource, CheckedTransactions, Submission, Submitter, is_invalid_signature},
+    settlement::{
+        BatchSource, CheckedTransactions, LedgerOutcome, Submission, Submitter,
+        is_invalid_signature,
+    },
 };
 
 /// Per client connection or peer. A pairing takes 1.6 ms, so one sender wastes under 1% of a core.
@@ -101,7 +104,7 @@ impl Validator {
 
     /// Starts the checks of the oldest transactions: the executor checks them against the ledger and
     /// the pool, a worker checks the signatures of those that pass, and the executor adds them. One
-    /// group is in progress at a time, so each invalid signature is charged before the next group.
+    /// group is in the first two steps at a time, so each invalid signature is charged before the next group.
     pub(super) fn start_transaction_checks(&mut self, context: &mut Context<'_>) {
         if self.is_checking_transactions
             || self.unchecked_transactions.is_empty()
@@ -132,7 +135,9 @@ impl Validator {
                 self.next_check_at = now.add_us(MIN_CHECK_INTERVAL_US);
             }
             let executor = self.ledger.get_executor();
-            executor.submit_task(context, move |it| it.add_transactions(now, group, Vec::new()));
+            executor.submit_task(context, move |it| {
+                LedgerOutcome::TransactionsChecked(it.add_transactions(now, group))
+            });
         }
     }
 
@@ -147,7 +152,7 @@ impl Validator {
         if self.is_checking_transactions {
             let (crypto, chain_id) =
                 (context.environment.crypto.clone(), context.environment.chain_id);
-            context.run_job(JobPriority::Deferred, move |_| {
+            context.run_job(JobPriority::Decoding, move |_| {
                 let verified = verify_transactions(&*crypto, &chain_id, unverified);
                 ValidatorCompletion::TransactionsVerified(verified)
             });
@@ -164,11 +169,19 @@ impl Validator {
         self.bundle_exchange.send_transactions(context, &self.chain, transactions);
         let ((group, digests), now) = (valid.into_iter().unzip(), context.now);
         let executor = self.ledger.get_executor();
-        executor.submit_task(context, move |it| it.add_transactions(now, group, digests));
+        executor.submit_task(context, move |it| it.add_verified_transactions(now, group, digests));
+        // A busy executor runs requests only between blocks, so the forwarding and the next group's
+        // check are queued now, and wait for the same interval as this task.
+        self.ledger.expect_transactions();
+        self.is_checking_transactions = false;
     }
 
     /// Answers the refused transactions, and queues the unchecked ones again.
-    fn return_transactions(&mut self, context: &mut Context<'_>, checked: CheckedTransactions) {
+    pub(super) fn return_transactions(
+        &mut self,
+        context: &mut Context<'_>,
+        checked: CheckedTransactions,
+    ) {
         for (submission, refusal) in checked.refused {
             if is_invalid_signature(&refusal) {
                 let total_cost = is_costly_for_client(&submission).into();

@@ -60,7 +60,10 @@ mod tests {
     use bexley_types::{AccountId, LedgerTime, OwnerCommand, OwnerOperation, Transaction};
 
     use super::*;
-    use crate::{settlement::Submitter, tests::Fixture};
+    use crate::{
+        settlement::{Forwarding, Submitter},
+        tests::Fixture,
+    };
 
     #[test]
     fn an_invalid_signature_fails_only_its_transaction_and_ends_its_submitters_checks() {
@@ -74,7 +77,15 @@ mod tests {
             }
             let (submitter, digest) =
                 (Submitter::Client { connection_id: nonce % 2 }, transaction.compute_digest());
-            (Submission { transaction, submitter, caller: None, should_forward: true }, digest)
+            (
+                Submission {
+                    transaction,
+                    submitter,
+                    caller: None,
+                    forwarding: Forwarding::UntilResolved,
+                },
+                digest,
+            )
         };
         let submissions = (0..128).map(create_submission).collect();
         let VerifiedTransactions { valid, others } =
