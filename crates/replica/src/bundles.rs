@@ -10,15 +10,16 @@ use std::{
 use bexley_consensus::{Broadcast, Hop, Message, Proposal};
 use bexley_types::{
     Block, BlockHeader, Digest, Ed25519Signature, ExecutedTransaction, HashDomain, MILLISECOND_US,
-    MonotonicTime, NodeKey, SECOND_US, Transaction, TransactionOutcome, decode_value, encode_value,
-    hash_value,
+    MonotonicTime, NodeKey, SECOND_US, Transaction, TransactionOutcome, hash_value,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::list_limits::decode_short_list;
 
 /// About 18 KB of transfers, every 25 ms at 5,000 a second. More frames would cost more than they save.
-pub(crate) const BUNDLE_LENGTH: usize = 128;
+pub(crate) const MIN_BUNDLE_LENGTH: usize = 128;
+/// The range of a `transaction_index`.
+pub(crate) const MAX_BUNDLE_LENGTH: usize = 256;
 /// It fits a keyed payment, and bounds what a reference expands to.
 const MAX_TRANSACTION_BYTES: usize = 320;
 const LIFETIME_US: u64 = 2 * SECOND_US;
@@ -26,7 +27,7 @@ const LIFETIME_US: u64 = 2 * SECOND_US;
 const MAX_REFERRED_AGE_US: u64 = LIFETIME_US / 2;
 /// Another leader's bundle took other relays, so a proposal could overtake a newer one.
 const MIN_FOREIGN_AGE_US: u64 = 20 * MILLISECOND_US;
-const MAX_BUNDLES_PER_SENDER: usize = 128;
+const MAX_TRANSACTIONS_PER_SENDER: usize = 16_384;
 /// More than a pipeline holds.
 const MAX_ENCODING_COUNT: usize = 8;
 
@@ -111,9 +112,9 @@ impl BundleStore {
         transactions: &Arc<[Transaction]>,
     ) -> bool {
         self.expire_bundles(now);
-        if transactions.len() != BUNDLE_LENGTH
-            || self.bundles.iter().filter(|it| it.sender == sender).count()
-                >= MAX_BUNDLES_PER_SENDER
+        let stored = self.bundles.iter().filter(|it| it.sender == sender);
+        if !(MIN_BUNDLE_LENGTH..=MAX_BUNDLE_LENGTH).contains(&transactions.len())
+            || stored.map(|it| it.transactions.len()).sum::<usize>() >= MAX_TRANSACTIONS_PER_SENDER
             || !transactions.iter().all(can_bundle)
         {
             return false;
@@ -151,9 +152,7 @@ impl BundleStore {
             Some(ExecutedTransaction { transaction: transaction.clone(), outcome: outcome.clone() })
         };
         let executed = transactions.iter().map(decode_transaction).collect::<Option<_>>()?;
-        // Decoding checks the limits and `transactions_digest`.
-        let executed: Vec<ExecutedTransaction> = executed;
-        let block: Block = decode_value(&encode_value(&(&proposal.header, executed))).ok()?;
+        let block = Block::from_parts(proposal.header.clone(), executed).ok()?;
         self.record_encoding(block.get_digest(), proposal.body.clone());
         Some(block)
     }

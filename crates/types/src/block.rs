@@ -273,9 +273,31 @@ struct BlockParts {
 
 impl Block {
     /// Overwrites `header.transactions_digest` with that of `transactions`.
-    pub fn new(mut header: BlockHeader, transactions: Vec<ExecutedTransaction>) -> Self {
+    pub fn new(mut header: BlockHeader, mut transactions: Vec<ExecutedTransaction>) -> Self {
+        // Nodes and clients retain many blocks, and a decoded list has up to twice its length as capacity.
+        transactions.shrink_to_fit();
         header.transactions_digest = hash_transactions(&transactions);
         Self(Arc::new(BlockParts { digest: header.compute_digest(), header, transactions }))
+    }
+
+    /// Checks the count limits, and that `header` commits to `transactions`.
+    pub fn from_parts(
+        header: BlockHeader,
+        transactions: Vec<ExecutedTransaction>,
+    ) -> io::Result<Self> {
+        if header.payload_digests.len() > MAX_PAYLOADS_PER_BLOCK
+            || header.consensus_data.len() > MAX_CONSENSUS_DATA_BYTES
+            || transactions.len() > MAX_TRANSACTIONS_PER_BLOCK
+        {
+            let message = "block exceeds its limit on payloads, consensus_data or transactions";
+            return Err(io::Error::other(message));
+        }
+        let transactions_digest = header.transactions_digest;
+        let block = Self::new(header, transactions);
+        if block.get_header().transactions_digest != transactions_digest {
+            return Err(io::Error::other("transactions differ from transactions_digest"));
+        }
+        Ok(block)
     }
 
     /// Wraps a header whose transactions are unavailable, as in a snapshot. The result has the
@@ -316,18 +338,6 @@ impl BorshDeserialize for Block {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (header, transactions) =
             <(BlockHeader, Vec<ExecutedTransaction>)>::deserialize_reader(reader)?;
-        if header.payload_digests.len() > MAX_PAYLOADS_PER_BLOCK
-            || header.consensus_data.len() > MAX_CONSENSUS_DATA_BYTES
-            || transactions.len() > MAX_TRANSACTIONS_PER_BLOCK
-        {
-            let message = "block exceeds its limit on payloads, consensus_data or transactions";
-            return Err(io::Error::other(message));
-        }
-        let transactions_digest = header.transactions_digest;
-        let block = Self::new(header, transactions);
-        if block.get_header().transactions_digest != transactions_digest {
-            return Err(io::Error::other("transactions differ from transactions_digest"));
-        }
-        Ok(block)
+        Self::from_parts(header, transactions)
     }
 }

@@ -3,20 +3,19 @@
 //! Only final transactions are charged, in block time, so every validator knows an account's use of
 //! all validators. The meter is not replicated: a validator that restarts forgets the deficits.
 
-use std::collections::BTreeMap;
-
 use bexley_ledger::Ledger;
 use bexley_types::{
     ALLOWED_TRANSACTIONS_PER_SECOND, AccountId, Block, ExecutedTransaction, SECOND_US, Timestamp,
     Transaction, TransactionError,
 };
+use foldhash::HashMap;
 
 const CLEANUP_INTERVAL_US: u64 = SECOND_US;
 
 #[derive(Default)]
 pub(super) struct TransactionMeter {
     /// The block time at which each deficit is 0, and the cost at which it was incurred.
-    deficits: BTreeMap<AccountId, (Timestamp, u64)>,
+    deficits: HashMap<AccountId, (Timestamp, u64)>,
     block_time: Timestamp,
     next_cleanup_at: Timestamp,
 }

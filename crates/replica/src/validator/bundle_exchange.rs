@@ -10,7 +10,7 @@ use bexley_types::{
 use crate::{
     ChainMessage, PeerMessage,
     budget::Budget,
-    bundles::{BUNDLE_LENGTH, CompactProposal, can_bundle},
+    bundles::{CompactProposal, MAX_BUNDLE_LENGTH, MIN_BUNDLE_LENGTH, can_bundle},
     chain::Application,
     context::Context,
     settlement::{SettlementApplication, SettlementChain},
@@ -77,8 +77,12 @@ impl BundleExchange {
             return;
         }
         self.unsent.extend(transactions.filter(|it| can_bundle(it)).cloned());
-        while self.unsent.len() >= BUNDLE_LENGTH {
-            let transactions: Arc<[_]> = self.unsent.drain(..BUNDLE_LENGTH).collect();
+        // Large blocks mean a busy committee. Long bundles save it frames, and time for each signature.
+        let min_length = (chain.get_committed().get_transactions().len() / 2)
+            .clamp(MIN_BUNDLE_LENGTH, MAX_BUNDLE_LENGTH);
+        while self.unsent.len() >= min_length {
+            let length = self.unsent.len().min(MAX_BUNDLE_LENGTH);
+            let transactions: Arc<[_]> = self.unsent.drain(..length).collect();
             let (relays, own_key) = (chain.list_vote_relays(), context.environment.node_key);
             if context.environment.bundles.insert_bundle(context.now, own_key, &transactions) {
                 if relays.contains(&own_key) {
@@ -99,7 +103,7 @@ impl BundleExchange {
     fn admit_transactions(&mut self, now: MonotonicTime, sender: NodeKey, count: usize) -> bool {
         let is_admitted = self.received_transactions.has_allowance(now, &sender);
         if is_admitted {
-            self.received_transactions.charge_sender(now, sender, count.max(BUNDLE_LENGTH));
+            self.received_transactions.charge_sender(now, sender, count.max(MIN_BUNDLE_LENGTH));
         }
         is_admitted
     }

@@ -13,7 +13,7 @@ use crate::chain::{Branch, CompleteBlock};
 const MAX_EVICTABLE_BLOCK_COUNT: usize = 32;
 /// Committed blocks stay in memory, up to these limits, for peers that lack one payload.
 const MAX_RECENT_BLOCK_COUNT: usize = 64;
-const MAX_RECENT_PAYLOAD_BYTES: usize = 8 << 20;
+const MAX_RECENT_BYTES: usize = 8 << 20;
 /// This many stay whatever their size, because two order log blocks can exceed that limit.
 const MIN_RECENT_BLOCK_COUNT: usize = 3;
 
@@ -229,12 +229,12 @@ impl<P: Payload> BlockPool<P> {
     }
 
     pub fn retain_recent_block(&mut self, finalized: Arc<FinalizedBlock<P>>) {
-        let byte_count = finalized.payloads.iter().map(Payload::count_bytes).sum();
+        let byte_count = finalized.payloads.iter().map(Payload::count_bytes).sum::<usize>()
+            + size_of_val(finalized.block.get_transactions());
         self.recent.push_back((finalized, byte_count));
         while self.recent.len() > MAX_RECENT_BLOCK_COUNT
             || (self.recent.len() > MIN_RECENT_BLOCK_COUNT
-                && self.recent.iter().map(|(_, bytes)| bytes).sum::<usize>()
-                    > MAX_RECENT_PAYLOAD_BYTES)
+                && self.recent.iter().map(|(_, bytes)| bytes).sum::<usize>() > MAX_RECENT_BYTES)
         {
             self.recent.pop_front();
         }
