@@ -7,7 +7,7 @@
 //! Invariants:
 //! - Commands run in the order of their submission, and their events arrive in that order.
 //! - A request runs after every earlier command. Later commands overtake it, so a block waits for
-//!   at most one request. Other requests overtake a background task.
+//!   at most one request.
 //! - A request never sees a speculative command's effects. It waits for the next command, and if that
 //!   is late, the machine reverts them.
 //! - After a command fails, no command runs until a state is installed.
@@ -67,6 +67,8 @@ pub(crate) enum Command<M: StateMachine> {
     /// The finalized state is the one after this header.
     Capture(Box<BlockHeader>),
     Install(Box<(BlockHeader, M::State)>),
+    /// See `Executor::submit_ordered_task`.
+    Task(Task<M>),
 }
 
 pub(crate) enum ExecutorEvent<M: StateMachine> {
@@ -109,6 +111,11 @@ impl<M: StateMachine> Worker<M> {
     fn run_command(&mut self, command: Command<M>) -> Option<Publication<M>> {
         let result = match command {
             Command::Install(installed) => Ok(self.machine.install_state(installed.0, installed.1)),
+            Command::Task(task) => {
+                self.machine.revert_speculation();
+                let outcome = task(&mut self.machine);
+                return Some(self.publish_outcome(outcome));
+            }
             _ if self.is_halted => return None,
             Command::Run(command) => self.machine.run_command(command),
             Command::Capture(header) => {
@@ -167,9 +174,7 @@ impl<M: StateMachine> Shared<M> {
             drop(queues);
             worker.run_command(command)
         } else {
-            let is_awaited = |request: &_| !matches!(request, Request::BackgroundTask(_));
-            let index = queues.requests.iter().position(is_awaited).unwrap_or(0);
-            let request = queues.requests.remove(index);
+            let request = queues.requests.pop_front();
             drop(queues);
             is_background = matches!(request, Some(Request::BackgroundTask(_)));
             request.map(|request| worker.run_request(request))
@@ -299,6 +304,16 @@ impl<M: StateMachine> Executor<M> {
         task: impl FnOnce(&mut M) -> M::Outcome + Send + 'static,
     ) {
         self.submit_request(context, Request::Task(Box::new(task)));
+    }
+
+    /// Like `submit_task`, but no later command overtakes it, so a backlog of blocks cannot starve it.
+    /// The caller bounds the count of such tasks, because blocks wait for them.
+    pub fn submit_ordered_task(
+        &self,
+        context: &mut Context<'_>,
+        task: impl FnOnce(&mut M) -> M::Outcome + Send + 'static,
+    ) {
+        self.submit_commands(context, [Command::Task(Box::new(task))]);
     }
 
     /// Like `submit_task`, but the event waits for the replica's next input. That saves a wake-up.

@@ -104,6 +104,24 @@ fn runs_commands_in_order_and_ahead_of_an_earlier_read() {
 }
 
 #[test]
+fn an_ordered_task_runs_before_later_commands_and_after_a_failure() {
+    let (mut fixture, mut executor) = (Fixture::new(), create_executor());
+    for height in [1, 5] {
+        executor.submit_commands(&mut fixture.create_context(), [Command::Run(height)]);
+        executor.submit_ordered_task(&mut fixture.create_context(), |counter| counter.0 * 10);
+    }
+    assert_eq!(
+        list_events(&mut fixture, &mut executor),
+        [
+            "finished 1; view 1",
+            "finished 10; view 1",
+            "halted at height 5; view 1",
+            "finished 10; view 1"
+        ]
+    );
+}
+
+#[test]
 fn runs_nothing_between_a_failure_and_an_installation() {
     let (mut fixture, mut executor) = (Fixture::new(), create_executor());
     let header = BlockHeader::from_genesis(&fixture.genesis.header);

@@ -279,6 +279,11 @@ impl SettlementApplication {
         self.forwarder.expects_transactions = true;
     }
 
+    /// Returns whether this node leads, or has led until the last change of its route to the leader.
+    pub fn is_recent_leader(&self, context: &Context<'_>) -> bool {
+        self.forwarder.is_recent_route(context.environment.node_key)
+    }
+
     pub fn forward_transactions(&mut self, context: &mut Context<'_>, leader: Option<NodeKey>) {
         self.forwarder.poll(context, &self.executor, leader);
     }
@@ -449,9 +454,9 @@ impl Application for SettlementApplication {
             LedgerOutcome::ReportChecked(report) => {
                 self.events.push_back(SettlementEvent::ReportChecked(report));
             }
-            LedgerOutcome::TransactionsForwarded { leader, transactions, expired } => {
+            LedgerOutcome::TransactionsForwarded { transactions, expired } => {
                 context.send_responses(expired);
-                self.forwarder.send_transactions(context, leader, &transactions);
+                self.forwarder.send_transactions(context, &transactions);
             }
         }
     }

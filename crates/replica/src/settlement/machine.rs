@@ -9,15 +9,14 @@ use bexley_ledger::{
 };
 use bexley_types::{
     BatchRun, Block, BlockContent, BlockHeader, BlockHeight, Digest, ExecutedTransaction,
-    MonotonicTime, NodeKey, Payload, ReceiptBatch, SettlementBlock, Transaction, TransactionError,
-    View,
+    MonotonicTime, Payload, ReceiptBatch, SettlementBlock, Transaction, TransactionError, View,
     client_protocol::{EpochStart, Response},
 };
 
 use super::{
     reported_transactions::{CheckedReport, ReportSource, ReportedTransactions},
     stale_reports::StaleReportPolicy,
-    transaction_pool::{Admission, Responses, Submission, TransactionPool},
+    transaction_pool::{Admission, ForwardingScope, Responses, Submission, TransactionPool},
     unstored_checkpoints::UnstoredCheckpoints,
     waiting_transactions::WaitingTransactions,
 };
@@ -76,7 +75,6 @@ pub(crate) enum LedgerOutcome {
     OverdueTransactionsListed(Vec<Transaction>),
     ReportChecked(CheckedReport),
     TransactionsForwarded {
-        leader: Option<NodeKey>,
         transactions: Vec<Transaction>,
         expired: Responses,
     },
@@ -218,17 +216,19 @@ impl LedgerMachine {
         LedgerOutcome::TransactionsAdded(self.add_transactions(now, submissions))
     }
 
-    /// Returns the transactions for `leader`, as `TransactionPool::list_for_forwarding` selects them. With
-    /// `min_age_us`, it first expires old ones.
+    /// Returns the transactions for the leader. Any scope that scans the pool also expires old ones.
     pub fn forward_transactions(
         &mut self,
         now: MonotonicTime,
-        leader: Option<NodeKey>,
-        min_age_us: Option<u64>,
+        scope: ForwardingScope,
     ) -> LedgerOutcome {
-        let expired = min_age_us.map(|_| self.transactions.expire_entries(now)).unwrap_or_default();
-        let transactions = self.transactions.list_for_forwarding(now, &self.ledger, min_age_us);
-        LedgerOutcome::TransactionsForwarded { leader, transactions, expired }
+        let expired = if scope > ForwardingScope::New {
+            self.transactions.expire_entries(now)
+        } else {
+            Vec::new()
+        };
+        let transactions = self.transactions.list_for_forwarding(now, &self.ledger, scope);
+        LedgerOutcome::TransactionsForwarded { transactions, expired }
     }
 
     pub fn list_overdue_transactions(&mut self, now: MonotonicTime) -> LedgerOutcome {

@@ -14,7 +14,7 @@ use super::{
     BatchSource, Submission, Submitter,
     batch_pool::BatchPool,
     preexecutor::Preexecutor,
-    transaction_pool::{Admission, Forwarding, TransactionPool},
+    transaction_pool::{Admission, Forwarding, ForwardingScope, TransactionPool},
 };
 use crate::{
     Caller,
@@ -524,9 +524,18 @@ fn a_transaction_enters_the_pool_only_after_its_signature_check_and_is_listed_as
         .rev()
         .for_each(|(account, nonce)| pools.add_command(account, nonce).unwrap());
     let expected = commands.map(|(account, nonce)| pools.sign_command(account, nonce));
-    assert_eq!(pools.transactions.list_for_forwarding(START, &pools.ledger, None), expected);
-    assert_eq!(pools.transactions.list_for_forwarding(START, &pools.ledger, None), []);
-    assert_eq!(pools.transactions.list_for_forwarding(START, &pools.ledger, Some(0)), expected);
+    assert_eq!(
+        pools.transactions.list_for_forwarding(START, &pools.ledger, ForwardingScope::New),
+        expected
+    );
+    assert_eq!(
+        pools.transactions.list_for_forwarding(START, &pools.ledger, ForwardingScope::New),
+        []
+    );
+    assert_eq!(
+        pools.transactions.list_for_forwarding(START, &pools.ledger, ForwardingScope::Repeated),
+        expected
+    );
 }
 
 #[test]
@@ -537,18 +546,24 @@ fn a_transaction_is_repeated_only_after_its_delay_and_only_by_its_first_validato
     let submission =
         Submission { forwarding: Forwarding::Once, ..create_submission(relayed.clone(), None) };
     pools.verifier.record_verified_transaction(relayed.compute_digest());
-    for (elapsed_us, is_relayed_again, expected) in [
-        (0, true, vec![own.clone(), relayed.clone()]),
-        (999, false, vec![]),
-        (1_000, false, vec![own.clone()]),
-        (1_999, true, vec![relayed]),
-        (9_000, false, vec![own]),
+    for (elapsed_ms, is_relayed_again, scope, expected) in [
+        (0, true, ForwardingScope::Overdue, vec![own.clone(), relayed.clone()]),
+        (249, true, ForwardingScope::Overdue, vec![]),
+        (999, false, ForwardingScope::Overdue, vec![]),
+        (1_000, false, ForwardingScope::Overdue, vec![own.clone()]),
+        (1_999, true, ForwardingScope::Overdue, vec![relayed.clone()]),
+        (9_000, false, ForwardingScope::Repeated, vec![own.clone()]),
+        (9_000, false, ForwardingScope::All, vec![own, relayed]),
     ] {
-        let (now, pool) = (START.add_us(elapsed_us), &mut pools.transactions);
+        let (now, pool) = (START.add_us(elapsed_ms * 1_000), &mut pools.transactions);
         if is_relayed_again {
             pool.add_transaction(now, (&pools.ledger, &mut pools.verifier), &submission).unwrap();
         }
-        assert_eq!(pool.list_for_forwarding(now, &pools.ledger, Some(1_000)), expected);
+        assert_eq!(
+            pool.list_for_forwarding(now, &pools.ledger, scope),
+            expected,
+            "{elapsed_ms} ms"
+        );
     }
 }
 
@@ -564,7 +579,13 @@ fn a_transaction_of_a_speculative_block_is_forwarded_again_only_after_its_revers
         batches: &[],
     };
     pools.ledger.execute_block(input, &mut pools.verifier).unwrap();
-    assert_eq!(pools.transactions.list_for_forwarding(START, &pools.ledger, Some(0)), []);
+    assert_eq!(
+        pools.transactions.list_for_forwarding(START, &pools.ledger, ForwardingScope::Repeated),
+        []
+    );
     pools.ledger.revert_block();
-    assert_eq!(pools.transactions.list_for_forwarding(START, &pools.ledger, Some(0)), transactions);
+    assert_eq!(
+        pools.transactions.list_for_forwarding(START, &pools.ledger, ForwardingScope::Repeated),
+        transactions
+    );
 }

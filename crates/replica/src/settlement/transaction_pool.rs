@@ -28,6 +28,9 @@ const MAX_ENTRIES_PER_SEQUENCE: usize = 4;
 /// apart from its next transaction.
 const MAX_NORMAL_DEFICIT_US: u64 = 16 * SECOND_US;
 const MAX_EXCESS_TRANSACTIONS_PER_BLOCK: usize = 128;
+const REPEAT_DELAY_US: u64 = SECOND_US;
+/// Between two copies with `Forwarding::Once`. Validators that disagree on the leader could otherwise loop.
+const MIN_RELAY_INTERVAL_US: u64 = SECOND_US / 4;
 const ENTRY_LIFETIME_US: u64 = 30 * SECOND_US;
 /// A check against speculative state is trusted once it has failed for this many commits, beyond those
 /// of the blocks that were speculative at its first failure.
@@ -52,9 +55,21 @@ pub(crate) struct Submission {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Forwarding {
     Never,
-    /// For a distant validator, which repeats the transaction itself.
+    /// For another validator, which repeats the transaction itself.
     Once,
     UntilResolved,
+}
+
+/// The entries to send to the leader. Each scope includes the earlier ones.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum ForwardingScope {
+    #[default]
+    New,
+    /// Those with `Forwarding::UntilResolved` whose last copy is `REPEAT_DELAY_US` old.
+    Overdue,
+    Repeated,
+    /// For a leader whose term has ended, so that its successor's first blocks are not empty.
+    All,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -203,7 +218,12 @@ impl TransactionPool {
                 return Err(Response::Error(CallError::Overloaded));
             }
             entry.callers.extend(caller);
-            if forwarding != Forwarding::Never && !entry.is_repeated {
+            let is_due = match forwarding {
+                Forwarding::Never => false,
+                Forwarding::Once => now.get_us_since(entry.forwarded_at) >= MIN_RELAY_INTERVAL_US,
+                Forwarding::UntilResolved => true,
+            };
+            if is_due && !entry.is_repeated {
                 entry.is_repeated = forwarding == Forwarding::UntilResolved;
                 self.unforwarded_keys.insert(key);
             }
@@ -429,23 +449,23 @@ impl TransactionPool {
         }
     }
 
-    /// Returns the transactions for the leader: the new ones, and with `min_age_us` the repeated ones that
-    /// it last returned at least that long ago. A busy leader drops the last ones, so every counter's first
+    /// Returns the transactions for the leader. A busy leader drops the last ones, so every counter's first
     /// goes before any counter's second. It omits those whose sequence or key a speculative block has used.
     pub fn list_for_forwarding(
         &mut self,
         now: MonotonicTime,
         ledger: &Ledger,
-        min_age_us: Option<u64>,
+        scope: ForwardingScope,
     ) -> Vec<Transaction> {
         let mut keys = std::mem::take(&mut self.unforwarded_keys);
-        if let Some(min_age_us) = min_age_us {
-            let is_due = |entry: &Entry| {
-                entry.is_repeated && now.get_us_since(entry.forwarded_at) >= min_age_us
+        if scope > ForwardingScope::New {
+            let get_min_scope = |entry: &Entry| match now.get_us_since(entry.forwarded_at) {
+                _ if !entry.is_repeated => ForwardingScope::All,
+                ..REPEAT_DELAY_US => ForwardingScope::Repeated,
+                _ => ForwardingScope::Overdue,
             };
-            keys.extend(
-                self.entries.iter().filter(|(_, entry)| is_due(entry)).map(|(key, _)| *key),
-            );
+            let entries = self.entries.iter().filter(|(_, entry)| get_min_scope(entry) <= scope);
+            keys.extend(entries.map(|(key, _)| *key));
         }
         let (mut listed, mut last_counter, mut depth) = (Vec::new(), None, 0);
         for key in keys {

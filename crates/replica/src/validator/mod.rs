@@ -294,14 +294,15 @@ impl RoleLogic for Validator {
             {
                 let capacity = self.unchecked_transactions.get_peer_capacity();
                 let submitter = Submitter::Peer(sender);
-                let forwarding =
-                    if self.matchers.contains(&sender) || !self.is_committee_member(&sender) {
-                        Forwarding::UntilResolved
-                    } else if self.chain.is_distant(&sender) {
-                        Forwarding::Once
-                    } else {
-                        Forwarding::Never
-                    };
+                let forwarding = if self.matchers.contains(&sender)
+                    || !self.is_committee_member(&sender)
+                {
+                    Forwarding::UntilResolved
+                } else if self.chain.is_distant(&sender) || self.ledger.is_recent_leader(context) {
+                    Forwarding::Once
+                } else {
+                    Forwarding::Never
+                };
                 for transaction in transactions.into_iter().take(capacity) {
                     let submission =
                         Submission { transaction, submitter, caller: None, forwarding };

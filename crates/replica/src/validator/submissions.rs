@@ -135,7 +135,7 @@ impl Validator {
                 self.next_check_at = now.add_us(MIN_CHECK_INTERVAL_US);
             }
             let executor = self.ledger.get_executor();
-            executor.submit_task(context, move |it| {
+            executor.submit_ordered_task(context, move |it| {
                 LedgerOutcome::TransactionsChecked(it.add_transactions(now, group))
             });
         }
@@ -169,9 +169,10 @@ impl Validator {
         self.bundle_exchange.send_transactions(context, &self.chain, transactions);
         let ((group, digests), now) = (valid.into_iter().unzip(), context.now);
         let executor = self.ledger.get_executor();
-        executor.submit_task(context, move |it| it.add_verified_transactions(now, group, digests));
-        // A busy executor runs requests only between blocks, so the forwarding and the next group's
-        // check are queued now, and wait for the same interval as this task.
+        executor.submit_ordered_task(context, move |it| {
+            it.add_verified_transactions(now, group, digests)
+        });
+        // The forwarding and the next group's check are queued now, ahead of later blocks.
         self.ledger.expect_transactions();
         self.is_checking_transactions = false;
     }
