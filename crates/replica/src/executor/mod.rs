@@ -87,6 +87,7 @@ enum Request<M: StateMachine> {
     Read(Caller, Read<M>),
     Task(Task<M>),
     BackgroundTask(Task<M>),
+    DeferredCommand(M::Command),
 }
 
 /// An event, with the view that replaces the last one.
@@ -100,6 +101,8 @@ struct Queues<M: StateMachine> {
     /// Present after a speculative command. Until this time, `requests` have no jobs.
     held_until: Option<MonotonicTime>,
     awaits_background_task: bool,
+    /// The number of changes of the priority. A job from before the last change runs no item.
+    priority_generation: u64,
 }
 
 struct Worker<M> {
@@ -133,9 +136,9 @@ impl<M: StateMachine> Worker<M> {
         })
     }
 
-    fn run_request(&mut self, request: Request<M>) -> Publication<M> {
+    fn run_request(&mut self, request: Request<M>) -> Option<Publication<M>> {
         self.machine.revert_speculation();
-        match request {
+        Some(match request {
             Request::Read(caller, _) if self.is_halted => {
                 (ExecutorEvent::Answered(caller, Response::Error(CallError::Syncing)), None)
             }
@@ -146,7 +149,8 @@ impl<M: StateMachine> Worker<M> {
                 let outcome = task(&mut self.machine);
                 self.publish_outcome(outcome)
             }
-        }
+            Request::DeferredCommand(command) => return self.run_command(Command::Run(command)),
+        })
     }
 
     fn publish_outcome(&self, outcome: M::Outcome) -> Publication<M> {
@@ -166,7 +170,10 @@ fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 
 impl<M: StateMachine> Shared<M> {
     /// Returns whether the replica's thread waits for the item's event.
-    fn run_next_item(&self) -> bool {
+    fn run_next_item(&self, priority_generation: u64) -> bool {
+        if lock_mutex(&self.queues).priority_generation != priority_generation {
+            return false;
+        }
         let mut is_background = false;
         let mut worker = lock_mutex(&self.worker);
         let mut queues = lock_mutex(&self.queues);
@@ -177,7 +184,7 @@ impl<M: StateMachine> Shared<M> {
             let request = queues.requests.pop_front();
             drop(queues);
             is_background = matches!(request, Some(Request::BackgroundTask(_)));
-            request.map(|request| worker.run_request(request))
+            request.and_then(|request| worker.run_request(request))
         };
         let mut queues = lock_mutex(&self.queues);
         queues.publications.extend(publication);
@@ -198,6 +205,7 @@ pub(crate) struct Executor<M: StateMachine> {
     shared: Arc<Shared<M>>,
     view: M::View,
     priority: JobPriority,
+    priority_generation: u64,
     /// Creates the completion after which the owner calls `take_event`, from whether it is awaited.
     create_completion: fn(bool) -> Completion,
 }
@@ -220,14 +228,23 @@ impl<M: StateMachine> Executor<M> {
                 publications,
                 held_until,
                 awaits_background_task,
+                priority_generation: 0,
             }),
         });
-        Self { shared, view, priority, create_completion }
+        Self { shared, view, priority, priority_generation: 0, create_completion }
     }
 
-    /// Jobs of the old and the new priority take turns, so the order of execution stays the same.
-    pub fn set_priority(&mut self, priority: JobPriority) {
-        self.priority = priority;
+    /// Replaces the queued items' jobs. The previous thread would otherwise hold the worker's lock, at
+    /// its own priority, for its whole backlog.
+    pub fn set_priority(&mut self, context: &mut Context<'_>, priority: JobPriority) {
+        if std::mem::replace(&mut self.priority, priority) == priority {
+            return;
+        }
+        self.priority_generation += 1;
+        let mut queues = lock_mutex(&self.shared.queues);
+        queues.priority_generation = self.priority_generation;
+        let request_count = if queues.held_until.is_some() { 0 } else { queues.requests.len() };
+        (0..queues.commands.len() + request_count).for_each(|_| self.start_job(context));
     }
 
     /// Returns the view as of the last event that `take_event` returned.
@@ -326,6 +343,23 @@ impl<M: StateMachine> Executor<M> {
         self.submit_request(context, Request::BackgroundTask(Box::new(task)));
     }
 
+    /// Queues `command`, which changes no replicated state, as a request until `promote_deferred_commands`.
+    pub fn submit_deferred_command(&self, context: &mut Context<'_>, command: M::Command) {
+        self.submit_request(context, Request::DeferredCommand(command));
+    }
+
+    /// Makes the deferred commands run before every later command.
+    pub fn promote_deferred_commands(&self, context: &mut Context<'_>) {
+        let mut queues = lock_mutex(&self.shared.queues);
+        self.release_requests(context, &mut queues);
+        for request in std::mem::take(&mut queues.requests) {
+            match request {
+                Request::DeferredCommand(it) => queues.commands.push_back(Command::Run(it)),
+                request => queues.requests.push_back(request),
+            }
+        }
+    }
+
     /// Makes the last background task wake the replica's thread, unless it has just ended.
     pub fn await_background_task(&self) {
         lock_mutex(&self.shared.queues).awaits_background_task = true;
@@ -342,7 +376,9 @@ impl<M: StateMachine> Executor<M> {
 
     fn start_job(&self, context: &mut Context<'_>) {
         let (shared, create_completion) = (self.shared.clone(), self.create_completion);
-        context.run_job(self.priority, move |_| create_completion(shared.run_next_item()));
+        let generation = self.priority_generation;
+        context
+            .run_job(self.priority, move |_| create_completion(shared.run_next_item(generation)));
     }
 
     /// Returns the oldest event, and advances the view to it.

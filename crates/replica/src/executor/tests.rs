@@ -179,3 +179,31 @@ fn only_a_background_task_that_is_not_awaited_wakes_nobody() {
         assert_eq!(Vec::from_iter(results.map(|result| result.is_awaited())), expected);
     }
 }
+
+#[test]
+fn a_command_overtakes_a_deferred_command_only_until_its_promotion() {
+    let (mut fixture, mut executor) = (Fixture::new(), create_executor());
+    executor.submit_read(&mut fixture.create_context(), CALLER, read_height);
+    executor.submit_deferred_command(&mut fixture.create_context(), 2);
+    executor.submit_commands(&mut fixture.create_context(), [Command::Run(1)]);
+    executor.promote_deferred_commands(&mut fixture.create_context());
+    executor.submit_commands(&mut fixture.create_context(), [Command::Run(3)]);
+    assert_eq!(
+        list_events(&mut fixture, &mut executor),
+        ["finished 1; view 1", "finished 2; view 2", "finished 3; view 3", "read 3; view 3"]
+    );
+}
+
+#[test]
+fn only_jobs_of_the_new_priority_run_the_queued_items() {
+    let (mut fixture, mut executor) = (Fixture::new(), create_executor());
+    executor.submit_commands(&mut fixture.create_context(), [Command::Run(1)]);
+    executor.submit_read(&mut fixture.create_context(), CALLER, read_height);
+    let previous_jobs = std::mem::take(&mut fixture.outputs);
+    executor.set_priority(&mut fixture.create_context(), JobPriority::Leading);
+    let new_jobs = std::mem::replace(&mut fixture.outputs, previous_jobs);
+    assert!(list_events(&mut fixture, &mut executor).is_empty());
+    assert!(matches!(new_jobs[..], [Output::RunJob { priority: JobPriority::Leading, .. }, _]));
+    fixture.outputs = new_jobs;
+    assert_eq!(list_events(&mut fixture, &mut executor), ["finished 1; view 1", "read 1; view 1"]);
+}

@@ -546,6 +546,8 @@ impl Application for SettlementApplication {
         }
         let input =
             Box::new(BuildInput { branch: branch.clone(), header, handover, run, allows_empty });
+        // Voters count a report's age from its arrival, which may precede this node's term.
+        self.executor.promote_deferred_commands(context);
         self.executor.submit_commands(context, [Command::Run(LedgerCommand::Build(input))]);
         self.build = Some((key, BuildState::Running));
         Build::Running

@@ -4,7 +4,7 @@
 //! Each source has its own slot, so no flood displaces another's. It holds the last report, and as many of
 //! the earlier transactions again, so that a later report neither restarts their age nor hides them from a leader.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bexley_ledger::{Ledger, SignatureVerifier};
 use bexley_types::{
@@ -15,6 +15,9 @@ use bexley_types::{
 const MAX_REPORTED_TRANSACTION_COUNT: usize = 8;
 /// It holds the seal of the batches of one ledger lease.
 const MAX_REPORT_BYTES: usize = 64 << 10;
+/// With `MAX_EVICTED_TRANSACTION_BYTES`, it bounds the evicted entries to 1 MiB.
+const MAX_EVICTED_COUNT: usize = 1_024;
+const MAX_EVICTED_TRANSACTION_BYTES: usize = 1 << 10;
 /// From a transaction's first report. A later report starts it again.
 const ENTRY_LIFETIME_US: u64 = 8 * SECOND_US;
 
@@ -41,6 +44,9 @@ pub(crate) struct CheckedReport {
 #[derive(Default)]
 pub(super) struct ReportedTransactions {
     slots: BTreeMap<ReportSource, Vec<Entry>>,
+    /// Entries that later reports have evicted from `slots`, oldest first. This node proposes them,
+    /// because other voters' slots may still hold them, but it expects them of no leader.
+    evicted: VecDeque<Entry>,
 }
 
 fn count_bytes(transaction: &Transaction) -> usize {
@@ -83,9 +89,24 @@ pub(crate) fn limit_report(mut transactions: Vec<Transaction>) -> Vec<Transactio
     take_within_limits(transactions, MAX_REPORTED_TRANSACTION_COUNT, MAX_REPORT_BYTES)
 }
 
+/// Lists the `entries` that could execute next on `ledger`, and are in none of its `speculative` blocks, oldest first.
+fn list_waiting<'a, 'b>(
+    entries: impl Iterator<Item = &'a Entry>,
+    ledger: &Ledger,
+    speculative: impl Iterator<Item = &'b Block>,
+) -> Vec<&'a Entry> {
+    let mut entries: Vec<_> = entries.filter(|it| is_executable(ledger, &it.transaction)).collect();
+    if !entries.is_empty() {
+        let answered: BTreeSet<_> = speculative.flat_map(iter_answered).collect();
+        entries.retain(|entry| !answered.contains(&entry.digest));
+    }
+    entries.sort_by_key(|entry| entry.reported_at);
+    entries
+}
+
 impl ReportedTransactions {
     pub fn is_empty(&self) -> bool {
-        self.slots.is_empty()
+        self.slots.is_empty() && self.evicted.is_empty()
     }
 
     /// `transactions` are within the limits.
@@ -119,25 +140,13 @@ impl ReportedTransactions {
         previous.retain(|old| entries.iter().all(|entry| entry.digest != old.digest));
         previous.sort_by_cached_key(|it| (!is_executable(ledger, &it.transaction), it.reported_at));
         let kept = previous.iter().map(|entry| entry.transaction.clone()).collect();
-        entries.extend(previous.into_iter().take(limit_report(kept).len()));
+        let mut evicted = previous.split_off(limit_report(kept).len());
+        evicted.retain(|entry| count_bytes(&entry.transaction) <= MAX_EVICTED_TRANSACTION_BYTES);
+        self.evicted.extend(evicted);
+        self.evicted.drain(..self.evicted.len().saturating_sub(MAX_EVICTED_COUNT));
+        entries.append(&mut previous);
         self.slots.extend((!entries.is_empty()).then_some((source, entries)));
         CheckedReport { source, transactions, has_invalid_signature }
-    }
-
-    /// Lists those that could execute next on `ledger`, and are in none of its `speculative` blocks, oldest first.
-    fn list_waiting<'a>(
-        &self,
-        ledger: &Ledger,
-        speculative: impl Iterator<Item = &'a Block>,
-    ) -> Vec<&Entry> {
-        let mut entries: Vec<_> = self.slots.values().flatten().collect();
-        entries.retain(|entry| is_executable(ledger, &entry.transaction));
-        if !entries.is_empty() {
-            let answered: BTreeSet<_> = speculative.flat_map(iter_answered).collect();
-            entries.retain(|entry| !answered.contains(&entry.digest));
-        }
-        entries.sort_by_key(|entry| entry.reported_at);
-        entries
     }
 
     /// Returns the oldest waiting transaction and the time of its report. A block can hold it: it names
@@ -147,7 +156,7 @@ impl ReportedTransactions {
         ledger: &Ledger,
         speculative: impl Iterator<Item = &'a Block>,
     ) -> Option<(&Transaction, MonotonicTime)> {
-        let oldest = self.list_waiting(ledger, speculative).into_iter().next()?;
+        let oldest = *list_waiting(self.slots.values().flatten(), ledger, speculative).first()?;
         Some((&oldest.transaction, oldest.reported_at))
     }
 
@@ -155,10 +164,12 @@ impl ReportedTransactions {
     pub fn prepend_to<'a>(
         &self,
         ledger: &Ledger,
-        speculative: impl Iterator<Item = &'a Block>,
+        speculative: impl Iterator<Item = &'a Block> + Clone,
         pooled: Vec<Transaction>,
     ) -> Vec<Transaction> {
-        let (mut reported, mut digests) = (self.list_waiting(ledger, speculative), BTreeSet::new());
+        let mut reported = list_waiting(self.slots.values().flatten(), ledger, speculative.clone());
+        reported.extend(list_waiting(self.evicted.iter(), ledger, speculative));
+        let mut digests = BTreeSet::new();
         if reported.is_empty() {
             return pooled;
         }
@@ -185,6 +196,7 @@ impl ReportedTransactions {
     }
 
     fn retain_entries(&mut self, is_kept: impl Fn(&Entry) -> bool) {
+        self.evicted.retain(&is_kept);
         self.slots.retain(|_, entries| {
             entries.retain(&is_kept);
             !entries.is_empty()
@@ -247,6 +259,7 @@ mod tests {
         let oldest = reported.find_oldest(&chain.ledger, [].iter());
         assert_eq!(oldest, Some((&deposit, MonotonicTime(0))));
         assert_eq!(reported.slots[&source].len(), 1 + MAX_REPORTED_TRANSACTION_COUNT);
+        assert_eq!(reported.prepend_to(&chain.ledger, [].iter(), Vec::new()).len(), 30);
     }
 
     #[test]

@@ -402,9 +402,14 @@ impl RoleLogic for Validator {
     }
 
     fn poll(&mut self, context: &mut Context<'_>) {
-        let priority =
-            if self.chain.is_leader() { JobPriority::Leading } else { JobPriority::Execution };
-        self.ledger.get_executor_mut().set_priority(priority);
+        // A successor that is short of CPU must have caught up when its term starts.
+        let is_successor = self.chain.is_wide_area()
+            && self.chain.find_successor() == Some(context.environment.node_key);
+        let priority = match is_successor || self.chain.is_leader() {
+            true => JobPriority::Leading,
+            false => JobPriority::Execution,
+        };
+        self.ledger.get_executor_mut().set_priority(context, priority);
         let has_disk_space = context.now >= self.low_disk_space_until;
         self.chain
             .set_retained_height(self.ledger.find_unembedded_height().filter(|_| has_disk_space));

@@ -2,7 +2,7 @@
 //! blocks.
 //!
 //! The validator that forwards an overdue transaction reports it to its row and column. Each member of
-//! the column checks it, and relays it to its own row.
+//! the column checks it, and relays it to its own row. A leader also receives it along its own column.
 
 use bexley_types::{
     MAX_TRANSACTIONS_PER_BLOCK, MILLISECOND_US, MonotonicTime, NodeKey, SECOND_US, Transaction,
@@ -25,7 +25,7 @@ const SCAN_INTERVAL_US: u64 = 125 * MILLISECOND_US;
 const REPORT_INTERVAL_US: u64 = SECOND_US / 2;
 /// While blocks are full, every validator may have a backlog. It then reports one transaction this often.
 const BACKLOG_REPORT_INTERVAL_US: u64 = 4 * SECOND_US;
-/// Twice the rate of an origin's own reports, because it may also inform the leader of others'.
+/// Twice the rate of an origin's own reports, because it may repeat as many others toward the leader.
 const REPORTS_PER_SECOND: u64 = 2 * SECOND_US / REPORT_INTERVAL_US;
 /// A report may have avoided the leader. So about this many validators repeat it toward the leader.
 const LEADER_INFORMANT_COUNT: f64 = 16.0;
@@ -84,6 +84,8 @@ pub(super) struct OmissionReporter {
     is_scanning: bool,
     next_scan_at: MonotonicTime,
     next_report_at: MonotonicTime,
+    /// More frequent repeats would make the neighbor in the leader's row drop this node's own reports.
+    next_repeat_at: MonotonicTime,
     budgets: ReportBudgets,
 }
 
@@ -93,6 +95,7 @@ impl OmissionReporter {
             is_scanning: false,
             next_scan_at: MonotonicTime(0),
             next_report_at: MonotonicTime(0),
+            next_repeat_at: MonotonicTime(0),
             budgets: ReportBudgets::new(),
         }
     }
@@ -113,14 +116,12 @@ impl OmissionReporter {
             && !transactions.is_empty()
             && self.budgets.admit_report(now, source, &transactions)
         {
-            // Builds overtake tasks, and voters count a report's age from its arrival.
-            if chain.is_leader() {
-                let command = LedgerCommand::AddReport(now, source, transactions);
+            let command = LedgerCommand::AddReport(now, source, transactions);
+            // A deferred command can wait for seconds on a busy node, while other rows have the report.
+            if origin == sender && is_relay_to_leader(chain, &sender) {
                 ledger.get_executor().submit_commands(context, [Command::Run(command)]);
             } else {
-                ledger
-                    .get_executor()
-                    .submit_task(context, move |it| it.add_report(now, source, transactions));
+                ledger.get_executor().submit_deferred_command(context, command);
             }
         }
     }
@@ -139,11 +140,18 @@ impl OmissionReporter {
         else {
             return;
         };
-        let ([row, _], own_key) = (chain.list_row_and_column(), context.environment.node_key);
+        let ([row, column], own_key) = (chain.list_row_and_column(), context.environment.node_key);
+        let column_leaders = list_leaders_among(chain, &column);
         let probability = (LEADER_INFORMANT_COUNT / committee.get_members().len() as f64).min(1.0);
         if origin == sender && !row.contains(&sender) {
             send_report(context, row, origin, transactions);
-        } else if !chain.is_leader() && context.environment.rng.random_bool(probability) {
+        } else if origin == sender && !column_leaders.is_empty() {
+            send_report(context, column_leaders, origin, transactions);
+        } else if !chain.is_leader()
+            && context.now >= self.next_repeat_at
+            && context.environment.rng.random_bool(probability)
+        {
+            self.next_repeat_at = context.now.add_us(REPORT_INTERVAL_US);
             send_report(context, chain.find_neighbor_toward_leader(), own_key, transactions);
         }
     }
@@ -179,6 +187,18 @@ impl OmissionReporter {
         let own_key = context.environment.node_key;
         send_report(context, chain.list_row_and_column().concat(), own_key, overdue);
     }
+}
+
+/// Returns whether this node relays the reports of `origin` to the leader or its successor.
+fn is_relay_to_leader(chain: &SettlementChain, origin: &NodeKey) -> bool {
+    let [row, column] = chain.list_row_and_column();
+    !list_leaders_among(chain, if row.contains(origin) { &column } else { &row }).is_empty()
+}
+
+/// Returns the leader and its successor, as far as they are in `members`.
+fn list_leaders_among(chain: &SettlementChain, members: &[NodeKey]) -> Vec<NodeKey> {
+    let leaders = [chain.get_leader(), chain.find_successor()];
+    members.iter().copied().filter(|member| leaders.contains(&Some(*member))).collect()
 }
 
 fn send_report(

@@ -2,7 +2,7 @@
 
 use std::{hash::Hash, ops::Range};
 
-use bexley_replica::{Job, JobPriority, MatcherMessage, Metric, Output, PeerMessage};
+use bexley_replica::{Job, JobPriority, MatcherMessage, Metric, Output, PeerMessage, Role};
 use bexley_types::{BlockHeight, NodeKey, Tier, decode_value};
 use bytes::Bytes;
 use tracing::Level;
@@ -234,6 +234,12 @@ impl Simulation {
             JobPriority::Background => self.random.draw_duration(1..300) + self.draw_disk_delay(),
         } + self.conditions.job_delay_us.draw_value(now_us, &mut self.random);
         let mut time_us = now_us + duration_us;
+        if priority == JobPriority::Execution
+            && self.nodes[node].region == Region::default()
+            && self.nodes[node].role == Role::Validator
+        {
+            time_us += self.conditions.near_execution_delay_us;
+        }
         if priority == JobPriority::Background {
             let busy_until_us = &mut self.get_process(node).background_busy_until_us;
             time_us = time_us.max(*busy_until_us + duration_us);

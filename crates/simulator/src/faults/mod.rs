@@ -130,6 +130,8 @@ pub(crate) struct Conditions {
     pub receipts_held_until_us: u64,
     /// The validators in the matchers' region receive no message for which it returns `true`.
     pub near_validator_filter: Option<fn(&PeerMessage) -> bool>,
+    /// Added to their `JobPriority::Execution` jobs, as on saturated cores.
+    pub near_execution_delay_us: u64,
     /// No chunk of a settlement snapshot arrives until then.
     pub chunks_held_until_us: u64,
     /// The same for each settlement history that has a block, and for the recipient's later ones.

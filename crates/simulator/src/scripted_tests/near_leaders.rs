@@ -177,6 +177,21 @@ fn near_leaders_that_drop_forwarded_transactions_propose_reported_ones_and_lose_
     });
 }
 
+#[test]
+fn near_validators_that_lag_between_their_terms_lose_no_view() {
+    run_configured_script((VALIDATOR_COUNT as u64, 4), false, use_five_regions, |simulation| {
+        let count_skipped =
+            |it: &Simulation| it.coverage.get_count("settlement_views_skipped_total");
+        simulation.wait_for_near_leader();
+        simulation.advance_time(SECOND_US);
+        let skipped_count = count_skipped(simulation);
+        simulation.conditions.near_execution_delay_us = 2 * SECOND_US;
+        simulation.send_requotes(8 * SECOND_US);
+        simulation.conditions.near_execution_delay_us = 0;
+        assert_eq!(count_skipped(simulation), skipped_count);
+    });
+}
+
 /// Without their bundles, the near relays and their rows pull each block from its sender.
 #[test]
 fn bundled_transactions_lose_no_view_whether_or_not_their_bundles_arrive() {
