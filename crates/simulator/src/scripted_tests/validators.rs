@@ -317,35 +317,59 @@ fn reports_from_before_a_third_outage_do_not_end_the_epoch() {
     });
 }
 
+/// Two of four validators lose their disks after the epoch's last block is notarized, and restart
+/// with survivors. Returns them 30 s after the epoch has ended.
+fn restart_after_notarized_last_block(simulation: &mut Simulation) -> [usize; 2] {
+    simulation.archives.insert(Tier::Settlement, vec![0]);
+    simulation.activate_newest_rules();
+    let joining = simulation.schedule_replacements(vec![simulation.nodes[0].key]);
+    let (survivor, lost) = (1, [2, 3]);
+    while !simulation.has_finalize_vote_for_end(survivor) {
+        simulation.advance_time(1);
+        assert_eq!(simulation.checkers.get_validators().get_epoch(), Epoch(0));
+    }
+    for node in lost {
+        simulation.retire_node(node);
+        simulation.nodes[node].disk.lock_contents().erase_all();
+        simulation.checkers.votes.record_disk_loss(node, false);
+    }
+    simulation.deploy_node(joining[0]);
+    simulation.advance_time(30 * SECOND_US);
+    assert_eq!(simulation.checkers.get_validators().get_epoch(), Epoch(0));
+    simulation.scenario.replica.settlement.restart_survivor_count = Some(2);
+    simulation.restart_nodes(&lost);
+    simulation.wait_until(|it| it.checkers.get_validators().get_epoch() == Epoch(1));
+    simulation.advance_time(30 * SECOND_US);
+    lost
+}
+
+fn get_tip_epoch(simulation: &Simulation) -> Epoch {
+    simulation.checkers.chains.get_tip(Tier::Settlement).epoch
+}
+
 /// Only the operators know the next set's survivors: see `journal/bugs/restart-with-pending-change-halts-again.md`.
 #[test]
 fn a_restart_does_not_extend_to_the_epoch_after_its_notarized_last_block() {
     run_script(false, |simulation| {
-        let get_epoch = |it: &Simulation| it.checkers.chains.get_tip(Tier::Settlement).epoch;
-        simulation.archives.insert(Tier::Settlement, vec![0]);
-        simulation.activate_newest_rules();
-        let joining = simulation.schedule_replacements(vec![simulation.nodes[0].key]);
-        let (survivor, lost) = (1, [2, 3]);
-        while !simulation.has_finalize_vote_for_end(survivor) {
-            simulation.advance_time(1);
-            assert_eq!(simulation.checkers.get_validators().get_epoch(), Epoch(0));
-        }
-        for node in lost {
-            simulation.retire_node(node);
-            simulation.nodes[node].disk.lock_contents().erase_all();
-            simulation.checkers.votes.record_disk_loss(node, false);
-        }
-        simulation.deploy_node(joining[0]);
-        simulation.advance_time(30 * SECOND_US);
-        assert_eq!(simulation.checkers.get_validators().get_epoch(), Epoch(0));
-        simulation.scenario.replica.settlement.restart_survivor_count = Some(2);
-        simulation.restart_nodes(&lost);
-        simulation.wait_until(|it| it.checkers.get_validators().get_epoch() == Epoch(1));
-        simulation.advance_time(30 * SECOND_US);
-        assert_eq!(get_epoch(simulation), Epoch(0), "epoch 1 used the survivor count of epoch 0");
+        let lost = restart_after_notarized_last_block(simulation);
+        assert_eq!(
+            get_tip_epoch(simulation),
+            Epoch(0),
+            "epoch 1 used the survivor count of epoch 0"
+        );
         simulation.scenario.replica.settlement.restart_epoch = Epoch(1);
         simulation.restart_nodes(&lost);
-        simulation.wait_until(|it| get_epoch(it) == Epoch(1));
+        simulation.wait_until(|it| get_tip_epoch(it) == Epoch(1));
+    });
+}
+
+/// An expected failure: see `docs/known-issues.md`.
+#[test]
+#[should_panic(expected = "one restart did not resume the chain")]
+fn one_restart_resumes_the_chain_after_a_notarized_last_block() {
+    run_script(false, |simulation| {
+        restart_after_notarized_last_block(simulation);
+        assert_eq!(get_tip_epoch(simulation), Epoch(1), "one restart did not resume the chain");
     });
 }
 
