@@ -74,3 +74,17 @@ downloads each batch two or three times, and the nine others are in every quorum
 
 **Question for the cluster.** Three causes have fixes now: the admission window follows a slow log, a lagging matcher keeps its live batches, and a leader publishes a checkpoint only once a quorum has its root. Which refusals remain on twelve machines?
 `quote-heavy` gets a third load machine.
+
+None. These are single runs of `6420d8b7` with IFMA, on new machines, and each audit passed. The hosts were also quieter in the first, so the runs do not separate the fixes; [the models](order-path-model.md) do.
+
+| | `fill-heavy`, 300,000/s | `quote-heavy`, 450,000/s | `peak`, 120 s |
+|---|--:|--:|--:|
+| Refused | 0 | 0 | 0 |
+| Final, p50 / p99 ms | 71 / 242 | 100 / 1,589 | 100 / 1,892 |
+| Ack | 37 / 79 | 50 / 203 | 41 / 213 |
+| Cancel ack | | 52 / 130 | 52 / 157 |
+| Matchers whose host took over 25% | 0 | 3 | 4 |
+
+The two bad final p99s come from 14 and 22 seconds in which the acks and every stage of the nodes were fast. So a client learned of finality late.
+
+**Question for the cluster.** Does the rehearsal pass now, for the whole five minutes, and do the disks hold them? In the first one, six ordinary validators were archives by my mistake, which explains the `history` thread. This one has a single archive.
