@@ -3,7 +3,10 @@
 
 use std::{
     collections::BTreeMap,
-    sync::atomic::{AtomicU32, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
 };
 
 use bexley_types::{
@@ -25,6 +28,9 @@ use crate::{
 
 /// Over 1.5 s of a pipelined chain, since a fetch from a distant validator takes 0.5 s.
 const MAX_FETCHED_BLOCK_COUNT: u64 = 64;
+/// A call waits for the fetch in progress and for its own. With one `attempt_timeout` for both, each
+/// waiting call would start a fetch just before its timeout, and none would finish.
+const MAX_AWAITED_FETCH_COUNT: u32 = 3;
 const UNPROVEN_OUTCOME: ClientError =
     ClientError::UnexpectedResponse { expected: "an outcome in a final block" };
 
@@ -120,8 +126,8 @@ impl Client {
         };
         let mut result = Err(UNPROVEN_OUTCOME);
         if let Some(height) = claimed_height {
-            let block =
-                node.run_with_timeout(attempt_timeout, self.fetch_block(&node, height)).await;
+            let timeout = attempt_timeout.saturating_mul(MAX_AWAITED_FETCH_COUNT);
+            let block = node.run_with_timeout(timeout, self.fetch_block(&node, height)).await;
             result = block.and_then(|block| {
                 let decision =
                     find_decision(transaction, &block).map(Box::new).map(Answer::Decided);
@@ -181,15 +187,7 @@ impl Client {
         if let Some(block) = recent_blocks.get_block(height) {
             return Ok(block);
         }
-        let mut blocks = Vec::new();
-        let last_height = (node.read_claimed_height(BlockHeight(0)).await?.0)
-            .clamp(height.0, height.0.saturating_add(MAX_FETCHED_BLOCK_COUNT - 1));
-        let mut responses =
-            node.subscribe(Subscription::Transactions { from_height: height }).await?;
-        for _ in height.0..=last_height {
-            blocks.push(BlockTransactions::parse_response(responses.recv().await?)?);
-        }
-        drop(responses);
+        let blocks = self.download_blocks(node, height).await?;
         // Decoding has checked each block's transactions against its header.
         let is_linked = blocks.windows(2).all(|pair| {
             pair[1].block.get_header().parent_digest == pair[0].block.get_header().compute_digest()
@@ -201,5 +199,28 @@ impl Client {
         self.directory.settlement_height.raise_to(proven_height);
         blocks.iter().for_each(|finalized| recent_blocks.insert_block(&finalized.block));
         Ok(blocks[0].block.clone())
+    }
+
+    /// Returns the unverified blocks from `height` that arrive within `attempt_timeout`: at least one.
+    async fn download_blocks(
+        &self,
+        node: &NodeConnection,
+        height: BlockHeight,
+    ) -> Result<Vec<Arc<BlockTransactions>>, ClientError> {
+        let mut blocks = Vec::new();
+        let download = async {
+            let last_height = (node.read_claimed_height(BlockHeight(0)).await?.0)
+                .clamp(height.0, height.0.saturating_add(MAX_FETCHED_BLOCK_COUNT - 1));
+            let mut responses =
+                node.subscribe(Subscription::Transactions { from_height: height }).await?;
+            for _ in height.0..=last_height {
+                blocks.push(BlockTransactions::parse_response(responses.recv().await?)?);
+            }
+            Ok(())
+        };
+        match node.run_with_timeout(self.directory.options.attempt_timeout, download).await {
+            Err(ClientError::NodeTimeout { .. }) if !blocks.is_empty() => Ok(blocks),
+            result => result.map(|()| blocks),
+        }
     }
 }

@@ -92,6 +92,17 @@ async fn timeouts_do_not_shrink_the_window() {
 }
 
 #[tokio::test]
+async fn a_slow_download_of_blocks_causes_no_second_attempt() {
+    let cluster = MockCluster::start().await;
+    let client = connect_quiet_client(&cluster, ClientOptions::default()).await;
+    cluster.set_fault(VALIDATORS, Fault::ThrottlesBlocks);
+    // Each gets its own block, and their download takes longer than `attempt_timeout`.
+    let calls = create_transfers(&cluster, 48).into_iter().map(|it| client.submit_transaction(it));
+    cluster.run_throttled(try_join_all(calls)).await.unwrap();
+    assert_eq!(cluster.read(|state| state.transaction_attempt_count), 48);
+}
+
+#[tokio::test]
 async fn transactions_whose_answers_were_lost_share_their_searches() {
     let cluster = MockCluster::start().await;
     let client = connect_quiet_client(&cluster, ClientOptions::default()).await;
