@@ -234,3 +234,4 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [releases](releases.md) | Every change and fix of releases 0.2.0 to 0.3.3 |
 | [remaining-limits](remaining-limits.md) | Why each stated limit remains |
 | [changed-tests](changed-tests.md) | Independent checks of changed tests |
+| [promise-check](promise-check.md) | The independent check of every promise on the final code |

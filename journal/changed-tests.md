@@ -199,3 +199,13 @@ the first outcome, which can only be that refusal, since no matcher accepts anyt
 
 `a_disk_is_dispensable_only_once_an_archive_holds_its_blocks` waited until `admin check-disks` succeeded, and then called it again for its report. The log grows in between. In one CI run, while builds stalled the disk, the archive stayed two
 blocks behind for the command's 5 s, and the second call refused, which is the safe answer. The test now asserts the same report on the first success. The stall is inferred from the machine's I/O pressure. Nobody else reviewed this change.
+
+## The fault test and rules version 4
+
+The [promise check](promise-check.md) extended the fault test's models in place. No limit, schedule or workload of an existing size changed. These existing checks did:
+
+- `acks` accepts any of the errors that apply to a rejected action of the new workload, because the manual gives no order of checks. Other accounts' results are still compared exactly.
+- `book_views` compares the new markets' reference price exactly.
+- `program_payments` counted every owner's operation but a lock as a payment. It now counts transfers and withdrawals, which were the only others.
+
+An independent model reviewed the change before it landed.

@@ -10,21 +10,31 @@ import sys
 import tempfile
 from collections.abc import Collection
 from contextlib import closing
+from dataclasses import replace
 from pathlib import Path
 
-from .checks import CHECKERS, GOVERNANCE_CHECKERS, PROGRAM_CHECKERS, SESSION_CHECKERS
+from .byzantine import forge_batches
+from .checks import (
+    CHECKERS,
+    FEATURE_CHECKERS,
+    GOVERNANCE_CHECKERS,
+    PROGRAM_CHECKERS,
+    SESSION_CHECKERS,
+)
 from .cluster import Cluster
+from .conditions import Conditions
 from .governance_injector import Injector
 from .history import HistoryWriter
+from .protocol import get_fault_limit
 from .recorder import Recorder
 from .report import check_history
 from .session import Session
-from .sizes import FAULTS, SIZES, SMALL_FAULTS, init_cluster
+from .sizes import FAULTS, SIZES, SMALL_FAULTS, Size, init_cluster
 from .testbed import Testbed, create_network, delay_regions
 from .upgrade import REPOSITORY, Upgrade
 
 # The mutations need a history with their kinds of events.
-SCHEDULE_CHECKERS = CHECKERS.keys() - PROGRAM_CHECKERS
+SCHEDULE_CHECKERS = CHECKERS.keys() - PROGRAM_CHECKERS - FEATURE_CHECKERS.keys()
 CHECKERS_BY_SIZE = {
     "governance": GOVERNANCE_CHECKERS,
     "regional": (*GOVERNANCE_CHECKERS, "catch_up", "gateway_pages"),
@@ -39,6 +49,9 @@ def parse_arguments() -> argparse.Namespace:
     add("--size", choices=SIZES, default="small", help="the cluster, load and faults")
     add("--seed", type=int, default=1, help="selects the order and details of the faults")
     add("--fault", action="append", choices=FAULTS, help="inject only these")
+    add("--features", action="store_true", help="add the workload of --size features")
+    add("--degrade", action="store_true", help="add packet loss and slow disks")
+    add("--byzantine", action="store_true", help="f matchers forge batches and reorder requests")
     add("--output-directory", type=Path, help="a new directory, which is kept after a pass too")
     add("--directory", type=Path, help="record this running cluster; needs --no-faults")
     add("--no-faults", action="store_true", help="inject nothing, and record for --seconds")
@@ -59,6 +72,12 @@ def parse_arguments() -> argparse.Namespace:
     if {bool(arguments.old_binary), bool(arguments.old_source)} != {arguments.size == "upgrade"}:
         parser.error("--size upgrade, --old-binary and --old-source need each other")
     return arguments
+
+
+def get_size(arguments: argparse.Namespace) -> Size:
+    size = SIZES[arguments.size]
+    rate = SIZES["features"].feature_request_rate
+    return replace(size, feature_request_rate=rate) if arguments.features else size
 
 
 def enter_namespaces() -> None:
@@ -88,9 +107,12 @@ async def wait_without_faults(arguments: argparse.Namespace, session: Session) -
 async def record_existing_cluster(
     arguments: argparse.Namespace, writer: HistoryWriter, output: Path
 ) -> None:
-    recorder = Recorder(Cluster(arguments.directory), writer, arguments.seed)
+    size = get_size(arguments)
+    recorder = Recorder(
+        Cluster(arguments.directory), writer, arguments.seed, size.get_wire_version()
+    )
     binary = Path(os.environ["BEXLEY"]).resolve()
-    session = Session(recorder, SIZES[arguments.size], binary, output)
+    session = Session(recorder, size, binary, output)
     await session.record_history(lambda: wait_without_faults(arguments, session))
 
 
@@ -98,12 +120,12 @@ async def record_new_cluster(
     arguments: argparse.Namespace, writer: HistoryWriter, output: Path
 ) -> bool:
     """Return False if the audit of an upgrade fails."""
-    size, binary = SIZES[arguments.size], Path(os.environ["BEXLEY"]).resolve()
+    size, binary = get_size(arguments), Path(os.environ["BEXLEY"]).resolve()
     first_binary = (arguments.old_binary or binary).resolve()
     cluster = init_cluster(first_binary, size, output, arguments.seed)
     forwarder = delay_regions(output) if size.has_regions else None
     create_network(cluster)
-    recorder = Recorder(cluster, writer, arguments.seed)
+    recorder = Recorder(cluster, writer, arguments.seed, size.get_wire_version())
     session = Session(recorder, size, binary, output)
     session.reads_from_genesis = True
     session.adapter_client.binary = first_binary
@@ -114,10 +136,18 @@ async def record_new_cluster(
         injector, first_binary, arguments.old_source.resolve(), output
     )
     if arguments.size == "sessions":
-        testbed.make_matchers_reorder(binary.with_name("bexley-scenario"))
+        testbed.make_matchers_reorder(cluster.matchers, binary.with_name("bexley-scenario"))
+    fault_limit = get_fault_limit(size.matcher_count)
+    byzantine_matchers = cluster.matchers[:fault_limit] if arguments.byzantine else []
+    testbed.make_matchers_reorder(byzantine_matchers, binary.with_name("bexley-scenario"))
+    conditions = Conditions(testbed, output, arguments.seed) if arguments.degrade else None
 
     async def inject_faults() -> None:
         await session.start_background_load(output / "trace.csv", sorted({first_binary, binary}))
+        for index, node in enumerate(byzantine_matchers):
+            recorder.start_task(forge_batches(recorder, node, is_flooder=not index))
+        if conditions:
+            recorder.start_task(conditions.change_conditions())
         if arguments.no_faults:
             await wait_without_faults(arguments, session)
         elif upgrade:

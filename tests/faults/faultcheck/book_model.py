@@ -2,6 +2,7 @@
 
 from collections import Counter
 from dataclasses import dataclass, replace
+from typing import Generic, TypeVar
 
 from .codec import Struct, Variant
 from .protocol import Fill
@@ -19,6 +20,9 @@ class Order:
     price_ticks: int
     quantity_lots: int
     session: Struct | None = None
+
+    def is_in_book(self) -> bool:
+        return True
 
     def is_in_session(self, session_id: int) -> bool:
         return self.session is not None and self.session["session_id"] == session_id
@@ -39,28 +43,32 @@ def create_cancel_effect(order_count: int) -> Variant:
     return Variant("Ok", Variant("Cancelled", {"order_count": order_count}))
 
 
-class BookModel:
+BookOrder = TypeVar("BookOrder", bound=Order)
+
+
+class BookModel(Generic[BookOrder]):
     """Each action returns its Result<ActionEffect, ActionError>."""
 
     def __init__(self) -> None:
-        self.orders: list[Order] = []
+        self.orders: list[BookOrder] = []
         self.fills: list[Fill] = []
 
-    def find_order(self, account: int, client_order_id: int) -> Order | None:
+    def find_order(self, account: int, client_order_id: int) -> BookOrder | None:
         key = account, client_order_id
         return next((row for row in self.orders if (row.account, row.client_order_id) == key), None)
 
-    def list_crossing_orders(self, taker: Order) -> list[Order]:
+    def list_crossing_orders(self, taker: BookOrder) -> list[BookOrder]:
         sign = -1 if taker.is_sell else 1
         makers = [
             order
             for order in self.orders
             if order.is_sell != taker.is_sell
+            and order.is_in_book()
             and sign * (taker.price_ticks - order.price_ticks) >= 0
         ]
         return sorted(makers, key=lambda order: sign * order.price_ticks)
 
-    def is_fillable(self, taker: Order) -> bool:
+    def is_fillable(self, taker: BookOrder) -> bool:
         liquidity_lots = 0
         for maker in self.list_crossing_orders(taker):
             if maker.account != taker.account:
@@ -69,7 +77,7 @@ class BookModel:
                 break
         return liquidity_lots >= taker.quantity_lots
 
-    def place_order(self, taker: Order, replaced: Order | None = None) -> Variant:
+    def place_order(self, taker: BookOrder, replaced: BookOrder | None = None) -> Variant:
         if taker.time_in_force == "PostOnly" and self.list_crossing_orders(taker):
             return create_error("PostOnlyWouldCross")
         if taker.time_in_force == "Fok" and not self.is_fillable(taker):
@@ -83,7 +91,7 @@ class BookModel:
         self.orders = [order for order in [*self.orders, taker] if order.quantity_lots]
         return self.create_order_effect(taker, old_fill_count)
 
-    def match_order(self, taker: Order) -> None:
+    def match_order(self, taker: BookOrder) -> None:
         for maker in self.list_crossing_orders(taker):
             if not taker.quantity_lots:
                 return
@@ -97,7 +105,7 @@ class BookModel:
             parties = maker.account, maker.client_order_id, taker.account, taker.client_order_id
             self.fills.append(Fill(*parties, int(taker.is_sell), maker.price_ticks, lots))
 
-    def create_order_effect(self, order: Order, old_fill_count: int) -> Variant:
+    def create_order_effect(self, order: BookOrder, old_fill_count: int) -> Variant:
         fills = self.fills[old_fill_count:]
         effect = {
             "filled_lots": sum(fill.quantity_lots for fill in fills),
@@ -107,7 +115,7 @@ class BookModel:
         }
         return Variant("Ok", Variant("Order", effect))
 
-    def amend_order(self, order: Order, price_ticks: int, quantity_lots: int) -> Variant:
+    def amend_order(self, order: BookOrder, price_ticks: int, quantity_lots: int) -> Variant:
         if price_ticks == order.price_ticks and quantity_lots < order.quantity_lots:
             order.quantity_lots = quantity_lots
             return self.create_order_effect(order, len(self.fills))
@@ -131,7 +139,7 @@ class BookModel:
     def list_levels(self, *, is_sell: bool) -> list[Struct]:
         levels: Counter[int] = Counter()
         for order in self.orders:
-            if order.is_sell == is_sell:
+            if order.is_sell == is_sell and order.is_in_book():
                 levels[order.price_ticks] += order.quantity_lots
         prices = sorted(levels, reverse=not is_sell)
         return [{"price_ticks": price, "quantity_lots": levels[price]} for price in prices]

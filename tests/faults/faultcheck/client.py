@@ -66,18 +66,25 @@ class ExchangeClient:
         responses = await asyncio.gather(*calls)
         return [response.value for response in responses if response.name == "Request"]
 
-    def sign_request(self, account: Account, actions: list[Variant], expires_at: int = 0) -> Struct:
+    def sign_request(
+        self,
+        account: Account,
+        actions: list[Variant],
+        expires_at: int = 0,
+        key: SigningKey | None = None,
+    ) -> Struct:
+        key = key or account.key
         self.book_generation = max(self.book_generation, self.recorder.get_book_generation())
         request = {
             "book_generation": self.book_generation,
             "account": account.account_id,
-            "public_key": bytes(account.key.verify_key),
+            "public_key": bytes(key.verify_key),
             "request_id": next(account.request_ids),
             "expires_at": expires_at
             or get_time_us() + self.random.choice(REQUEST_LIFETIMES_S) * SECOND_US,
             "actions": actions,
         }
-        return {"request": request, "signature": self.sign_value(account.key, "Request", request)}
+        return {"request": request, "signature": self.sign_value(key, "Request", request)}
 
     async def submit_request(self, account: Account, actions: list[Variant]) -> Struct:
         """Retry a new request until it gets a final answer, and return the SignedRequest."""
@@ -93,14 +100,15 @@ class ExchangeClient:
             await asyncio.sleep(RETRY_DELAY_S)
 
     async def submit_transaction(self, transaction: Variant) -> None:
-        """Retry a transaction until its sequence is consumed."""
+        """Retry a transaction until its sequence or its idempotency key is consumed."""
         while True:
             node = self.recorder.choose_node(self.cluster.validators)
             response = await self.recorder.send_query(node, "SubmitTransaction", transaction)
             if response.name == "Transaction":
                 height, outcome = response.value["height"], response.value["outcome"]
                 error_name = outcome.value.name if outcome.name == "Err" else None
-                if error_name == "SequenceUsed" or (height and error_name != "SequenceAhead"):
+                is_repeated = error_name in ("SequenceUsed", "AlreadyExecuted")
+                if is_repeated or (height and error_name != "SequenceAhead"):
                     self.height = max(self.height, height or 0)
                     self.transaction_count += 1
                     return

@@ -10,7 +10,6 @@ from .cluster import Node
 from .codec import Variant, decode_value, encode_value
 
 CONNECT_TIMEOUT_S = 5
-WIRE_VERSION = 2
 CERTIFICATE_PREFIX = bytes.fromhex(
     "3081d0308183a003020102020101300506032b65703011310f300d06035504030c066265786c65793020170d3730"
     "303130313030303030305a180f39393939313233313233353935395a3011310f300d06035504030c066265786c65"
@@ -55,7 +54,9 @@ def get_tls_context() -> ssl.SSLContext:
 
 
 @asynccontextmanager
-async def open_connection(node: Node, chain_id: bytes) -> AsyncIterator[Connection]:
+async def open_connection(
+    node: Node, chain_id: bytes, wire_version: int
+) -> AsyncIterator[Connection]:
     host, port = node.client_address.rsplit(":", 1)
     async with asyncio.timeout(CONNECT_TIMEOUT_S):
         reader, writer = await asyncio.open_connection(host, port, ssl=get_tls_context())
@@ -65,11 +66,11 @@ async def open_connection(node: Node, chain_id: bytes) -> AsyncIterator[Connecti
             raise ValueError(f"the certificate of {node.name} does not hold its node_key")
         connection = Connection(reader, writer)
         hello = {"chain_id": chain_id, "instance_id": 0, "sequence": 0}
-        hello |= {"max_version": WIRE_VERSION, "min_version": WIRE_VERSION}
+        hello |= {"max_version": wire_version, "min_version": wire_version}
         connection.write_frame(encode_value("Hello", hello | {"refusal": None}))
         async with asyncio.timeout(CONNECT_TIMEOUT_S):
             answer = decode_value("Hello", await connection.read_frame())
-        is_compatible = answer["min_version"] <= WIRE_VERSION <= answer["max_version"]
+        is_compatible = answer["min_version"] <= wire_version <= answer["max_version"]
         if not is_compatible or (answer["chain_id"], answer["refusal"]) != (chain_id, None):
             raise ConnectionRefusedError(f"{node.name} answered {answer}")
         yield connection
@@ -80,8 +81,8 @@ async def open_connection(node: Node, chain_id: bytes) -> AsyncIterator[Connecti
 class QueryChannel:
     """Pipelines queries to one node, and reconnects after a failure."""
 
-    def __init__(self, node: Node, chain_id: bytes) -> None:
-        self.node, self.chain_id = node, chain_id
+    def __init__(self, node: Node, chain_id: bytes, wire_version: int) -> None:
+        self.node, self.chain_id, self.wire_version = node, chain_id, wire_version
         self.connection: Connection | None = None
         self.pending: dict[int, asyncio.Future[bytes | None]] = {}
         self.last_call_id = 0
@@ -89,7 +90,9 @@ class QueryChannel:
     async def maintain_connection(self) -> None:
         while True:
             try:
-                async with open_connection(self.node, self.chain_id) as self.connection:
+                async with open_connection(
+                    self.node, self.chain_id, self.wire_version
+                ) as self.connection:
                     await self.dispatch_responses(self.connection)
             except CONNECTION_ERRORS:
                 self.connection = None

@@ -8,6 +8,7 @@ from typing import Any
 from .cluster import Node
 from .codec import Struct, encode_value
 from .http_recorder import HttpRecorder
+from .relays import get_relay_url
 from .workload import Workload
 
 MAX_PAGE_SIZE = 1000
@@ -16,7 +17,8 @@ MAX_PAGE_SIZE = 1000
 class GatewayClient:
     """`cursors` holds each WebSocket topic's last cursor."""
 
-    def __init__(self, workload: Workload, http: HttpRecorder) -> None:
+    def __init__(self, workload: Workload, http: HttpRecorder, relays: list[str]) -> None:
+        self.relays = relays
         self.workload, self.http, self.client = workload, http, workload.client
         self.recorder, self.random = workload.recorder, workload.random
         self.gateways = workload.client.cluster.gateways
@@ -44,17 +46,23 @@ class GatewayClient:
         url = f"{node.url}/v1/{path}"
         return await self.http.send_call(node.name, name, context | query, "GET", url, params=query)
 
+    def choose_stream_server(self) -> tuple[str, str]:
+        """Return the name and the WebSocket URL of a gateway or a relay."""
+        if self.relays and self.random.random() < 0.6:
+            name = self.random.choice(self.relays)
+            return name, f"{get_relay_url(name)}/v1/stream"
+        node = self.recorder.choose_node(self.gateways)
+        return node.name, f"{node.url}/v1/stream"
+
     async def follow_topic(self, topic: str) -> None:
-        """Follow a topic forever, resuming on a random gateway at random points."""
+        """Follow a topic forever, resuming on a random server at random points."""
         while True:
-            node, remaining_count = (
-                self.recorder.choose_node(self.gateways),
+            (name, url), remaining_count = (
+                self.choose_stream_server(),
                 self.random.randint(20, 1000),
             )
             subscription = {"op": "subscribe", "topic": topic, "after": self.cursors[topic]}
-            messages = self.http.read_messages(
-                node.name, topic, f"{node.url}/v1/stream", subscription
-            )
+            messages = self.http.read_messages(name, topic, url, subscription)
             async with aclosing(messages):
                 async for message in messages:
                     self.track_message(topic, message)

@@ -50,6 +50,8 @@ class NodeInjector:
             log_progress(f"  {client.resent_order_count} orders were resent")
 
     async def run_fault(self, name: str) -> None:
+        if features := self.session.features:
+            await self.session.wait_for_task("a market reopens", features.change_market)
         log_progress(name)
         await getattr(self, name)()
         await self.session.wait_for_recovery(f"recovery after {name}")

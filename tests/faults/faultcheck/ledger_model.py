@@ -6,8 +6,11 @@ from dataclasses import dataclass, field
 
 from .chain import get_content, get_header, get_owner_command, iterate_receipts, list_chain
 from .codec import Struct, Variant
+from .control_model import ControlModel
 from .history import History
 from .protocol import UNLOCK_MARKET, Fill
+
+AUTOMATIC_LOCK_TTL_COUNT = 144
 
 
 @dataclass
@@ -19,6 +22,27 @@ class AccountModel:
     available: Counter[int] = field(default_factory=Counter)
     locked: Counter[int] = field(default_factory=Counter)
     idempotency_keys: set[bytes] = field(default_factory=set)
+    owner_key: bytes = b""
+    trading_keys: set[bytes] = field(default_factory=set)
+    revoked_keys: frozenset[bytes] = frozenset()
+    has_automatic_lock: bool = False
+    has_had_automatic_lock: bool = False
+    parent: int | None = None
+    name: str = ""
+    # What final receipts of any outcome state as debits, by (book_generation, asset).
+    resolved_debits: Counter[tuple[int, int]] = field(default_factory=Counter)
+
+    def credit_payment(self, asset: int, amount: int) -> None:
+        (self.locked if self.has_automatic_lock else self.available)[asset] += amount
+
+
+def get_payments(market: Struct, fill: Fill) -> list[tuple[int, tuple[int, int]]]:
+    """Return the taker and then the maker, each with the asset and the amount that it pays."""
+    lots = fill.quantity_lots
+    base = market["base_asset"], lots * market["base_atoms_per_lot"]
+    quote = market["quote_asset"], lots * fill.price_ticks * market["quote_atoms_per_tick_lot"]
+    taker_pays, maker_pays = (base, quote) if fill.taker_side else (quote, base)
+    return [(fill.taker_account, taker_pays), (fill.maker_account, maker_pays)]
 
 
 class LedgerModel:
@@ -35,7 +59,8 @@ class LedgerModel:
         self.markets: dict[int, Struct] = {}
         self.supplies: Counter[int] = Counter()
         self.deposit_sequences: dict[int, int] = defaultdict(int)
-        self.refund_count = 0
+        self.controls = ControlModel()
+        self.period_deadline = self.refund_count = 0
         self.transaction_errors: list[str] = []
         self.receipt_errors: list[str] = []
 
@@ -48,6 +73,7 @@ class LedgerModel:
         if get_content(block)["ledger_clock"] != self.clock:
             self.receipt_errors.append(f"ledger_clock is not {self.clock}")
             self.clock = get_content(block)["ledger_clock"]
+        self.controls.start_block(self.clock)
         for account in self.accounts.values():
             if self.clock > account.lock_deadline and account.locked:
                 account.available.update(account.locked)
@@ -61,6 +87,26 @@ class LedgerModel:
                 self.transaction_errors.append(f"outcome {actual}, expected {expected}: {executed}")
         for receipt in iterate_receipts(block, [*self.markets, UNLOCK_MARKET]):
             self.apply_receipt(receipt)
+        batches = block["payloads"]
+        if self.period_deadline and any(self.clock <= row["header"]["deadline"] for row in batches):
+            self.renew_automatic_locks()
+
+    def renew_automatic_locks(self) -> None:
+        ttl_us = self.parameters["receipt_ttl_us"]
+        if self.clock + (AUTOMATIC_LOCK_TTL_COUNT - 1) * ttl_us >= self.period_deadline:
+            self.period_deadline = self.clock + AUTOMATIC_LOCK_TTL_COUNT * ttl_us
+            for account in self.accounts.values():
+                if account.has_automatic_lock:
+                    account.lock_deadline = self.period_deadline
+
+    def enable_automatic_lock(self, account: AccountModel) -> None:
+        """No recording is long enough for a period to end."""
+        if not self.period_deadline:
+            self.renew_automatic_locks()
+        account.has_automatic_lock = account.has_had_automatic_lock = True
+        account.lock_deadline = self.period_deadline
+        account.locked.update(account.available)
+        account.available.clear()
 
     def apply_transaction(self, transaction: Variant, outcome: Variant) -> str | None:
         """Return the expected outcome, or None for a transaction outside the model."""
@@ -68,10 +114,15 @@ class LedgerModel:
         if name == "Deposit" and fields["deposit"]["asset"] in self.setup["assets"]:
             return self.apply_deposit(fields["deposit"], outcome)
         if (command := get_owner_command(transaction)) and command["account"] in self.accounts:
-            return self.apply_command(command)
+            return self.apply_command(command, outcome)
+        if name == "Pause":
+            self.transaction_errors += self.controls.apply_pause(fields, outcome)
+        if name == "Governance" and outcome.name == "Ok":
+            self.controls.apply_proposal(fields["proposal"]["operation"], outcome.value)
         market = (outcome.value.value or {}).get("market") if outcome.name == "Ok" else None
         if market is not None and market in self.setup["markets"]:
-            self.markets[market] = fields["proposal"]["operation"].value
+            listing = fields["proposal"]["operation"].value
+            self.markets[market] = listing.get("market", listing)
         return None
 
     def apply_deposit(self, deposit: Struct, outcome: Variant) -> str:
@@ -82,13 +133,13 @@ class LedgerModel:
         if outcome.name == "Ok":
             new_id = outcome.value.value["account"]
             account_id = self.account_ids.setdefault(deposit["owner_key"], new_id)
-            self.accounts.setdefault(account_id, AccountModel()).available[asset] += deposit[
-                "amount"
-            ]
+            new_account = AccountModel(owner_key=deposit["owner_key"])
+            account = self.accounts.setdefault(account_id, new_account)
+            account.credit_payment(asset, deposit["amount"])
             self.supplies[asset] += deposit["amount"]
         return "Ok"
 
-    def apply_command(self, command: Struct) -> str:
+    def apply_command(self, command: Struct, outcome: Variant) -> str:
         account, (name, fields) = self.accounts[command["account"]], command["operation"]
         if command.get("idempotency_key") in account.idempotency_keys:
             return "AlreadyExecuted"
@@ -99,6 +150,9 @@ class LedgerModel:
         account.next_nonce += command["nonce"] is not None
         if "idempotency_key" in command:
             account.idempotency_keys.add(command["idempotency_key"])
+        if name not in ("Withdraw", "WithdrawEncrypted", "Transfer", "Lock"):
+            self.apply_setting(command, outcome)
+            return "Ok"
         asset, amount = fields["asset"], fields["amount"]
         if account.available[asset] < amount:
             return "InsufficientFunds"
@@ -106,7 +160,7 @@ class LedgerModel:
         if name in ("Withdraw", "WithdrawEncrypted"):
             self.supplies[asset] -= amount
         elif name == "Transfer":
-            self.accounts[fields["recipient"]].available[asset] += amount
+            self.accounts[fields["recipient"]].credit_payment(asset, amount)
         else:
             account.locked[asset] += amount
             least_deadline = self.clock + self.parameters["receipt_ttl_us"]
@@ -115,6 +169,25 @@ class LedgerModel:
             )
         return "Ok"
 
+    def apply_setting(self, command: Struct, outcome: Variant) -> None:
+        account, (name, fields) = self.accounts[command["account"]], command["operation"]
+        if name == "EnableAutomaticLock":
+            self.enable_automatic_lock(account)
+        elif name == "SetLockDeadline":
+            least_deadline = self.clock + self.parameters["receipt_ttl_us"]
+            account.lock_deadline = max(fields["lock_deadline"], least_deadline)
+            account.has_automatic_lock = False
+        elif name == "AddTradingKey":
+            account.trading_keys.add(fields["public_key"])
+        elif name == "RevokeTradingKey":
+            account.trading_keys.remove(fields["public_key"])
+            account.revoked_keys |= {fields["public_key"]}
+        elif name == "CreateSubaccount":
+            subaccount = self.accounts[outcome.value.value["account"]] = AccountModel(
+                owner_key=account.owner_key, parent=command["account"], name=fields["name"]
+            )
+            self.enable_automatic_lock(subaccount)
+
     def apply_receipt(self, receipt: Struct) -> None:
         """Honest matchers certify only payable receipts, so each one settles unless it is late."""
         if receipt["unlock"] and receipt["unlock"][0] not in self.accounts:
@@ -122,12 +195,20 @@ class LedgerModel:
         expected = "Expired" if self.clock > receipt["deadline"] else "Settled"
         if receipt["outcome"] != expected:
             self.receipt_errors.append(f"expected the outcome {expected}: {receipt}")
+        debits = [(unlock[0], unlock[-2:])] if (unlock := receipt["unlock"]) else []
+        for fill in receipt["fills"]:
+            debits += get_payments(self.markets[receipt["market"]], fill)
+        for account_id, (asset, amount) in debits:
+            self.accounts[account_id].resolved_debits[receipt["book_generation"], asset] += amount
         if receipt["outcome"] != "Settled":
             return
-        if receipt["unlock"]:
-            account_id, asset, amount = receipt["unlock"]
+        if unlock:
+            account_id, *recipients, asset, amount = unlock
             self.debit_locked(receipt, account_id, asset, amount)
-            self.accounts[account_id].available[asset] += amount
+            if recipients:
+                self.accounts[recipients[0]].locked[asset] += amount
+            else:
+                self.accounts[account_id].available[asset] += amount
         for fill in receipt["fills"]:
             self.apply_fill(receipt, fill)
 
@@ -138,10 +219,8 @@ class LedgerModel:
             self.receipt_errors.append(f"no lock of account {account_id} covers {receipt}")
 
     def apply_fill(self, receipt: Struct, fill: Fill) -> None:
-        market, lots = self.markets[receipt["market"]], fill.quantity_lots
-        base = market["base_asset"], lots * market["base_atoms_per_lot"]
-        quote = market["quote_asset"], lots * fill.price_ticks * market["quote_atoms_per_tick_lot"]
-        taker_pays, maker_pays = (base, quote) if fill.taker_side else (quote, base)
+        market = self.markets[receipt["market"]]
+        (_, taker_pays), (_, maker_pays) = get_payments(market, fill)
         for account_id, paid, (asset, amount), rate_name in (
             (fill.taker_account, taker_pays, maker_pays, "taker_ppm"),
             (fill.maker_account, maker_pays, taker_pays, "maker_ppm"),

@@ -12,6 +12,7 @@ from .protocol import REQUEST_BATCH_DOMAIN, compute_hash
 
 DIGEST_BYTE_COUNT = 32
 PUBLIC_KEY_OFFSET = 8  # In a Request, after book_generation and account.
+SUSPEND_KEY_PREFIX = bytes([10, 40, 0, 0, 0])  # That action names a key, and starts no request.
 
 
 def iterate_offsets(data: bytes, pattern: bytes) -> Iterator[int]:
@@ -40,6 +41,7 @@ class LogFilter:
         digest = compute_hash(REQUEST_BATCH_DOMAIN, payload)
         if digest not in self.encoded_requests:
             offsets = sorted(at for key in self.public_keys for at in iterate_offsets(payload, key))
+            offsets = [at for at in offsets if not payload.endswith(SUSPEND_KEY_PREFIX, 0, at)]
             codec = get_codec("Request")
             requests = [codec.decode(payload, at - PUBLIC_KEY_OFFSET)[0] for at in offsets]
             self.encoded_requests[digest] = encode_value("Vec<Request>", requests)

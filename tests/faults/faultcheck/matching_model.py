@@ -1,19 +1,20 @@
 """Replays the workload's requests in the order of the recorded log, by docs/trading-rules.md."""
 
 from collections import Counter, defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
+from typing import Any
 
 from .book_model import BookModel, Order, create_cancel_effect, create_error
 from .chain import get_content, get_header, get_rules_version, list_chain
 from .codec import Struct, Variant
-from .history import History, cache_in_history
+from .history import History
 from .ledger_model import replay_ledger
 from .log_filter import decode_requests
 from .protocol import GENERATION_SIZE, SECOND_US, UNLOCK_MARKET, compute_digest
-from .session_model import SCHEDULE_ACTIONS, SessionModel, split_header
+from .session_model import SCHEDULE_ACTIONS, SessionModel, get_placed_order, split_header
 
 MAX_REQUEST_LIFETIME_US = 60 * SECOND_US
-CANCEL_ACTIONS = ("Cancel", "CancelAll", "FenceAccount", *SCHEDULE_ACTIONS)
+CANCEL_ACTIONS = ("Cancel", "CancelAll", "FenceAccount", "SuspendKey", *SCHEDULE_ACTIONS)
 FIRST_RULES_VERSION_WITH_LEASE = FIRST_RULES_VERSION_WITH_SESSIONS = 4
 DEFAULT_LEASE_US = 10 * SECOND_US
 
@@ -32,9 +33,11 @@ class MatchingModel:
 
     def __init__(self, history: History) -> None:
         self.parameters = history.genesis["parameters"]
-        self.books = {market: BookModel() for market in history.setup["markets"]}
+        self.books: dict[int, BookModel[Any]] = {
+            market: BookModel() for market in history.setup["markets"]
+        }
         self.acks: dict[tuple[int, int], Struct] = {}
-        self.unlocks: list[tuple[int, int, int]] = []
+        self.unlocks: list[tuple[int, ...]] = []
         self.order_retention_ends: dict[tuple[int, int], int] = {}
         self.cancel_triggers: dict[int, int] = {}
         self.sessions: dict[tuple[int, int], SessionModel] = defaultdict(SessionModel)
@@ -67,12 +70,12 @@ class MatchingModel:
     def apply_block(self, block: Struct) -> None:
         header = get_header(block)
         self.height, self.log_time = header["height"], header["timestamp"]
-        if self.height // GENERATION_SIZE != self.book_generation:
-            self.start_generation(self.height // GENERATION_SIZE)
-        self.log_ends[self.book_generation] = self.height
         # The requests execute before the block's own settlement blocks.
         embedded_count = sum(name == "Settlement" for name, _ in block["payloads"])
         self.settlement_height = get_content(block)["settlement_height"] - embedded_count
+        if self.height // GENERATION_SIZE != self.book_generation:
+            self.start_generation(self.height // GENERATION_SIZE)
+        self.log_ends[self.book_generation] = self.height
         batches = (
             self.unresolved_batches + self.closed_batches[compute_digest("BlockHeader", header)]
         )
@@ -164,9 +167,10 @@ class MatchingModel:
             self.sessions[account, header["session_id"]].apply_header(header)
         for action in actions:
             is_refused = is_behind and action.name not in CANCEL_ACTIONS
-            if action.name == "Place":
+            order = get_placed_order(action)
+            if order:
                 retention_end = request["expires_at"] + self.parameters["result_retention_us"]
-                order_key = request["account"], action.value["client_order_id"]
+                order_key = request["account"], order["client_order_id"]
                 self.order_retention_ends[order_key] = 0 if is_refused else retention_end
             if header and (error := self.find_session_error(account, header, action)):
                 results.append(error)
@@ -174,18 +178,17 @@ class MatchingModel:
                 results.append(create_error("SettlementBacklog"))
             else:
                 results.append(self.apply_action(account, action, header))
-            if action.name == "Place":
-                self.placements.append((account, action.value, results[-1]))
+            if order:
+                self.placements.append((account, order, results[-1]))
         self.acks[key] = {"log_height": self.height, "results": results}
 
     def find_session_error(self, account: int, header: Struct, action: Variant) -> Variant | None:
         session = self.sessions[account, header["session_id"]]
         if not session.admit_action(header["sequence"], action, self.fences[account]):
             return create_error("Superseded", {"floor": session.floor})
-        can_rest = action.name == "Place" and action.value["time_in_force"].name not in (
-            "Ioc",
-            "Fok",
-        )
+        order = get_placed_order(action)
+        is_stop = action.name == "PlaceWithOptions" and action.value["options"]["trigger"]
+        can_rest = is_stop or (order and order["time_in_force"].name not in ("Ioc", "Fok"))
         if can_rest and header["requires_switch"] and session.trigger_at is None:
             return create_error("SwitchNotArmed")
         return None
@@ -219,7 +222,7 @@ class MatchingModel:
         return create_cancel_effect(1)
 
     def place_order(
-        self, book: BookModel, account: int, fields: Struct, header: Struct | None
+        self, book: BookModel[Order], account: int, fields: Struct, header: Struct | None
     ) -> Variant:
         ledger = self.get_ledger_state()
         if ledger["deadlines"][account] < ledger["clock"] + self.parameters["receipt_ttl_us"]:
@@ -235,18 +238,3 @@ class MatchingModel:
             header,
         )
         return book.place_order(order)
-
-
-def replay_order_log(history: History, model: MatchingModel) -> Iterator[int]:
-    """Apply each recorded log block to model, and yield its height."""
-    for block in list_chain(history, "OrderLog"):
-        if get_content(block)["settlement_height"] in model.ledger_states:
-            model.apply_block(block)
-            yield model.height
-
-
-@cache_in_history
-def compute_final_model(history: History) -> MatchingModel:
-    model = MatchingModel(history)
-    list(replay_order_log(history, model))
-    return model

@@ -17,7 +17,7 @@ from .chain import (
     list_chain,
     list_proposals,
 )
-from .checks import CHECKERS
+from .checks import CHECKERS, FEATURE_CHECKERS
 from .codec import Struct, Variant
 from .history import History
 from .protocol import GENERATION_SIZE, SECOND_US
@@ -25,6 +25,7 @@ from .protocol import GENERATION_SIZE, SECOND_US
 Change = tuple[dict[str, Any], dict[str, Any]]
 Mutation = Callable[[History], Change]
 MUTATIONS: list[tuple[str, Mutation]] = []
+FEATURE_MUTATIONS: list[tuple[str, Mutation]] = []  # These need `FeatureWorkload`.
 
 
 def expect_violation(checker_name: str) -> Callable[[Mutation], None]:
@@ -308,12 +309,19 @@ def execute_request_of_closed_generation(history: History) -> Change:
     return event, {"response": Variant("Request", Variant("Ok", ack))}
 
 
+def select_mutations(
+    history: History, checker_names: Collection[str]
+) -> list[tuple[str, Mutation]]:
+    mutations = [row for row in MUTATIONS if row[0] in checker_names]
+    return mutations + FEATURE_MUTATIONS if history.setup["feature_markets"] else mutations
+
+
 def list_undetected_mutations(history: History, checker_names: Collection[str]) -> Iterator[str]:
-    for checker_name in CHECKERS.keys() - {name for name, _ in MUTATIONS}:
+    for checker_name in CHECKERS.keys() - {name for name, _ in MUTATIONS + FEATURE_MUTATIONS}:
         yield f"{checker_name} has no mutation"
-    for checker_name, mutation in (row for row in MUTATIONS if row[0] in checker_names):
-        # No derived value depends on the HTTP and WebSocket events.
-        changes_chains = not checker_name.startswith(("gateway", "adapter"))
+    for checker_name, mutation in select_mutations(history, checker_names):
+        # No derived value depends on the HTTP and WebSocket events, or on the nodes' views.
+        changes_chains = not checker_name.startswith(("gateway", "adapter", *FEATURE_CHECKERS))
         derived_values = {} if changes_chains else history.derived_values
         with (
             patch.dict(*mutation(history)),

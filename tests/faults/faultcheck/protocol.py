@@ -26,7 +26,14 @@ DIGEST_DOMAINS = {
     "MatcherSet": 8,
     "EpochSeal": 9,
 }
-SIGNATURE_DOMAINS = {"Request": 0, "OwnerCommand": 1, "Deposit": 2, "GovernanceProposal": 3}
+SIGNATURE_DOMAINS = {
+    "Request": 0,
+    "OwnerCommand": 1,
+    "Deposit": 2,
+    "GovernanceProposal": 3,
+    "KeyedCommand": 20,
+    "PauseCommand": 25,
+}
 BATCH_DOMAIN = 4
 SEAL_DOMAIN = 5
 VOTE_DOMAIN = 6
@@ -150,7 +157,7 @@ def decode_receipt(data: bytes, *, includes_fills: bool) -> Struct:
     values = iterate_varints(data)
     market, sequence, is_unlock = next(values), next(values), next(values)
     receipt: Struct = {"market": market, "sequence": sequence, "fills": [], "unlock": None}
-    if is_unlock:
+    if is_unlock:  # A move has its recipient after its account.
         return receipt | {"unlock": tuple(values)}
     for name in ("first_fill_sequence", "maker_ppm", "taker_ppm", "fill_count"):
         receipt[name] = next(values)

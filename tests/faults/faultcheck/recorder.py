@@ -41,10 +41,14 @@ def get_response_height(response: bytes) -> int:
 class Recorder:
     """The connections to every node, with each node's last status."""
 
-    def __init__(self, cluster: Cluster, writer: HistoryWriter, seed: int) -> None:
-        self.cluster, self.writer = cluster, writer
+    def __init__(
+        self, cluster: Cluster, writer: HistoryWriter, seed: int, wire_version: int
+    ) -> None:
+        self.cluster, self.writer, self.wire_version = cluster, writer, wire_version
         self.random = random.Random(f"recorder {seed}")
-        self.channels = {node: QueryChannel(node, cluster.chain_id) for node in cluster.nodes}
+        self.channels = {
+            node: QueryChannel(node, cluster.chain_id, wire_version) for node in cluster.nodes
+        }
         self.statuses: dict[Node, Struct] = {}
         self.stream_ids = count()
         self.log_filter = LogFilter()
@@ -129,7 +133,9 @@ class Recorder:
         stream = {"node": node.name, "stream_id": next(self.stream_ids)}
         subscription, next_height = Variant(name, fields), int(fields.get("from_height", 0))
         try:
-            async with open_connection(node, self.cluster.chain_id) as connection:
+            async with open_connection(
+                node, self.cluster.chain_id, self.wire_version
+            ) as connection:
                 encoded = encode_value("Subscription", subscription)
                 self.writer.record_event("stream", **stream, subscription=encoded)
                 connection.send_call(1, Variant("Subscribe", subscription))

@@ -4,14 +4,21 @@ from collections import Counter
 from collections.abc import Collection
 from pathlib import Path
 
-from . import client_mutations, governance_mutations, service_mutations  # noqa: F401  They register.
+from . import (  # noqa: F401  They register.
+    client_mutations,
+    feature_mutations,
+    governance_mutations,
+    service_mutations,
+)
 from .chain import TIERS, get_rules_version, iterate_receipts, list_chain
 from .checks import CHECKERS
 from .checks.sessions import iterate_late_orders
 from .codec import Variant
+from .feature_model import FeatureModel
 from .history import History
 from .ledger_model import replay_ledger
-from .mutations import MUTATIONS, list_undetected_mutations
+from .log_replay import compute_final_model
+from .mutations import list_undetected_mutations, select_mutations
 
 PRINTED_VIOLATION_LIMIT = 3
 
@@ -51,6 +58,11 @@ def count_coverage(history: History) -> Counter[str]:
         for receipt in iterate_receipts(block, None):
             owner = "modelled" if receipt["market"] in history.setup["markets"] else "other"
             counts[f"fills: {owner} {receipt['outcome']}"] += receipt.get("fill_count", 0)
+    if isinstance(model := compute_final_model(history), FeatureModel):
+        counts.update({f"rules: {name}": count for name, count in model.counts.items()})
+    for _, result in history.list_responses("Request"):
+        results = result.value["results"] if result.name == "Ok" else []
+        counts.update(f"results: {row.value.name}" for row in results)
     counts["locks: refunded"] = max((row.refund_count for row in replay_ledger(history)), default=0)
     return counts
 
@@ -79,6 +91,6 @@ def check_history(directory: Path, mutated_checkers: Collection[str]) -> bool:
     print_coverage(history)
     results = [report_violations(name, list(check(history))) for name, check in CHECKERS.items()]
     if all(results) and mutated_checkers:
-        name = f"{sum(name in mutated_checkers for name, _ in MUTATIONS)} mutations"
+        name = f"{len(select_mutations(history, mutated_checkers))} mutations"
         return report_violations(name, list(list_undetected_mutations(history, mutated_checkers)))
     return all(results)

@@ -11,13 +11,16 @@ from pathlib import Path
 
 from .adapter_client import AdapterClient
 from .allowance_client import AllowanceClient
-from .client import ExchangeClient
+from .client import Account, ExchangeClient
 from .cluster import Node
 from .codec import Struct, Variant
+from .feature_streams import FeatureStreams
+from .feature_workload import MARKET_PROFILES, FeatureWorkload
 from .gateway_client import GatewayClient
 from .http_recorder import HttpRecorder
 from .protocol import GENERATION_SIZE
 from .recorder import LIVENESS_TIMEOUT_S, LivenessError, Recorder, log_progress
+from .relays import RELAY_PORTS, run_relay
 from .resending_client import ResendingClient
 from .sizes import Size
 from .validators import apply_change
@@ -36,7 +39,11 @@ class Session:
     def __init__(self, recorder: Recorder, size: Size, binary: Path, output: Path) -> None:
         self.recorder, self.cluster, self.binary = recorder, recorder.cluster, binary
         self.client = ExchangeClient(recorder)
-        self.workload = Workload(self.client, size.request_rate)
+        self.output, self.feature_request_rate = output, size.feature_request_rate
+        market_count = len(MARKET_PROFILES) if size.feature_request_rate else 0
+        self.workload = Workload(self.client, size.request_rate, market_count)
+        self.features: FeatureWorkload | None = None
+        self.feature_streams: FeatureStreams | None = None
         self.active_matchers: list[Node] = []
         self.active_validators: list[Node] = []
         self.http = HttpRecorder(recorder)
@@ -54,6 +61,8 @@ class Session:
             await self.wait_for_task("setup", self.workload.set_up)
             await self.wait_for_task("clients", self.start_clients)
             await self.wait_for_task("allowances", AllowanceClient(self.workload).start_clients)
+            if self.feature_request_rate:
+                await self.wait_for_task("features", self.start_feature_clients)
             await self.wait_for_progress("first trades")
             log_progress("recording")
             await inject_faults()
@@ -69,10 +78,20 @@ class Session:
     async def start_clients(self) -> None:
         self.workload.start_clients()
         if self.cluster.gateways:
-            self.gateway_client = GatewayClient(self.workload, self.http)
+            relays = list(RELAY_PORTS) if self.feature_request_rate else []
+            for name in relays:
+                self.recorder.start_task(run_relay(self.recorder, self.binary, name, self.output))
+            self.gateway_client = GatewayClient(self.workload, self.http, relays)
             self.gateway_client.start_clients()
             await self.adapter_client.start_clients()
             await self.resending_client.start_clients()
+
+    async def start_feature_clients(self) -> None:
+        self.features = FeatureWorkload(self.workload, self.feature_request_rate)
+        await self.features.start_clients()
+        if self.gateway_client:
+            self.feature_streams = FeatureStreams(self.features, self.gateway_client)
+            self.feature_streams.start_clients()
 
     async def start_background_load(self, trace: Path, binaries: list[Path]) -> None:
         """Start each binary's `bench` on a shard, and wait until an account of trace has traded."""
@@ -185,6 +204,8 @@ class Session:
         recorder = self.recorder
         self.workload.is_stopping = True
         await recorder.wait_for_tasks("every call has an outcome", self.workload.write_tasks)
+        if self.features:  # A stop or an auction could still trade.
+            await self.wait_for_task("every order is cancelled", self.features.cancel_orders)
         await self.wait_for_task("every receipt is resolved", self.wait_for_resolution)
         nodes = self.cluster.nodes
         tasks = {node.name: recorder.start_task(self.read_accounts(node)) for node in nodes}
@@ -205,6 +226,10 @@ class Session:
         await self.wait_for_task(
             "the adapter resolves every order", self.adapter_client.read_history
         )
+        for node in self.cluster.gateways if self.feature_streams else []:
+            assert self.feature_streams
+            read_history = partial(self.feature_streams.read_history, node)
+            await self.wait_for_task(f"{node.name} serves orders and statements", read_history)
 
     def list_ranges(self) -> dict[str, list[tuple[int, int]]]:
         """Return the first and last heights of what an archive must hold, by subscription."""
@@ -232,12 +257,15 @@ class Session:
         timeout_s = max(LIVENESS_TIMEOUT_S, recorder.streamed_byte_count / MIN_ARCHIVE_BYTES_PER_S)
         await recorder.wait_for_tasks("every archive serves the whole history", tasks, timeout_s)
 
+    def list_accounts(self) -> list[Account]:
+        return [*self.workload.accounts, *(self.features.traders if self.features else [])]
+
     async def wait_for_resolution(self) -> None:
         """Wait until no account has pending funds, and advance the client's heights."""
         client = self.client
         for _ in range(2):  # The second pass sees any copy of a request that was still in flight.
             await asyncio.sleep(1)
-            for account in self.workload.accounts:
+            for account in self.list_accounts():
                 while any(funds["pending"] for funds in await self.read_funds(account.account_id)):
                     await asyncio.sleep(0.1)
         client.height = max(client.height, self.recorder.get_height("settlement"))
@@ -255,7 +283,7 @@ class Session:
         """Read the fee account, and on a small cluster every account, from node."""
         account_ids = [self.cluster.genesis["parameters"]["fee_account"]]
         if len(self.cluster.nodes) <= FINAL_READ_NODE_LIMIT:
-            account_ids += [account.account_id for account in self.workload.accounts]
+            account_ids += [account.account_id for account in self.list_accounts()]
         for account_id in account_ids:
             fields = {"selector": Variant("Id", account_id), "min_height": self.client.height}
             view = await self.recorder.read_view([node], "GetAccount", fields)

@@ -14,6 +14,12 @@ def split_header(request: Struct) -> tuple[list[Variant], Struct | None]:
     return (actions, last.value) if last.name == "Session" else (request["actions"], None)
 
 
+def get_placed_order(action: Variant) -> Struct | None:
+    if action.name == "PlaceWithOptions":
+        action = Variant("Place", action.value["order"])
+    return action.value if action.name == "Place" else None
+
+
 def is_covered(order: Struct, cancel: Variant) -> bool:
     """Return whether cancel selects the order of a place or an amend."""
     if cancel.name == "Cancel":
@@ -43,15 +49,17 @@ class SessionModel:
         if action.name in ("Cancel", "CancelAll", "FenceAccount"):
             self.cancels.append((sequence, action))
             return True
+        if action.name == "SuspendKey":
+            return True
         if action.name in SCHEDULE_ACTIONS:
             sequences = self.schedule_sequences
             sequences[action.name] = max(sequences[action.name], sequence)
             return sequence == sequences[action.name]
-        if action.name == "Unlock":
+        if action.name in ("Unlock", "MoveLocked"):
             return sequence >= self.floor
         later_cancels = (cancel for other, cancel in self.cancels if other > sequence)
         return sequence >= max(self.floor, account_fence) and not any(
-            is_covered(action.value, cancel) for cancel in later_cancels
+            is_covered(get_placed_order(action) or action.value, cancel) for cancel in later_cancels
         )
 
     def fire_switch(self) -> None:

@@ -90,6 +90,11 @@ class Size:
     rules_options: tuple[str, ...] = ("--allowance-multiplier=1000",)
     session_request_rate: int = 30
     has_regions: bool = False
+    feature_request_rate: int = 0
+
+    def get_wire_version(self) -> int:
+        """Version 2 is that of the released clients, and lacks the calls of the new features."""
+        return 3 if self.feature_request_rate else 2
 
 
 SIZES = {
@@ -102,6 +107,7 @@ SIZES = {
     "full": Size(12, 4, 25, 100, 30, 300, 1000, 3600, 12, FULL_FAULTS),
     # The standby matchers are in another region than the first set.
     "regional": Size(4, 4, 25, 25, 30, 60, 200, 1800, 4, REGIONAL_FAULTS, 2, has_regions=True),
+    "features": Size(4, 2, 4, 80, 30, 30, 200, 3600, 4, FULL_FAULTS, feature_request_rate=100),
     # Short blocks and a high rate give a restarted node a large and growing backlog.
     "loaded": Size(12, 0, 4, 20, 3, 50, 10_000, 600, 4, ("restart_after_outage",)),
     # These two have their own schedules.

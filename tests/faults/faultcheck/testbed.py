@@ -5,6 +5,7 @@ process ends with it. Its own namespace routes between the nodes, and is never c
 """
 
 import asyncio
+import os
 import random
 import shutil
 import signal
@@ -115,17 +116,19 @@ class Testbed:
     def __init__(self, recorder: Recorder, binary: Path) -> None:
         self.recorder, self.cluster = recorder, recorder.cluster
         self.binaries = dict.fromkeys(self.cluster.nodes, binary)  # For each node's next start.
+        self.scenario_binaries: dict[Node, Path] = {}  # These replace them as nodes.
+        self.environments: dict[Node, dict[str, str]] = {}  # Further variables.
         self.processes: dict[Node, NodeProcess] = {}
         self.drop_rules: list[str] = []
 
     def get_path(self, node: Node, name: str) -> Path:
         return self.cluster.directory / "nodes" / node.name / name
 
-    def make_matchers_reorder(self, scenario_binary: Path) -> None:
-        """From its next start, each matcher reorders, repeats and falsely refuses requests."""
-        for node in self.cluster.matchers:
+    def make_matchers_reorder(self, nodes: list[Node], scenario_binary: Path) -> None:
+        """From its next start, each of nodes reorders, repeats and falsely refuses requests."""
+        for node in nodes:
             self.get_path(node, "reorder-requests").touch()
-            self.binaries[node] = scenario_binary
+            self.scenario_binaries[node] = scenario_binary
 
     def replace_epoch_key(self, node: Node, epoch: int) -> None:
         self.get_path(node, f"keys/epoch-{epoch}.key").unlink()
@@ -143,7 +146,7 @@ class Testbed:
         for node in nodes:
             self.recorder.writer.record_event("start", node=node.name)
             command = [
-                str(self.binaries[node]),
+                str(self.scenario_binaries.get(node, self.binaries[node])),
                 "node",
                 "--config",
                 str(self.get_path(node, "config.toml")),
@@ -156,6 +159,7 @@ class Testbed:
                     stdout=log_file,
                     stderr=log_file,
                     start_new_session=True,
+                    env=os.environ | self.environments.get(node, {}),
                 )
             exit_task = self.recorder.start_task(self.record_exit(node, process))
             self.processes[node] = NodeProcess(process, exit_task)

@@ -8,8 +8,8 @@ more account is funded for the adapter.
 
 import asyncio
 import secrets
-from collections import deque
-from collections.abc import Awaitable, Callable
+from collections import defaultdict, deque
+from collections.abc import Awaitable, Callable, Iterator
 from functools import partial
 from itertools import count
 
@@ -35,15 +35,20 @@ SELF_TRADE_MODES = ("CancelMaker", "CancelMaker", "CancelTaker", "CancelBoth")
 class Workload:
     """Runs closed-loop clients at about request_rate requests per second."""
 
-    def __init__(self, client: ExchangeClient, request_rate: float) -> None:
+    def __init__(
+        self, client: ExchangeClient, request_rate: float, feature_market_count: int
+    ) -> None:
+        self.feature_market_count = feature_market_count
         self.client, self.recorder, self.random = client, client.recorder, client.random
         self.request_delay_s = TRADER_COUNT * TASKS_PER_TRADER / request_rate
         self.issuer = SigningKey.generate()
         self.assets: list[int] = []
         self.markets: list[int] = []
+        self.feature_assets: list[int] = []  # `FeatureWorkload` lists these and the markets.
+        self.feature_markets: list[int] = []
         self.accounts: list[Account] = []
         self.adapter_account: Account
-        self.deposit_sequences = [count() for _ in range(MARKET_COUNT + 1)]
+        self.deposit_sequences = defaultdict[int, Iterator[int]](count)
         self.recent_orders: dict[Account, deque[Struct]] = {}
         self.sent_requests: deque[Struct] = deque(maxlen=int(40 * request_rate))
         self.write_tasks: dict[str, asyncio.Task[None]] = {}
@@ -54,14 +59,18 @@ class Workload:
         ledger = await self.client.read_ledger()
         self.assets = [len(ledger["assets"]) + index for index in range(MARKET_COUNT + 1)]
         self.markets = [len(ledger["markets"]) + index for index in range(MARKET_COUNT)]
+        if market_count := self.feature_market_count:
+            self.feature_assets += range(self.assets[-1] + 1, self.assets[-1] + market_count + 2)
+            self.feature_markets += range(self.markets[-1] + 1, self.markets[-1] + market_count + 1)
         log_height = self.recorder.get_height("order_log")
         self.first_heights = {"Blocks": ledger["height"] + 1, "OrderLog": log_height + 1}
         self.recorder.writer.record_event(
             "setup",
             genesis=encode_value("GenesisHeader", self.client.cluster.genesis),
             ledger=encode_value("LedgerView", ledger),
-            assets=self.assets,
-            markets=self.markets,
+            assets=self.assets + self.feature_assets,
+            markets=self.markets + self.feature_markets,
+            feature_markets=self.feature_markets,
         )
         self.follow_streams()
         await self.list_markets(ledger["next_governance_nonce"], ledger["rules_version"])
@@ -84,32 +93,37 @@ class Workload:
             self.recorder.start_task(self.recorder.follow_stream(nodes, name, fields))
         self.recorder.start_task(self.recorder.follow_order_log(self.first_heights["OrderLog"]))
 
+    def create_asset(self) -> Struct:
+        issuer_key = bytes(self.issuer.verify_key)
+        return {"symbol": secrets.token_hex(6).upper(), "decimals": 0, "issuer_key": issuer_key}
+
+    def create_market(self, base_asset: int, quote_asset: int) -> Struct:
+        return {
+            "base_asset": base_asset,
+            "quote_asset": quote_asset,
+            "base_atoms_per_lot": BASE_ATOMS_PER_LOT,
+            "quote_atoms_per_tick_lot": QUOTE_ATOMS_PER_TICK_LOT,
+            "max_price_ticks": 10_000,
+            "max_quantity_lots": 1000,
+            "fee_rates": {"maker_ppm": 200, "taker_ppm": 500},
+            "status": Variant("Open"),
+        }
+
     async def list_markets(self, first_nonce: int, rules_version: int) -> None:
         nonces = count(first_nonce)
         for _ in self.assets:
-            asset = {"symbol": secrets.token_hex(6).upper(), "decimals": 0}
-            asset["issuer_key"] = bytes(self.issuer.verify_key)
-            await self.client.submit_proposal(next(nonces), "ListAsset", asset)
+            await self.client.submit_proposal(next(nonces), "ListAsset", self.create_asset())
         for base_asset in self.assets[1:]:
-            market = {
-                "base_asset": base_asset,
-                "quote_asset": self.assets[0],
-                "base_atoms_per_lot": BASE_ATOMS_PER_LOT,
-                "quote_atoms_per_tick_lot": QUOTE_ATOMS_PER_TICK_LOT,
-                "max_price_ticks": 10_000,
-                "max_quantity_lots": 1000,
-                "fee_rates": {"maker_ppm": 200, "taker_ppm": 500},
-                "status": Variant("Open"),
-            }
+            market = self.create_market(base_asset, self.assets[0])
             await self.client.submit_proposal(next(nonces), "ListMarket", market)
-        # The matching model has no auctions.
+        # `BookModel` has no auctions.
         for market_id in self.markets if rules_version >= FIRST_RULES_VERSION_WITH_AUCTIONS else []:
             fields = {"market": market_id, "rules": {"duration_us": 0, "breaker": None}}
             await self.client.submit_proposal(next(nonces), "SetAuctionRules", fields)
 
     async def deposit_funds(self, key: SigningKey, asset: int, amount: int) -> None:
         deposit: Struct = {"asset": asset, "owner_key": bytes(key.verify_key), "amount": amount}
-        deposit["deposit_sequence"] = next(self.deposit_sequences[self.assets.index(asset)])
+        deposit["deposit_sequence"] = next(self.deposit_sequences[asset])
         await self.client.submit_deposit(self.issuer, deposit)
 
     async def open_account(self) -> Account:

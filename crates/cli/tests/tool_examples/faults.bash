@@ -1,5 +1,5 @@
-# A checkout has no build of an earlier release, and session_faults.bash runs beside this.
-run_example 's/--size full/--size small --fault kill_all/; /--old-binary/d; /--size sessions/d' <<'EXAMPLE'
+# A checkout has no build of an earlier release, session_faults.bash runs beside this, and features takes 12 minutes.
+run_example 's/--size full/--size small --fault kill_all/; /--old-binary/d; /--size (sessions|features)/d' <<'EXAMPLE'
 # include failure-testing.md: scripts/scenario faults
 EXAMPLE
 

@@ -9,6 +9,8 @@ from . import (
     blocks,
     certificates,
     closures,
+    feature_streams,
+    features,
     freshness,
     gateway,
     governance,
@@ -20,6 +22,22 @@ from . import (
     trading,
 )
 
+FEATURE_CHECKERS = {
+    "trading_views": features.check_trading_views,
+    "session_views": features.check_session_views,
+    "auction_views": features.check_auction_views,
+    "request_statuses": features.check_request_statuses,
+    "account_settings": features.check_account_settings,
+    "market_controls": features.check_market_controls,
+    "repetitions": features.check_repetitions,
+    "order_feed": feature_streams.check_order_feed,
+    "snapshot_streams": feature_streams.check_snapshot_streams,
+    "status_stream": feature_streams.check_status_stream,
+    "order_streams": feature_streams.check_order_streams,
+    "aggregated_trades": feature_streams.check_aggregated_trades,
+    "order_history": feature_streams.check_order_history,
+    "statements": feature_streams.check_statements,
+}
 CHECKERS: dict[str, Callable[[History], Iterator[str]]] = {
     "agreement": blocks.check_agreement,
     "hash_chain": blocks.check_hash_chain,
@@ -58,6 +76,7 @@ CHECKERS: dict[str, Callable[[History], Iterator[str]]] = {
     "adapter_trades": adapter.check_adapter_trades,
     "adapter_quantities": adapter.check_adapter_quantities,
     "adapter_orders": adapter.check_adapter_orders,
+    **FEATURE_CHECKERS,
     "monotonic_reads": recovery.check_monotonic_reads,
     "catch_up": recovery.check_catch_up,
     "exits": recovery.check_exits,

@@ -8,7 +8,7 @@ from itertools import accumulate
 from ..chain import FinalFill, list_final_fills
 from ..codec import Struct
 from ..history import History
-from ..matching_model import compute_final_model
+from ..log_replay import compute_final_model
 from ..protocol import GENERATION_SIZE, SECOND_US
 from ..workload import BASE_ATOMS_PER_LOT, QUOTE_ATOMS_PER_TICK_LOT
 

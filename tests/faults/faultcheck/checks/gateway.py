@@ -15,7 +15,8 @@ from ..chain import (
 from ..codec import Struct, Variant
 from ..history import History
 from ..ledger_model import replay_ledger
-from ..matching_model import MatchingModel, replay_order_log
+from ..log_replay import create_model, replay_order_log
+from ..matching_model import MatchingModel
 from ..protocol import GENERATION_SIZE, Fill, compute_digest
 from .recovery import READY_BLOCK_AGE_US, find_halt_end
 from .trading import AckComparer
@@ -283,7 +284,7 @@ def check_gateway_books(history: History) -> Iterator[str]:
             views[int(view["sequence"])].append((event["node"], view))
         else:
             yield f"{event['node']} sent an update that does not apply: {event['body']}"
-    model = MatchingModel(history)
+    model = create_model(history)
     for height in replay_order_log(history, model):
         for node, view in views[height]:
             if view["state"] != (expected := dict(compute_model_state(model, view))):

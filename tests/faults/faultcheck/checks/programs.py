@@ -6,7 +6,9 @@ from collections.abc import Iterator
 from ..chain import get_header, get_owner_command, list_chain
 from ..codec import Struct, Variant
 from ..history import History
-from ..matching_model import compute_final_model
+from ..log_replay import compute_final_model
+
+PAYMENTS = ("Transfer", "Withdraw", "WithdrawEncrypted")
 
 
 def list_calls(history: History, *names: str) -> list[Struct]:
@@ -19,7 +21,11 @@ def check_program_payments(history: History) -> Iterator[str]:
     for block in list_chain(history, "Settlement"):
         for executed in block["block"]["transactions"]:
             command = get_owner_command(executed["transaction"])
-            if command and executed["outcome"].name == "Ok" and command["operation"].name != "Lock":
+            if (
+                command
+                and executed["outcome"].name == "Ok"
+                and command["operation"].name in PAYMENTS
+            ):
                 key = command["account"], command["operation"].value.get("amount")
                 heights[key].append(get_header(block)["height"])
     for event in list_calls(history, "transfer", "withdraw"):

@@ -7,10 +7,13 @@ from itertools import zip_longest
 from ..chain import get_header, get_last_generation, iterate_receipts, list_chain, list_final_fills
 from ..codec import Struct, Variant
 from ..history import History, cache_in_history
-from ..matching_model import MatchingModel, compute_final_model, replay_order_log
+from ..log_replay import compute_final_model, create_model, replay_order_log
+from ..market_model import MarketModel
+from ..matching_model import MatchingModel
 from ..protocol import GENERATION_SIZE, UNLOCK_MARKET
 
 WORKLOAD_PRICE_TICKS = range(993, 1008)
+RECEIPT_EFFECTS = ("UnlockIssued", "MoveIssued")
 
 
 @cache_in_history
@@ -32,7 +35,12 @@ class AckComparer:
         }
 
     def is_result_correct(self, generation: int, actual: Variant, expected: Variant) -> bool:
-        if not actual.value.name == expected.value.name == "UnlockIssued":
+        if expected.value.name == "AnyOf":
+            return actual.name == "Err" and any(
+                error in (actual.value, Variant(actual.value.name))
+                for error in expected.value.value["errors"]
+            )
+        if actual.value.name != expected.value.name or actual.value.name not in RECEIPT_EFFECTS:
             return actual == expected
         unlock = self.unlocks.get((generation, actual.value.value["receipt_sequence"]))
         if unlock is None:
@@ -108,9 +116,12 @@ def check_fills(history: History) -> Iterator[str]:
 
 
 def is_book_view_correct(model: MatchingModel, query: Struct, view: Struct | None) -> bool:
-    """The reference price is not modelled, but it stays among the prices of the orders."""
+    """`BookModel` has no reference price, but that stays among the prices of the orders."""
     book, reference_ticks = model.books[query["market"]], view and view["reference_price_ticks"]
-    return reference_ticks in (None, *WORKLOAD_PRICE_TICKS) and view == {
+    prices = (
+        [book.reference_ticks] if isinstance(book, MarketModel) else [None, *WORKLOAD_PRICE_TICKS]
+    )
+    return reference_ticks in prices and view == {
         "reference_price_ticks": reference_ticks,
         "market": query["market"],
         "bids": book.list_levels(is_sell=False),
@@ -132,7 +143,7 @@ def is_order_view_correct(model: MatchingModel, query: Struct, view: Struct | No
 
 def check_book_views(history: History) -> Iterator[str]:
     """Books and order lookups equal the model, so a lookup resolves a lost ack."""
-    model, views = MatchingModel(history), defaultdict(list)
+    model, views = create_model(history), defaultdict(list)
     for name, field, is_correct in (
         ("OrderBook", "book", is_book_view_correct),
         ("Order", "order", is_order_view_correct),
