@@ -62,6 +62,9 @@ struct Options {
     /// Messages are not counted for this long after the first fill
     #[arg(long, default_value_t = 5)]
     warmup_seconds: u64,
+    /// The run fails if no message arrives for this long after the clients have connected
+    #[arg(long, default_value_t = 300)]
+    start_timeout_seconds: u64,
 }
 
 type Socket = WebSocketStream<TcpStream>;
@@ -187,7 +190,12 @@ async fn main() -> Result<()> {
     let mut stalled = open_socket(options.address, &["trades:0".to_owned()]).await?;
     println!("{} clients are connected", clients.len());
 
+    let deadline = Instant::now() + Duration::from_secs(options.start_timeout_seconds);
     while count_messages(&recorders) == 0 {
+        if let Some(result) = clients.try_join_next() {
+            result?.context("a client failed before the first message")?;
+        }
+        ensure!(Instant::now() < deadline, "no message arrived within --start-timeout-seconds");
         sleep(Duration::from_millis(100)).await;
     }
     sleep(Duration::from_secs(options.warmup_seconds)).await;

@@ -17,6 +17,8 @@ has_trade() {
 wait_until has_trade
 # include gateway.md: curl
 # include relay.md: bexley relay
+wait $! || true
+curl -s "$(cut -d ' ' -f 3 relay.txt)/v1/status" && echo 'the relay still runs' && exit 1
 
 # The endpoints of monitoring.md.
 addresses=$(jq -r '.nodes[].metrics_address' net/cluster.json)

@@ -34,7 +34,8 @@ bexley() {
       set -- "${@/*.example:7401/$client_address}"
       ;;
     'admin assemble-genesis') set -- "$@" --checkpoint-interval-ms 2000 ;;
-    'node --config') exec "$BEXLEY" "$@" ;;
+    # These run in the background, where `kill $!` must end the binary and not only this function.
+    'node --config' | 'relay --gateway') exec "$BEXLEY" "$@" ;;
   esac
   "$BEXLEY" "$@"
 }
