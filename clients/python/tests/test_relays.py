@@ -47,3 +47,9 @@ def test_a_relay_of_another_chain_is_refused(cluster, relay_cluster):
     with pytest.raises(GatewayError) as error:
         cluster.client.subscribe("blocks", relay_urls=relay_cluster.relay_urls[:1])
     assert error.value.code == "chain_mismatch"
+
+
+def test_a_wrong_base_path_is_not_reported_as_an_absent_topic(cluster):
+    with pytest.raises(GatewayError, match="no gateway or relay") as error:
+        cluster.client.subscribe("blocks", relay_urls=[f"{cluster.gateway_url}/v1"])
+    assert error.value.code == "chain_mismatch"

@@ -175,20 +175,24 @@ class Gateways:
 
     def _read_status(self, url: str, timeout_s: float | None) -> views.Status:
         try:
-            status = decode_json(views.Status, self._call_url(url + "/status", None, timeout_s))
+            status = decode_json(views.Status, self._fetch_status(url, timeout_s))
         except CodecError as error:
             raise GatewayError("connection_failed", f"{url}/status: {error}") from error
-        except GatewayError as error:
-            # Otherwise a wrong base path would make every account absent.
-            if error.code == "not_found":
-                raise GatewayError("chain_mismatch", f"no gateway is at {url}") from error
-            raise
         if status.chain_id != self._chain_id:
             message = f"{url} has chain ID {status.chain_id.hex()}; expected {self._chain_id.hex()}"
             raise GatewayError("chain_mismatch", message)
         self._checked_urls.add(url)
         self._generations[url] = status.book_generation, time.monotonic()
         return status
+
+    def _fetch_status(self, url: str, timeout_s: float | None) -> Any:
+        try:
+            return self._call_url(url + "/status", None, timeout_s)
+        except GatewayError as error:
+            # Otherwise a wrong base path would make every account or topic absent.
+            if error.code == "not_found":
+                raise GatewayError("chain_mismatch", f"no gateway or relay is at {url}") from error
+            raise
 
     def _call_url(self, url: str, body: bytes | None, timeout_s: float | None) -> Any:
         request = urllib.request.Request(url, body, {"Content-Type": "application/json"})
@@ -208,7 +212,7 @@ class Relays(Gateways):
     """Servers of the streams only."""
 
     def _check_chain(self, url: str, timeout_s: float | None) -> None:
-        status = self._call_url(url + "/status", None, timeout_s)
+        status = self._fetch_status(url, timeout_s)
         chain_id = status.get("chain_id") if isinstance(status, dict) else None
         if chain_id is None:
             raise GatewayError("unavailable", f"{url} has not reached a gateway")
