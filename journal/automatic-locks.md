@@ -39,6 +39,25 @@ A receipt's deadline is the matchers' ledger clock plus the TTL, and their ledge
 **Wrong guess: a renewal in every block is free.** It is one write, but `lock_deadline` then differed at every height. The SDK's `get_trading_permissions`, also the released one, waits for f + 1 equal views, and would rarely
 have got them under load. I found that by reading the client. A renewal now adds at least one TTL.
 
+## Concurrent repetitions unlocked twice
+
+A tester sent one keyed transfer from eight clients at once. It paid once, but each client's own attempt failed and unlocked the shortfall, and the surplus stayed available. Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| Lock the surplus again | It takes a nonce, a crash skips it, and no client knows how many others have unlocked. |
+| A `request_id` from the caller's key and the call's unlock count | A later call would get an earlier call's rejection for 100 s, although the funds are free by then. |
+| **A `request_id` from the ledger key that failed** | Each failure has one unlock, since the matchers execute an ID once. A client that finds another's failure of the same payment sends that unlock too, and waits for it before it uses the next key. |
+
+A client does that only for a failure of the last 30 s, because the matchers forget an ID. Rust, Python and TypeScript derive the same ID.
+
+**Wrong guess: four threads reproduce it.** That Python test passed without the fix, because the losers waited 5 s for their own digest. The tests now run a whole repetition between a failure and its unlock.
+
+## A receipt's status in Rust
+
+The wait used to poll the next receipt sequence, which cannot tell settled from expired, and a later book generation reuses sequences. It now takes the generation and a first height from the ack's `IssuedReceipt`, and reads verified
+extracts. A node can omit a receipt from an extract, so `Void`, and any wait beyond `attempt_timeout`, come from whole blocks.
+
 ## Checks
 
 The ledger's model, the pre-execution comparison and the reference matcher have further seeds with these operations, and with outages around a period's end. With the wrong conflict set for a payment that arrives locked, the

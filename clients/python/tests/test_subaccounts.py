@@ -46,6 +46,22 @@ def test_payment_unlocks_only_what_it_lacks(client, trader, idempotency_key):
     assert get_funds(client, trader) == [(0, 700)]
 
 
+@pytest.mark.parametrize("is_trader_shared", [False, True])
+def test_concurrent_repetitions_unlock_once(cluster, client, trader, is_trader_shared, monkeypatch):
+    key = client.trader_keys[client.get_ledger_account(trader.account).owner_key]
+    other = trader if is_trader_shared else Trader(cluster.create_client(), trader.account, key)
+    transfer, repetitions = bexley.Transfer(0, 0, 100), []
+
+    def repeat_before_unlock(signed):
+        monkeypatch.undo()
+        repetitions.append(other.execute_operation(transfer, idempotency_key="a").digest)
+        return client.submit_request(signed)
+
+    monkeypatch.setattr(client, "submit_request", repeat_before_unlock)
+    assert [trader.execute_operation(transfer, idempotency_key="a").digest] == repetitions
+    assert get_funds(client, trader) == [(0, 900)]
+
+
 def test_subaccount_trades_with_moved_funds_and_has_a_statement(cluster, client, trader):
     strategy = trader.create_subaccount("maker-a")
     assert trader.create_subaccount("maker-a").account == strategy.account

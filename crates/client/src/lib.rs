@@ -57,7 +57,9 @@ pub use payments::{Payment, PaymentStore, PendingPayment, SequenceChoice, derive
 pub use results::{FinalPayment, FinalTransaction, PaymentMismatch};
 pub use session_switch::SessionSwitch;
 pub use signing::*;
-pub use streams::{EventStream, FillCursor, FillEvent, FillStatus};
+pub use streams::{
+    EventStream, FillCursor, FillEvent, FillStatus, IssuedReceipt, ReceiptStatus, ResolvedReceipt,
+};
 pub use trader::Trader;
 pub use trading_views::TradingPermissions;
 pub use transactions::{TransactionRecord, has_consumed_sequence, has_same_sequence};

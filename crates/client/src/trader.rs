@@ -11,8 +11,9 @@ use bexley_types::{
 use tokio::sync::{Mutex, oneshot};
 
 use crate::{
-    AccountCredentials, Client, ClientError, OrderLookup, SubmitError, error::match_response,
-    sign_request, transactions::PendingCommands,
+    AccountCredentials, Client, ClientError, IssuedReceipt, OrderLookup, SubmitError,
+    error::match_response, sign_request, subaccounts::parse_issued_receipt,
+    transactions::PendingCommands,
 };
 
 const DEFAULT_REQUEST_LIFETIME: Duration = Duration::from_secs(10);
@@ -247,15 +248,24 @@ impl Trader {
         async { effect.await.map(drop) }
     }
 
-    /// Returns the sequence of the receipt that makes `amount` available when it settles.
+    /// Returns the receipt that makes `amount` available, for [`Client::wait_for_unlock_receipt`].
     pub fn unlock_funds(
         &self,
         asset: AssetId,
         amount: Amount,
-    ) -> impl Future<Output = Result<u64, ClientError>> + use<> {
-        let effect = self.submit_action(Action::Unlock { asset, amount });
-        async {
-            match_response!(effect.await?, ActionEffect::UnlockIssued { receipt_sequence } => receipt_sequence)
+    ) -> impl Future<Output = Result<IssuedReceipt, ClientError>> + use<> {
+        self.submit_funds_action(Action::Unlock { asset, amount })
+    }
+
+    pub(crate) fn submit_funds_action(
+        &self,
+        action: Action,
+    ) -> impl Future<Output = Result<IssuedReceipt, ClientError>> + use<> {
+        let (from_height, (sender, receiver)) = (self.client.get_next_height(), oneshot::channel());
+        let identity = self.enqueue_actions(vec![action], |outcome| drop(sender.send(outcome)));
+        async move {
+            let ack = receiver.await.unwrap_or(Err(SubmitError::Timeout))?;
+            parse_issued_receipt(&ack, identity.book_generation, from_height)
         }
     }
 

@@ -2,7 +2,7 @@
 
 import time
 from collections.abc import Callable
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, NamedTuple
 
 from blake3 import blake3
 
@@ -33,6 +33,15 @@ _MAX_CLOCK_LEAD_US = 120_000_000
 Terms = KeyedOwnerOperation | KeyedIssuerOperation
 
 
+class KeyFailure(NamedTuple):
+    key: bytes
+    failure: VerifiedTransaction
+
+
+# It takes the key that is about to be sent, and the previous key's failure if that had equal terms.
+SubmissionHook = Callable[[bytes, KeyFailure | None], None]
+
+
 def derive_key(text: str, failure_count: int) -> bytes:
     """The ledger also records a failure, so the next attempt needs another key."""
     material = encode_borsh(failure_count, U32) + text.encode()
@@ -44,6 +53,7 @@ def execute_keyed_payment(
     signer: SigningKey,
     text: str,
     create_terms: Callable[[bytes], tuple[Terms, int | None]],
+    prepare_submission: SubmissionHook | None = None,
 ) -> VerifiedTransaction:
     """`create_terms` takes a derived key, and returns the operation and its sequence, if any.
 
@@ -57,6 +67,7 @@ def execute_keyed_payment(
     unknown: TransactionOutcomeUnknownError | None = None
     # A failed key can be used again after its retention, so no later command may outlive that.
     retention_ends: list[UnixTime] = []
+    previous: KeyFailure | None = None
     while failure_count < _MAX_FAILURE_COUNT:
         key = derive_key(text, failure_count)
         try:
@@ -78,10 +89,13 @@ def execute_keyed_payment(
                     raise _describe_conflict(text, first, is_equal)
                 retention_ends.append(first.transaction.command.retain_until)
                 failure_count, unknown = failure_count + 1, None
+                previous = KeyFailure(key, first) if is_equal else None
                 continue
         # Only a command whose nonce another transaction has used needs other bytes.
         if unknown and (unknown.reason != "sequence_used" or time.monotonic() > deadline):
             raise unknown
+        if prepare_submission:
+            prepare_submission(key, previous)
         try:
             return client.submit_transaction(signed, ignore_lock_deadline=True)
         except TransactionOutcomeUnknownError as error:

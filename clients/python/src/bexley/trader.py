@@ -25,6 +25,7 @@ from .actions import (
     SuspendKey,
     TimeInForce,
     Trigger,
+    Unlock,
 )
 from .client import Client
 from .destinations import KeySalt, NonceSalt, Salt, encrypt_withdrawal
@@ -36,7 +37,7 @@ from .errors import (
     PublicDestinationWarning,
     TransactionOutcomeUnknownError,
 )
-from .keyed_payments import Terms, execute_keyed_payment
+from .keyed_payments import SubmissionHook, Terms, execute_keyed_payment
 from .receipts import FillId
 from .session import FIRST_RULES_VERSION_WITH_SESSIONS
 from .session_switch import SessionSwitch
@@ -114,6 +115,9 @@ class Trader:
 
         Its first submission adds the session header, and each later one sends the same bytes.
         """
+        return self._sign_actions(actions, None)
+
+    def _sign_actions(self, actions: list[Action], request_id: int | None) -> SignedRequest:
         client, session = self._client, self._client.session
         if not session.is_active:
             for action in actions:
@@ -127,7 +131,7 @@ class Trader:
             book_generation=client.select_book_generation(self.account, actions),
             account=self.account,
             public_key=self._key.public_key,
-            request_id=secrets.randbits(64),
+            request_id=secrets.randbits(64) if request_id is None else request_id,
             expires_at=session.compute_expiry(client.get_log_time(), _REQUEST_LIFETIME_US),
             # The caller may reuse its list before the submission signs it again.
             actions=list(actions),
@@ -230,8 +234,11 @@ class Trader:
         execute = partial(self._dispatch_operation, operation, nonce, idempotency_key)
         if nonce is None and isinstance(operation, (Transfer, Withdraw)):
             client, account = self._client, self.account
-            return execute_with_unlocks(client, account, operation, execute, self.submit_action)
-        return execute()
+            return execute_with_unlocks(client, account, operation, execute, self._submit_unlock)
+        return execute(None)
+
+    def _submit_unlock(self, unlock: Unlock, request_id: int | None) -> views.ActionResult:
+        return self._submit_single_action(self._sign_actions([unlock], request_id))
 
     def enable_automatic_lock(self) -> VerifiedTransaction:
         """Executes `EnableAutomaticLock`, and waits until orders can spend the funds."""
@@ -253,10 +260,16 @@ class Trader:
         return sequence
 
     def _dispatch_operation(
-        self, operation: OwnerOperation, nonce: int | None, idempotency_key: str | None
+        self,
+        operation: OwnerOperation,
+        nonce: int | None,
+        idempotency_key: str | None,
+        prepare_submission: SubmissionHook | None,
     ) -> VerifiedTransaction:
         if idempotency_key is not None:
-            return self._execute_keyed_operation(operation, nonce, idempotency_key)
+            return self._execute_keyed_operation(
+                operation, nonce, idempotency_key, prepare_submission
+            )
         if isinstance(operation, _VERSION_4_OPERATIONS):
             feature = type(operation).__name__
             self._client.require_rules_version(FIRST_RULES_VERSION_WITH_KEYS, feature)
@@ -312,7 +325,11 @@ class Trader:
                 self._remove_attempts(key)
 
     def _execute_keyed_operation(
-        self, operation: OwnerOperation, nonce: int | None, text: str
+        self,
+        operation: OwnerOperation,
+        nonce: int | None,
+        text: str,
+        prepare_submission: SubmissionHook | None,
     ) -> VerifiedTransaction:
         if nonce is not None or not isinstance(operation, (Transfer, Withdraw, Lock)):
             message = "idempotency_key needs a Transfer, a Withdraw or a Lock, and no nonce"
@@ -334,7 +351,9 @@ class Trader:
 
         # Only a lock needs a nonce, so other payments are concurrent.
         with self._operation_lock if isinstance(operation, Lock) else contextlib.nullcontext():
-            verified = execute_keyed_payment(self._client, self._key, text, create_terms)
+            verified = execute_keyed_payment(
+                self._client, self._key, text, create_terms, prepare_submission
+            )
         if isinstance(operation, Lock) and not self._has_lock_duration(operation, verified):
             raise LockDeadlineError(verified.height, verified.lock_deadline or 0)
         return verified

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use bexley_client::{Client, ClientError, SubmitError, Trader};
+use bexley_client::{Client, ClientError, ReceiptStatus, SubmitError, Trader};
 use bexley_types::{
     AccountId, Action, ActionEffect, Amount, AssetId, BlockHeight, Digest, LedgerTime, Receipt,
     ReceiptBody, ReceiptOutcome, RejectionReason, SECOND_US, SignedRequest,
@@ -80,25 +80,30 @@ pub async fn unlock_once(
         tokio::select! {
             outcome = pending.find_outcome(client, &journal, &body) => outcome,
             // The blocks show this only after `CLOCK_MARGIN_US` and the receipt TTL.
-            true = client.confirm_request_expiry(&signed), if lacks_ack => ReceiptOutcome::Expired,
+            true = client.confirm_request_expiry(&signed), if lacks_ack => ReceiptStatus::Expired,
         }
     };
     match tokio::time::timeout(UNLOCK_TIMEOUT, find_outcome).await {
-        Ok(ReceiptOutcome::Settled) if pending.receipt_sequence.is_none() => bail!(
+        Ok(ReceiptStatus::Settled) if pending.receipt_sequence.is_none() => bail!(
             "the outcome is unknown: the request got no ack, so the equal {name} that settled at \
              height {} may be another client's; check `bexley account show`, and set a new \
              --idempotency-key to {name} again",
             pending.next_height
         ),
-        Ok(ReceiptOutcome::Settled) => {
+        Ok(ReceiptStatus::Settled) => {
             let height = pending.next_height;
             // If this write fails, a repetition still finds the receipt of the pending request.
             journal.write_stage(UnlockStage::Executed { height, outcome: (), failure: None }).ok();
             Ok(height)
         }
-        Ok(outcome) => {
+        Ok(status) => {
             journal.write_stage(UnlockStage::Unsigned)?;
-            bail!("the {name} did not settle: {outcome:?}")
+            let cause = match status {
+                ReceiptStatus::Rejected(reason) => format!("the ledger rejected it: {reason:?}"),
+                ReceiptStatus::Void => "it is void after a forced closure".into(),
+                _ => "it expired".into(),
+            };
+            bail!("the {name} did not settle, and moved no funds: {cause}")
         }
         Err(_) => {
             journal.write_stage(UnlockStage::Pending(pending))?;
@@ -150,7 +155,7 @@ impl PendingUnlock {
         client: &Client,
         journal: &Journal,
         body: &ReceiptBody,
-    ) -> ReceiptOutcome {
+    ) -> ReceiptStatus {
         const NOT_CONSUMED: ReceiptOutcome =
             ReceiptOutcome::Rejected(RejectionReason::UnexpectedSequence);
         let mut blocks = client.stream_blocks(self.next_height);
@@ -171,17 +176,18 @@ impl PendingUnlock {
                 None => entry.2 == ReceiptOutcome::Settled,
             });
             if let Some((_, _, outcome)) = receipts.find(|entry| is_own(&entry.1)) {
-                return outcome;
+                return outcome.into();
             }
             let header = block.block.get_header();
             let content = header.as_settlement().expect("the block is verified");
             if header.timestamp > expires_at {
                 self.settlement_deadline.get_or_insert(content.ledger_clock.add_us(receipt_ttl_us));
             }
-            if content.book_generation > self.signed.request.book_generation
-                || self.settlement_deadline.is_some_and(|deadline| content.ledger_clock > deadline)
-            {
-                return ReceiptOutcome::Expired;
+            if content.book_generation > self.signed.request.book_generation {
+                return ReceiptStatus::Void;
+            }
+            if self.settlement_deadline.is_some_and(|deadline| content.ledger_clock > deadline) {
+                return ReceiptStatus::Expired;
             }
             self.next_height = header.height.next();
         }

@@ -2,10 +2,11 @@
 
 use std::{fs, process::Stdio};
 
-use bexley_client::{get_wall_time, sign_request};
+use bexley_client::{ClientOptions, ReceiptStatus, Trader, get_wall_time, sign_request};
 use bexley_cluster::keys::load_signer;
-use bexley_types::{Request, SECOND_US, Timestamp};
+use bexley_types::{Amount, AssetId, Request, SECOND_US, Timestamp};
 use serde_json::{Value, json};
+use tokio::runtime::Runtime;
 
 use crate::support::{TestCluster, wait_until};
 
@@ -213,9 +214,53 @@ fn a_refused_unlock_ends_once_its_request_expires() {
     let signer = load_signer(&test.get_path("alice.key")).unwrap();
     *signed = json!(sign_request(&*signer, &test.cluster.genesis.compute_chain_id(), request));
     fs::write(&path, record.to_string()).unwrap();
-    test.assert_call_failure(unlock, "the unlock did not settle");
+    test.assert_call_failure(unlock, "did not settle, and moved no funds: it expired");
     test.call(unlock);
     wait_for_balance(&test, 970, 30);
+}
+
+#[test]
+fn an_unlock_is_void_after_a_forced_closure() {
+    let (test, runtime) = (start_with_account(), Runtime::new().unwrap());
+    test.call("account lock --asset 0 --amount 50 --key alice.key");
+    let anchor = test.cluster.open_anchor();
+    let client = runtime.block_on(anchor.connect_client(ClientOptions::default())).unwrap();
+    let signer = load_signer(&test.get_path("alice.key")).unwrap();
+    let account = runtime.block_on(client.find_account_id(signer.get_public_key())).unwrap();
+    let trader = Trader::new(client.clone(), account.unwrap(), signer);
+    let unlock_funds =
+        || runtime.block_on(async { trader.unlock_funds(AssetId(0), Amount(7)).await }).unwrap();
+    let wait_for_status =
+        |receipt| runtime.block_on(client.wait_for_unlock_receipt(receipt)).unwrap().status;
+    let list_names = |role| (0..4).map(move |index| format!("{role}-{index}"));
+    let kill_nodes = |role| {
+        let names = Vec::from_iter(list_names(role)).join(" --node ");
+        test.call(&format!("cluster stop --kill --node {names}"));
+    };
+    let (unlock, old_paths) =
+        ("account unlock --asset 0 --amount 20 --key alice.key", list_journals(&test));
+    test.call(unlock);
+    let settled = unlock_funds();
+    assert_eq!(wait_for_status(settled), ReceiptStatus::Settled);
+
+    kill_nodes("validator");
+    let voided = unlock_funds();
+    kill_nodes("matcher");
+    list_names("validator").for_each(|name| test.spawn_node(&name));
+    wait_until("the validators answer", || test.is_call_successful("ledger"));
+    execute_proposal(&test, "close-epoch --epoch 0 --drain-period-ms 0");
+    assert_eq!(
+        [voided, settled].map(wait_for_status),
+        [ReceiptStatus::Void, ReceiptStatus::Settled]
+    );
+
+    // The journal becomes that of an interrupted command whose ack had the void receipt.
+    let path = list_journals(&test).into_iter().find(|path| !old_paths.contains(path)).unwrap();
+    let text = fs::read_to_string(&path).unwrap();
+    let mut record: Value = serde_json::from_str(text.lines().nth(1).unwrap()).unwrap();
+    record["stage"]["pending"]["receipt_sequence"] = json!(voided.sequence);
+    fs::write(&path, record.to_string()).unwrap();
+    test.assert_call_failure(unlock, "it is void after a forced closure");
 }
 
 /// Applies `edit` to the records of each journal file.

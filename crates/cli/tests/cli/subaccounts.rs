@@ -1,6 +1,10 @@
 //! Automatic locks and sub-accounts, from a new key to the audit.
 
+use bexley_client::{ClientError, ClientOptions, Payment, PaymentStore, PendingPayment};
+use bexley_crypto::{CryptoProvider, NativeCrypto, derive_test_seed};
+use bexley_types::{AccountId, Amount, AssetId, KeyedOperation, OwnerOperation};
 use serde_json::json;
+use tokio::runtime::Runtime;
 
 use crate::support::TestCluster;
 
@@ -62,4 +66,46 @@ fn a_family_funds_its_strategies_trades_pays_and_changes_its_key() {
         test.call(&format!("export statement --account {account} --output {account}.csv"));
     }
     test.call("audit --rematch");
+}
+
+/// Calls its function between a payment's failure and the unlock that follows.
+struct InterruptingStore<F>(Option<F>);
+
+impl<F: FnOnce()> PaymentStore for InterruptingStore<F> {
+    type Error = ClientError;
+
+    fn load_pending(&mut self) -> Result<Option<PendingPayment>, ClientError> {
+        Ok(None)
+    }
+
+    fn save_pending(&mut self, pending: Option<&PendingPayment>) -> Result<(), ClientError> {
+        if let Some(interrupt) = self.0.take_if(|_| pending.is_none()) {
+            interrupt();
+        }
+        Ok(())
+    }
+}
+
+#[test]
+fn concurrent_repetitions_of_a_payment_unlock_its_shortfall_once() {
+    let test = TestCluster::start("");
+    test.call("account enable-automatic-lock --account 0");
+    let [_, locked] = get_funds(&test, "--account 0");
+    let account = AccountId(0);
+    let seed = derive_test_seed(test.cluster.manifest.account_seed, account);
+    let signer = NativeCrypto.create_ed25519_signer(&seed);
+    let operation =
+        OwnerOperation::Transfer { recipient: AccountId(1), asset: AssetId(0), amount: Amount(7) };
+    let mut payment = Payment::new(KeyedOperation::Owner { account, operation });
+    payment.idempotency_key = Some("a".into());
+    let transfer =
+        "account transfer --account 0 --recipient 1 --asset 0 --amount 7 --idempotency-key a";
+    let mut repetition = None;
+    let mut store = InterruptingStore(Some(|| repetition = Some(test.call(transfer))));
+    let paid = Runtime::new().unwrap().block_on(async {
+        let client = test.cluster.open_anchor().connect_client(ClientOptions::default()).await;
+        client.unwrap().execute_payment(&*signer, &payment, &mut store).await.unwrap()
+    });
+    assert_eq!(repetition.unwrap()["digest"], paid.digest.to_string());
+    assert_eq!(get_funds(&test, "--account 0"), [0, locked - 7]);
 }

@@ -10,8 +10,8 @@ mod terms;
 
 use bexley_crypto::Ed25519Signer;
 use bexley_types::{
-    BlockHeight, Digest, ErrorCode, IssuerOperation, KeyedOperation, SECOND_US, Transaction,
-    TransactionEffect, TransactionError,
+    BlockHeight, Digest, ErrorCode, IdempotencyKey, IssuerOperation, KeyedOperation, SECOND_US,
+    Transaction, TransactionEffect, TransactionError,
 };
 use serde::{Deserialize, Serialize};
 pub use signing::derive_idempotency_key;
@@ -135,8 +135,9 @@ impl PaymentCall<'_> {
         store: &mut S,
     ) -> Result<(FinalPayment, Option<u64>), S::Error> {
         let (mut stored, mut signing_count, mut unlock_count) = (store.load_pending()?, 0, 0);
+        let mut failed_key = None;
         loop {
-            let pending = self.prepare_pending(stored.take(), store).await?;
+            let pending = self.prepare_pending(stored.take(), failed_key, store).await?;
             store.claim_transaction(pending.transaction.compute_digest())?;
             let (error, may_sign_again) = match self.submit_pending(&pending).await {
                 Ok(Ok(record)) => match self.accept_record(&record, store).await? {
@@ -151,11 +152,17 @@ impl PaymentCall<'_> {
             store.save_pending(None)?;
             (signing_count, self.expected_credentials) = (signing_count + 1, None);
             unlock_count += usize::from(!may_sign_again);
-            if signing_count == MAX_SIGNING_COUNT
-                || !(may_sign_again
-                    || (unlock_count <= shortfall::MAX_UNLOCK_COUNT
-                        && self.unlock_shortfall(&error).await))
-            {
+            let may_continue = match (&error, pending.transaction.get_keyed_command()) {
+                _ if may_sign_again => true,
+                (ClientError::TransactionFailed { height: Some(height), error }, Some(command))
+                    if unlock_count <= shortfall::MAX_UNLOCK_COUNT =>
+                {
+                    failed_key = Some(command.idempotency_key);
+                    self.unlock_shortfall(command.idempotency_key, *height, error).await
+                }
+                _ => false,
+            };
+            if signing_count == MAX_SIGNING_COUNT || !may_continue {
                 return Err(error.into());
             }
         }
@@ -164,10 +171,11 @@ impl PaymentCall<'_> {
     async fn prepare_pending<S: PaymentStore>(
         &self,
         stored: Option<PendingPayment>,
+        failed_key: Option<IdempotencyKey>,
         store: &mut S,
     ) -> Result<PendingPayment, S::Error> {
         let pending = match stored {
-            None => self.sign_payment().await?,
+            None => self.sign_payment(failed_key).await?,
             Some(pending) if !self.has_same_funds(&pending.transaction) => {
                 return Err(ClientError::OtherPendingPayment.into());
             }

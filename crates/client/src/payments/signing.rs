@@ -58,7 +58,11 @@ impl Client {
 }
 
 impl PaymentCall<'_> {
-    pub(super) async fn sign_payment(&self) -> Result<PendingPayment, ClientError> {
+    /// This call has already unlocked the shortfall of `failed_key`.
+    pub(super) async fn sign_payment(
+        &self,
+        failed_key: Option<IdempotencyKey>,
+    ) -> Result<PendingPayment, ClientError> {
         let Self { client, payment, .. } = self;
         let from_height = client.get_next_height();
         let create_pending = |transaction, from_height| PendingPayment {
@@ -102,14 +106,20 @@ impl PaymentCall<'_> {
                 from_height,
             ));
         };
+        let mut last_failure = None;
         for key in derive_idempotency_keys(text) {
             let record = client.get_idempotency_record(payment.operation.get_sender(), key).await?;
             if record.as_ref().is_some_and(|record| record.outcome.is_err()) {
+                last_failure = record.filter(|_| failed_key != Some(key)).map(|it| (key, it));
                 continue;
             }
             if record.is_none() && is_used {
                 // These bytes cannot execute, and find the transaction that has the sequence.
                 return sign_without_key().await;
+            }
+            if let (None, Some((key, failure))) = (&record, &last_failure) {
+                let failed = self.sign_with_key(*key, CALLER_KEY_RETENTION_US, sequence).await?;
+                self.complete_unlock(&failed, failure).await;
             }
             let transaction = self.sign_with_key(key, CALLER_KEY_RETENTION_US, sequence).await?;
             let Some(height) = record.map(|record| record.height) else {

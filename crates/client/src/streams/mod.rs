@@ -8,12 +8,14 @@ mod fill_tracker;
 mod fills;
 mod outage;
 mod subscriber;
+mod unlock_receipts;
 
 pub(crate) use blocks::ChainItem;
 pub use fill_tracker::{FillEvent, FillStatus};
 pub use fills::FillCursor;
 use tokio::sync::{mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
+pub use unlock_receipts::{IssuedReceipt, ReceiptStatus, ResolvedReceipt};
 
 use crate::ClientError;
 
