@@ -81,4 +81,23 @@ The worst p99 of one order's ack was 57 ms. A WebSocket for orders, and WebAssem
 ## A tester's findings
 
 A model that had not written the client tried it against kills, lost replies, a rotation and a forced closure. It saw no lost or doubled funds, and all 934 tampered proofs were refused. It found two wrong answers, both fixed with tests that
-failed first: `waitForReceipt` read only a request's first result, and a URL with a wrong base path made every account absent. Three smaller findings remain: the two in the known issues, and a payment that took 13 s with `timeoutMs: 3000` while the validators were paused.
+failed first: `waitForReceipt` read only a request's first result, and a URL with a wrong base path made every account absent. Its three smaller findings led to the next two sections.
+
+## Proving that stored bytes have expired
+
+Validators refuse an expired command, a zero amount and a wrong issuer key without a block, so each ended in `OutcomeUnknownError` for ever. The client now checks the arguments and the issuer key before it sends.
+An expiry cannot be checked that way, because an earlier process may have sent the same bytes in time.
+
+| Option | Verdict |
+|---|---|
+| Believe the gateway's refusal | A false gateway could execute the payment, deny it, and have it paid again. |
+| Use the key with a second command, and show that this one is recorded first | It needs the owner key, and works only during the key's 120 s of retention. |
+| Read every block in which the command was valid | The ledger accepts an expiry 2 hours ahead, so that is 2 hours of blocks. |
+| **Read the blocks from a height that was proven at the signing** | Chosen. `signOperation` appends that height to its result, and the gateway's `/blocks/{height}/proof` serves 256 blocks without their receipts in one call. |
+
+The search reads a minute of all transactions, and was not timed under load. Python's stored commands last an hour and have no such height, so that client keeps the limit.
+
+## One deadline for a call
+
+A payment took 13 s with `timeoutMs: 3000`. The timeout was checked only between attempts, and each step started its own: 10 s for the hanging `POST`, and 3 s for the lookup. A call now computes one deadline, which aborts attempts and delays too.
+The first check of the genesis keys precedes it, since that can take 17 s and no retry shortens it. The download of validator handovers is shared by all calls, and keeps the client's timeout.

@@ -1,7 +1,7 @@
 // The dialog that locks, unlocks and withdraws funds. Each needs the owner key.
 
 import { getTradableAtoms } from "./account.js";
-import { client, getErrorMessage, retryCall } from "./api.js";
+import { client, getErrorMessage } from "./api.js";
 import { createElement, getElement, getField, ignoreRepeatedInput } from "./dom.js";
 import { describeError, describeShortfall, rewordError } from "./messages.js";
 import { createRetryHandler, reportOutcome } from "./outcomes.js";
@@ -35,10 +35,13 @@ async function unlockFunds({ trader, asset, atoms, onRetry }, subject) {
   if (!ack) throw new Error(`Outcome unknown: unlock ${subject}. Check the balances`);
   getResult(ack);
   const timer = setTimeout(onRetry, STALE_AFTER_MS);
-  const hasSettled = await retryCall(() =>
-    trader.waitForReceipt(action, ack, { timeoutMs: Infinity }),
-  );
-  clearTimeout(timer);
+  const hasSettled = await trader
+    .waitForReceipt(action, ack, { timeoutMs: Infinity })
+    .catch((error) => {
+      const cause = getErrorMessage(error);
+      throw new Error(`Outcome unknown: unlock ${subject} (${cause}). Check the balances`);
+    })
+    .finally(() => clearTimeout(timer));
   if (!hasSettled) throw new Error(`Not unlocked: ${subject}; its receipt did not settle`);
 }
 

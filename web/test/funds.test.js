@@ -298,3 +298,15 @@ test("reports an unlock whose receipt a forced closure made void", async (contex
   });
   await tab.waitForText("#ticket-result.failure", "Not unlocked");
 });
+
+test("stops waiting for a receipt after an error that no retry can end", async (context) => {
+  const { tab, page } = await openLockedOwnerTab(context);
+  const results = [{ type: "unlock_issued", receipt_sequence: "999" }];
+  await page.route("**/v1/requests", (route) =>
+    route.fulfill({ json: { log_height: "1", results } }),
+  );
+  const json = { code: "fill_pruned", message: "receipt 999 is pruned" };
+  await page.route(/receipts\/65535/, (route) => route.fulfill({ status: 410, json }));
+  await tab.moveFunds("Unlock", { amount: "1" });
+  await tab.waitForText("#ticket-result", /Outcome unknown: unlock .*is pruned/);
+});

@@ -1,7 +1,12 @@
 // What a client knows about the chain: its verifier, its clocks, its rules and its own last writes.
 
 import { BexleyError } from "./errors.js";
-import { type CallOptions, FAILOVER_TIMEOUT_MS, Gateways } from "./gateway/gateways.js";
+import {
+  type CallOptions,
+  FAILOVER_TIMEOUT_MS,
+  Gateways,
+  getRemainingMs,
+} from "./gateway/gateways.js";
 import { list } from "./gateway/json.js";
 import { Account, Encoded, Rules, type Status, getBookGeneration } from "./gateway/views.js";
 import { Verifier, type VerifierOptions } from "./proofs/verifier.js";
@@ -20,7 +25,7 @@ export interface ClientOptions extends Omit<VerifierOptions, "fetchHandovers"> {
   /** The gateways, in the order in which to try them. */
   urls: string[];
   genesis: Genesis;
-  /** How long a call retries temporary errors. The default is 30,000. */
+  /** How long a call may take, with its retries of temporary errors. The default is 30,000. */
   timeoutMs?: number;
   /** A version that the chain is known to have. No proof shows the version, and a gateway that
    * understates it would obtain requests without a session. */
@@ -47,6 +52,7 @@ export class Chain {
   #clockOffsets: Record<Tier, bigint> = { settlement: 0n, order_log: 0n };
   /** The same for the last proven times. */
   #proof = { settlement: 0n, order_log: 0n, readAtMs: 0 };
+  #provenHeight = 0n;
   #statusReadAtMs = 0;
   #refresh?: Promise<unknown>;
 
@@ -66,12 +72,18 @@ export class Chain {
     return getLocalTime() + this.#clockOffsets[tier];
   }
 
+  /** Starts `timeoutMs` after the check of the genesis keys, which is local and can take longer. */
+  async startVerifyingCall<T extends CallOptions>(options: T): Promise<T> {
+    await this.verifier.getValidatorEpoch();
+    return this.gateways.addDeadline(options);
+  }
+
   /** Selects a gateway, and adopts its book generation, clocks and rules. */
   readStatus(options: CallOptions = {}): Promise<Status> {
-    return this.gateways.retryCall(async () => {
-      const status = await this.gateways.selectGateway(options.signal);
+    return this.gateways.retryCall(async (options) => {
+      const status = await this.gateways.selectGateway(options);
       this.bookGeneration = Math.max(status.book_generation, getBookGeneration(this.minLogHeight));
-      await this.#adoptClocks(status, options.signal);
+      await this.#adoptClocks(status, options);
       // A cancel must work while the gateway cannot read its ledger.
       await this.readRules({ ...options, timeoutMs: 0 }).catch(ignoreBexleyError);
       this.#statusReadAtMs = Date.now();
@@ -86,19 +98,21 @@ export class Chain {
   }
 
   /** Reads the status unless the last one is recent. Concurrent callers continue in their order. */
-  async refreshOldStatus() {
-    if (this.#refresh || isOld(this.#statusReadAtMs)) await this.refreshStatus();
+  async refreshOldStatus(options: CallOptions) {
+    if (this.#refresh || isOld(this.#statusReadAtMs)) await this.refreshStatus(options);
   }
 
   /** After a failure it keeps the last values, which may still serve for a cancel. */
-  refreshStatus(): Promise<unknown> {
+  refreshStatus(options: CallOptions): Promise<unknown> {
     const timeoutMs = (this.gateways.count > 1 ? 2 : 1) * FAILOVER_TIMEOUT_MS;
-    return (this.#refresh ??= this.readStatus({
-      timeoutMs: 0,
-      signal: AbortSignal.timeout(timeoutMs),
-    })
+    this.#refresh ??= this.readStatus({ timeoutMs: 0, signal: AbortSignal.timeout(timeoutMs) })
       .catch(() => {})
-      .finally(() => (this.#refresh = undefined)));
+      .finally(() => (this.#refresh = undefined));
+    const remainingMs = getRemainingMs(options);
+    if (remainingMs >= timeoutMs) return this.#refresh;
+    let timer: ReturnType<typeof setTimeout>;
+    const deadline = new Promise((resolve) => (timer = setTimeout(resolve, remainingMs)));
+    return Promise.race([this.#refresh, deadline]).finally(() => clearTimeout(timer));
   }
 
   /** It does not wait for the client's requests, so it works without the matchers. */
@@ -108,7 +122,7 @@ export class Chain {
 
   /** A device's clock is often wrong, so the gateway's applies. A later time needs a proof, or a
    * false gateway could obtain requests that are valid much later. */
-  async #adoptClocks(status: Status, signal?: AbortSignal) {
+  async #adoptClocks(status: Status, options: CallOptions) {
     const localTime = getLocalTime();
     const claimed = {
       settlement: getMax(status.server_time_us, status.settlement_time_us),
@@ -117,7 +131,7 @@ export class Chain {
     const maxLead = getMax(claimed.settlement, claimed.order_log) - localTime;
     if (maxLead > MAX_UNPROVEN_LEAD_US && isOld(this.#proof.readAtMs)) {
       this.#proof = { settlement: 0n, order_log: 0n, readAtMs: 0 };
-      await this.#proveClocks(signal).catch(ignoreBexleyError);
+      await this.#proveClocks(options).catch(ignoreBexleyError);
     }
     for (const tier of ["settlement", "order_log"] as const) {
       const provenLead = getMax(0n, getMax(this.#proof[tier], this.#proof.settlement));
@@ -128,10 +142,17 @@ export class Chain {
     }
   }
 
-  async #proveClocks(signal?: AbortSignal) {
-    const { borsh } = await this.gateways.callOnce("time/proof", Encoded, { signal });
+  /** Returns a height that a final block has reached, as recent as a gateway can prove. */
+  async proveHeight(options: CallOptions): Promise<bigint> {
+    await this.#proveClocks(options).catch(ignoreBexleyError);
+    return getMax(this.#provenHeight, this.minHeight);
+  }
+
+  async #proveClocks(options: CallOptions) {
+    const { borsh } = await this.gateways.callOnce("time/proof", Encoded, options);
     const localTime = getLocalTime();
-    const { settlement, order_log } = await this.verifier.verifyTimeProof(borsh);
+    const { settlement, order_log, height } = await this.verifier.verifyTimeProof(borsh);
+    this.#provenHeight = getMax(this.#provenHeight, height);
     this.#proof = {
       settlement: settlement - localTime,
       order_log: order_log - localTime,

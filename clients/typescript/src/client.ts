@@ -43,6 +43,7 @@ export class Client {
 
   /** Checks `key` against the account. Without `account`, it must be an owner key. */
   async createTrader(key: SigningKey, account?: number, options: CallOptions = {}) {
+    options = this.#chain.gateways.addDeadline(options);
     const view = await this.findAccount(account ?? key.publicKey, options);
     if (!view && account === undefined)
       throw new BexleyError("this key owns no account; for a trading key, also give its account");
@@ -157,6 +158,7 @@ export class Client {
    * subscription resumes on any gateway, and throws only an error that no retry can end. */
   async subscribe(topic: string, options: CallOptions & { after?: string } = {}) {
     checkTopic(topic);
+    options = this.#chain.gateways.addDeadline(options);
     const after = options.after ?? (await this.#findNewestCursor(topic, options));
     return this.#streams.subscribe(topic, after, options);
   }
@@ -174,19 +176,22 @@ export class Client {
   /** Sends a request again, such as the `signed` of an `OutcomeUnknownError`. */
   async resubmitRequest(signed: Hex, options: SubmitOptions = {}): Promise<views.RequestAck> {
     const { request } = decode(SignedRequest, signed);
-    await this.#chain.refreshOldStatus();
+    options = this.#chain.gateways.addDeadline(options);
+    await this.#chain.refreshOldStatus(options);
     return relayRequest(this.#chain, request, signed, options);
   }
 
   /** Sends a result of `Trader.signOperation`, which executes at most once, and verifies its outcome. */
-  async submitTransaction(signed: Hex, options: SubmitOptions = {}) {
+  async submitTransaction(signed: string, options: SubmitOptions = {}) {
+    options = await this.#chain.startVerifyingCall(options);
     const verified = await submitTransaction(this.#chain, signed, options);
     await waitForMatchers(this.#chain, verified, options);
     return verified;
   }
 
   /** Credits once for `idempotencyKey`, like `Trader.executeOperation`. */
-  deposit(issuerKey: SigningKey, deposit: Deposit, options: PaymentOptions) {
+  async deposit(issuerKey: SigningKey, deposit: Deposit, options: PaymentOptions) {
+    options = await this.#chain.startVerifyingCall(options);
     return executePayment(this.#chain, { signer: issuerKey, deposit }, options);
   }
 

@@ -3,12 +3,13 @@
 import { concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { type Chain, SESSION_RULES_VERSION, getMax, getMin } from "./chain.js";
 import { BexleyError, CodecError, GatewayError, OutcomeUnknownError } from "./errors.js";
-import { TransactionFailedError, requireProof } from "./errors.js";
-import { type CallOptions, getRetryDelay } from "./gateway/gateways.js";
+import { RequestExpiredError, TransactionFailedError, requireProof } from "./errors.js";
+import { type CallOptions, getRemainingMs, getRetryDelay } from "./gateway/gateways.js";
 import { list } from "./gateway/json.js";
 import { Asset, PaymentLookup, type Status } from "./gateway/views.js";
-import { type Hex, encode, encodeHex, u32 } from "./protocol/borsh.js";
-import { COMMITMENT_BYTES, checkDestination } from "./protocol/destinations.js";
+import { checkDeposit, checkOperation } from "./protocol/arguments.js";
+import { type Hex, decode, encode, encodeHex, u32, u64 } from "./protocol/borsh.js";
+import { COMMITMENT_BYTES } from "./protocol/destinations.js";
 import { computeCommitment, sealDestination } from "./protocol/destinations.js";
 import { deriveKey } from "./protocol/hashes.js";
 import { type SigningKey, generateSeed } from "./protocol/signing.js";
@@ -16,7 +17,8 @@ import { KeyedCommand, type KeyedTransaction, OwnerCommand } from "./protocol/tr
 import { type OwnerOperation, Terms, Transaction } from "./protocol/transactions.js";
 import type { SubmitOptions } from "./requests.js";
 import { sleep } from "./timers.js";
-import { fetchOutcome, getSuccess, isDisplacement, relayTransaction } from "./transactions.js";
+import { fetchOutcome, getSuccess, isDisplacement, isExpiry } from "./transactions.js";
+import { describeFailure, relayTransaction } from "./transactions.js";
 
 const KEY_BYTES = 16;
 const NO_COMMITMENT = "00".repeat(COMMITMENT_BYTES);
@@ -26,6 +28,10 @@ const [CALLER_KEY_RETENTION_US, RANDOM_KEY_RETENTION_US] = [86_400_000_000n, 120
 const MAX_LOCK_DURATION_US = 20n * 365n * 86_400_000_000n;
 /** Validators refuse times that are far ahead of their chain. */
 const MAX_CLOCK_LEAD_US = 120_000_000n;
+/** The matchers remember an executed `request_id` for at least 60 s. */
+const MAX_FAILURE_AGE_US = 30_000_000n;
+/** Concurrent payments can spend each other's unlocked funds. */
+const MAX_UNLOCK_COUNT = 8;
 const UNORDERED_TYPES = ["transfer", "withdraw", "withdraw_encrypted"];
 
 type KnownTransaction = KeyedTransaction & { command: { terms: Terms } };
@@ -55,10 +61,29 @@ export interface PaymentOptions extends SubmitOptions {
   idempotencyKey: string;
 }
 
+/** Unlocks `amount` for a failed payment. It returns whether the payment may succeed now. */
+export type UnlockShortfall = (amount: bigint, requestId: bigint) => Promise<boolean>;
+
 /** The ledger also records a failure, so the next attempt needs another key. */
 export function deriveIdempotencyKey(text: string, failureCount: number): Hex {
   const material = concatBytes(encode(u32, failureCount), utf8ToBytes(text));
   return deriveKey("bexley idempotency key v1", material, KEY_BYTES);
+}
+
+async function readAsset(chain: Chain, asset: number, options: CallOptions) {
+  const path = `assets?limit=1${asset > 0 ? `&after=${asset - 1}` : ""}`;
+  const [listed] = await chain.gateways.read(path, list(Asset), options);
+  if (listed?.asset !== asset)
+    throw new GatewayError({ code: "not_found", message: `asset ${asset} is not listed` });
+  return listed;
+}
+
+/** Validators refuse another key without a block, so nothing would prove the failure. */
+async function checkIssuer(chain: Chain, payment: Payment, options: CallOptions) {
+  if (!("deposit" in payment)) return;
+  const { asset } = payment.deposit;
+  if ((await readAsset(chain, asset, options)).issuer_key !== payment.signer.publicKey)
+    throw new BexleyError(`nothing was sent, because the key is not asset ${asset}'s issuer key`);
 }
 
 async function createOperation(
@@ -77,16 +102,9 @@ async function createOperation(
     const lock_deadline = getMin(status.ledger_clock_us, maxClock) + BigInt(duration_us);
     return { ...operation, lock_deadline };
   }
-  if (operation.type === "add_trading_key" && operation.limits?.length === 0)
-    throw new CodecError("limits is empty; null permits every market");
   if (operation.type !== "withdraw") return operation;
   const { asset, amount, destination } = operation;
-  checkDestination(destination);
-  const path = `assets?limit=1${asset > 0 ? `&after=${asset - 1}` : ""}`;
-  const [listed] = await chain.gateways.read(path, list(Asset), options);
-  if (listed?.asset !== asset)
-    throw new GatewayError({ code: "not_found", message: `asset ${asset} is not listed` });
-  const { encryption_key } = listed;
+  const { encryption_key } = await readAsset(chain, asset, options);
   if (!encryption_key) {
     if (operation.allow_public) return operation;
     throw new BexleyError(`asset ${asset} has no encryption key, and allow_public is not set`);
@@ -125,6 +143,8 @@ async function createKeyedTransaction(
   { retentionUs, maxExpiresAt }: { retentionUs: bigint; maxExpiresAt?: bigint },
   options: CallOptions,
 ): Promise<KnownTransaction> {
+  if ("deposit" in payment) checkDeposit(payment.deposit);
+  else checkOperation(payment.operation);
   const status = await chain.readStatus(options);
   let [terms, sequence]: [Terms?, bigint?] = [];
   if ("deposit" in payment) {
@@ -152,8 +172,21 @@ async function createKeyedTransaction(
   return { type: "keyed", command, signer_key: signer.publicKey, signature };
 }
 
-/** Returns a transaction that executes at most once, within a minute. */
+/** Returns a transaction that executes at most once, within a minute, and the height from which a
+ * search for it starts. */
 export async function signOperation(
+  chain: Chain,
+  payment: Extract<Payment, { operation: Operation }>,
+  options: CallOptions,
+): Promise<string> {
+  const [signed, height] = await Promise.all([
+    signTransaction(chain, payment, options),
+    chain.proveHeight(options),
+  ]);
+  return `${signed}@${height + 1n}`;
+}
+
+async function signTransaction(
   chain: Chain,
   payment: Extract<Payment, { operation: Operation }>,
   options: CallOptions,
@@ -242,19 +275,28 @@ function isSamePayment(
 }
 
 /** It stores nothing. Every attempt with one key expires within the first one's retention, so at most
- * one executes, and the next key is used only after a verified failure. */
-export async function executePayment(chain: Chain, payment: Payment, options: PaymentOptions) {
+ * one executes, and the next key is used only after a verified failure.
+ *
+ * A failed key determines the `request_id` of its unlock, and a concurrent repetition completes that
+ * unlock before it uses the next key. So each failure unlocks once. `options` have their deadline. */
+export async function executePayment(
+  chain: Chain,
+  payment: Payment,
+  options: PaymentOptions,
+  unlockShortfall?: UnlockShortfall,
+) {
   const { idempotencyKey: text, timeoutMs = chain.gateways.timeoutMs, signal } = options;
   if (typeof text !== "string" || !text) throw new TypeError("idempotencyKey is missing or empty");
   await chain.readRules(options);
   if (chain.rulesVersion < SESSION_RULES_VERSION)
     throw new BexleyError(`idempotencyKey needs rules version ${SESSION_RULES_VERSION}`);
-  const deadlineMs = performance.now() + timeoutMs;
   const minEpoch = await chain.verifier.getValidatorEpoch();
   // A failed key can be used again after its retention, so no later key's command may outlive that.
   let maxExpiresAt: bigint | undefined;
   let unknown: OutcomeUnknownError | undefined;
-  for (let failureCount = 0, attemptIndex = 0; failureCount < MAX_FAILURE_COUNT;) {
+  /** The unlock for another call's failure with the previous key. */
+  let completeUnlock: (() => Promise<boolean>) | undefined;
+  for (let failureCount = 0, attemptIndex = 0, unlockCount = 0; failureCount < MAX_FAILURE_COUNT;) {
     const key = deriveIdempotencyKey(text, failureCount);
     let own: KnownTransaction, first;
     const requireFirstUse = async (options: CallOptions) => {
@@ -270,27 +312,53 @@ export async function executePayment(chain: Chain, payment: Payment, options: Pa
         { retentionUs: CALLER_KEY_RETENTION_US, maxExpiresAt },
         options,
       );
-      first =
-        (await findFirstUse(chain, payment, own.command, minEpoch, options)) ??
-        (await relayTransaction(chain, encodeHex(Transaction, own), options, (options) =>
-          chain.gateways.retryCall(() => requireFirstUse(options), options, ["not_found"]),
-        ));
+      first = await findFirstUse(chain, payment, own.command, minEpoch, options);
+      if (!first) {
+        await checkIssuer(chain, payment, options);
+        await completeUnlock?.().catch(() => {});
+        first = await relayTransaction(chain, encodeHex(Transaction, own), options, (options) =>
+          chain.gateways.retryCall(requireFirstUse, options, ["not_found"]),
+        );
+      }
     } catch (error) {
       if (!(error instanceof OutcomeUnknownError)) throw unknown ?? error;
       // Only a command that has expired, or that other bytes have displaced, needs a new signature.
       const { cause } = error;
-      const hasExpired =
-        cause instanceof GatewayError && cause.details.code === "transaction_expired";
-      if (!(hasExpired || isDisplacement(cause)) || performance.now() > deadlineMs) throw error;
+      const [hasExpired, isLate] = [isExpiry(cause), timeoutMs === 0 || !getRemainingMs(options)];
+      if (!(hasExpired || isDisplacement(cause)) || isLate) throw error;
       if (hasExpired) [failureCount, maxExpiresAt] = [0, undefined];
-      unknown = error;
-      await sleep(getRetryDelay(attemptIndex++), signal).catch(() => {});
+      [unknown, completeUnlock] = [error, undefined];
+      await sleep(Math.min(getRetryDelay(attemptIndex++), getRemainingMs(options)), signal).catch(
+        () => {},
+      );
       continue;
     }
     const { proven, hasSucceeded, isSame, transaction } = first;
-    if (transaction.signature === own.signature || (hasSucceeded && isSame))
+    if (hasSucceeded && (isSame || transaction.signature === own.signature))
       return getSuccess(proven);
     if (hasSucceeded) throw describeConflict(text, proven.header.height, isSame, own);
+    const failure = describeFailure(proven);
+    const unlock = async () => {
+      if (!unlockShortfall || failure.reason !== "insufficient_funds") return false;
+      const amount = BigInt(failure.details.required) - BigInt(failure.details.available);
+      return unlockShortfall(amount, decode(u64, key.slice(0, 16)));
+    };
+    completeUnlock = undefined;
+    if (transaction.signature === own.signature) {
+      // The payment has failed whatever happens to the unlock, which moves no funds out.
+      const canRetry =
+        unlockCount++ < MAX_UNLOCK_COUNT &&
+        (await unlock().catch((cause) => {
+          failure.cause = cause;
+          return cause instanceof RequestExpiredError;
+        }));
+      if (!canRetry) throw failure;
+    } else if (
+      isSame &&
+      proven.header.timestamp + MAX_FAILURE_AGE_US >= chain.getTime("settlement")
+    ) {
+      completeUnlock = unlock;
+    }
     const { retain_until } = transaction.command;
     maxExpiresAt = getMin(retain_until, maxExpiresAt ?? retain_until);
     [failureCount, unknown] = [failureCount + 1, undefined];

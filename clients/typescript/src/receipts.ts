@@ -34,8 +34,8 @@ export async function waitForReceipt(
   const path = `receipts/${FUNDS_MARKET}/${result.receipt_sequence}`;
   /** A height at which the ack's book generation has ended. */
   let endHeight: bigint | undefined;
-  const readReceipt = async () => {
-    const status = await gateways.selectGateway(options.signal);
+  const readReceipt = async (options: CallOptions) => {
+    const status = await gateways.selectGateway(options);
     if (status.book_generation > getBookGeneration(log_height)) endHeight ??= status.height;
     try {
       const receipt = await gateways.callOnce(path, FundsReceipt, options);

@@ -2,7 +2,8 @@
 
 import { type Chain, getMax } from "./chain.js";
 import { GatewayError, OutcomeUnknownError, RequestExpiredError, hasCode } from "./errors.js";
-import { type CallOptions, FAILOVER_TIMEOUT_MS, getRetryDelay } from "./gateway/gateways.js";
+import { type CallOptions, FAILOVER_TIMEOUT_MS } from "./gateway/gateways.js";
+import { getRemainingMs, getRetryDelay } from "./gateway/gateways.js";
 import { RequestAck, RequestLookup } from "./gateway/views.js";
 import type { Hex } from "./protocol/borsh.js";
 import type { Request } from "./protocol/requests.js";
@@ -18,19 +19,20 @@ const REFUSAL_CODES = ["rate_limited", "request_refused", "request_rejected"];
 const STATUS_CHANGE_CODES = ["outcome_unknown", "request_refused", "request_rejected"];
 
 /** No refusal is final before the request's expiry, because an earlier copy may still execute. A
- * browser also resends a call by itself, so even the first attempt may not be the first copy. */
+ * browser also resends a call by itself, so even the first attempt may not be the first copy.
+ * `options` have their deadline. */
 export async function relayRequest(
   chain: Chain,
   request: Request,
   signed: Hex,
-  { signal, timeoutMs = chain.gateways.timeoutMs, onRetry }: SubmitOptions,
+  options: SubmitOptions,
 ): Promise<RequestAck> {
+  const { signal, timeoutMs = chain.gateways.timeoutMs, deadlineMs, onRetry } = options;
   const { account, request_id, book_generation, expires_at, actions } = request;
   const lookupPath =
     `accounts/${account}/requests/${request_id}` +
     `?book_generation=${book_generation}&expires_at_us=${expires_at}`;
-  const attemptOptions = { signal, attemptTimeoutMs: FAILOVER_TIMEOUT_MS };
-  const deadlineMs = performance.now() + timeoutMs;
+  const attemptOptions = { signal, deadlineMs, attemptTimeoutMs: FAILOVER_TIMEOUT_MS };
   const expiresAtMs = performance.now() + Number(expires_at - chain.getTime("order_log")) / 1000;
   let refusal: GatewayError | undefined;
 
@@ -65,7 +67,7 @@ export async function relayRequest(
         throw new GatewayError({ code: "connection_failed", message });
       }
       // The failure that caused a retry may be the partition that caused a forced closure.
-      if (attemptIndex > 0 && chain.gateways.count > 1) await chain.refreshStatus();
+      if (attemptIndex > 0 && chain.gateways.count > 1) await chain.refreshStatus(options);
       checkGeneration();
       chain.minLogHeight = getMax(chain.minLogHeight, ack.log_height);
       return ack;
@@ -74,14 +76,20 @@ export async function relayRequest(
       if (!(error instanceof GatewayError)) throw error;
       if (hasCode(error, ...REFUSAL_CODES)) refusal ??= error;
       if (hasCode(error, ...STATUS_CHANGE_CODES)) {
-        await chain.refreshStatus();
+        await chain.refreshStatus(options);
         checkGeneration();
       }
-      if (performance.now() > deadlineMs) throw new OutcomeUnknownError(signed, refusal ?? error);
+      if (timeoutMs === 0 || getRemainingMs(options) === 0)
+        throw new OutcomeUnknownError(signed, refusal ?? error);
       onRetry?.(refusal);
       // The matchers keep a result only briefly, so no delay passes the expiry by much.
       const maxDelayMs = Math.max(expiresAtMs - performance.now(), getRetryDelay(attemptIndex));
-      await sleep(Math.min(getRetryDelay(attemptIndex, error), maxDelayMs), signal).catch(() => {});
+      const delayMs = Math.min(
+        getRetryDelay(attemptIndex, error),
+        maxDelayMs,
+        getRemainingMs(options),
+      );
+      await sleep(delayMs, signal).catch(() => {});
     }
   }
 }

@@ -1,6 +1,5 @@
 import { type Chain, SESSION_RULES_VERSION } from "./chain.js";
 import { ActionError, BexleyError, CodecError } from "./errors.js";
-import { RequestExpiredError, TransactionFailedError } from "./errors.js";
 import type { CallOptions } from "./gateway/gateways.js";
 import {
   AccountSettings,
@@ -8,8 +7,9 @@ import {
   type RequestAck,
   getBookGeneration,
 } from "./gateway/views.js";
-import { type Operation, type PaymentOptions, executePayment, signOperation } from "./payments.js";
-import { type Hex, encode, encodeHex } from "./protocol/borsh.js";
+import { type Operation, type PaymentOptions, type UnlockShortfall } from "./payments.js";
+import { executePayment, signOperation } from "./payments.js";
+import { encode, encodeHex } from "./protocol/borsh.js";
 import { type Action, Request, SignedRequest, hasOrder } from "./protocol/requests.js";
 import { type SigningKey, generateId } from "./protocol/signing.js";
 import { type FundsAction, type ReceiptOptions, waitForReceipt } from "./receipts.js";
@@ -18,8 +18,6 @@ import { Session } from "./session.js";
 import { waitForMatchers } from "./transactions.js";
 
 const MAX_ACTION_COUNT = 256;
-/** Concurrent payments can spend each other's unlocked funds. */
-const MAX_UNLOCK_COUNT = 8;
 const OPTION_NAMES = ["trigger", "oco_with", "replaces", "max_quote_atoms"];
 const REQUEST_LIFETIME_US = 10_000_000n;
 
@@ -95,7 +93,11 @@ export class Trader {
    * order, but no order executes after a later cancel that covers it.
    *
    * Only after `OutcomeUnknownError` may the request have executed. */
-  async submitActions(actions: Action[], options: SubmitOptions = {}): Promise<RequestAck> {
+  submitActions(actions: Action[], options: SubmitOptions = {}): Promise<RequestAck> {
+    return this.#submitRequest(actions, generateId(), options);
+  }
+
+  async #submitRequest(actions: Action[], request_id: bigint, options: SubmitOptions) {
     if (!(actions.length >= 1 && actions.length <= MAX_ACTION_COUNT))
       throw new CodecError(
         `actions has ${actions.length} items; expected 1 to ${MAX_ACTION_COUNT}`,
@@ -103,7 +105,8 @@ export class Trader {
     if (actions.some((it) => it.type === "place" && OPTION_NAMES.some((name) => name in it)))
       throw new CodecError("a place action has no options; use createPlaceAction");
     const chain = this.#chain;
-    await chain.refreshOldStatus();
+    options = chain.gateways.addDeadline(options);
+    await chain.refreshOldStatus(options);
     options.signal?.throwIfAborted();
     const now = chain.getTime("order_log");
     const hasSessions = chain.rulesVersion >= SESSION_RULES_VERSION;
@@ -117,7 +120,7 @@ export class Trader {
         book_generation: chain.bookGeneration,
         account: this.account,
         public_key: this.#key.publicKey,
-        request_id: generateId(),
+        request_id,
         expires_at: (header?.sequence ?? now) + REQUEST_LIFETIME_US,
         actions: header ? [...actions, header] : actions,
       };
@@ -140,42 +143,32 @@ export class Trader {
    * repeat the call. Under an automatic lock, it unlocks what a payment lacks. A revocation returns
    * once the matchers have it. */
   async executeOperation(operation: Operation, options: PaymentOptions) {
-    for (let unlockCount = 0; ; unlockCount++) {
-      try {
-        const verified = await executePayment(this.#chain, this.#createPayment(operation), options);
-        await waitForMatchers(this.#chain, verified, options);
-        return verified;
-      } catch (error) {
-        const isShort =
-          error instanceof TransactionFailedError && error.reason === "insufficient_funds";
-        const isPayment = operation.type === "transfer" || operation.type === "withdraw";
-        if (!isShort || !isPayment || unlockCount === MAX_UNLOCK_COUNT) throw error;
-        const amount = BigInt(error.details.required) - BigInt(error.details.available);
-        // The payment has failed whatever happens to the unlock, which moves no funds out.
-        const action = { type: "unlock", asset: operation.asset, amount } as const;
-        const canRetry = await this.#unlockShortfall(action, options).catch((cause) => {
-          error.cause = cause;
-          return cause instanceof RequestExpiredError;
-        });
-        if (!canRetry) throw error;
-      }
-    }
+    const [chain, payment] = [this.#chain, this.#createPayment(operation)];
+    options = await chain.startVerifyingCall(options);
+    const unlockShortfall: UnlockShortfall = async (amount, requestId) =>
+      (operation.type === "transfer" || operation.type === "withdraw") &&
+      this.#unlockShortfall({ type: "unlock", asset: operation.asset, amount }, requestId, options);
+    const verified = await executePayment(chain, payment, options, unlockShortfall);
+    await waitForMatchers(chain, verified, options);
+    return verified;
   }
 
   /** Returns a transaction to store and then pass to `Client.submitTransaction`, any number of times.
    * It expires after a minute. */
-  async signOperation(operation: Operation, options: CallOptions = {}): Promise<Hex> {
-    return signOperation(this.#chain, this.#createPayment(operation), options);
+  async signOperation(operation: Operation, options: CallOptions = {}): Promise<string> {
+    const payment = this.#createPayment(operation);
+    return signOperation(this.#chain, payment, await this.#chain.startVerifyingCall(options));
   }
 
   /** An unlock before the payment's failure would be repeated with each repetition of the call. */
-  async #unlockShortfall(action: FundsAction, options: CallOptions) {
+  async #unlockShortfall(action: FundsAction, requestId: bigint, options: CallOptions) {
     const path = `accounts/${this.account}/settings`;
     const { has_automatic_lock } = await this.#chain.gateways.read(path, AccountSettings, options);
     if (!has_automatic_lock) return false;
     // It waits for the matchers, since the funds may have arrived in the block of the failure.
     await this.#chain.readLedgerAccount(this.account, options);
-    return this.waitForReceipt(action, await this.submitActions([action], options), options);
+    const ack = await this.#submitRequest([action], requestId, options);
+    return this.waitForReceipt(action, ack, options);
   }
 
   /** Validators refuse another key without a block, so nothing would prove the failure. */

@@ -6,6 +6,7 @@ import { type CallOptions, FAILOVER_TIMEOUT_MS } from "./gateway/gateways.js";
 import { struct } from "./gateway/json.js";
 import { Encoded, TransactionLookup } from "./gateway/views.js";
 import type { ProvenTransaction } from "./proofs/verifier.js";
+import type { BlockHeader } from "./protocol/blocks.js";
 import { type Hex, decode, encodeHex } from "./protocol/borsh.js";
 import { hashValue } from "./protocol/hashes.js";
 import { Transaction, type TransactionEffect } from "./protocol/transactions.js";
@@ -26,6 +27,9 @@ const DISPLACEMENT_REASONS = ["sequence_used", "already_executed", "idempotency_
 export const isDisplacement = (error: unknown) =>
   hasCode(error, "transaction_failed") && DISPLACEMENT_REASONS.includes(error.reason ?? "");
 
+export const isExpiry = (error: unknown) =>
+  hasCode(error, "transaction_failed") && error.details.code === "transaction_expired";
+
 /** A transaction that has succeeded in a verified block. */
 export interface VerifiedTransaction {
   digest: Hex;
@@ -42,20 +46,30 @@ export async function fetchOutcome(
   minEpoch: bigint,
   options: CallOptions,
 ): Promise<ProvenTransaction> {
-  const { gateways, verifier } = chain;
   const path = `transactions/${digest}`;
-  const { proof } = await gateways.read(path, TransactionLookup, options, ["not_found"]);
-  const proven = await verifier.verifyTransactionProof(digest, proof);
+  const { proof } = await chain.gateways.read(path, TransactionLookup, options, ["not_found"]);
+  const proven = await chain.verifier.verifyTransactionProof(digest, proof);
+  await confirmHeader(chain, proven.header, minEpoch, options);
+  return proven;
+}
+
+/** Rules out that retired validators have forged `header`. */
+async function confirmHeader(
+  chain: Chain,
+  header: BlockHeader,
+  minEpoch: bigint,
+  options: CallOptions,
+) {
+  const { gateways, verifier } = chain;
   const deadlineMs = performance.now() + gateways.timeoutMs;
-  await verifier.verifyDescendants(proven.header, minEpoch, async (height) => {
+  await verifier.verifyDescendants(header, minEpoch, async (height) => {
     if (performance.now() > deadlineMs) {
-      const message = `block ${proven.header.height} is too far from the end of its retired epoch`;
+      const message = `block ${header.height} is too far from the end of its retired epoch`;
       throw new GatewayError({ code: "unavailable", message });
     }
     return (await gateways.read(`headers/${height}/proof`, Encoded, options, ["not_found"])).borsh;
   });
-  chain.minHeight = getMax(chain.minHeight, proven.header.height);
-  return proven;
+  chain.minHeight = getMax(chain.minHeight, header.height);
 }
 
 /** Throws `TransactionFailedError` for a failure. */
@@ -63,6 +77,11 @@ export function getSuccess(proven: ProvenTransaction): VerifiedTransaction {
   const { digest, header, outcome, transaction } = proven;
   if (outcome.type === "success")
     return { digest, height: header.height, effect: outcome.effect, transaction };
+  throw describeFailure(proven);
+}
+
+export function describeFailure({ header, outcome }: ProvenTransaction) {
+  if (outcome.type === "success") throw new TypeError("the outcome is a success");
   const { type: reason, ...values } = outcome.error;
   const details = Object.fromEntries(
     Object.entries<string | number | bigint | { type: string }>(values).map(([name, value]) => [
@@ -71,7 +90,7 @@ export function getSuccess(proven: ProvenTransaction): VerifiedTransaction {
     ]),
   );
   const message = `the transaction failed in block ${header.height}: ${details.code ?? reason}`;
-  throw new TransactionFailedError({ message, reason, details });
+  return new TransactionFailedError({ message, reason, details });
 }
 
 /** Sends `signed`, and returns the result of `findOutcome`, which throws `not_found` while there is
@@ -97,11 +116,10 @@ export async function relayTransaction<T>(
         if (!(error instanceof GatewayError)) throw error;
         refusal = error;
       });
-    const refusalTimeoutMs = isDisplacement(refusal) ? 0 : FAILURE_PROOF_TIMEOUT_MS;
-    return await findOutcome({
-      ...options,
-      timeoutMs: refusal ? refusalTimeoutMs : options.timeoutMs,
-    });
+    const refusalTimeoutMs =
+      isDisplacement(refusal) || isExpiry(refusal) ? 0 : FAILURE_PROOF_TIMEOUT_MS;
+    const timeoutMs = refusal && options.timeoutMs !== 0 ? refusalTimeoutMs : options.timeoutMs;
+    return await findOutcome({ ...options, timeoutMs });
   } catch (error) {
     // Unless the lookup is negative, the transaction itself may have used its nonce.
     const cause = hasCode(error, "not_found") ? (refusal ?? error) : error;
@@ -109,14 +127,38 @@ export async function relayTransaction<T>(
   }
 }
 
-export async function submitTransaction(chain: Chain, signed: Hex, options: SubmitOptions) {
-  const transaction = decode(Transaction, signed);
+/** `stored` is a transaction's Borsh, optionally with `@` and a height before which no block has it. */
+export async function submitTransaction(chain: Chain, stored: string, options: SubmitOptions) {
+  const [, signed, fromHeight] = /^(.*?)(?:@([1-9]\d*))?$/s.exec(stored) as (string | undefined)[];
+  const transaction = decode(Transaction, signed as Hex);
   if (transaction.type !== "owner" && transaction.type !== "keyed")
     throw new TypeError(`the transaction's type is ${transaction.type}; expected owner or keyed`);
   const digest = hashValue("transaction", Transaction, transaction);
   const minEpoch = await chain.verifier.getValidatorEpoch();
   const findOutcome = (options: CallOptions) => fetchOutcome(chain, digest, minEpoch, options);
-  return getSuccess(await relayTransaction(chain, signed, options, findOutcome));
+  try {
+    return getSuccess(await relayTransaction(chain, signed as Hex, options, findOutcome));
+  } catch (error) {
+    if (!(error instanceof OutcomeUnknownError)) throw error;
+    const unknown = new OutcomeUnknownError(stored, error.cause as Error);
+    const { expires_at } = transaction.command;
+    if (!fromHeight || expires_at === null) throw unknown;
+    if (!isExpiry(error.cause) && chain.getTime("settlement") <= expires_at) throw unknown;
+    // No block states that a transaction has expired, so only the blocks of its lifetime prove that.
+    const fetchRange = async (height: bigint) =>
+      (await chain.gateways.read(`blocks/${height}/proof`, Encoded, options, ["not_found"])).borsh;
+    const { header, executed } = await chain.verifier
+      .searchBlocks(digest, BigInt(fromHeight), expires_at, fetchRange)
+      .then(async (result) => {
+        await confirmHeader(chain, result.lastHeader, minEpoch, options);
+        return result;
+      })
+      .catch(() => Promise.reject(unknown));
+    if (executed) return getSuccess({ ...executed, digest, header });
+    const message = `the transaction expired before block ${header.height} without executing`;
+    const details = { code: "transaction_expired" };
+    throw new TransactionFailedError({ message, reason: "rejected", details });
+  }
 }
 
 /** Waits briefly until orders can use a lock or a key, and for `timeoutMs` until a revoked key cannot
@@ -131,12 +173,15 @@ export async function waitForMatchers(
   if (!("account" in terms)) return;
   const { type } = terms.operation;
   if (TRADING_PREREQUISITES.includes(type)) {
-    const readOptions = { timeoutMs: 0, signal: AbortSignal.timeout(FAILOVER_TIMEOUT_MS) };
+    const readOptions = {
+      ...options,
+      timeoutMs: 0,
+      signal: AbortSignal.timeout(FAILOVER_TIMEOUT_MS),
+    };
     await chain.readLedgerAccount(terms.account, readOptions).catch(() => {});
   } else if (type === "revoke_trading_key") {
-    const checkMatchers = async () => {
-      if ((await chain.gateways.selectGateway(options.signal)).log_settlement_height >= height)
-        return;
+    const checkMatchers = async (options: CallOptions) => {
+      if ((await chain.gateways.selectGateway(options)).log_settlement_height >= height) return;
       const message = `the revocation is final in block ${height}, which the matchers lack`;
       throw new GatewayError({ code: "unavailable", message });
     };

@@ -7,7 +7,7 @@ import { SigningKey, generateSeed } from "bexley";
 
 import { deriveIdempotencyKey } from "../dist/payments.js";
 import { decode, encode, encodeHex } from "../dist/protocol/borsh.js";
-import { KeyedCommand, Transaction } from "../dist/protocol/transactions.js";
+import { BlockRange, KeyedCommand, Transaction } from "../dist/protocol/transactions.js";
 import { ClientCluster, RESPONSE_FAULTS, patchJson, startProxy } from "./support.js";
 
 const RELAY = /v1\/transactions$/;
@@ -135,7 +135,7 @@ describe("payments", { concurrency: true }, () => {
     const { proxy, client, key, trader, execute } = await openAccount(context);
     const retain_until = client.getTime() + 50_000_000n;
     const signed = await trader.signOperation({ ...TRANSFER, amount: 101n });
-    const failing = decode(Transaction, signed);
+    const failing = decode(Transaction, signed.split("@")[0]);
     const idempotency_key = deriveIdempotencyKey("a", 0);
     Object.assign(failing.command, { idempotency_key, expires_at: retain_until, retain_until });
     const payload = encode(KeyedCommand, failing.command);
@@ -163,6 +163,20 @@ describe("payments", { concurrency: true }, () => {
     assert.deepEqual([available, locked], [0n, 90n]);
     await execute({ type: "set_lock_deadline", duration_us: 0n }, "end");
     assert.equal((await client.getAccountSettings(trader.account)).has_automatic_lock, false);
+  });
+
+  test("a repetition between a failure and its unlock unlocks nothing more", async (context) => {
+    const { proxy, client, key, trader, execute } = await openAccount(context);
+    await execute({ type: "enable_automatic_lock" }, "enable");
+    const other = await cluster.createClient().createTrader(key);
+    let repetition;
+    proxy.addRule(/v1\/requests$/, async (forward) => {
+      await (repetition ??= other.executeOperation(TRANSFER, { idempotencyKey: "a" }));
+      return forward();
+    });
+    assert.deepEqual(await execute(TRANSFER, "a"), await repetition);
+    const [{ available, locked }] = (await client.findAccount(trader.account)).balances;
+    assert.deepEqual([available, locked], [0n, 90n]);
   });
 
   test("creates a sub-account once, and moves locked funds to it", async (context) => {
@@ -213,21 +227,94 @@ describe("payments", { concurrency: true }, () => {
     assert.equal(await getAvailable(), 90n);
   });
 
+  test("only the blocks of its lifetime prove that stored bytes have expired", async (context) => {
+    const { proxy, client, trader, getAvailable } = await openAccount(context);
+    const [executed, unsent] = await Promise.all([0, 1].map(() => trader.signOperation(TRANSFER)));
+    const success = await client.submitTransaction(executed);
+    // An expiry is at most 180 s after this time, so that of `expired` is in a second.
+    const settlement_time_us = String(client.getTime() - 179_000_000n);
+    proxy.addRule(
+      /status/,
+      patchJson(() => ({ settlement_time_us })),
+      1,
+    );
+    const expired = await trader.signOperation(TRANSFER);
+    const { expires_at } = decode(Transaction, expired.split("@")[0]).command;
+    await cluster.waitForJson("status", (it) => BigInt(it.settlement_time_us) > expires_at);
+    const details = { code: "transaction_expired" };
+    await assert.rejects(client.submitTransaction(expired), {
+      name: "TransactionFailedError",
+      details,
+    });
+
+    const json = { code: "transaction_failed", reason: "rejected", message: "no", details };
+    proxy.addRule(RELAY, () => ({ status: 422, json }));
+    proxy.addRule(/transactions\//, () => ({ status: 404, json: { ...json, code: "not_found" } }));
+    assert.deepEqual(await client.submitTransaction(executed), success);
+    const unknown = { name: "OutcomeUnknownError" };
+    await assert.rejects(client.submitTransaction(unsent, { timeoutMs: 500 }), unknown);
+    for (const forgeBlocks of [
+      (blocks) => blocks.slice(1),
+      (blocks) => blocks.map((it) => ({ ...it, transactions: [] })),
+      ([first]) => [{ ...first, header: { ...first.header, timestamp: 2n ** 60n } }],
+    ]) {
+      const forgeRange = ({ borsh }) => {
+        const { blocks, proof } = decode(BlockRange, borsh);
+        return { borsh: encodeHex(BlockRange, { blocks: forgeBlocks(blocks), proof }) };
+      };
+      proxy.addRule(/blocks/, patchJson(forgeRange));
+      await assert.rejects(client.submitTransaction(executed), { ...unknown, signed: executed });
+    }
+    assert.equal(await getAvailable(), 90n);
+  });
+
+  test("timeoutMs ends a call whose gateway hangs", async (context) => {
+    const { proxy, client, trader, execute } = await openAccount(context);
+    const signed = await trader.signOperation(TRANSFER);
+    proxy.addRule(/v1\/(transactions|requests|markets)/, () => new Promise(() => {}));
+    // Each attempt's own timeout is longer than this signal's.
+    const options = { timeoutMs: 200, signal: AbortSignal.timeout(2900) };
+    const errors = await Promise.all(
+      [
+        client.submitTransaction(signed, options),
+        execute(TRANSFER, "a", options),
+        trader.submitAction({ type: "cancel_all", market: null }, options),
+        client.getBook(0, 1, options),
+      ].map((call) => call.catch((error) => error)),
+    );
+    for (const error of errors) assert.match(error.message, /the gateway did not answer/);
+  });
+
   test("sends no invalid or unexpectedly public payment", async (context) => {
-    const { proxy, trader, execute } = await openAccount(context);
+    const { proxy, client, key, trader, execute } = await openAccount(context);
     proxy.paths.length = 0;
-    proxy.addRule(/assets/, async (forward) => ({
+    proxy.addRule(/assets\?/, async (forward) => ({
       json: (await forward()).json.map((asset) => ({ ...asset, encryption_key: null })),
     }));
     for (const [operation, message] of [
       [WITHDRAWAL, /allow_public/],
       [{ ...WITHDRAWAL, destination: "a\u200b" }, /invisible/],
       [{ ...WITHDRAWAL, asset: 77 }, /not listed/],
+      [{ ...TRANSFER, amount: 0n }, /amount is 0/],
+      [{ ...WITHDRAWAL, amount: 0n }, /amount is 0/],
+      [{ type: "create_subaccount", name: "A" }, /name must/],
+      [{ type: "set_cancel_after_closure", timeout_us: 0n }, /timeout_us is 0/],
       [{ ...TRANSFER, amount: 0.5 }, /amount is 0.5/],
       [{ ...LOCK, duration_us: BigInt(Date.now()) * 1000n }, /20 years/],
     ])
       await assert.rejects(execute(operation, "a"), message);
     await assert.rejects(trader.executeOperation(TRANSFER, {}), /idempotencyKey/);
+    const deposit = { account: trader.account, asset: 0, amount: 1n };
+    for (const [signer, fields, message] of [
+      [key, {}, /issuer key/],
+      [getIssuerKey(), { asset: 77 }, /not listed/],
+      [getIssuerKey(), { amount: 0n }, /amount is 0/],
+      [getIssuerKey(), { reference: "a\n" }, /reference has/],
+    ])
+      await assert.rejects(
+        client.deposit(signer, { ...deposit, ...fields }, { idempotencyKey: "invalid" }),
+        message,
+      );
     assert.ok(!proxy.paths.some((path) => RELAY.test(path)));
     await execute({ ...WITHDRAWAL, allow_public: true }, "a");
   });

@@ -52,12 +52,14 @@ const GATEWAY_CODES = [
 
 export interface CallOptions {
   signal?: AbortSignal;
-  /** How long to retry temporary errors. With 0, the call makes one attempt. */
+  /** How long the whole call may take, with its retries of temporary errors. With 0, each of its
+   * steps makes one attempt. */
   timeoutMs?: number;
+  /** The `performance.now()` at which the call ends at the latest. Several calls can share one. */
+  deadlineMs?: number;
 }
 
-interface AttemptOptions {
-  signal?: AbortSignal;
+interface AttemptOptions extends CallOptions {
   /** Makes the call a POST. */
   borsh?: Hex;
   /** Until the response's headers arrive. */
@@ -69,6 +71,9 @@ export const getRetryDelay = (attemptIndex: number, error?: GatewayError) =>
     error?.retryAfterMs ?? 0,
     Math.min(MIN_RETRY_DELAY_MS * 2 ** attemptIndex, MAX_RETRY_DELAY_MS) * (1 - Math.random() / 4),
   );
+
+export const getRemainingMs = ({ deadlineMs = Infinity }: CallOptions) =>
+  Math.max(deadlineMs - performance.now(), 0);
 
 const rankStatus = (status: Status) =>
   4 * status.book_generation +
@@ -98,6 +103,13 @@ export class Gateways {
     return this.#urls[0];
   }
 
+  /** Starts `timeoutMs`, which then bounds every step that gets the result. */
+  addDeadline<T extends CallOptions>(options: T): T {
+    const { timeoutMs = this.timeoutMs, deadlineMs = Infinity } = options;
+    if (timeoutMs === 0) return options;
+    return { ...options, deadlineMs: Math.min(deadlineMs, performance.now() + timeoutMs) };
+  }
+
   reportError(url: string, error: unknown) {
     if (!hasCode(error, ...FAILOVER_CODES)) return;
     // Another chain's gateway may take its address.
@@ -106,10 +118,14 @@ export class Gateways {
   }
 
   /** Calls `attempt` with the current URL, and moves on if that gateway is at fault. */
-  async runAttempt<T>(attempt: (url: string) => T | Promise<T>, signal?: AbortSignal): Promise<T> {
+  async runAttempt<T>(
+    attempt: (url: string) => T | Promise<T>,
+    options: CallOptions = {},
+  ): Promise<T> {
+    const { signal, deadlineMs } = options;
     const url = this.currentUrl;
     try {
-      if (!this.#checkedUrls.has(url)) await this.#readStatus(url, { signal });
+      if (!this.#checkedUrls.has(url)) await this.#readStatus(url, { signal, deadlineMs });
       return await attempt(url);
     } catch (error) {
       this.reportError(url, error);
@@ -118,35 +134,52 @@ export class Gateways {
   }
 
   callOnce<T>(path: string, parse: Parser<T>, options: AttemptOptions = {}): Promise<T> {
-    return this.runAttempt((url) => this.#callUrl(url + path, parse, options), options.signal);
+    return this.runAttempt((url) => this.#callUrl(url + path, parse, options), options);
   }
 
   /** A `GET` that retries temporary errors and `extraCodes`. */
   read<T>(path: string, parse: Parser<T>, options: CallOptions = {}, extraCodes: string[] = []) {
-    return this.retryCall(() => this.callOnce(path, parse, options), options, extraCodes);
+    return this.retryCall((options) => this.callOnce(path, parse, options), options, extraCodes);
   }
 
-  async retryCall<T>(call: () => Promise<T>, options: CallOptions, extraCodes: string[] = []) {
-    const deadlineMs = performance.now() + (options.timeoutMs ?? this.timeoutMs);
+  /** `call` gets `options` with their deadline. */
+  async retryCall<T>(
+    call: (options: CallOptions) => Promise<T>,
+    options: CallOptions,
+    extraCodes: string[] = [],
+  ) {
+    options = this.addDeadline(options);
+    let previous: GatewayError | undefined;
     for (let attemptIndex = 0; ; attemptIndex++) {
       try {
-        return await call();
+        return await call(options);
       } catch (error) {
         const isTemporary =
           hasCode(error, ...TEMPORARY_CODES, ...extraCodes) ||
           (hasCode(error, "chain_mismatch") && this.count > 1) ||
           (hasCode(error, ...FAILOVER_CODES) && attemptIndex + 1 < this.count);
-        if (!isTemporary || performance.now() >= deadlineMs) throw error;
-        await sleep(getRetryDelay(attemptIndex, error), options.signal);
+        if (!isTemporary || (options.timeoutMs ?? this.timeoutMs) === 0) throw error;
+        const [delayMs, remainingMs] = [
+          getRetryDelay(attemptIndex, error),
+          getRemainingMs(options),
+        ];
+        // An attempt that the deadline has aborted says less than the one before it.
+        if (remainingMs === 0 && error.code === "connection_failed") throw previous ?? error;
+        await sleep(Math.min(delayMs, remainingMs), options.signal);
+        if (delayMs >= remainingMs) throw error;
+        previous = error;
       }
     }
   }
 
   /** Moves to a gateway that is ready, or else to the least stale one, and returns its status.
    * A stale gateway answers `/status` without an error, and may follow books that are closed. */
-  async selectGateway(signal?: AbortSignal): Promise<Status> {
+  async selectGateway({ signal, deadlineMs }: CallOptions = {}): Promise<Status> {
     const readCandidate = (url: string, attemptTimeoutMs: number) =>
-      this.#readStatus(url, { signal, attemptTimeoutMs }).then((status) => ({ url, status }));
+      this.#readStatus(url, { signal, deadlineMs, attemptTimeoutMs }).then((status) => ({
+        url,
+        status,
+      }));
     const [currentUrl, ...otherUrls] = this.#urls;
     const [current] = await Promise.allSettled([readCandidate(currentUrl, this.#attemptTimeoutMs)]);
     const status = current.status === "fulfilled" ? current.value.status : undefined;
@@ -192,7 +225,10 @@ export class Gateways {
       headers: { "content-type": "application/json" },
       body: JSON.stringify({ borsh }),
     };
-    let [timer, problem] = [setTimeout(abort, attemptTimeoutMs), "the gateway did not answer"];
+    // A timer can fire up to 1 ms early.
+    const startTimer = (timeoutMs: number) =>
+      setTimeout(abort, Math.min(timeoutMs, getRemainingMs(options) + 2));
+    let [timer, problem] = [startTimer(attemptTimeoutMs), "the gateway did not answer"];
     signal?.addEventListener("abort", abort);
     let failure;
     try {
@@ -201,7 +237,7 @@ export class Gateways {
       problem = `the gateway's response is invalid (HTTP status ${response.status})`;
       if (!post) {
         clearTimeout(timer);
-        timer = setTimeout(abort, READ_BODY_TIMEOUT_MS);
+        timer = startTimer(READ_BODY_TIMEOUT_MS);
       }
       const body: unknown = await response.json();
       if (response.ok) return parse(body, "the response");

@@ -2,7 +2,13 @@
 
 import { openWebSocket } from "#platform";
 import { GatewayError } from "../errors.js";
-import { type CallOptions, type Gateways, TEMPORARY_CODES, getRetryDelay } from "./gateways.js";
+import {
+  type CallOptions,
+  type Gateways,
+  TEMPORARY_CODES,
+  getRetryDelay,
+  getRemainingMs,
+} from "./gateways.js";
 import { option, string, struct } from "./json.js";
 import { Subscription } from "./subscription.js";
 import { MessageBody } from "./views.js";
@@ -67,7 +73,7 @@ class Connection {
       socket.onerror = () => {}; // `close` follows.
       this.#startIdleTimer();
     };
-    this.gateways.runAttempt(openSocket, signal).catch((error: GatewayError) => {
+    this.gateways.runAttempt(openSocket, { signal }).catch((error: GatewayError) => {
       if (!signal.aborted) this.#reconnect(error);
     });
   }
@@ -176,7 +182,10 @@ export class Streams {
       const onChange = (error?: Error) => (error ? reject(error) : resolve(subscription));
       const subscription = new Subscription(topic, after, attach, onChange, signal);
       if (timeoutMs < Infinity)
-        timer = setTimeout(() => subscription.end(connection?.lastError), timeoutMs);
+        timer = setTimeout(
+          () => subscription.end(connection?.lastError),
+          Math.min(timeoutMs, getRemainingMs(options)),
+        );
     }).finally(() => clearTimeout(timer));
   }
 

@@ -6,7 +6,7 @@ import { Genesis, MatcherSet } from "../protocol/genesis.js";
 import { hashValue } from "../protocol/hashes.js";
 import type { ReceiptFill } from "../protocol/receipts.js";
 import { ExecutedTransaction, Transaction } from "../protocol/transactions.js";
-import { TransactionProof, isDecisive } from "../protocol/transactions.js";
+import { BlockRange, TransactionProof, isDecisive } from "../protocol/transactions.js";
 import { verifyGenesisMembers, verifySignatureList } from "./certificates.js";
 import { verifyFillInHeader } from "./fills.js";
 import { ValidatorHistory, createFinalizeMessage } from "./validators.js";
@@ -56,6 +56,19 @@ function getSettlementContent({ content }: BlockHeader) {
   return content;
 }
 
+/** Checks `transactions` against `header`, and returns the one outcome of `digest` among them. */
+function findExecution(digest: Hex, header: BlockHeader, transactions: ExecutedTransaction[]) {
+  getSettlementContent(header);
+  requireProof(
+    hashValue("transactionList", list(ExecutedTransaction), transactions) ===
+      header.transactions_digest,
+    "the transactions differ from transactions_digest",
+  );
+  return transactions.find(
+    (it) => isDecisive(it) && hashValue("transaction", Transaction, it.transaction) === digest,
+  );
+}
+
 /** Verifies Borsh proofs from the genesis header alone. Each method throws `ProofError`. */
 export class Verifier {
   readonly chainId: Hex;
@@ -103,18 +116,39 @@ export class Verifier {
   /** Verifies the `proof` of `/v1/transactions/{digest}`, for an owner's or a keyed command. */
   async verifyTransactionProof(digest: Hex, borsh: Hex): Promise<ProvenTransaction> {
     const { header, transactions, proof } = decodeProof(TransactionProof, borsh);
-    getSettlementContent(header);
-    requireProof(
-      hashValue("transactionList", list(ExecutedTransaction), transactions) ===
-        header.transactions_digest,
-      "the transactions differ from transactions_digest",
-    );
-    const executed = transactions.find(
-      (it) => isDecisive(it) && hashValue("transaction", Transaction, it.transaction) === digest,
-    );
+    const executed = findExecution(digest, header, transactions);
     requireProof(executed, `block ${header.height} did not execute transaction ${digest}`);
     await this.#verifyFinality(header, proof);
     return { ...executed, digest, header };
+  }
+
+  /** Searches every block from `fromHeight` on for the transaction `digest`. It returns the block
+   * that executed it, or else the first after `expiresAt`. `fetchRange` takes a first height. */
+  async searchBlocks(
+    digest: Hex,
+    fromHeight: bigint,
+    expiresAt: bigint,
+    fetchRange: (height: bigint) => Promise<Hex>,
+  ): Promise<{ header: BlockHeader; lastHeader: BlockHeader; executed?: ExecutedTransaction }> {
+    let [height, parentDigest]: [bigint, Hex?] = [fromHeight];
+    for (;;) {
+      const { blocks, proof } = decodeProof(BlockRange, await fetchRange(height));
+      const lastHeader = blocks.at(-1)?.header;
+      requireProof(lastHeader, `the range at block ${height} is empty`);
+      let result;
+      for (const { header, transactions } of blocks) {
+        requireProof(
+          header.height === height &&
+            header.parent_digest === (parentDigest ?? header.parent_digest),
+          `block ${header.height} does not follow block ${height - 1n}`,
+        );
+        [height, parentDigest] = [height + 1n, hashHeader(header)];
+        const executed = findExecution(digest, header, transactions);
+        if (executed || header.timestamp > expiresAt) result ??= { header, lastHeader, executed };
+      }
+      await this.#verifyFinality(lastHeader, proof);
+      if (result) return result;
+    }
   }
 
   /** Retired keys can sign any block of their epoch. So it requires that parent digests link `header`
@@ -141,8 +175,10 @@ export class Verifier {
     }
   }
 
-  /** Returns the proven time of each chain, or 0. */
-  async verifyTimeProof(borsh: Hex): Promise<{ settlement: bigint; order_log: bigint }> {
+  /** Returns the proven time of each chain and the settlement height, or 0. */
+  async verifyTimeProof(
+    borsh: Hex,
+  ): Promise<{ settlement: bigint; order_log: bigint; height: bigint }> {
     const { settlement, matcher_set_digests, matcher_set, order_log } = decodeProof(
       TimeProof,
       borsh,
@@ -150,7 +186,8 @@ export class Verifier {
     const { header } = settlement;
     await this.#verifyFinality(header, settlement.proof);
     // Retired keys can sign any timestamp.
-    if (header.epoch < this.#validators.getEpoch()) return { settlement: 0n, order_log: 0n };
+    if (header.epoch < this.#validators.getEpoch())
+      return { settlement: 0n, order_log: 0n, height: 0n };
     const votes = order_log?.proof.certificate.signature;
     // The headers disagree during a rotation of the matchers, which must not stop a withdrawal.
     const hasCurrentLog =
@@ -160,11 +197,12 @@ export class Verifier {
       matcher_set_digests.at(-1) === hashValue("matcherSet", MatcherSet, matcher_set) &&
       hashValue("matcherSetList", list(bytes32), matcher_set_digests) ===
         getSettlementContent(header).matcher_sets_digest;
-    if (!hasCurrentLog) return { settlement: header.timestamp, order_log: 0n };
+    if (!hasCurrentLog)
+      return { settlement: header.timestamp, order_log: 0n, height: header.height };
     const { header: logHeader, proof } = order_log;
     const message = createFinalizeMessage(this.chainId, "order_log", logHeader, proof);
     verifySignatureList(matcher_set.members, message, votes);
-    return { settlement: header.timestamp, order_log: logHeader.timestamp };
+    return { settlement: header.timestamp, order_log: logHeader.timestamp, height: header.height };
   }
 
   async #verifyFinality(header: BlockHeader, proof: FinalityProof) {

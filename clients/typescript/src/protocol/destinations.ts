@@ -12,7 +12,8 @@ import type { SigningKey } from "./signing.js";
 const MAX_DESTINATION_BYTES = 128;
 export const COMMITMENT_BYTES = 16;
 /** The ledger cannot check an encrypted destination, and an issuer does not pay one with these. */
-const INVISIBLE_CHARACTER = /[\p{Cc}\p{Cf}\p{Default_Ignorable_Code_Point}\u2028\u2029\u2800]/u;
+export const INVISIBLE_CHARACTER =
+  /[\p{Cc}\p{Cf}\p{Default_Ignorable_Code_Point}\u2028\u2029\u2800]/u;
 
 const Binding = struct({ chainId: bytes32, account: u32, asset: u16 });
 const Secret = struct({

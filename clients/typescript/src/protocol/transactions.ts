@@ -222,11 +222,10 @@ export const ExecutedTransaction = struct({
 });
 export type ExecutedTransaction = Infer<typeof ExecutedTransaction>;
 
-export const TransactionProof = struct({
-  header: BlockHeader,
-  transactions: list(ExecutedTransaction),
-  proof: FinalityProof,
-});
+const BLOCK_FIELDS = { header: BlockHeader, transactions: list(ExecutedTransaction) };
+export const TransactionProof = struct({ ...BLOCK_FIELDS, proof: FinalityProof });
+/** `proof` is that of the last block. */
+export const BlockRange = struct({ blocks: list(struct(BLOCK_FIELDS)), proof: FinalityProof });
 
 /** These errors and codes consume no nonce and no idempotency key. One of a later release may not. */
 const REFUSALS = [

@@ -6,7 +6,7 @@ use axum::{
 };
 use bexley_api::{ApiResult, Encoded, Uint64};
 use bexley_types::{
-    BlockHeader, BlockHeight, Digest, FinalHeader, FinalityProof, MatcherSet, Tier,
+    Block, BlockHeader, BlockHeight, Digest, FinalHeader, FinalityProof, MatcherSet, Tier,
     client_protocol::{Query, Response},
 };
 use borsh::BorshSerialize;
@@ -16,6 +16,9 @@ use super::{JsonResult, guard::ExtraWeight};
 use crate::state::{SharedState, query_follower};
 
 const MAX_HEADER_COUNT: u64 = 256;
+/// A page of blocks ends with the block that reaches this.
+const MAX_TRANSACTION_COUNT: usize = 4_096;
+const TRANSACTIONS_PER_WEIGHT: usize = 16;
 /// A page ends early rather than exceed a client's timeout.
 const MAX_READ_DURATION: std::time::Duration = std::time::Duration::from_millis(500);
 
@@ -32,6 +35,15 @@ struct HeaderRange {
     headers: Vec<BlockHeader>,
     proof: FinalityProof,
 }
+
+#[derive(Serialize, BorshSerialize)]
+struct BlockRange {
+    #[serde(skip)]
+    blocks: Vec<Block>,
+    proof: FinalityProof,
+}
+
+type RangeResult = ApiResult<(Extension<ExtraWeight>, Json<Encoded>)>;
 
 async fn read_final_header(state: &SharedState, tier: Tier) -> ApiResult<FinalHeader> {
     Ok(query_follower!(state, Query::GetFinalHeader { tier }, Response::FinalHeader(tip) => *tip))
@@ -66,7 +78,45 @@ pub async fn get_time_proof(State(state): State<SharedState>) -> JsonResult<Enco
 pub async fn get_header_range(
     State(state): State<SharedState>,
     Path(Uint64(height)): Path<Uint64>,
-) -> ApiResult<(Extension<ExtraWeight>, Json<Encoded>)> {
+) -> RangeResult {
+    let mut headers = Vec::new();
+    let add_block = |block: &Block| {
+        headers.push(block.get_header().clone());
+        true
+    };
+    let proof = read_block_range(&state, height, add_block).await?;
+    let weight = Extension(ExtraWeight(headers.len() as u32));
+    Ok((weight, Json(Encoded::from_proof(&HeaderRange { headers, proof }))))
+}
+
+/// Up to 256 consecutive settlement blocks from `height` on, without their receipts, and the proof of
+/// the last: `(Vec<Block>, FinalityProof)`. They can prove that a transaction has not executed.
+/// `json` omits the blocks
+#[utoipa::path(
+    get, path = "/v1/blocks/{height}/proof", tag = "proofs", params(("height" = Uint64, Path)),
+    responses((status = OK, body = Encoded))
+)]
+pub async fn get_block_range(
+    State(state): State<SharedState>,
+    Path(Uint64(height)): Path<Uint64>,
+) -> RangeResult {
+    let (mut blocks, mut transaction_count) = (Vec::new(), 0);
+    let add_block = |block: &Block| {
+        blocks.push(block.clone());
+        transaction_count += block.get_transactions().len();
+        transaction_count < MAX_TRANSACTION_COUNT
+    };
+    let proof = read_block_range(&state, height, add_block).await?;
+    let weight = ExtraWeight((blocks.len() + transaction_count / TRANSACTIONS_PER_WEIGHT) as u32);
+    Ok((Extension(weight), Json(Encoded::from_proof(&BlockRange { blocks, proof }))))
+}
+
+/// `add_block` returns whether the page can take another block. Returns the proof of the last one.
+async fn read_block_range(
+    state: &SharedState,
+    height: u64,
+    mut add_block: impl FnMut(&Block) -> bool,
+) -> ApiResult<FinalityProof> {
     let is_staged = || (1..=state.index.get_staged_height().0).contains(&height);
     if state.find_indexed_item(|| async { Ok(is_staged().then_some(())) }).await?.is_none() {
         return Err(state.describe_missing(format!("block {height}")));
@@ -74,17 +124,15 @@ pub async fn get_header_range(
     let (newest_height, started_at) =
         (state.index.get_height().0.max(height), std::time::Instant::now());
     let last_height = newest_height.min(height + MAX_HEADER_COUNT - 1);
-    let mut headers = Vec::new();
+    let mut block_height = height;
     loop {
-        let block_height = height + headers.len() as u64;
         let finalized = state.read_block(BlockHeight(block_height)).await?;
-        headers.push(finalized.block.get_header().clone());
-        if block_height == last_height || started_at.elapsed() > MAX_READ_DURATION {
-            let weight = Extension(ExtraWeight(headers.len() as u32));
-            return Ok((
-                weight,
-                Json(Encoded::from_proof(&HeaderRange { headers, proof: finalized.proof.clone() })),
-            ));
+        if !add_block(&finalized.block)
+            || block_height == last_height
+            || started_at.elapsed() > MAX_READ_DURATION
+        {
+            return Ok(finalized.proof.clone());
         }
+        block_height += 1;
     }
 }

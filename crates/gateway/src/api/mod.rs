@@ -82,6 +82,7 @@ fn create_api() -> OpenApiRouter<SharedState> {
         .routes(routes!(chain::get_block))
         .routes(routes!(headers::get_time_proof))
         .routes(routes!(headers::get_header_range))
+        .routes(routes!(headers::get_block_range))
         .routes(routes!(markets::list_assets))
         .routes(routes!(markets::list_markets))
         .routes(routes!(markets::convert_units))

@@ -55,7 +55,8 @@ fn every_documented_route_answers_by_its_schema_and_refuses_an_unknown_parameter
          accounts/{BUYER}/fills accounts/{BUYER}/markets/0/fills accounts/{BUYER}/statement \
          accounts/1/order-history accounts/1/sessions accounts/1/requests/1?book_generation=0&expires_at_us=0 \
          market-controls accounts/1/settings accounts/1/payments/{key} assets/0/payments/{key} \
-         withdrawals stream/page?topic=trades:0&after=start time/proof headers/1/proof",
+         withdrawals stream/page?topic=trades:0&after=start time/proof headers/1/proof \
+         blocks/1/proof",
         key = "0".repeat(32)
     );
     let mut untested: BTreeSet<_> = DOCUMENT["paths"].as_object().unwrap().keys().collect();

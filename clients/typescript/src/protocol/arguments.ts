@@ -1,0 +1,44 @@
+// Validators refuse these arguments without a block, so nothing would prove the failure later.
+
+import { CodecError } from "../errors.js";
+import type { Deposit, Operation } from "../payments.js";
+import { encode, string } from "./borsh.js";
+import { INVISIBLE_CHARACTER, checkDestination } from "./destinations.js";
+
+const MAX_LIMIT_COUNT = 16;
+const MAX_REFERENCE_BYTES = 128;
+
+function checkPositive(name: string, value: bigint) {
+  if (Number(value) === 0) throw new CodecError(`${name} is ${value}; expected at least 1`);
+}
+
+export function checkOperation(operation: Operation) {
+  switch (operation.type) {
+    case "withdraw":
+      checkDestination(operation.destination);
+      return checkPositive("amount", operation.amount);
+    case "transfer":
+      return checkPositive("amount", operation.amount);
+    case "set_cancel_after_closure":
+      if (operation.timeout_us !== null) checkPositive("timeout_us", operation.timeout_us);
+      return;
+    case "create_subaccount":
+      if (/^[a-z0-9_-]{1,32}$/.test(operation.name)) return;
+      throw new CodecError("name must have 1 to 32 of the characters a-z, 0-9, - and _");
+    case "add_trading_key": {
+      const markets = operation.limits?.map(({ market }) => Number(market));
+      if (markets?.length === 0) throw new CodecError("limits is empty; null permits every market");
+      if (markets && (markets.length > MAX_LIMIT_COUNT || new Set(markets).size < markets.length))
+        throw new CodecError(`limits must name at most ${MAX_LIMIT_COUNT} markets, each once`);
+    }
+  }
+}
+
+export function checkDeposit({ amount, reference }: Deposit) {
+  checkPositive("amount", amount);
+  if (!reference) return;
+  if (encode(string, reference).length - 4 > MAX_REFERENCE_BYTES)
+    throw new CodecError(`reference has more than ${MAX_REFERENCE_BYTES} bytes`);
+  if (INVISIBLE_CHARACTER.test(reference))
+    throw new CodecError("reference has a control character or an invisible one");
+}
