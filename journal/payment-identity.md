@@ -66,3 +66,11 @@ the idempotency key, and holds neither that key's text nor anything from which i
 
 - I planned to compare a used nonce with the request before signing. Comparing after the submission needs no second search, and keeps the error for an unknown outcome.
 - A lock's duration need not be signed. The check after its execution needs only the block's clock, and works for locks of older rules too.
+
+## A deposit's replaced owner key
+
+A deposit to an account with a chosen sequence and no reference, repeated for the owner key after that key was replaced, got `sequence_used`. The issuer would then deposit again, and open another account for the retired key.
+The clients compared only the account's current key. A key without an account is either a replaced one or a new customer's, whose equal deposit has lost the sequence, so neither fixed answer is right, and `outcome_unknown` would never end.
+
+The gateway now indexes each successful `SetOwnerKey` under a digest of the account and the replaced key. The deposit is the same if that replacement is not before it. Python reads the same entry, and the Rust SDK, which has no index,
+searches the blocks since the deposit. No backfill is needed, because deposits to an account start with rules version 4.

@@ -165,16 +165,25 @@ def test_deposit_of_the_commands_is_found_by_its_sequence(cluster, client, trade
     signed = client.sign_deposit(cluster.issuer_key, deposit, "wire")
     assert client.submit_transaction(signed).digest.hex() == digest
     assert post_transaction(client, signed) is None
-    # A key without an account may have owned the credited one.
-    other_key = client.get_ledger_account(0).owner_key
-    for owner_key, reason in [
-        (other_key, "sequence_used"),
-        (SigningKey.generate().public_key, None),
-    ]:
+    for owner_key in [client.get_ledger_account(0).owner_key, SigningKey.generate().public_key]:
         other = replace(deposit, owner_key=owner_key)
         with pytest.raises(TransactionOutcomeUnknownError) as failure:
             client.submit_transaction(client.sign_deposit(cluster.issuer_key, other, "wire"))
-        assert failure.value.reason == reason
+        assert failure.value.reason == "sequence_used"
+
+
+def test_deposit_to_an_account_is_found_for_its_replaced_key(cluster, client, trader, tmp_path):
+    sequence = client.list_assets()[0].next_deposit_sequence
+    options = f"--account {trader.account} --asset 0 --amount 7 --deposit-sequence {sequence}"
+    digest = json.loads(cluster.run_command(f"account deposit {options} --json"))["digest"]
+    SigningKey.generate().write_file(tmp_path / "new.key")
+    trader._key.write_file(tmp_path / "old.key")
+    keys = f"--key {tmp_path / 'old.key'} --new-key {tmp_path / 'new.key'}"
+    cluster.run_command(f"account set-owner-key {keys}")
+    client.wait_for_next_block()
+    deposit = bexley.Deposit(0, sequence, trader._key.public_key, 7)
+    assert post_transaction(client, client.sign_deposit(cluster.issuer_key, deposit, "")) is None
+    assert client.submit_deposit(cluster.issuer_key, deposit).digest.hex() == digest
 
 
 def test_key_is_found_whether_its_deposit_named_the_account_or_the_owner(cluster, client, trader):

@@ -53,7 +53,10 @@ pub use destinations::*;
 pub use error::*;
 pub use options::*;
 pub use order_lookup::OrderLookup;
-pub use payments::{Payment, PaymentStore, PendingPayment, SequenceChoice, derive_idempotency_key};
+pub use payments::{
+    Payment, PaymentStore, PendingPayment, SequenceChoice, derive_idempotency_key,
+    get_replaced_owner_key,
+};
 pub use results::{FinalPayment, FinalTransaction, PaymentMismatch};
 pub use session_switch::SessionSwitch;
 pub use signing::*;

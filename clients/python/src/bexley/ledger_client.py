@@ -40,6 +40,7 @@ from .transactions import (
     Transaction,
     check_operation,
     check_reference,
+    compute_replaced_key_digest,
     compute_sequence_digest,
     compute_transaction_digest,
     get_sequence,
@@ -482,9 +483,23 @@ class LedgerClient(BaseClient):
             if is_equal is None:
                 message = f"transaction {first.digest.hex()} withdrew this amount, perhaps for it"
                 raise GatewayError("outcome_unknown", message) from None
-            if not is_equal:
+            if not (is_equal or self._names_replaced_key(transaction, first)):
                 raise
             return first
+
+    def _names_replaced_key(self, deposit: Transaction, first: VerifiedTransaction) -> bool:
+        """Returns whether `first` is `deposit`, to an account whose owner key has changed since."""
+        match get_terms(deposit), first.transaction and get_terms(first.transaction):
+            case (
+                KeyedIssuerOperation(asset, DepositOperation(owner_key, amount), reference),
+                KeyedIssuerOperation(_, DepositToAccount(account)) as executed,
+            ) if executed == KeyedIssuerOperation(
+                asset, DepositToAccount(account, amount), reference
+            ):
+                digest = compute_replaced_key_digest(account, owner_key)
+                body = self._call(f"/transactions/{digest.hex()}")
+                return decode_json(views.TransactionHeight, body).height >= first.height
+        return False
 
     def _fetch_outcome(self, digests: Sequence[bytes]) -> VerifiedTransaction:
         """Returns the verified outcome for the first of `digests` that the gateway has indexed."""

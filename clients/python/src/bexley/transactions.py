@@ -361,6 +361,11 @@ def compute_sequence_digest(transaction: Transaction) -> bytes | None:
     return hash_bytes(HashDomain.TRANSACTION, b"\xfc" + sender + encode_borsh(sequence, U64))
 
 
+def compute_replaced_key_digest(account: int, owner_key: bytes) -> bytes:
+    """Returns the digest that identifies the `SetOwnerKey` which replaced `owner_key`."""
+    return hash_bytes(HashDomain.TRANSACTION, b"\xfb" + encode_borsh(account, U32) + owner_key)
+
+
 def is_identified_by_sequence(transaction: Transaction) -> bool:
     """Returns whether any transaction with its sequence and its terms is a repetition of it."""
     if isinstance(transaction, SignedOwnerCommand):

@@ -307,6 +307,11 @@ class TransactionLookup:
 
 
 @dataclass(frozen=True)
+class TransactionHeight:
+    height: int
+
+
+@dataclass(frozen=True)
 class Payment:
     digest: bytes
 

@@ -522,6 +522,20 @@ fn repeats_a_deposit_by_its_sequence_on_another_machine_after_an_owner_key_chang
 }
 
 #[test]
+fn repeats_a_deposit_to_an_account_for_its_replaced_owner_key() {
+    let test = start_with_account();
+    let account = get_account(&test)["account"].clone();
+    let deposit = "account deposit --asset 0 --amount 5 --deposit-sequence 1";
+    let first = test.call(&format!("{deposit} --account {account}"));
+    let [_, other_key] = ["new.key", "other.key"].map(|name| test.create_key(name));
+    test.call("account set-owner-key --key alice.key --new-key new.key");
+    fs::remove_dir_all(test.get_path(".local")).unwrap();
+    test.assert_call_failure(&format!("{deposit} --owner {other_key}"), "already used");
+    let old_key = load_signer(&test.get_path("alice.key")).unwrap().get_public_key();
+    assert_eq!(test.call(&format!("{deposit} --owner {old_key}")), first);
+}
+
+#[test]
 fn a_deposit_credits_its_account_after_a_concurrent_owner_key_change() {
     let test = start_with_account();
     let account = get_account(&test)["account"].clone();

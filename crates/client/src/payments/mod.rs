@@ -15,6 +15,7 @@ use bexley_types::{
 };
 use serde::{Deserialize, Serialize};
 pub use signing::derive_idempotency_key;
+pub use terms::get_replaced_owner_key;
 
 use crate::{
     AccountCredentials, Client, ClientError, FinalPayment, PaymentMismatch, TransactionRecord,

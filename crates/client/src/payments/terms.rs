@@ -1,8 +1,8 @@
 //! Tells whether a transaction that another process has signed is the same payment.
 
 use bexley_types::{
-    Amount, AssetId, DetailDigest, Ed25519PublicKey, IssuerOperation, KeyedOperation, LedgerTime,
-    OwnerOperation, Transaction, TransactionEffect, client_protocol::AccountSelector,
+    AccountId, Amount, AssetId, DetailDigest, Ed25519PublicKey, IssuerOperation, KeyedOperation,
+    LedgerTime, OwnerOperation, Transaction, TransactionEffect, client_protocol::AccountSelector,
 };
 
 use super::{PaymentCall, signing::create_reference};
@@ -14,6 +14,14 @@ fn get_operation(transaction: &Transaction) -> Option<KeyedOperation> {
     }
     let (asset, operation, reference) = transaction.get_issuer_operation()?;
     Some(KeyedOperation::Issuer { asset, operation, reference: reference.into() })
+}
+
+/// Returns the account and the signer of a `SetOwnerKey`.
+pub fn get_replaced_owner_key(transaction: &Transaction) -> Option<(AccountId, &Ed25519PublicKey)> {
+    let (account, OwnerOperation::SetOwnerKey { .. }) = transaction.get_owner_operation()? else {
+        return None;
+    };
+    Some((account, transaction.get_signer()?.1))
 }
 
 /// Removes what two signings of one payment can encode differently.
@@ -114,9 +122,15 @@ impl PaymentCall<'_> {
             (Deposit { owner_key, .. }, DepositToAccount { .. }) => {
                 let selector = AccountSelector::OwnerKey(owner_key);
                 let owner = self.client.get_account_credentials(selector).await?;
-                owner.is_some_and(|it| {
-                    record.outcome == Ok(TransactionEffect::Deposited { account: it.account })
-                })
+                let Ok(TransactionEffect::Deposited { account }) = record.outcome else {
+                    return Ok(false);
+                };
+                let is_replacement =
+                    |it: &Transaction| get_replaced_owner_key(it) == Some((account, &owner_key));
+                owner.is_some_and(|it| it.account == account)
+                    || (self.client.find_matching_transaction(Some(record.height), is_replacement))
+                        .await?
+                        .is_some()
             }
             _ => requested == executed,
         })

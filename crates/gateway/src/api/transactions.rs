@@ -18,9 +18,12 @@ use std::{sync::Arc, time::Duration};
 
 use super::{JsonResult, guard::STORAGE_READ_WEIGHT, relay::SignedBytes};
 use crate::{
-    index::{TransactionLocation, compute_payment_digest, compute_sequence_digest},
+    index::{
+        TransactionLocation, compute_payment_digest, compute_replaced_key_digest,
+        compute_sequence_digest,
+    },
     listener::ClientConnection,
-    state::{SharedState, describe_unindexed_transactions, query_follower},
+    state::{SharedState, describe_unindexed_transactions, query_follower, wait_for_height},
 };
 
 const OUTCOME_POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -189,22 +192,27 @@ async fn find_outcome_by_sequence(
     };
     let Some((location, _)) = find_location(state, digest).await? else { return Ok(None) };
     let (_, executed) = read_execution(state, location).await?;
-    Ok(match compare_operations(state, transaction, &executed.transaction).await? {
-        Some(true) => Some(create_result(location.height, executed.outcome)),
-        None if executed.outcome.is_ok() => Some(Err(ClientError::TransactionOutcomeUnknown {
-            digest: transaction.compute_digest(),
-            from_height: location.height,
-            refusal: None,
-        })),
-        _ => None,
-    })
+    Ok(
+        match compare_operations(state, transaction, &executed.transaction, location.height).await?
+        {
+            Some(true) => Some(create_result(location.height, executed.outcome)),
+            None if executed.outcome.is_ok() => Some(Err(ClientError::TransactionOutcomeUnknown {
+                digest: transaction.compute_digest(),
+                from_height: location.height,
+                refusal: None,
+            })),
+            _ => None,
+        },
+    )
 }
 
 /// Returns whether two transactions of one sender are equal payments, or `None` if only it can tell.
+/// The block `height` holds `executed`.
 async fn compare_operations(
     state: &SharedState,
     transaction: &Transaction,
     executed: &Transaction,
+    height: BlockHeight,
 ) -> ApiResult<Option<bool>> {
     use {IssuerOperation::*, OwnerOperation::*};
     if let Some(((_, own), (_, other))) =
@@ -227,9 +235,18 @@ async fn compare_operations(
     {
         let selector = AccountSelector::OwnerKey(owner_key);
         let query = Query::GetAccount { selector, min_height: BlockHeight(0) };
-        let owner = query_follower!(state, query, Response::Account { account, .. } => account);
-        // A key without an account may have owned `account`.
-        return Ok(owner.map(|it| it.account == account).or(reference.is_empty().then_some(false)));
+        let (ledger_height, owner) = query_follower!(state, query, Response::Account { height, account } => (height, account));
+        if owner.is_some_and(|it| it.account == account) {
+            return Ok(Some(true));
+        }
+        // The index must have the block that replaced the key.
+        wait_for_height(ledger_height, || state.index.get_staged_height()).await?;
+        let digest = compute_replaced_key_digest(account, &owner_key);
+        return Ok(match find_location(state, digest).await? {
+            None => Some(false),
+            // A key that was replaced before the deposit may have been restored in time.
+            Some((replacement, _)) => (replacement.height >= height).then_some(true),
+        });
     }
     Ok(Some(own == other))
 }

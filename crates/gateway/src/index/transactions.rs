@@ -2,10 +2,10 @@
 
 use std::sync::atomic::Ordering::{Acquire, Release};
 
-use bexley_client::has_consumed_sequence;
+use bexley_client::{get_replaced_owner_key, has_consumed_sequence};
 use bexley_types::{
-    BlockHeader, BlockHeight, Digest, HashDomain, IssuerOperation, KeyedCommand, OwnerOperation,
-    SettlementBlock, Transaction, TransactionOutcome, hash_value,
+    AccountId, BlockHeader, BlockHeight, Digest, Ed25519PublicKey, HashDomain, IssuerOperation,
+    KeyedCommand, OwnerOperation, SettlementBlock, Transaction, TransactionOutcome, hash_value,
 };
 use fjall::{Keyspace, OwnedWriteBatch};
 use serde::{Deserialize, Serialize};
@@ -38,6 +38,8 @@ pub struct TransactionRecord {
     issuer_digest: Option<Digest>,
     payment_digest: Option<Digest>,
     sequence_digest: Option<Digest>,
+    /// Absent for the blocks that 0.3.3 indexed, which precede every deposit that needs it.
+    replaced_key_digest: Option<Digest>,
 }
 
 impl TransactionRecord {
@@ -50,6 +52,7 @@ impl TransactionRecord {
             self.issuer_digest,
             self.payment_digest,
             self.sequence_digest,
+            self.replaced_key_digest,
         ]
         .into_iter()
         .flatten()
@@ -83,6 +86,13 @@ pub fn compute_sequence_digest(transaction: &Transaction) -> Option<Digest> {
     Some(hash_value(HashDomain::Transaction, &(SEQUENCE_TAG, sender, sequence)))
 }
 
+/// Identifies the transaction that replaced `owner_key` as the key of `account`.
+pub fn compute_replaced_key_digest(account: AccountId, owner_key: &Ed25519PublicKey) -> Digest {
+    /// No variant of `Transaction` has this index.
+    const REPLACED_KEY_TAG: u8 = 0xfb;
+    hash_value(HashDomain::Transaction, &(REPLACED_KEY_TAG, account, owner_key))
+}
+
 /// Omits the outcomes that say nothing about another copy of the same transaction.
 pub fn list_transactions(block: &SettlementBlock) -> Vec<TransactionRecord> {
     let BlockHeader { height, timestamp, .. } = *block.block.get_header();
@@ -108,6 +118,9 @@ pub fn list_transactions(block: &SettlementBlock) -> Vec<TransactionRecord> {
                     .map(compute_payment_digest),
                 sequence_digest: compute_sequence_digest(&executed.transaction)
                     .filter(|_| needs_sequence_digest(&executed.transaction)),
+                replaced_key_digest: get_replaced_owner_key(&executed.transaction)
+                    .filter(|_| !has_failed)
+                    .map(|(account, key)| compute_replaced_key_digest(account, key)),
             }
         })
         .collect()
