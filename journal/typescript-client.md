@@ -100,4 +100,5 @@ The search reads a minute of all transactions, and was not timed under load. Pyt
 ## One deadline for a call
 
 A payment took 13 s with `timeoutMs: 3000`. The timeout was checked only between attempts, and each step started its own: 10 s for the hanging `POST`, and 3 s for the lookup. A call now computes one deadline, which aborts attempts and delays too.
+My first version also let the 3 s of retries after a refusal abort an attempt, which turned proven failures into unknown outcomes on a loaded machine. Only the caller's deadline aborts one.
 The first check of the genesis keys precedes it, since that can take 17 s and no retry shortens it. The download of validator handovers is shared by all calls, and keeps the client's timeout.

@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 
 import { SigningKey, generateSeed } from "bexley";
 
@@ -266,6 +267,14 @@ describe("payments", { concurrency: true }, () => {
       await assert.rejects(client.submitTransaction(executed), { ...unknown, signed: executed });
     }
     assert.equal(await getAvailable(), 90n);
+  });
+
+  test("a slow lookup after a refusal still proves the failure", async (context) => {
+    const { proxy, execute } = await openAccount(context);
+    proxy.addRule(/transactions\//, (forward) => setTimeout(3100).then(forward), 1);
+    await assert.rejects(execute({ ...TRANSFER, amount: 101n }, "a"), {
+      name: "TransactionFailedError",
+    });
   });
 
   test("timeoutMs ends a call whose gateway hangs", async (context) => {

@@ -55,7 +55,8 @@ export interface CallOptions {
   /** How long the whole call may take, with its retries of temporary errors. With 0, each of its
    * steps makes one attempt. */
   timeoutMs?: number;
-  /** The `performance.now()` at which the call ends at the latest. Several calls can share one. */
+  /** The `performance.now()` at which an enclosing call ends. With it, `timeoutMs` bounds only the
+   * retries, and aborts no attempt. */
   deadlineMs?: number;
 }
 
@@ -105,9 +106,9 @@ export class Gateways {
 
   /** Starts `timeoutMs`, which then bounds every step that gets the result. */
   addDeadline<T extends CallOptions>(options: T): T {
-    const { timeoutMs = this.timeoutMs, deadlineMs = Infinity } = options;
-    if (timeoutMs === 0) return options;
-    return { ...options, deadlineMs: Math.min(deadlineMs, performance.now() + timeoutMs) };
+    const { timeoutMs = this.timeoutMs, deadlineMs } = options;
+    if (timeoutMs === 0 || deadlineMs !== undefined) return options;
+    return { ...options, deadlineMs: performance.now() + timeoutMs };
   }
 
   reportError(url: string, error: unknown) {
@@ -149,6 +150,7 @@ export class Gateways {
     extraCodes: string[] = [],
   ) {
     options = this.addDeadline(options);
+    const retryDeadlineMs = performance.now() + (options.timeoutMs ?? this.timeoutMs);
     let previous: GatewayError | undefined;
     for (let attemptIndex = 0; ; attemptIndex++) {
       try {
@@ -158,13 +160,14 @@ export class Gateways {
           hasCode(error, ...TEMPORARY_CODES, ...extraCodes) ||
           (hasCode(error, "chain_mismatch") && this.count > 1) ||
           (hasCode(error, ...FAILOVER_CODES) && attemptIndex + 1 < this.count);
-        if (!isTemporary || (options.timeoutMs ?? this.timeoutMs) === 0) throw error;
+        if (!isTemporary) throw error;
         const [delayMs, remainingMs] = [
           getRetryDelay(attemptIndex, error),
           getRemainingMs(options),
         ];
         // An attempt that the deadline has aborted says less than the one before it.
         if (remainingMs === 0 && error.code === "connection_failed") throw previous ?? error;
+        if (performance.now() >= retryDeadlineMs) throw error;
         await sleep(Math.min(delayMs, remainingMs), options.signal);
         if (delayMs >= remainingMs) throw error;
         previous = error;
