@@ -230,7 +230,7 @@ describe("payments", { concurrency: true }, () => {
 
   test("only the blocks of its lifetime prove that stored bytes have expired", async (context) => {
     const { proxy, client, trader, getAvailable } = await openAccount(context);
-    const [executed, unsent] = await Promise.all([0, 1].map(() => trader.signOperation(TRANSFER)));
+    const executed = await trader.signOperation(TRANSFER);
     const success = await client.submitTransaction(executed);
     // An expiry is at most 180 s after this time, so that of `expired` is in a second.
     const settlement_time_us = String(client.getTime() - 179_000_000n);
@@ -252,7 +252,10 @@ describe("payments", { concurrency: true }, () => {
     proxy.addRule(RELAY, () => ({ status: 422, json }));
     proxy.addRule(/transactions\//, () => ({ status: 404, json: { ...json, code: "not_found" } }));
     assert.deepEqual(await client.submitTransaction(executed), success);
-    const unknown = { name: "OutcomeUnknownError" };
+    const [unsent, unknown] = [
+      await trader.signOperation(TRANSFER),
+      { name: "OutcomeUnknownError" },
+    ];
     await assert.rejects(client.submitTransaction(unsent, { timeoutMs: 500 }), unknown);
     for (const forgeBlocks of [
       (blocks) => blocks.slice(1),
@@ -277,12 +280,14 @@ describe("payments", { concurrency: true }, () => {
     });
   });
 
-  test("timeoutMs ends a call whose gateway hangs", async (context) => {
+  test("timeoutMs ends a call whose gateway is slow", async (context) => {
     const { proxy, client, trader, execute } = await openAccount(context);
     const signed = await trader.signOperation(TRANSFER);
-    proxy.addRule(/v1\/(transactions|requests|markets)/, () => new Promise(() => {}));
-    // Each attempt's own timeout is longer than this signal's.
-    const options = { timeoutMs: 200, signal: AbortSignal.timeout(2900) };
+    // The client's timer has started earlier and is shorter, so it fires first on any machine.
+    proxy.addRule(/v1\/(transactions|requests|markets)/, (forward) =>
+      setTimeout(1000).then(forward),
+    );
+    const options = { timeoutMs: 200 };
     const errors = await Promise.all(
       [
         client.submitTransaction(signed, options),
