@@ -425,3 +425,13 @@ def test_rules_version_3_has_no_keys_no_encryption_and_no_lease(tmp_path):
         client.timeout_s = 30
         trader.execute_operation(revocation)
         assert is_refused(bot)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no block proves the expiry")
+def test_stored_command_that_expired_unsent_has_failed(client, trader, monkeypatch):
+    monkeypatch.setattr(bexley.trader, "_COMMAND_LIFETIME_US", -3_600_000_000)
+    monkeypatch.setattr(bexley.ledger_client, "_FAILURE_PROOF_TIMEOUT_S", 0.1)
+    signed = trader.sign_operation(bexley.Transfer(0, 0, 1))
+    with pytest.raises(GatewayError, match="expires_at has passed") as failure:
+        client.submit_transaction(signed)
+    assert failure.value.code == "transaction_failed"
