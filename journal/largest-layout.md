@@ -88,3 +88,16 @@ None. These are single runs of `6420d8b7` with IFMA, on new machines, and each a
 The two bad final p99s come from 14 and 22 seconds in which the acks and every stage of the nodes were fast. So a client learned of finality late.
 
 **Question for the cluster.** Does the rehearsal pass now, for the whole five minutes, and do the disks hold them? In the first one, six ordinary validators were archives by my mistake, which explains the `history` thread. This one has a single archive.
+
+The orders do, and the disks keep 12 GB free. This is one run of `342bce89`, with 300 s of `peak`, and its audit passed in 127 s.
+
+| | First rehearsal | Now |
+|---|--:|--:|
+| Refused actions | 20% | 0 of 54.7 million |
+| Failed transactions | 47% | 2.2% |
+| Cancel ack, p50 / p99 ms | 164 / 512 | 32 / 84 |
+| Final, p50 / p99 ms | miss | 449 / 4,391 |
+| Skipped settlement views | 15 | 7 |
+
+Most seconds had a final p99 of 450 to 700 ms. **One machine in Virginia ran out of memory** in the peak: its validators grew from 1,140 to 1,500 MiB, finality stopped for 5.3 s, and the kernel killed one. The other machines' validators ended near 1,250 MiB.
+Virginia's two machines hold every near leader here, and were 1% to 4% idle.
