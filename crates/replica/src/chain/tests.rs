@@ -201,9 +201,11 @@ fn list_scan_jobs(elapsed_us: u64, estimated_bytes: u64, total_bytes: u64) -> Ve
 
 #[test]
 fn a_large_scan_is_spread_over_the_delay_in_short_jobs() {
-    let jobs = list_scan_jobs(0, 200 << 20, 200 << 20);
-    assert!(jobs.iter().all(|(_, job_bytes)| *job_bytes < 2 * SLICE_BYTES));
-    assert!((13 * SECOND_US..16 * SECOND_US).contains(&jobs[jobs.len() - 1].0));
+    for total_bytes in [20 << 20, 200 << 20] {
+        let jobs = list_scan_jobs(0, total_bytes, total_bytes);
+        assert!(jobs.iter().all(|(_, job_bytes)| *job_bytes < 2 * SLICE_BYTES));
+        assert!((13 * SECOND_US..16 * SECOND_US).contains(&jobs[jobs.len() - 1].0));
+    }
 }
 
 #[test]
@@ -232,7 +234,7 @@ fn a_scan_is_three_times_slower_while_the_disk_is_congested() {
 fn a_small_late_or_underestimated_scan_ends_in_time() {
     assert_eq!(list_scan_jobs(0, 1_000, 1_000), [(0, SLICE_BYTES)]);
     for (elapsed_us, estimated_bytes, total_bytes, max_end_us) in [
-        (0, 4 << 20, 4 << 20, SECOND_US / 2),
+        (0, 4 << 20, 4 << 20, 4 * SECOND_US),
         (16 * SECOND_US, 200 << 20, 200 << 20, 25_000),
         (0, 1_000, 900 << 20, 17 * SECOND_US),
     ] {

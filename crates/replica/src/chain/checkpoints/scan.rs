@@ -15,8 +15,8 @@ use crate::{context::Context, executor::CapturedState};
 /// The rest of the delay is slack for a node that lacks CPU time. A voter without the root
 /// withholds its vote for the block that publishes it.
 const SCAN_PERCENT_OF_DELAY: u64 = 80;
-/// Lets a small state finish early.
-const MAX_SLICE_INTERVAL_US: u64 = 50 * MILLISECOND_US;
+/// Lets a state of under 20 MiB finish early.
+const MAX_SLICE_INTERVAL_US: u64 = 400 * MILLISECOND_US;
 /// A late scan does this many slices per job.
 const MAX_SLICES_PER_JOB: u64 = 16;
 
