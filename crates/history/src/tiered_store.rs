@@ -2,7 +2,9 @@
 
 use std::{ops::Range, sync::Arc};
 
-use bexley_types::{BlockHeight, Digest, RulesVersion, SnapshotId, SnapshotWriter, Store, Tier};
+use bexley_types::{
+    BlockHeight, Digest, RulesVersion, ScratchFile, SnapshotId, SnapshotWriter, Store, Tier,
+};
 use rangemap::RangeSet;
 
 use crate::History;
@@ -52,6 +54,10 @@ impl Store for TieredStore {
 
     fn relist_blocks(&self, tier: Tier) -> bool {
         self.local.relist_blocks(tier)
+    }
+
+    fn create_scratch_file(&self) -> Option<Box<dyn ScratchFile>> {
+        self.local.create_scratch_file()
     }
 
     fn record_rules_version(&self, version: RulesVersion) {

@@ -18,6 +18,7 @@ use crate::{
     key_table::KeyTable,
     lock_periods::{LockPeriods, LockTerm, StoredLock},
     owner_index::OwnerIndex,
+    owner_keys::OwnerKeys,
 };
 
 /// A change to the accounts. `state_digest` hashes its encoding; the undo log holds its inverse.
@@ -118,6 +119,10 @@ impl AccountStore {
         &self.keys
     }
 
+    pub fn get_owner_keys_mut(&mut self) -> &mut OwnerKeys {
+        &mut self.keys.owner_keys
+    }
+
     pub fn unshare_rows(&mut self) {
         self.rows.unshare_segments();
     }
@@ -130,7 +135,7 @@ impl AccountStore {
     #[inline]
     pub fn get_credentials(&self, account: AccountId) -> Option<Credentials> {
         Some(Credentials {
-            owner_key: *self.keys.get_owner_key(account)?,
+            owner_key: self.keys.get_owner_key(account)?,
             next_nonce: self.get_row(account)?.get_next_nonce(),
             trading_keys: self.keys.get_trading_keys(account).clone(),
         })
@@ -178,11 +183,18 @@ impl AccountStore {
         self.rows[account.0 as usize].get_amount(AmountKey::new(kind, asset))
     }
 
-    /// Replaces `record` with that of `account`.
+    /// Replaces `record` with that of `account`, which has `owner_key`.
     #[inline]
-    pub fn copy_record(&self, account: AccountId, record: &mut AccountRecord) {
+    pub fn copy_record(
+        &self,
+        account: AccountId,
+        owner_key: Ed25519PublicKey,
+        record: &mut AccountRecord,
+    ) {
         let row = &self.rows[account.0 as usize];
-        record.credentials = self.get_credentials(account).expect("the account exists");
+        let trading_keys = self.keys.get_trading_keys(account).clone();
+        record.credentials =
+            Credentials { owner_key, next_nonce: row.get_next_nonce(), trading_keys };
         record.lock = self.lock_periods.resolve_lock(row.get_lock());
         row.copy_entries(&mut record.entries);
     }
@@ -285,7 +297,7 @@ impl AccountStore {
             Write::RemoveLastAccount => {
                 assert!(self.rows.pop().list_entries().is_empty(), "a removed account holds funds");
                 let account = AccountId(self.get_count());
-                let owner_key = Box::new(*self.keys.get_owner_key(account).expect("it has a key"));
+                let owner_key = Box::new(self.keys.get_owner_key(account).expect("it has a key"));
                 self.keys.remove_last_account();
                 self.owner_index.remove(&owner_key, account);
                 Write::OpenAccount { owner_key }

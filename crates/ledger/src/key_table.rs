@@ -3,17 +3,13 @@
 
 use bexley_types::{AccountId, Ed25519PublicKey, Timestamp, TradingKey};
 
-use crate::{KeyRole, account_record::TradingKeys, paged_vector::PagedVector};
-
-/// It never spans two cache lines.
-#[derive(Clone)]
-#[repr(align(32))]
-struct AlignedKey(Ed25519PublicKey);
+use crate::{
+    KeyRole, account_record::TradingKeys, owner_keys::OwnerKeys, paged_vector::PagedVector,
+};
 
 #[derive(Clone, Default)]
 pub(crate) struct KeyTable {
-    /// A page is 32 KiB with its reference count and the allocator's padding for the alignment.
-    owner_keys: PagedVector<AlignedKey, 1_022>,
+    pub owner_keys: OwnerKeys,
     /// It ends after the last account that has had one, and its pages without any are shared.
     trading_keys: PagedVector<TradingKeys, 127>,
 }
@@ -24,8 +20,8 @@ impl KeyTable {
     }
 
     #[inline]
-    pub fn get_owner_key(&self, account: AccountId) -> Option<&Ed25519PublicKey> {
-        self.owner_keys.get(account.0 as usize).map(|key| &key.0)
+    pub fn get_owner_key(&self, account: AccountId) -> Option<Ed25519PublicKey> {
+        self.owner_keys.get_key(account.0 as usize)
     }
 
     /// It is empty for an account that does not exist.
@@ -42,7 +38,7 @@ impl KeyTable {
         public_key: &Ed25519PublicKey,
         log_time: Timestamp,
     ) -> Option<KeyRole> {
-        if self.get_owner_key(account)? == public_key {
+        if self.get_owner_key(account)? == *public_key {
             return Some(KeyRole::Owner);
         }
         let is_valid = |key: &TradingKey| {
@@ -60,11 +56,9 @@ impl KeyTable {
         trading_keys: &TradingKeys,
     ) -> bool {
         let index = account.0 as usize;
-        let has_new_owner_key = self.get_owner_key(account) != Some(owner_key);
-        if index == self.owner_keys.len() {
-            self.owner_keys.push(AlignedKey(*owner_key));
-        } else if has_new_owner_key {
-            self.owner_keys[index] = AlignedKey(*owner_key);
+        let has_new_owner_key = self.get_owner_key(account) != Some(*owner_key);
+        if has_new_owner_key {
+            self.owner_keys.set_key(index, *owner_key);
         }
         let has_new_trading_keys = self.get_trading_keys(account) != trading_keys;
         if has_new_trading_keys {
@@ -84,7 +78,7 @@ impl KeyTable {
     /// Starts loading what `authorize_key` reads first. It accepts any ID.
     #[inline]
     pub fn prefetch_account(&self, account: AccountId) {
-        self.owner_keys.prefetch_element(account.0 as usize);
+        self.owner_keys.prefetch_key(account.0 as usize);
         self.trading_keys.prefetch_element(account.0 as usize);
     }
 }

@@ -27,6 +27,7 @@ mod listings;
 mod lock_periods;
 mod open_withdrawals;
 mod owner_index;
+mod owner_keys;
 mod paged_vector;
 mod pauses;
 mod payouts;

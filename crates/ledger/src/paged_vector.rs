@@ -3,7 +3,7 @@
 
 use std::{
     io,
-    ops::{Index, IndexMut},
+    ops::{Index, IndexMut, Range},
 };
 
 use bexley_types::prefetch_address;
@@ -74,6 +74,14 @@ impl<T: Clone, const PAGE_LENGTH: usize> PagedVector<T, PAGE_LENGTH> {
         if self.length.is_multiple_of(PAGE_LENGTH) {
             Arc::make_mut(&mut self.pages).pop();
         }
+    }
+
+    /// Frees the pages of `indexes`, whose bounds are multiples of `PAGE_LENGTH`. Their elements
+    /// become arbitrary.
+    pub fn release_pages(&mut self, indexes: Range<usize>) {
+        let pages = Arc::make_mut(&mut self.pages);
+        let first_page = pages[0].clone();
+        pages[indexes.start / PAGE_LENGTH..indexes.end / PAGE_LENGTH].fill(first_page);
     }
 
     /// Appends copies of `element` up to `length`. Their whole pages share one allocation.

@@ -11,6 +11,7 @@ mod error;
 mod files;
 mod indexed_segment;
 mod record;
+mod scratch_file;
 mod sealed_blocks;
 mod snapshot;
 mod snapshot_writer;

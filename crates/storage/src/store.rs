@@ -7,7 +7,9 @@ use std::{
     sync::Arc,
 };
 
-use bexley_types::{BlockHeight, Digest, RulesVersion, SnapshotId, SnapshotWriter, Store, Tier};
+use bexley_types::{
+    BlockHeight, Digest, RulesVersion, ScratchFile, SnapshotId, SnapshotWriter, Store, Tier,
+};
 use parking_lot::Mutex;
 
 use crate::{
@@ -16,6 +18,7 @@ use crate::{
     chain_id_file::ChainIdFile,
     error::{Result, exit_on_error},
     files::{create_directory, list_file_names, remove_path, sync_directory},
+    scratch_file::DiskScratchFile,
     snapshot_writer::SnapshotFileWriter,
     spare_files::SpareFiles,
 };
@@ -146,6 +149,12 @@ impl Store for DiskStore {
     fn relist_blocks(&self, tier: Tier) -> bool {
         let log = self.get_block_log(tier);
         log.retry_lost_blocks() | exit_on_error(log.retry_unread_segments())
+    }
+
+    fn create_scratch_file(&self) -> Option<Box<dyn ScratchFile>> {
+        let file = DiskScratchFile::create(&self.snapshot_directory)
+            .inspect_err(|error| tracing::warn!(%error, "cannot create a scratch file"));
+        Some(Box::new(file.ok()?))
     }
 
     fn record_rules_version(&self, version: RulesVersion) {

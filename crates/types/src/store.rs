@@ -7,6 +7,9 @@ use crate::{BlockHeight, Digest, RulesVersion, Tier};
 /// Snapshot chunks never exceed this.
 pub const MAX_SNAPSHOT_CHUNK_BYTES: usize = 5 << 20;
 
+/// A `ScratchFile` grows by multiples of this.
+pub const SCRATCH_BLOCK_BYTES: usize = 1 << 10;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct SnapshotId {
     pub tier: Tier,
@@ -91,6 +94,20 @@ pub trait Store: Send + Sync {
 
     /// It may block.
     fn delete_snapshot(&self, id: SnapshotId);
+
+    /// Returns `None` if the store cannot create one. It blocks.
+    fn create_scratch_file(&self) -> Option<Box<dyn ScratchFile>> {
+        None
+    }
+}
+
+/// Holds data outside the process's memory, until it is dropped. Its methods block.
+pub trait ScratchFile: Send + Sync {
+    /// Returns `false`, and changes nothing, if `offset` is not the file's length or the write fails.
+    fn append_bytes(&self, offset: usize, bytes: &[u8]) -> bool;
+
+    /// `range` has been appended. A read that fails or finds other bytes stops the process.
+    fn read_bytes(&self, range: Range<usize>) -> Vec<u8>;
 }
 
 /// An unfinished snapshot, which is discarded if it is dropped. Its methods block.

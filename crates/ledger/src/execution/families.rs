@@ -19,7 +19,7 @@ impl Executor<'_> {
         }
         subaccounts.check_capacity(parent)?;
         let keys = self.writes.get_accounts().get_keys();
-        let owner_key = *keys.get_owner_key(parent).expect("the sender was checked");
+        let owner_key = keys.get_owner_key(parent).expect("the sender was checked");
         let account = self.open_account(&owner_key)?;
         self.globals.subaccounts.add_child(parent, account, name);
         // It cannot fail, because the account has no funds.

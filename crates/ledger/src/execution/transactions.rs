@@ -69,7 +69,7 @@ impl Ledger {
         require_authorization(match sender {
             Sender::Account(account) => {
                 let owner_key = self.accounts.get_keys().get_owner_key(account);
-                owner_key.ok_or(TransactionError::UnknownAccount { account })? == signer_key
+                owner_key.ok_or(TransactionError::UnknownAccount { account })? == *signer_key
             }
             Sender::Issuer(asset) => {
                 self.globals.listings.get_asset(asset)?.asset.issuer_key == *signer_key

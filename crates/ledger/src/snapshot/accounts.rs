@@ -112,12 +112,17 @@ fn encode_stored_chunk(
     ids: &mut Range<u32>,
     config: &ProtocolConfig,
 ) -> Option<Vec<u8>> {
-    (ids.clone().take(ACCOUNTS_PER_CHUNK as usize))
+    let (start_id, end_id) = (ids.start, ids.end.min(ids.start.saturating_add(ACCOUNTS_PER_CHUNK)));
+    if start_id >= end_id {
+        return None;
+    }
+    (start_id..end_id)
         .filter_map(|id| accounts.get_row(AccountId(id)))
         .for_each(|row| row.prefetch_table());
+    let owner_keys = accounts.get_keys().owner_keys.list_keys(start_id as usize..end_id as usize);
     let mut record = AccountRecord::default();
     encode_next_chunk(ids, config, |account, chunk| {
-        accounts.copy_record(account, &mut record);
+        accounts.copy_record(account, owner_keys[(account.0 - start_id) as usize], &mut record);
         record.append_encoding(chunk);
     })
 }

@@ -13,7 +13,7 @@ pub(crate) mod legacy;
 mod restore;
 mod sections;
 
-use bexley_types::{AccountId, ChainId};
+use bexley_types::{AccountId, ChainId, ScratchFile};
 
 pub(crate) use self::{accounts::AccountChunk, sections::Section};
 pub use self::{
@@ -64,6 +64,16 @@ impl Ledger {
     /// Returns the chunk of `into_chunks` that holds `account`. The ledger has no speculative block.
     pub fn encode_account_chunk(&self, account: AccountId) -> Option<Vec<u8>> {
         accounts::encode_chunk_of(&self.accounts, account, self.get_protocol_config())
+    }
+
+    /// Moves the oldest owner keys to a file, while `resident_count` others remain in memory. No result
+    /// depends on it. Returns `false` if `create_file` or a write fails, which loses no key.
+    pub fn move_owner_keys(
+        &mut self,
+        resident_count: usize,
+        create_file: impl Fn() -> Option<Box<dyn ScratchFile>>,
+    ) -> bool {
+        self.accounts.get_owner_keys_mut().move_keys(resident_count, create_file)
     }
 
     /// Frees the accounts of a ledger that a snapshot will replace. Afterwards no account exists,

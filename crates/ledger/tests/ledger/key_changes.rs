@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bexley_crypto::Ed25519Signer;
 use bexley_ledger::{
     BlockError, BlockInput,
-    fixtures::{TestChain, TestConfig},
+    fixtures::{MemoryFile, TestChain, TestConfig},
 };
 use bexley_types::{
     AccountId, Amount, Ed25519PublicKey, ErrorCode, GovernanceKeys, GovernanceOperation::*,
@@ -60,6 +60,30 @@ fn replaced_governors_cannot_use_a_proposal_that_was_already_verified() {
     assert_eq!(error, Some(BlockError::InvalidTransaction { index: 0, error: Unauthorized }));
     chain.genesis.governors = governors;
     assert_eq!(run_proposal(&mut chain, operation), APPLIED);
+}
+
+#[test]
+fn a_ledger_with_its_owner_keys_in_a_file_equals_one_without() {
+    let config = TestConfig { account_count: 33_000, ..create_config() };
+    let mut chain = TestChain::new(bexley_crypto::FakeCrypto::new_shared(), config);
+    let (mut resident, genesis_state) = (chain.ledger.clone(), encode_state(&chain.ledger));
+    assert!(!chain.ledger.move_owner_keys(0, || None));
+    assert!(chain.ledger.move_owner_keys(0, MemoryFile::create));
+    let captured = chain.ledger.clone();
+    let key_change = create_key_change(&chain, BUYER, &*create_signer(&chain, 40_000));
+    let transactions = [
+        chain.create_deposit(AccountId(32_000), BASE, Amount(1)),
+        chain.create_command(SELLER, create_withdrawal(BASE, 1)),
+        chain.create_command(BUYER, key_change),
+    ];
+    let block = chain.commit_block(0, &transactions, &[]).unwrap();
+    assert!(block.block.get_transactions().iter().all(|it| it.outcome.is_ok()));
+    resident.apply_finalized_block(&block).unwrap();
+    assert!(encode_state(&chain.ledger) == encode_state(&resident));
+    assert!(encode_state(&captured) == genesis_state);
+    let stale = chain.create_command(BUYER, create_withdrawal(BASE, 1));
+    let error = chain.commit_block(0, &[stale], &[]).err();
+    assert_eq!(error, Some(BlockError::InvalidTransaction { index: 0, error: Unauthorized }));
 }
 
 #[test]

@@ -120,6 +120,7 @@ impl SettlementApplication {
             report_policy,
             UnstoredCheckpoints::new(feeds_order_log.then_some(&environment.config.settlement)),
             feeds_order_log,
+            &environment.store,
         );
         let priority =
             if feeds_order_log { JobPriority::Following } else { JobPriority::Execution };

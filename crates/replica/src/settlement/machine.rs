@@ -9,7 +9,8 @@ use bexley_ledger::{
 };
 use bexley_types::{
     BatchRun, Block, BlockContent, BlockHeader, BlockHeight, Digest, ExecutedTransaction,
-    MonotonicTime, Payload, ReceiptBatch, SettlementBlock, Transaction, TransactionError, View,
+    MonotonicTime, Payload, ReceiptBatch, SettlementBlock, Store, Transaction, TransactionError,
+    View,
     client_protocol::{EpochStart, Response},
 };
 
@@ -24,6 +25,9 @@ use crate::{
     chain::{Branch, CommitSource, CompleteBlock, apply_checkpoint_suspension},
     executor::{CapturedState, StateMachine},
 };
+
+/// 64 MiB of the newest accounts' owner keys stay in a validator's memory.
+const RESIDENT_OWNER_KEY_COUNT: usize = 1 << 21;
 
 pub(crate) enum LedgerCommand {
     /// Makes these descendants of the finalized block the speculative blocks. It reverts the others.
@@ -135,6 +139,8 @@ pub(crate) struct LedgerMachine {
     report_policy: StaleReportPolicy,
     reported_pairing_count: u64,
     feeds_order_log: bool,
+    /// Where a validator moves owner keys. `None` once that has failed.
+    key_store: Option<Arc<dyn Store>>,
 }
 
 impl LedgerMachine {
@@ -146,8 +152,9 @@ impl LedgerMachine {
         report_policy: StaleReportPolicy,
         unstored_checkpoints: UnstoredCheckpoints,
         feeds_order_log: bool,
+        store: &Arc<dyn Store>,
     ) -> (Self, LedgerOutcome) {
-        let machine = Self {
+        let mut machine = Self {
             ledger,
             verifier,
             transactions: TransactionPool::new(),
@@ -159,9 +166,17 @@ impl LedgerMachine {
             report_policy,
             reported_pairing_count: 0,
             feeds_order_log,
+            key_store: (!feeds_order_log).then(|| store.clone()),
         };
+        machine.move_owner_keys();
         let outcome = machine.describe_installation();
         (machine, outcome)
+    }
+
+    fn move_owner_keys(&mut self) {
+        self.key_store.take_if(|store| {
+            !self.ledger.move_owner_keys(RESIDENT_OWNER_KEY_COUNT, || store.create_scratch_file())
+        });
     }
 
     pub fn get_ledger(&self) -> &Ledger {
@@ -395,6 +410,7 @@ impl LedgerMachine {
             self.ledger.apply_finalized_block(finalized)?
         };
         self.finalized_block = block.clone();
+        self.move_owner_keys();
         self.reported_transactions.record_block(block);
         self.unstored_checkpoints.record_block(block.get_header(), &self.ledger);
         let speculative_depth = (self.speculative.iter())
@@ -473,6 +489,7 @@ impl StateMachine for LedgerMachine {
         (self.ledger, self.finalized_block) = (ledger, Block::from_header(header));
         self.speculative.clear();
         self.unstored_checkpoints.clear();
+        self.move_owner_keys();
         self.describe_installation()
     }
 
