@@ -11,7 +11,7 @@ use crate::ReplicaConfig;
 const CAPTURES_PER_INTERVAL: u64 = 4;
 /// A scan is paced over at least this fraction of `checkpoint_interval_us`.
 const SCANS_PER_INTERVAL: u64 = 10;
-/// A state that exceeds this rate gets slower scans, down to one in each interval. See
+/// A state that exceeds this rate gets slower scans, down to two in each interval. See
 /// `journal/snapshot-disk-load.md`.
 const MAX_SCANNED_BYTES_PER_US: u64 = 150;
 
@@ -62,7 +62,7 @@ impl LocalSchedule {
         let scan_end = header.timestamp.add_us(scan_duration_us);
         self.min_payload_bytes.is_some_and(|min_bytes| self.payload_bytes >= min_bytes)
             && header.timestamp.get_us_since(self.captured_at)
-                >= (interval_us / CAPTURES_PER_INTERVAL).max(2 * scan_duration_us)
+                >= (interval_us / CAPTURES_PER_INTERVAL).max(scan_duration_us * 4 / 3)
             && checkpoints.published.is_some_and(|it| it.height == checkpoints.started_height)
             && scan_end.get_us_since(checkpoints.started_at) < interval_us
     }
@@ -76,11 +76,12 @@ mod tests {
     use crate::{Role, tests::Fixture};
 
     #[test]
-    fn a_large_state_gets_one_local_snapshot_in_each_interval() {
+    fn a_large_state_gets_two_local_snapshots_in_each_interval() {
         let genesis = Fixture::new().genesis.header;
         let mut parameters = genesis.parameters;
         parameters.checkpoint_interval_us = 60 * SECOND_US;
-        for (snapshot_bytes, expected_seconds) in [(1 << 29, vec![20, 35, 50]), (9 << 30, vec![30])]
+        for (snapshot_bytes, expected_seconds) in
+            [(1 << 29, vec![20, 35, 50]), (9 << 30, vec![20, 40])]
         {
             let config = ReplicaConfig::new(Role::Matcher);
             let mut schedule =
