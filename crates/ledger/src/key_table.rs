@@ -24,6 +24,12 @@ impl KeyTable {
         self.owner_keys.get_key(account.0 as usize)
     }
 
+    /// See `OwnerKeys::has_key`.
+    #[inline]
+    pub fn has_owner_key(&self, account: AccountId, key: &Ed25519PublicKey) -> Option<bool> {
+        self.owner_keys.has_key(account.0 as usize, key)
+    }
+
     /// It is empty for an account that does not exist.
     #[inline]
     pub fn get_trading_keys(&self, account: AccountId) -> &TradingKeys {
@@ -38,7 +44,7 @@ impl KeyTable {
         public_key: &Ed25519PublicKey,
         log_time: Timestamp,
     ) -> Option<KeyRole> {
-        if self.get_owner_key(account)? == *public_key {
+        if self.has_owner_key(account, public_key)? {
             return Some(KeyRole::Owner);
         }
         let is_valid = |key: &TradingKey| {
@@ -56,7 +62,7 @@ impl KeyTable {
         trading_keys: &TradingKeys,
     ) -> bool {
         let index = account.0 as usize;
-        let has_new_owner_key = self.get_owner_key(account) != Some(*owner_key);
+        let has_new_owner_key = self.has_owner_key(account, owner_key) != Some(true);
         if has_new_owner_key {
             self.owner_keys.set_key(index, *owner_key);
         }

@@ -139,7 +139,7 @@ impl OwnerIndex {
         let mut candidates =
             shard[start..].iter().take_while(|it| it.tag == tag).map(|it| it.account);
         candidates.clone().for_each(|account| keys.prefetch_account(account));
-        candidates.find(|account| keys.get_owner_key(*account) == Some(*owner_key))
+        candidates.find(|account| keys.has_owner_key(*account, owner_key) == Some(true))
     }
 
     pub fn insert(&mut self, owner_key: &Ed25519PublicKey, account: AccountId) {

@@ -68,8 +68,8 @@ impl Ledger {
             transaction.get_signer().ok_or(TransactionError::Unauthorized)?;
         require_authorization(match sender {
             Sender::Account(account) => {
-                let owner_key = self.accounts.get_keys().get_owner_key(account);
-                owner_key.ok_or(TransactionError::UnknownAccount { account })? == *signer_key
+                let is_owner = self.accounts.get_keys().has_owner_key(account, signer_key);
+                is_owner.ok_or(TransactionError::UnknownAccount { account })?
             }
             Sender::Issuer(asset) => {
                 self.globals.listings.get_asset(asset)?.asset.issuer_key == *signer_key

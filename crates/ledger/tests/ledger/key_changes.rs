@@ -9,8 +9,8 @@ use bexley_ledger::{
 };
 use bexley_types::{
     AccountId, Amount, Ed25519PublicKey, ErrorCode, GovernanceKeys, GovernanceOperation::*,
-    MarketId, MarketStatus, OwnerOperation, ReceiptOutcome, RulesVersion, Timestamp, TradingKey,
-    TransactionEffect, TransactionError::*, client_protocol::AccountSelector,
+    MarketId, MarketStatus, OwnerCommand, OwnerOperation, ReceiptOutcome, RulesVersion, Timestamp,
+    TradingKey, TransactionEffect, TransactionError::*, client_protocol::AccountSelector,
     create_owner_key_message,
 };
 
@@ -67,23 +67,30 @@ fn a_ledger_with_its_owner_keys_in_a_file_equals_one_without() {
     let config = TestConfig { account_count: 33_000, ..create_config() };
     let mut chain = TestChain::new(bexley_crypto::FakeCrypto::new_shared(), config);
     let (mut resident, genesis_state) = (chain.ledger.clone(), encode_state(&chain.ledger));
-    assert!(!chain.ledger.move_owner_keys(0, || None));
-    assert!(chain.ledger.move_owner_keys(0, MemoryFile::create));
-    let captured = chain.ledger.clone();
     let key_change = create_key_change(&chain, BUYER, &*create_signer(&chain, 40_000));
     let transactions = [
         chain.create_deposit(AccountId(32_000), BASE, Amount(1)),
-        chain.create_command(SELLER, create_withdrawal(BASE, 1)),
+        chain.create_command(AccountId(31_000), create_withdrawal(BASE, 1)),
         chain.create_command(BUYER, key_change),
     ];
-    let block = chain.commit_block(0, &transactions, &[]).unwrap();
-    assert!(block.block.get_transactions().iter().all(|it| it.outcome.is_ok()));
+    // Another key of the ledger's, and then the replaced one.
+    let [foreign, stale] = [(SELLER, 30_000, 0), (BUYER, BUYER.0, 1)].map(|(signer, id, nonce)| {
+        let command = OwnerCommand::new(AccountId(id), nonce, create_withdrawal(BASE, 1));
+        chain.genesis.sign_command_as(signer, command)
+    });
+    assert!(!chain.ledger.move_owner_keys(0, || None));
+    let file = MemoryFile::default();
+    assert!(chain.ledger.move_owner_keys(0, || Some(Box::new(file.clone()))));
+    let captured = chain.ledger.clone();
+    let block =
+        chain.commit_block(0, &[&transactions[..], &[foreign, stale]].concat(), &[]).unwrap();
+    let errors = block.block.get_transactions().iter().map(|it| it.outcome.clone().err());
+    assert_eq!(Vec::from_iter(errors), [None, None, None, Some(Unauthorized), Some(Unauthorized)]);
+    assert_eq!(file.count_reads(), 0);
     resident.apply_finalized_block(&block).unwrap();
     assert!(encode_state(&chain.ledger) == encode_state(&resident));
     assert!(encode_state(&captured) == genesis_state);
-    let stale = chain.create_command(BUYER, create_withdrawal(BASE, 1));
-    let error = chain.commit_block(0, &[stale], &[]).err();
-    assert_eq!(error, Some(BlockError::InvalidTransaction { index: 0, error: Unauthorized }));
+    assert!(file.count_reads() > 0);
 }
 
 #[test]
