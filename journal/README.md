@@ -152,6 +152,8 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [transactions-at-the-peak](transactions-at-the-peak.md) | Batched admission, conflicts with pre-executed batches, and the limits across regions |
 | [transaction-bundles](transaction-bundles.md) | 5,000 transactions a second across regions, without slowing the proposals |
 | [checkpoint-pacing](checkpoint-pacing.md) | How checkpoints are kept from delaying trading |
+| [checkpoint-publication](checkpoint-publication.md) | Why late scans cost views, and the reports that a leader now waits for |
+| [owner-keys-on-disk](owner-keys-on-disk.md) | A validator's owner keys in a file, with fingerprints in memory |
 | [settlement-ahead-of-the-proposal](settlement-ahead-of-the-proposal.md) | Executing batches before their block, and what did not shorten a view or a checkpoint |
 | [validator-cost-per-block](validator-cost-per-block.md) | What a block costs a validator, and what was taken off it |
 | [slow-validators](slow-validators.md) | Why slow validators do not lead, and how they keep up |

@@ -12,9 +12,9 @@ Keys do not compress, but a validator needs one only for a transaction, an accou
 | Option | Resident MiB saved | Verdict |
 |---|--:|---|
 | Map a file | 0 | Not built. Each fault maps 64 KiB, so a scan or a second of transactions maps it all again. |
-| Read each key from a file (`KEYS_COMMIT`) | 241 | Rejected in review. With a warm page cache it only moves the memory out of the statistic. With a cold one, any sender makes the execution thread wait for the disk. |
+| Read each key from a file, as the commit "Move a validator's oldest owner keys to a file" does | 241 | Rejected in review. With a warm page cache it only moves the memory out of the statistic. With a cold one, any sender makes the execution thread wait for the disk. |
 | Keep the first 16 bytes | 120 | Not built. It needs no secret, but 10 million targets lower a forgery to 2^105 attempts offline, and it saves less. |
-| **A file, and 8 bytes of a keyed hash** (`FINGERPRINT_COMMIT`) | **181** | Chosen |
+| **A file, and 8 bytes of a keyed hash** | **181** | Chosen |
 
 A transaction names its signer's key, and a deposit its recipient's. So the ledger only compares, and a match also supplies the key for the digest of the nonce's write. The hash is SipHash with a random key of the process.
 A forgery needs about 2^64 transactions, and convinces one validator, whose state then differs from the final block's.
@@ -29,3 +29,13 @@ in memory, and a start writes the file again, so it needs no sync and no format.
 - A load still builds all keys in memory first, because the search for duplicates reads them at random. So the peak is that of the load.
 
 ## Result
+
+One of four validators ran in a memory cgroup that counted the page cache, with its data on a disk, beside `peak` at 150,000 actions/s on a busy 32-core machine. Each row is one run of 100 s.
+
+| Further load | Limit, MiB | Its mean apply lag, ms | The other three | Reads of its execution thread |
+|---|--:|--:|--:|--:|
+| 2,400 views a second, of uniformly spread accounts | 900 | 10.8 | 10.7 to 11.1 | 129,000, of 483 MB from the disk |
+| 16,700 transactions a second, from uniformly spread accounts | 900 | Killed for lack of memory | | |
+| The same | 1,000 | 26.2 | 25.8 to 26.2 | 0 |
+
+The second limit was too low: under that load, the validators grew from 770 to between 924 and 969 MiB. With every key in memory, that would be 1,105 to 1,150.

@@ -37,6 +37,15 @@ With `f642d8d84`, in the third run, the files had 0.45 and 0.90 GB. Digests and 
 **It costs CPU time:** an order log snapshot took about 7 s of the background thread instead of about 3, with writes to a RAM disk included. Three local snapshots a minute then kept that thread half busy, and finished too late to bring `A` below 38 s.
 So a local scan now takes a second for each 150 MB, up to a quarter of the interval, and the next starts after twice that time. A state of 2.2 GB gets one. That rule (`a1934edd4`) came after the runs.
 
+## Yielding to votes
+
+[Samples of each second](checkpoint-publication.md#finding-the-mechanisms) showed that the bytes alone do no harm: at 620 MB/s the p99 was 59 ms, and at 450 MB/s on the same disk it was 172. What differed was the duration of a sync.
+A fixed lower rate would lengthen every restart, and `ioprio` does not reach a virtual disk's host. So a node now times its vote log's syncs (`0668ad225`). While their moving average exceeds twice its recent minimum by 2 ms, a stored
+scan runs at a third of its rate, and no local snapshot starts. A checkpoint then takes up to 48 s, which is harmless only because [its leader waits](checkpoint-publication.md). A pause instead of a slowdown would end in a burst.
+
+A scan's slices were also at most 50 ms apart, so a state of 20 MiB was scanned within 2 s. With 100 validators on one machine, the 4 s after a capture then had a final p99 of 490 ms against 330. The limit is now 400 ms. I did not
+measure that layout again.
+
 ## Result
 
 **The target is missed, and no run isolates a change's gain in latency.**
