@@ -18,6 +18,9 @@ const BUSY_FALL_NS_PER_MS: u64 = 70_000;
 /// The same without such a backlog.
 const CALM_FALL_NS_PER_MS: u64 = 40_000;
 
+static FALL: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
+    std::env::var("BEXLEY_FALL").map_or(BUSY_FALL_NS_PER_MS, |it| it.parse().unwrap())
+});
 /// What a matcher's orders wait for.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(super) enum Bottleneck {
@@ -60,7 +63,7 @@ impl DelayTarget {
         let previous = std::mem::replace(&mut self.bottleneck, bottleneck);
         let (rise_ns_per_ms, fall_ns_per_ms) = match (previous, self.is_backlog_lasting()) {
             (Bottleneck::Window, true) => (IDLE_RISE_NS_PER_MS, 0),
-            (Bottleneck::Processors, true) => (0, BUSY_FALL_NS_PER_MS),
+            (Bottleneck::Processors, true) => (0, *FALL),
             _ => (0, CALM_FALL_NS_PER_MS),
         };
         let scale_rate = |ns_per_ms: u64| elapsed_us.saturating_mul(ns_per_ms) / MILLISECOND_US;
