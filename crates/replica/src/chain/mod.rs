@@ -217,11 +217,7 @@ impl<A: Application> Chain<A> {
     }
 
     fn is_executor_full(&self) -> bool {
-        static LIMIT: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-            std::env::var("BEXLEY_QUEUE").map_or(4, |it| it.parse().unwrap())
-        });
-        self.count_queued_blocks()
-            >= if A::TIER == bexley_types::Tier::OrderLog { *LIMIT } else { MAX_QUEUED_BLOCK_COUNT }
+        self.count_queued_blocks() >= MAX_QUEUED_BLOCK_COUNT
     }
 
     pub fn is_voting_paused(&self) -> bool {

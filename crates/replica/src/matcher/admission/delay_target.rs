@@ -12,15 +12,13 @@ const MIN_TARGET_US: u64 = 60 * MILLISECOND_US;
 const MAX_TARGET_US: u64 = 320 * MILLISECOND_US;
 /// A shorter backlog is a burst, whose cancels need small blocks.
 const LASTING_BACKLOG_US: u64 = 500 * MILLISECOND_US;
-/// The target's change in each ms of a lasting backlog. They balance at a utilization of 90%.
+/// The target's change in each ms of a lasting backlog. They balance at a utilization of 75%.
+/// At 90%, the cancels of an overload took half as long again.
 const IDLE_RISE_NS_PER_MS: u64 = 630_000;
-const BUSY_FALL_NS_PER_MS: u64 = 70_000;
+const BUSY_FALL_NS_PER_MS: u64 = 210_000;
 /// The same without such a backlog.
 const CALM_FALL_NS_PER_MS: u64 = 40_000;
 
-static FALL: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-    std::env::var("BEXLEY_FALL").map_or(BUSY_FALL_NS_PER_MS, |it| it.parse().unwrap())
-});
 /// What a matcher's orders wait for.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(super) enum Bottleneck {
@@ -63,7 +61,7 @@ impl DelayTarget {
         let previous = std::mem::replace(&mut self.bottleneck, bottleneck);
         let (rise_ns_per_ms, fall_ns_per_ms) = match (previous, self.is_backlog_lasting()) {
             (Bottleneck::Window, true) => (IDLE_RISE_NS_PER_MS, 0),
-            (Bottleneck::Processors, true) => (0, *FALL),
+            (Bottleneck::Processors, true) => (0, BUSY_FALL_NS_PER_MS),
             _ => (0, CALM_FALL_NS_PER_MS),
         };
         let scale_rate = |ns_per_ms: u64| elapsed_us.saturating_mul(ns_per_ms) / MILLISECOND_US;
@@ -95,7 +93,7 @@ mod tests {
         assert_eq!(run_cycles(target, 450, &[Window]), 60);
         assert_eq!(run_cycles(target, 1_000, &[None]), 60);
         assert_eq!(run_cycles(target, 5_000, &[Processors]), 60);
-        assert_eq!(run_cycles(target, 600, &[Window, Processors, None]), 164);
+        assert_eq!(run_cycles(target, 600, &[Window, Processors, None]), 136);
         assert_eq!(run_cycles(target, 1_000, &[Window]), 320);
         assert_eq!(run_cycles(target, 4_000, &[Processors]), 60);
         assert_eq!(run_cycles(target, 1_000, &[Window]), 320);
