@@ -152,9 +152,12 @@ impl ChainReader {
         };
         loop {
             let response = self.subscriber.receive_response(&subscription).await;
-            match self.check_response(response, is_verified).await {
+            match self.check_response::<T>(response, is_verified).await {
                 Ok(item) => {
                     self.subscriber.record_progress();
+                    if is_verified {
+                        self.subscriber.record_verified_block(item.get_header());
+                    }
                     if let Some(progress) = &self.progress {
                         progress.send_replace(from_height);
                     }

@@ -7,6 +7,7 @@ mod fill_proof;
 mod fill_tracker;
 mod fills;
 mod outage;
+mod source_lag;
 mod subscriber;
 mod unlock_receipts;
 

@@ -7,12 +7,12 @@ use std::{
 };
 
 use bexley_types::{
-    BlockHeight,
+    BlockHeader, BlockHeight,
     client_protocol::{CallError, Response, Subscription},
 };
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
-use super::outage::OutageDetector;
+use super::{outage::OutageDetector, source_lag::LagMonitor};
 use crate::{
     ClientError, NodeConnection, NodeEndpoint, ResponseStream,
     directory::{Directory, NodeGroup},
@@ -35,6 +35,7 @@ pub struct Subscriber {
     /// Whether the node in use, or being dialed, was selected as an archive.
     uses_archive: bool,
     pub outage: OutageDetector,
+    lag: LagMonitor,
 }
 
 struct Source {
@@ -63,6 +64,7 @@ impl Subscriber {
             source: None,
             uses_archive: false,
             outage: OutageDetector::default(),
+            lag: LagMonitor::default(),
         }
     }
 
@@ -80,7 +82,8 @@ impl Subscriber {
                 self.outage.record_failure(height, error, timeout);
             }
             match result {
-                Ok(response) => return response,
+                Ok(Some(response)) => return response,
+                Ok(None) => self.unsubscribe(),
                 Err(ClientError::Call(CallError::Pruned { first_height }))
                     if !self.uses_archive =>
                 {
@@ -110,6 +113,16 @@ impl Subscriber {
         self.outage.record_progress();
     }
 
+    /// `header` is that of the last response, and verified.
+    pub fn record_verified_block(&mut self, header: &BlockHeader) {
+        // A reader with its own node reads old blocks.
+        if let Some(source) =
+            self.source.as_ref().filter(|_| self.shares_indexes && !self.uses_archive)
+        {
+            self.lag.record_block(&self.directory, &source.node, header);
+        }
+    }
+
     /// Ends the subscription, so that the next one may start at another height.
     pub fn unsubscribe(&mut self) {
         self.source = None;
@@ -134,7 +147,11 @@ impl Subscriber {
         self.failure_count = self.failure_count.saturating_add(1);
     }
 
-    async fn try_receive(&mut self, subscription: &Subscription) -> Result<Response, ClientError> {
+    /// Returns `None` after it has selected a faster node.
+    async fn try_receive(
+        &mut self,
+        subscription: &Subscription,
+    ) -> Result<Option<Response>, ClientError> {
         let from_height = get_from_height(subscription);
         let needs_archive = from_height.is_some_and(|height| height < self.pruned_end);
         let source = match self.source.take() {
@@ -145,19 +162,27 @@ impl Subscriber {
             }
         };
         let Source { node, responses } = self.source.insert(source);
-        let directory = &*self.directory;
+        let (directory, started_at) = (&*self.directory, Instant::now());
         let receive = async {
             tokio::select! {
                 biased;
-                response = responses.recv() => response,
+                response = responses.recv() => response.map(Some),
+                matcher_index = self.lag.wait_for_faster_matcher() => {
+                    tracing::debug!(matcher_index, "subscription moves to a faster matcher");
+                    // `NodeGroup::MatchersThenValidators` alternates.
+                    self.node_index = 2 * matcher_index;
+                    Ok(None)
+                }
                 Err(error) = probe_node(directory, node, from_height.is_none()) => Err(error),
             }
         };
-        match from_height {
+        let result = match from_height {
             // Even an idle chain makes blocks, so a node that sends none is partitioned or faulty.
             Some(_) => node.run_with_timeout(directory.options.attempt_timeout, receive).await,
             None => receive.await,
-        }
+        };
+        self.lag.wait_duration += started_at.elapsed();
+        result
     }
 
     fn select_node(&self, subscription: &Subscription) -> NodeEndpoint {

@@ -140,6 +140,31 @@ async fn block_stream_resumes_after_each_kind_of_failed_source() {
 }
 
 #[tokio::test]
+async fn block_stream_leaves_a_source_that_keeps_sending_late_blocks() {
+    const BLOCK_COUNT: usize = 120;
+    let cluster = MockCluster::start().await;
+    let mut stream = cluster.connect().await.stream_blocks(BlockHeight(1));
+    cluster.update(|state| state.commit_empty_blocks(1));
+    expect_blocks(&cluster, &mut stream, 1..=1).await;
+    let slow_source = cluster.read(|state| state.block_source);
+    cluster.set_fault(slow_source, Fault::ThrottlesBlocks);
+    cluster.update(|state| {
+        for _ in 0..BLOCK_COUNT {
+            state.blocks.push(state.chain.commit_block(10_000, &[], &[]).unwrap().into());
+        }
+    });
+    // The source sends its blocks at a fifteenth of the chain's pace, and so never times out.
+    for height in 2..=BLOCK_COUNT / 2 {
+        if cluster.read(|state| state.block_source) == slow_source {
+            tokio::time::sleep(std::time::Duration::from_millis(150)).await;
+            cluster.update(|state| state.block_permit_count = 1);
+        }
+        expect_blocks(&cluster, &mut stream, height..=height).await;
+    }
+    assert_ne!(cluster.read(|state| state.block_source), slow_source);
+}
+
+#[tokio::test]
 async fn block_stream_reads_pruned_heights_from_an_archive() {
     let cluster = MockCluster::start().await;
     cluster.update(|state| state.commit_empty_blocks(40));
