@@ -20,8 +20,9 @@ const NOTARIZATION_COUNT: usize = 4;
 const CHECKS_PER_INTERVAL: u64 = 20;
 /// Across regions, the members' work for a block overlaps the propagation of others.
 const WIDE_AREA_CHECKS_PER_INTERVAL: u64 = 10;
-/// The sum of half an interval and the queueing delay is least near this ratio of the two.
-const QUEUEING_DELAYS_PER_INTERVAL: u64 = 3;
+/// For one server, the sum of half an interval and the queueing delay is least at a ratio of 3.4. But a lasting
+/// load also raises the base latency, which hides a part of the delay. See `journal/delay-based-pacing.md`.
+const QUEUEING_DELAYS_PER_INTERVAL: u64 = 7;
 /// Several terms, so that the base latency does not depend on one leader.
 const LATENCY_SAMPLE_COUNT: usize = 256;
 /// Above 0, because a paused node receives proposals and their finalizations together.
@@ -35,6 +36,10 @@ const UNDELAYED_DIVISOR: u64 = 16;
 /// Each block in a row with no delay, or with one above the interval, doubles the step up to this many
 /// times. The interval thus follows the start or the end of a burst within ten blocks.
 const MAX_STREAK_COUNT: u32 = 4;
+/// Below this percentile of the recent intervals, steps do not double: under a lasting load, the interval
+/// would oscillate across its range. A burst of up to 192 blocks does not raise it.
+const USUAL_INTERVAL_PERCENTILE: usize = 25;
+const INTERVAL_SAMPLE_COUNT: usize = 256;
 /// A leader on a slow machine exceeds the chain's recent intervals by at most this fraction.
 const MAX_EXCESS_DIVISOR: u64 = 10;
 
@@ -72,6 +77,7 @@ struct DelayController {
     last_view: View,
     base_latency: MovingPercentile<LATENCY_SAMPLE_COUNT, BASE_LATENCY_PERCENTILE>,
     interval_us: u64,
+    usual_interval: MovingPercentile<INTERVAL_SAMPLE_COUNT, USUAL_INTERVAL_PERCENTILE>,
     /// The blocks in a row that had no queueing delay, and that had a long one.
     streak_counts: [u32; 2],
 }
@@ -86,11 +92,18 @@ impl DelayController {
         for (count, extends_streak) in self.streak_counts.iter_mut().zip(extends_streaks) {
             *count = if extends_streak { (*count + 1).min(MAX_STREAK_COUNT) } else { 0 };
         }
-        let divisor = SMOOTHING_DIVISOR >> self.streak_counts.iter().sum::<u32>();
         let target_us =
             (QUEUEING_DELAYS_PER_INTERVAL * delay_us).clamp(interval_us / 2, 2 * interval_us);
-        self.interval_us =
-            ((interval_us * (divisor - 1) + target_us) / divisor).clamp(min_us, max_us);
+        let step_toward_target = |divisor| (interval_us * (divisor - 1) + target_us) / divisor;
+        let floor_us = match self.usual_interval.samples_us.len() {
+            INTERVAL_SAMPLE_COUNT => {
+                step_toward_target(SMOOTHING_DIVISOR).min(self.usual_interval.value_us)
+            }
+            _ => 0,
+        };
+        let divisor = SMOOTHING_DIVISOR >> self.streak_counts.iter().sum::<u32>();
+        self.interval_us = step_toward_target(divisor).max(floor_us).clamp(min_us, max_us);
+        self.usual_interval.record_sample(self.interval_us);
     }
 }
 
@@ -223,8 +236,9 @@ mod tests {
 
     #[test]
     fn the_wide_area_interval_follows_the_committees_load_and_not_the_leaders() {
-        // The least mean latency is at 2.4 times `service_us`.
-        for (service_us, expected_ms) in [(5_000, 25..=25), (20_000, 40..=56), (45_000, 90..=126)] {
+        // The least mean latency is at 2.4 times `service_us`. These intervals add at most 4 ms to it.
+        for (service_us, expected_ms) in [(5_000, 25..=25), (20_000, 56..=68), (45_000, 108..=127)]
+        {
             let range_ms = run_wide_area_blocks(|index, interval_us| {
                 compute_loaded_latency_us(index, interval_us, service_us)
             });
@@ -248,6 +262,15 @@ mod tests {
             views.by_ref().take(block_count).for_each(|it| pacer.record_latency(it, latency_us));
             assert_eq!(pacer.compute_pace(&config, true).block_interval_us, expected_us);
         }
+    }
+
+    #[test]
+    fn a_few_undelayed_blocks_do_not_collapse_the_interval_of_a_loaded_committee() {
+        let [min_ms, max_ms] = run_wide_area_blocks(|index, interval_us| match index % 20 {
+            0..5 => 170_000,
+            _ => compute_loaded_latency_us(index, interval_us, 30_000),
+        });
+        assert!(max_ms < min_ms * 3 / 2, "min_ms {min_ms}, max_ms {max_ms}");
     }
 
     #[test]
