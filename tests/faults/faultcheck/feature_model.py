@@ -30,6 +30,7 @@ def copy_account_states(ledger: LedgerModel) -> dict[int, Struct]:
             "family": account_id if account.parent is None else account.parent,
             "trading_keys": frozenset(account.trading_keys),
             "revoked_keys": account.revoked_keys,
+            "cancel_after_closure_us": account.cancel_after_closure_us,
             "available": account.available.copy(),
             "locked": account.locked.copy(),
             "resolved_debits": account.resolved_debits.copy(),
@@ -89,6 +90,11 @@ class FeatureModel(MatchingModel):
         for market in self.markets.values():
             market.auction_ends_at = None
             market.start_auction(None)
+        for account, state in (
+            self.states.get(self.settlement_height, {}).get("accounts", {}).items()
+        ):
+            if timeout_us := state["cancel_after_closure_us"]:
+                self.cancel_triggers[account] = self.log_time + timeout_us
 
     def apply_changes(self, height: int) -> None:
         for market_id, name, value in self.states[height]["changes"]:
@@ -249,9 +255,11 @@ class FeatureModel(MatchingModel):
         asset, atoms = self.get_order_units(market_id, is_sell=order.is_sell)
         old_amount = market.compute_reserved(order.account, is_sell=order.is_sell)
         orders, market.orders = market.orders, [row for row in market.orders if row is not replaced]
-        amount = order.quantity_lots * (1 if order.is_sell else order.price_ticks)
-        if order.max_value is not None:
-            amount = min(amount, order.max_value // (order.price_ticks if order.is_sell else 1))
+        lots = order.quantity_lots
+        if order.max_value is not None:  # The most lots that the amount could trade.
+            ask_ticks = None if order.is_sell else market.get_best_price(is_sell=True)
+            lots = min(lots, order.max_value // min(order.price_ticks, ask_ticks or 2**64))
+        amount = lots if order.is_sell else min(lots * order.price_ticks, order.max_value or 2**64)
         if partner := order.partner:
             partner_amount = partner.quantity_lots * (1 if order.is_sell else partner.price_ticks)
             amount = max(0, amount - partner_amount)

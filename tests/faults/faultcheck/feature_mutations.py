@@ -169,6 +169,14 @@ def list_order_twice(history: History) -> Change:
     return page, {"orders": page["orders"] * 2}
 
 
+@expect_feature_violation("order_history")
+def count_void_fill(history: History) -> Change:
+    record = find_call(history, "order scan", lambda row: row["body"]["orders"])["body"]["orders"][
+        0
+    ]
+    return record, {"status": None, "filled_lots": int(record["filled_lots"]) + 21}
+
+
 @expect_feature_violation("statements")
 def omit_statement_row(history: History) -> Change:
     page = find_call(history, "statement", lambda row: row["body"]["rows"])["body"]

@@ -138,6 +138,8 @@ class FeatureWorkload:
         await self.client.submit_operations(parent, Variant("EnableAutomaticLock"))
         for name in SUBACCOUNT_NAMES:
             await self.client.submit_operations(parent, Variant("CreateSubaccount", {"name": name}))
+        setting = {"timeout_us": self.random.randint(SECOND_US, 8 * SECOND_US)}
+        await self.client.submit_operations(parent, Variant("SetCancelAfterClosure", setting))
         subaccounts: list[Struct] = []
         while len(subaccounts) < len(SUBACCOUNT_NAMES):
             fields = {"account": parent.account_id, "min_height": self.client.height}

@@ -29,6 +29,7 @@ class AccountModel:
     has_had_automatic_lock: bool = False
     parent: int | None = None
     name: str = ""
+    cancel_after_closure_us: int | None = None
     # What final receipts of any outcome state as debits, by (book_generation, asset).
     resolved_debits: Counter[tuple[int, int]] = field(default_factory=Counter)
 
@@ -177,6 +178,8 @@ class LedgerModel:
             least_deadline = self.clock + self.parameters["receipt_ttl_us"]
             account.lock_deadline = max(fields["lock_deadline"], least_deadline)
             account.has_automatic_lock = False
+        elif name == "SetCancelAfterClosure":
+            account.cancel_after_closure_us = fields["timeout_us"]
         elif name == "AddTradingKey":
             account.trading_keys.add(fields["public_key"])
         elif name == "RevokeTradingKey":

@@ -193,7 +193,8 @@ class MarketModel(BookModel[FeatureOrder]):
         if self.is_trading():
             self.match_order(order)
         is_limited = self.limit_price(order) != order.price_ticks
-        must_wait = order.trigger and (is_limited or not self.is_trading())
+        is_interrupted = order.time_in_force == "Ioc" and not self.is_trading()
+        must_wait = order.trigger and (is_limited or is_interrupted)
         order.state = "Triggered" if must_wait else "Resting"
         if order.time_in_force == "Ioc" and order.quantity_lots and not must_wait:
             self.pull_reference(order)
@@ -268,6 +269,7 @@ class MarketModel(BookModel[FeatureOrder]):
         queues: list[tuple[str, Callable[[], FeatureOrder | None]]] = []
         for is_sell in (False, True):
             stops = [row for row in waiting if row.is_sell == is_sell]
+            stops.sort(key=lambda row: (row.trigger or {})["price_ticks"], reverse=is_sell)
             queues.append(("a retry", partial(next, filter(self.is_open, stops), None)))
         for direction in DIRECTIONS:
             queues.append(("volume", partial(next, self.iterate_completed_stops(direction), None)))
@@ -296,7 +298,9 @@ class MarketModel(BookModel[FeatureOrder]):
             quote_ticks, sign = (bid, -1) if is_sell else (ask, 1)
             if quote_ticks and sign * (quote_ticks - edge_ticks) > 0:
                 targets.append(quote_ticks)
-        return targets[0] if len(targets) == 1 else clamp_price(self.reference_ticks, bid, ask)
+        price_ticks = clamp_price(self.reference_ticks, bid, ask)
+        is_pulled = len(targets) == 1 and price_ticks == self.reference_ticks
+        return targets[0] if is_pulled else price_ticks
 
     def drift_reference(self) -> None:
         price_ticks = self.reference_ticks
@@ -334,7 +338,7 @@ class MarketModel(BookModel[FeatureOrder]):
             self.queue_fill(self.fills[index])
             self.counts["auction fill"] += 1
         self.reference_ticks, self.auction_ends_at = price_ticks, None
-        self.window_ticks = price_ticks
+        self.window_ticks, self.is_retry_due = price_ticks, True
 
     def create_auction_view(self) -> Struct | None:
         """End a copy of the auction, to find its indicative price and volume."""
@@ -374,12 +378,11 @@ class MarketModel(BookModel[FeatureOrder]):
             self.end_auction()
 
     def end_block(self, *, is_settlement_behind: bool) -> None:
-        if self.is_trading() and not is_settlement_behind:
+        if not is_settlement_behind:
             self.fire_stops()
-            self.is_retry_due = False
         if not is_settlement_behind or not self.is_trading():
             self.uncounted_volumes.clear()
-            self.checked_directions = []
+            self.checked_directions, self.is_retry_due = [], False
 
     def compute_reserved(self, account: int, *, is_sell: bool) -> int:
         """Return lots for the sells, and ticks times lots for the buys."""

@@ -212,6 +212,19 @@ def iterate_record_errors(model: FeatureModel, account: int, record: Struct) -> 
         yield f"{record}, expected {order}"
 
 
+def iterate_void_errors(history: History) -> Iterator[str]:
+    """In the last scan, no order counts a void fill."""
+    final_lots: Counter[tuple[int, int]] = Counter()
+    for row in list_final_fills(history):
+        for key in (row.fill[:2], row.fill[2:4]):
+            final_lots[key] += row.fill.quantity_lots
+    for event in history.list_http_calls("order scan"):
+        for record in event["body"]["orders"]:
+            key = event["body"]["account"], int(record["client_order_id"])
+            if int(record["filled_lots"]) > final_lots[key]:
+                yield f"{event['node']}: {record}, but {final_lots[key]} lots are final"
+
+
 def check_order_history(history: History) -> Iterator[str]:
     """Closed orders have the model's fills, and each order outside a gap has one record."""
     if not history.setup["feature_markets"]:
@@ -222,6 +235,7 @@ def check_order_history(history: History) -> Iterator[str]:
         for record in event["body"]["orders"]:
             for error in iterate_record_errors(model, event["body"]["account"], record):
                 yield f"{event['node']}: {error}"
+    yield from iterate_void_errors(history)
     for (node, account), events in groupby(
         pages, lambda row: (row["node"], row["body"]["account"])
     ):

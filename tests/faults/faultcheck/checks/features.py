@@ -167,7 +167,7 @@ def check_account_settings(history: History) -> Iterator[str]:
             parent = account_id if account.parent is None else account.parent
             members = [(key, row) for key, row in model.accounts.items() if row.parent == parent]
             expected = {
-                "cancel_after_closure_us": None,
+                "cancel_after_closure_us": account.cancel_after_closure_us,
                 "has_automatic_lock": account.has_automatic_lock,
                 "parent": account.parent,
                 "subaccounts": [{"account": key, "name": row.name} for key, row in members],
