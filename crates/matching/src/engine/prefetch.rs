@@ -4,7 +4,7 @@
 //! 300 ns, but 10 to 20 ns among many others. So each link of each chain has a loop of its own over the
 //! whole group. See `journal/engine-memory-layout.md`.
 
-use bexley_types::{AccountId, Action, NewOrder, Request, prefetch_address, prefetch_value};
+use bexley_types::{AccountId, Action, NewOrder, Request, prefetch_value};
 
 use super::MatchingEngine;
 use crate::book::{BookPrefetcher, MatchEvent, Order, OrderUse};
@@ -14,11 +14,11 @@ const GROUP_ACTION_COUNT: usize = 64;
 
 /// One block's progress.
 #[derive(Default)]
-pub(super) struct Prefetcher {
+pub(super) struct Prefetcher<'a> {
     /// The index of the next group's first request.
     end_index: usize,
     /// The group's actions that name an order.
-    actions: Vec<(AccountId, Action)>,
+    actions: Vec<(AccountId, &'a Action)>,
     books: BookPrefetcher,
 }
 
@@ -38,11 +38,11 @@ impl MatchingEngine {
 
     /// Precedes the execution of `requests[index]`.
     #[inline]
-    pub(super) fn prefetch_requests(
+    pub(super) fn prefetch_requests<'a>(
         &self,
-        requests: &[&Request],
+        requests: &[&'a Request],
         index: usize,
-        prefetcher: &mut Prefetcher,
+        prefetcher: &mut Prefetcher<'a>,
     ) {
         if index == prefetcher.end_index {
             prefetcher.end_index += self.prefetch_group(&requests[index..], prefetcher);
@@ -51,7 +51,11 @@ impl MatchingEngine {
 
     /// Loads the memory of the first few of `requests`, and returns their count.
     #[inline(never)]
-    fn prefetch_group(&self, requests: &[&Request], prefetcher: &mut Prefetcher) -> usize {
+    fn prefetch_group<'a>(
+        &self,
+        requests: &[&'a Request],
+        prefetcher: &mut Prefetcher<'a>,
+    ) -> usize {
         let mut action_count = 0;
         let is_in_group = |request: &&&Request| {
             let previous_count = action_count;
@@ -71,7 +75,7 @@ impl MatchingEngine {
                     if !action.is_cancel() {
                         ledger.prefetch_lock(account);
                     }
-                    actions.push((account, *action));
+                    actions.push((account, action));
                 }
             }
         }
@@ -80,8 +84,7 @@ impl MatchingEngine {
             prefetch_value(*request);
         }
         for request in later.iter().take(group.len()) {
-            prefetch_address(request.actions.as_ptr());
-            prefetch_value(request.actions.as_ptr().wrapping_add(1));
+            prefetch_value(request.actions.as_ptr().cast::<[Action; 2]>());
         }
         actions.iter().for_each(|(account, action)| self.prefetch_action(books, *account, action));
         self.books
