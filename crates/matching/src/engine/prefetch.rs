@@ -84,7 +84,7 @@ impl MatchingEngine {
             prefetch_value(*request);
         }
         for request in later.iter().take(group.len()) {
-            prefetch_value(request.actions.as_ptr().cast::<[Action; 2]>());
+            request.prefetch_actions();
         }
         actions.iter().for_each(|(account, action)| self.prefetch_action(books, *account, action));
         self.books
