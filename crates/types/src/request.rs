@@ -78,9 +78,7 @@ wire_types! {
 
 framed_enum! {
     first_framed = Session;
-    /// The tag comes first, so every variant without options lies within `Action::PLAIN_BYTES`.
     #[derive(Copy)]
-    #[repr(u8)]
     pub enum Action {
         Place(NewOrder),
         /// `quantity_lots` is the new remaining quantity, whatever has filled in the meantime.
@@ -144,8 +142,6 @@ impl Action {
     /// From rules version 3, an `AmendTotal` with this `price_ticks` keeps the order's price and
     /// queue position. It gets `InvalidQuantity` unless it lowers the total.
     pub const KEEP_PRICE_TICKS: u64 = 0;
-
-    const PLAIN_BYTES: usize = align_of::<NewOrder>() + size_of::<NewOrder>();
 
     /// Returns a `Place` unless `options` has one.
     pub fn create_placement(order: NewOrder, options: OrderOptions) -> Self {
@@ -223,15 +219,6 @@ impl Action {
 }
 
 impl Request {
-    /// Starts loading the first action and the session header, without the options of an order.
-    #[inline(always)]
-    pub fn prefetch_actions(&self) {
-        for index in 0..2 {
-            let address = self.actions.as_ptr().wrapping_add(index);
-            crate::prefetch_value(address.cast::<[u64; Action::PLAIN_BYTES / 8]>());
-        }
-    }
-
     pub fn create_signing_message(&self, chain_id: &ChainId) -> SigningMessage {
         SigningMessage::new(SigningDomain::Request, chain_id, self)
     }

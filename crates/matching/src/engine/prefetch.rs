@@ -4,7 +4,7 @@
 //! 300 ns, but 10 to 20 ns among many others. So each link of each chain has a loop of its own over the
 //! whole group. See `journal/engine-memory-layout.md`.
 
-use bexley_types::{AccountId, Action, NewOrder, Request, prefetch_value};
+use bexley_types::{AccountId, Action, NewOrder, Request, prefetch_address, prefetch_value};
 
 use super::MatchingEngine;
 use crate::book::{BookPrefetcher, MatchEvent, Order, OrderUse};
@@ -14,11 +14,11 @@ const GROUP_ACTION_COUNT: usize = 64;
 
 /// One block's progress.
 #[derive(Default)]
-pub(super) struct Prefetcher<'a> {
+pub(super) struct Prefetcher {
     /// The index of the next group's first request.
     end_index: usize,
     /// The group's actions that name an order.
-    actions: Vec<(AccountId, &'a Action)>,
+    actions: Vec<(AccountId, Action)>,
     books: BookPrefetcher,
 }
 
@@ -38,11 +38,11 @@ impl MatchingEngine {
 
     /// Precedes the execution of `requests[index]`.
     #[inline]
-    pub(super) fn prefetch_requests<'a>(
+    pub(super) fn prefetch_requests(
         &self,
-        requests: &[&'a Request],
+        requests: &[&Request],
         index: usize,
-        prefetcher: &mut Prefetcher<'a>,
+        prefetcher: &mut Prefetcher,
     ) {
         if index == prefetcher.end_index {
             prefetcher.end_index += self.prefetch_group(&requests[index..], prefetcher);
@@ -51,11 +51,7 @@ impl MatchingEngine {
 
     /// Loads the memory of the first few of `requests`, and returns their count.
     #[inline(never)]
-    fn prefetch_group<'a>(
-        &self,
-        requests: &[&'a Request],
-        prefetcher: &mut Prefetcher<'a>,
-    ) -> usize {
+    fn prefetch_group(&self, requests: &[&Request], prefetcher: &mut Prefetcher) -> usize {
         let mut action_count = 0;
         let is_in_group = |request: &&&Request| {
             let previous_count = action_count;
@@ -75,7 +71,7 @@ impl MatchingEngine {
                     if !action.is_cancel() {
                         ledger.prefetch_lock(account);
                     }
-                    actions.push((account, action));
+                    actions.push((account, *action));
                 }
             }
         }
@@ -84,7 +80,8 @@ impl MatchingEngine {
             prefetch_value(*request);
         }
         for request in later.iter().take(group.len()) {
-            request.prefetch_actions();
+            prefetch_address(request.actions.as_ptr());
+            prefetch_value(request.actions.as_ptr().wrapping_add(1));
         }
         actions.iter().for_each(|(account, action)| self.prefetch_action(books, *account, action));
         self.books

@@ -151,11 +151,11 @@ impl MatchingEngine {
     }
 
     /// `requests` are the whole block's, so that prefetching continues across its small batches.
-    fn execute_group<'a>(
+    fn execute_group(
         &mut self,
-        (requests, indexes): (&[&'a Request], Range<usize>),
+        (requests, indexes): (&[&Request], Range<usize>),
         group: &mut RequestGroup,
-        prefetcher: &mut Prefetcher<'a>,
+        prefetcher: &mut Prefetcher,
         results: &mut PayloadResults,
     ) {
         let first_result_index = results.get_action_results().len();

@@ -19,7 +19,7 @@ use std::{
     },
 };
 
-use bexley_types::{Action, ActionResult, RequestBatch, SignedRequest};
+use bexley_types::{Action, ActionResult, RequestBatch, SignedRequest, prefetch_value};
 
 use super::{Admission, Sequencer, SequencerContext, get_key_prefix, get_record_key};
 use crate::{
@@ -137,7 +137,7 @@ impl Stage {
     fn prefetch_requests(&self, requests: &[SignedRequest]) {
         let requests = requests.iter().map(|signed| &signed.request);
         for request in requests.clone() {
-            request.prefetch_actions();
+            prefetch_value(request.actions.as_ptr().cast::<[Action; 2]>());
             self.sequencer.prefetch_admission(&self.context, request);
         }
         self.sequencer.sessions.prefetch_requests(requests);
