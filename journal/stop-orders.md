@@ -89,3 +89,37 @@ Three runs of a Python script against a local cluster of 4 matchers and 4 valida
 | A stop, a list or a replacement | 19.2 to 21.0, 8.2 to 9.0, and 8.0 to 9.4 ms |
 | 100,000 stops of 50 accounts: from the triggering order until all have filled | 3.7, 0.93 and 0.84 s |
 | The median ack in another market: before; meanwhile (20 to 43 samples) | 28, 7.3 and 6.3 ms; 52, 13 and 13 ms |
+
+## The cost again, on an idle machine
+
+The baseline is `f5edb03f7`, the last commit without stops, automatic locks, sub-accounts and auctions, with the two unrelated speedups `dc8220585` and `94aad1310` applied. The replays are those above, on an idle
+32-core virtual machine without performance counters. All digests are equal.
+
+Nine alternating runs **without** link-time optimization gave 854 (780 to 1,043) against 952 (836 to 1,056) ns for `quote-heavy`, and 1,386 (1,299 to 1,476) against 1,514 (1,397 to 1,691) for `fill-heavy`: 11% and 9%.
+That is not the shipped build, which has thin link-time optimization. With it, four binaries ran side by side 20 times. The change is the geometric mean of each round's ratio, with its standard error.
+
+| ns per action: median (range), and change | `quote-heavy` | `fill-heavy` |
+|---|--:|--:|
+| Baseline | 967 (863 to 1,371) | 1,423 (1,276 to 1,744) |
+| With all features (kept) | 995 (885 to 1,348); 4.6 ± 2.0% | 1,435 (1,338 to 1,669); 0.2 ± 1.5% |
+| "Prefetch the whole first action of a request, and copy none" | 1,022 (910 to 1,384); 7.0 ± 2.1% | 1,460 (1,321 to 1,670); 1.6 ± 1.4% |
+| Also "Put an action's tag first, and prefetch no options" | 1,030 (903 to 1,152); 5.7 ± 2.0% | 1,467 (1,376 to 1,730); 2.9 ± 1.5% |
+
+So `fill-heavy` is within 3%, and `quote-heavy` is probably not: its medians differ by 2.9%, and its paired ratios by 4.6%.
+
+My guess was a cache miss: an action now spans two lines, and the engine prefetched only the first. Both variants remove that miss, neither gained anything, and the next commit removes them. A profile shows no single cause either.
+Boxing the options and shrinking an order to 104 bytes were not tried. Telling 3% from 4.6% on this machine would take about 200 rounds.
+
+## 100,000 stops in a crash
+
+`scripts/stop-benchmark` replays `crash` for 30 s at 60,000 actions/s, which is 150,000 for its 10 s of selling. It had 4 matchers, 4 validators, a gateway, 200,000 accounts and 300 markets, on one shared 32-core machine at a raised priority,
+without link-time optimization. Fifty accounts hold 100,000 stops of one lot, at one trigger in the busiest market. Each pair of runs has a new seed, and their order alternates.
+
+| ms, three runs | Without stops | With them |
+|---|--:|--:|
+| Order to final, p99 | 89, 71, 66 | 80, 75, 85 |
+| Order to final, p50 | 47, 46, 46 | 49, 49, 52 |
+| Ack, p99 | 41, 30, 27 | 36, 37, 45 |
+| From the first stop's fill to the last one's, for one account | | 925, 923, 983 |
+
+Every stop fired, every action had an ack, and every audit passed. The budget spreads the stops over about 200 blocks, so nothing needed a fix. The run was not repeated with 1,000 validators.
