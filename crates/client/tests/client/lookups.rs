@@ -162,7 +162,7 @@ async fn reports_no_earlier_order_for_a_request_that_reused_its_id() {
             while client.submit_request(signed.clone()).await != Err(SubmitError::Timeout) {}
         })
         .await;
-        cluster.update(|state| state.acked_requests = vec![(0, AccountId(0), 1)]);
+        cluster.update(|state| state.executed_request_ids = Some(vec![1]));
         assert_eq!(client.find_order(AccountId(0), ClientOrderId(0)).await, Ok(expected));
     }
 }
@@ -189,7 +189,7 @@ async fn reports_the_order_of_another_attempt_with_the_same_id() {
             })
             .await;
         }
-        cluster.update(|state| state.acked_requests = vec![(0, AccountId(0), 1)]);
+        cluster.update(|state| state.executed_request_ids = Some(vec![1]));
         assert_eq!(client.find_order(AccountId(0), ClientOrderId(0)).await, Ok(Some(view)));
     }
 }
@@ -220,14 +220,14 @@ async fn reports_no_earlier_order_after_several_unanswered_attempts() {
     for request_id in [1, 2] {
         submit_unanswered_order(&client, request_id, 0).await;
     }
-    cluster.update(|state| state.acked_requests.clear());
+    cluster.update(|state| state.executed_request_ids = Some(Vec::new()));
     for _ in 0..2 {
         assert_eq!(client.find_order(AccountId(0), ClientOrderId(0)).await, Ok(None));
     }
     for request_id in [3, 4] {
         submit_unanswered_order(&client, request_id, 0).await;
     }
-    cluster.update(|state| state.acked_requests = vec![(0, AccountId(0), 3)]);
+    cluster.update(|state| state.executed_request_ids = Some(vec![3]));
     let unfilled_ioc = Ok(ActionEffect::Order(OrderEffect::default()));
     for result in [Err(ActionError::SettlementBacklog), unfilled_ioc] {
         cluster.update(|state| state.retained_results = vec![result]);
@@ -250,7 +250,7 @@ async fn start_with_closed_order(status: OrderStatus, filled_lots: u64) -> (Mock
 async fn a_late_lookup_neither_reports_nor_denies_an_excluded_order() {
     let (cluster, client) = start_with_closed_order(OrderStatus::Filled, 1).await;
     submit_unanswered_order(&client, 1, 0).await;
-    cluster.update(|state| state.acked_requests.clear());
+    cluster.update(|state| state.executed_request_ids = Some(Vec::new()));
     assert_eq!(client.find_order(AccountId(0), ClientOrderId(0)).await, Ok(None));
     // By now, another client may have placed an equal order.
     cluster.update(|state| state.clock_lead_s = 3_600);
@@ -267,11 +267,11 @@ async fn a_late_lookup_neither_reports_nor_denies_an_excluded_order() {
 async fn a_closed_order_does_not_decide_a_forgotten_attempt() {
     let (cluster, client) = start_with_closed_order(OrderStatus::Filled, 1).await;
     submit_unanswered_order(&client, 1, 3_600 * SECOND_US).await;
-    cluster.update(|state| state.acked_requests.clear());
+    cluster.update(|state| state.executed_request_ids = Some(Vec::new()));
     let result = client.find_order(AccountId(0), ClientOrderId(0)).await;
     assert!(matches!(result, Err(ClientError::OrderOutcomeUnknown { .. })), "{result:?}");
     submit_unanswered_order(&client, 2, 0).await;
-    cluster.update(|state| state.acked_requests = vec![(0, AccountId(0), 2)]);
+    cluster.update(|state| state.executed_request_ids = Some(vec![2]));
     let effect = OrderEffect { filled_lots: 1, ..OrderEffect::default() };
     cluster.update(|state| state.retained_results = vec![Ok(ActionEffect::Order(effect))]);
     let expected = cluster.read(|state| state.order);
@@ -305,7 +305,7 @@ async fn an_order_is_not_excluded_after_an_unanswered_amend_has_executed() {
         submit_unanswered_action(&client, amend, 1, 0).await;
         submit_unanswered_order(&client, 2, 0).await;
         cluster.update(|state| {
-            state.acked_requests = vec![(0, AccountId(0), 1)];
+            state.executed_request_ids = Some(vec![1]);
             state.retained_results = vec![Ok(ActionEffect::Order(OrderEffect::default()))];
         });
         let result = client.find_order(AccountId(0), client_order_id).await;
@@ -313,7 +313,7 @@ async fn an_order_is_not_excluded_after_an_unanswered_amend_has_executed() {
         let failure = Err(ActionError::OrderNotResting { client_order_id });
         cluster.update(|state| match has_failed {
             true => state.retained_results = vec![failure],
-            false => state.acked_requests.clear(),
+            false => state.executed_request_ids = Some(Vec::new()),
         });
         assert_eq!(client.find_order(AccountId(0), client_order_id).await, Ok(None));
     }
@@ -347,7 +347,7 @@ async fn a_late_ack_does_not_decide_a_later_attempt() {
     submit_unanswered_order(&client, 2, 0).await;
     cluster.set_fault(MATCHERS, Fault::None);
     limit_time(submit_first(None)).await;
-    cluster.update(|state| state.acked_requests = vec![(0, AccountId(0), 1)]);
+    cluster.update(|state| state.executed_request_ids = Some(vec![1]));
     assert_eq!(client.find_order(AccountId(0), ClientOrderId(0)).await, Ok(None));
 }
 
@@ -361,7 +361,7 @@ async fn find_after_self_trade_retry(
     cluster.update(|state| state.order_effect = Some(OrderEffect::default()));
     create_trader_of(&cluster, &client, AccountId(0)).place_order(create_order(0)).await.unwrap();
     cluster.update(|state| {
-        state.acked_requests = Vec::from_iter(first_effect.map(|_| (0, AccountId(0), 1)));
+        state.executed_request_ids = Some(Vec::from_iter(first_effect.map(|_| 1)));
         state.retained_results = Vec::from_iter(first_effect.map(|it| Ok(ActionEffect::Order(it))));
     });
     Ok(client.find_order(AccountId(0), ClientOrderId(0)).await?.map(|view| view.status))
@@ -389,7 +389,7 @@ async fn a_rejected_retry_does_not_decide_a_forgotten_attempt() {
     let order = create_order(0);
     let view = OrderView { order, status: OrderStatus::Rejected, filled_lots: 0, resting_lots: 0 };
     cluster.update(|state| state.order = Some(view));
-    cluster.update(|state| state.acked_requests = vec![(0, AccountId(0), 2)]);
+    cluster.update(|state| state.executed_request_ids = Some(vec![2]));
     let result = client.find_order(AccountId(0), ClientOrderId(0)).await;
     assert!(matches!(result, Err(ClientError::OrderOutcomeUnknown { .. })), "{result:?}");
 }

@@ -109,6 +109,8 @@ pub struct ClusterState {
     pub blocks: Vec<Arc<SettlementBlock>>,
     /// The node, account and `request_id` of each acked attempt, in order.
     pub acked_requests: Vec<(usize, AccountId, u64)>,
+    /// Lookups report these instead of `acked_requests`, which an attempt can join after its call's timeout.
+    pub executed_request_ids: Option<Vec<u64>>,
     /// The node, account and `request_id` of each attempt that a node put in the log.
     logged_requests: BTreeSet<(usize, AccountId, u64)>,
     refused_request_ids: BTreeSet<u64>,
@@ -177,6 +179,7 @@ impl ClusterState {
             faults: vec![Fault::None; ALL_NODES.len()],
             blocks: Vec::new(),
             acked_requests: Vec::new(),
+            executed_request_ids: None,
             logged_requests: BTreeSet::new(),
             refused_request_ids: BTreeSet::new(),
             block_source: None,
@@ -298,6 +301,13 @@ impl ClusterState {
         FinalHeader { header, proof: FinalityProof { descendants: Vec::new(), certificate } }
     }
 
+    fn has_executed(&self, request_id: u64) -> bool {
+        match &self.executed_request_ids {
+            Some(ids) => ids.contains(&request_id),
+            None => self.acked_requests.iter().any(|it| it.2 == request_id),
+        }
+    }
+
     fn create_response(&mut self, node: usize, query: Query) -> Option<Response> {
         let ledger = &self.chain.ledger;
         Some(match query {
@@ -353,7 +363,7 @@ impl ClusterState {
                 }
             }
             Query::GetRequestAck(request) => {
-                let is_acked = self.acked_requests.iter().any(|it| it.2 == request.request_id);
+                let is_acked = self.has_executed(request.request_id);
                 let ack = RequestAck {
                     log_height: ACK_LOG_HEIGHT,
                     results: self.retained_results.clone(),
@@ -364,7 +374,7 @@ impl ClusterState {
                 }
             }
             Query::GetRequestStatus { request } => {
-                let is_acked = self.acked_requests.iter().any(|it| it.2 == request.request_id);
+                let is_acked = self.has_executed(request.request_id);
                 let ack = RequestAck {
                     log_height: ACK_LOG_HEIGHT,
                     results: self.retained_results.clone(),
