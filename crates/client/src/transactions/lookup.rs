@@ -150,7 +150,9 @@ impl Client {
         height: BlockHeight,
     ) -> Option<Decision> {
         let find = |block: &Block| {
-            self.directory.recent_blocks.insert_block(block);
+            if !block.get_transactions().is_empty() {
+                self.directory.recent_blocks.insert_block(block);
+            }
             find_decision(transaction, block)
         };
         let (end, duration) =

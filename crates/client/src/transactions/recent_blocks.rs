@@ -52,7 +52,7 @@ impl RecentBlocks {
 
     pub(super) fn insert_block(&self, block: &Block) {
         let (cache, height) = (&mut *self.cache.lock(), block.get_header().height);
-        if block.get_transactions().is_empty() || cache.blocks.contains_key(&height) {
+        if cache.blocks.contains_key(&height) {
             return;
         }
         cache.blocks.insert(height, block.clone());

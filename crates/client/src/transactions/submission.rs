@@ -31,6 +31,8 @@ const MAX_FETCHED_BLOCK_COUNT: u64 = 64;
 /// A call waits for the fetch in progress and for its own. With one `attempt_timeout` for both, each
 /// waiting call would start a fetch just before its timeout, and none would finish.
 const MAX_AWAITED_FETCH_COUNT: u32 = 3;
+/// Over 6 s of a pipelined chain.
+const MAX_SEARCHED_BLOCK_COUNT: usize = 256;
 const UNPROVEN_OUTCOME: ClientError =
     ClientError::UnexpectedResponse { expected: "an outcome in a final block" };
 
@@ -102,10 +104,8 @@ impl Client {
     ) -> Result<Answer, ClientError> {
         let Submission { transaction, min_height, refusals, .. } = submission;
         // Another transaction may have fetched the block of an attempt that timed out.
-        if let Some(decision) = self.directory.recent_blocks.find_decision(transaction)
-            && self.is_credible(decision.height, min_height.next())
-        {
-            return Ok(Answer::Decided(decision.into()));
+        if let Some(answer) = self.find_cached_answer(submission) {
+            return Ok(answer);
         }
         let attempt_timeout = self.directory.options.attempt_timeout;
         let read_height =
@@ -124,9 +124,18 @@ impl Client {
             Ok(height) => Some(*height),
             Err(error) => error.get_first_height(),
         };
+        let timeout = attempt_timeout.saturating_mul(MAX_AWAITED_FETCH_COUNT);
+        // An unanswered attempt has probably used the sequence. Collecting further refusals would take a
+        // second each, and move the client's other transactions to another validator each time.
+        if matches!(response, Err(TransactionError::SequenceUsed { .. }))
+            && submission.sent_count.load(Relaxed) as usize > refusals.lock().len() + 1
+            && let Ok(answer) =
+                node.run_with_timeout(timeout, self.search_new_blocks(&node, submission)).await
+        {
+            return Ok(answer);
+        }
         let mut result = Err(UNPROVEN_OUTCOME);
         if let Some(height) = claimed_height {
-            let timeout = attempt_timeout.saturating_mul(MAX_AWAITED_FETCH_COUNT);
             let block = node.run_with_timeout(timeout, self.fetch_block(&node, height)).await;
             result = block.and_then(|block| {
                 let decision =
@@ -145,6 +154,30 @@ impl Client {
         } else {
             result
         }
+    }
+
+    fn find_cached_answer(&self, submission: &Submission<'_>) -> Option<Answer> {
+        let decision = self.directory.recent_blocks.find_decision(submission.transaction)?;
+        self.is_credible(decision.height, submission.min_height.next())
+            .then(|| Answer::Decided(decision.into()))
+    }
+
+    /// Searches the blocks from the call's start to the height that `node` has claimed.
+    async fn search_new_blocks(
+        &self,
+        node: &NodeConnection,
+        submission: &Submission<'_>,
+    ) -> Result<Answer, ClientError> {
+        let last_height = node.read_claimed_height(BlockHeight(0)).await?;
+        for height in
+            (submission.min_height.next().0..=last_height.0).take(MAX_SEARCHED_BLOCK_COUNT)
+        {
+            self.fetch_block(node, BlockHeight(height)).await?;
+            if let Some(answer) = self.find_cached_answer(submission) {
+                return Ok(answer);
+            }
+        }
+        Err(UNPROVEN_OUTCOME)
     }
 
     /// Returns the height that `node` claims for the transaction's block, or its refusal.

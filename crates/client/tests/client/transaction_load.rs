@@ -103,6 +103,17 @@ async fn a_slow_download_of_blocks_causes_no_second_attempt() {
 }
 
 #[tokio::test]
+async fn one_refusal_leads_to_the_outcome_of_an_unanswered_attempt() {
+    let cluster = MockCluster::start().await;
+    let client = connect_quiet_client(&cluster, ClientOptions::default()).await;
+    let transfer = create_transfers(&cluster, 1).remove(0);
+    cluster.set_fault(VALIDATORS, Fault::CrashesAfterTransaction);
+    let success = limit_time(client.submit_transaction(transfer)).await.unwrap();
+    assert_eq!(success.height.0, 1);
+    assert_eq!(cluster.read(|state| state.transaction_attempt_count), 2);
+}
+
+#[tokio::test]
 async fn transactions_whose_answers_were_lost_share_their_searches() {
     let cluster = MockCluster::start().await;
     let client = connect_quiet_client(&cluster, ClientOptions::default()).await;
