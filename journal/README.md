@@ -82,6 +82,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [near-leaders](near-leaders.md) | Leaders from the matchers' region, and how voters end an omission |
 | [wide-area-failover](wide-area-failover.md) | What a failed leader costs across regions |
 | [pipelined-blocks](pipelined-blocks.md) | Votes ahead of the notarization, their model checks, and the leaderless alternative |
+| [saturated-leaders](saturated-leaders.md) | Why validators on saturated cores refused honest leaders |
 | [delay-based-pacing](delay-based-pacing.md) | The block interval across regions follows the committee's queueing delay |
 | [packets-per-validator](packets-per-validator.md) | What a packet costs on shared machines, and idle links' keepalives |
 | [block-cost-across-regions](block-cost-across-regions.md) | A block's CPU time on a quarter core, and the cuts that do not pay |

@@ -73,3 +73,31 @@ A fill waits 10 ms for its batch to close, and then half an interval. A proposal
 
 It gains about 5 ms. But every block then races its last batch, and in the simulator all validators pulled one although no node was faulty. A margin for that would leave about 2 ms, so it was removed.
 It may pay together with [batches of 40 ms](packets-per-validator.md), whose wait it would cancel.
+
+## The ratio was too low for one shared machine
+
+With this pacer, [the emulation got slower](where-the-time-goes.md#one-machine-got-slower), all of it in the ack. There, 100 validators and 4 matchers keep 27 of 32 cores busy. These runs on an idle machine without IFMA
+last 48 s, span a checkpoint, and have no audit. They took turns within two series, whose variants were local edits of `a0badca9`. A star marks a run whose cores waited over 20 s in all for the host.
+
+| ms, p50 / p99 | Order to final | Ack | Blocks/s |
+|---|---|---|--:|
+| A ratio of 3, as before | 305 / 483; 307 / 586; 317 / 700* | 60 / 173; 60 / 218; 64 / 367* | 15 to 17 |
+| An interval of at least 65 ms | 279 / 418; 283 / 475 | 38 / 122; 41 / 157 | 14 |
+| Batches of 20 ms instead of 10 | 287 / 410 | 36 / 109 | 16 |
+| The validators' nice value raised by 5 | 289 / 426; 305 / 453* | 33 / 104; 38 / 102* | 13 to 14 |
+| The same, with at least 45 ms | 295 / 1,319* | 37 / 901* | 14 |
+| A ratio of 3, with the floor below | 305 / 498 | 63 / 183 | 18 |
+| A ratio of 5, with the floor | 293 / 385; 311 / 643* | 54 / 116; 60 / 313* | 14 to 17 |
+| **A ratio of 7, with the floor** | **274 / 373**; 295 / 465* | 37 / 95; 45 / 144* | 12 to 15 |
+
+So the cause is the pacer, and not the order path's threads. Three starred runs also refused 15,000 to 148,000 orders, all in the warm-up: one each with the ratios 3, 5 and 7.
+
+**The controller saw too little of the delay.** Under a lasting load, the 5th percentile was 171 ms, against about 163 for idle blocks on another machine, so it probably includes a part of the delay. And the matchers' wait for the same cores is in no signal. So the interval
+wandered between 42 and 87 ms, and each visit to its low end saturated the machine. The cost of a longer interval is linear and small, and that of a shorter one is steep. In the one-server model, a ratio of 7 costs 3 ms, and an idle committee stays at the lower limit.
+
+**Wrong guess.** I expected a limit cycle, in which a few undelayed blocks collapse the interval. So the interval now falls quickly only to *the floor*, the lower quartile of its recent values. In a model, that narrows its range from 25 to 127 ms to
+64 to 85. On the machine, the floor alone gained nothing, and I did not run the ratio of 7 without it. A median as the floor, and the quartile of the 128 blocks that these runs used, both kept the simulator slow for too long after a partition. `85c6b0fc` uses 256.
+
+A lower priority for the validators helps the ack as much, but only where they share a machine with matchers, so I did not adopt it.
+
+**The p99 is the checkpoint's.** In most runs, the worst seconds are the two to four after its start: the ack's p99 rises from about 65 to 170 ms, and the machine needs one or two more cores. The paced scan lasts longer than that, so the cause is probably the copies after the capture.

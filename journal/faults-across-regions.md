@@ -48,3 +48,12 @@ Fills then take about half of the CPU time, and the profile is flat.
 
 **With 1,000 validators, the matchers are the first limit.** In a run before this change, their four cores lost 21% to the host. The ack's p99 reached 2.9 s within three seconds of the crash, and 36,001 requests were refused, so there is no final p99. The slowest
 blocks were committed after 0.9 s. The change has not run there.
+
+**What settlement adds to a crash.** These are two unaudited runs of 35 s with 100 validators, at 60,000 actions a second before the crash, on a shared machine with IFMA. The pacer's ratio was 5.
+
+| Validators' cores | Order to final, p50 / p99 ms | A second's final p99, less its ack p99: calm; in the crash | p99 of the `finalize` stage |
+|---|---|---|--:|
+| Any of 32 | 295 / 473 | 215; 260 to 315, and 404 in its first second | 315 |
+| 12, which matchers could also use | The matchers refused 168,870 orders | 240; 510 to 540 | 500 |
+
+So settlement adds 50 to 100 ms with spare cores, and about 300 without them. The first second is probably the worst because the pacer needs ten blocks to slow down. The seconds of delay were again in the ack. I changed nothing for this.

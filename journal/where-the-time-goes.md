@@ -276,4 +276,4 @@ Three alternating 60 s runs of each commit, with 100 validators in five emulated
 | Settlement blocks a second | 15 to 16 | 19 to 21 |
 
 **The median is 35 ms worse, and all of that is the ack.** No run meets 290 / 400. I have not found the cause. My guess is that the pacer, which sees only the validators' queueing delay, takes cores from the matchers that share this machine. The
-order path's new threads are the other candidate. A run with a fixed settlement interval of 65 ms would tell them apart.
+order path's new threads are the other candidate. A run with a fixed settlement interval of 65 ms would tell them apart. [It was the pacer](delay-based-pacing.md#the-ratio-was-too-low-for-one-shared-machine).
