@@ -101,3 +101,8 @@ The orders do, and the disks keep 12 GB free. This is one run of `342bce89`, wit
 
 Most seconds had a final p99 of 450 to 700 ms. **One machine in Virginia ran out of memory** in the peak: its validators grew from 1,140 to 1,500 MiB, finality stopped for 5.3 s, and the kernel killed one. The other machines' validators ended near 1,250 MiB.
 Virginia's two machines hold every near leader here, and were 1% to 4% idle.
+
+## The whole layout
+
+**Question for the cluster.** The rehearsal's stall came from memory, and a validator now needs 180 MiB less. With 1,000 validators, only two of a machine's eight store each checkpoint. Does the final code meet the target on the whole layout? And does it
+lose no acked fill, and recover within 30 s, when Frankfurt is cut off and three matchers die in the peak? Only the layout itself, with 494 cores, answers that.
