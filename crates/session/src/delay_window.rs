@@ -14,8 +14,9 @@ const MIN_OVERLOADED_REQUEST_COUNT: usize = 128;
 const OVERLOAD_MEMORY: Duration = Duration::from_secs(3);
 /// Above the queueing delay of a busy order log, so that a matcher's own queue does not run empty.
 const DELAY_TARGET: Duration = Duration::from_millis(120);
-/// A request spends about three block intervals in the log, so a slow log needs a longer target.
-const TARGET_BLOCK_COUNT: u32 = 6;
+/// A request spends about three block intervals in the log, so a slow log needs a longer target. With
+/// six, the clients of an overloaded fast log overflowed the matchers' queues.
+const TARGET_BLOCK_COUNT: u32 = 4;
 /// Well below the time for which a matcher queues a request.
 const MAX_DELAY_TARGET: Duration = Duration::from_millis(600);
 /// The block interval is a mean over at least this long.
@@ -93,7 +94,7 @@ mod tests {
     #[test]
     fn the_target_follows_slow_blocks_and_not_a_queue_or_an_idle_log() {
         for (block_interval_ms, latency_ms, expected_count) in
-            [(10, 900, 120), (50, 150, 300), (250, 750, 600), (1_000, 10, 120)]
+            [(10, 900, 120), (50, 150, 200), (250, 750, 600), (1_000, 10, 120)]
         {
             let count = simulate_window(block_interval_ms, latency_ms);
             assert!(
