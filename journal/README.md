@@ -155,6 +155,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [ten-thousand-markets](ten-thousand-markets.md) | Split chunks, no cost for an idle market, paged reads and bulk listings |
 | [transactions-at-the-peak](transactions-at-the-peak.md) | Batched admission, conflicts with pre-executed batches, and the limits across regions |
 | [transaction-bundles](transaction-bundles.md) | 5,000 transactions a second across regions, without slowing the proposals |
+| [transactions-on-busy-cores](transactions-on-busy-cores.md) | Why transactions failed on saturated validators: starved admission, empty first blocks and repeated copies |
 | [checkpoint-pacing](checkpoint-pacing.md) | How checkpoints are kept from delaying trading |
 | [checkpoint-publication](checkpoint-publication.md) | Why late scans cost views, and the reports that a leader now waits for |
 | [owner-keys-on-disk](owner-keys-on-disk.md) | A validator's owner keys in a file, with fingerprints in memory |
