@@ -234,7 +234,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [money-review](money-review.md) | Two model reviews of the code that guards money |
 | [design-review](design-review.md) | A model review of layout, names and duplication |
 | [feature-review](feature-review.md) | A model review of where the features after 0.1.0 meet |
-| [reader-trial](reader-trial.md) | A model follows the bot and launch tutorials, and what stopped it |
+| [reader-trial](reader-trial.md) | Models follow the bot and launch tutorials and add an order flag, and what stopped them |
 | [unexplained-failures](unexplained-failures.md) | Attempts to repeat failures whose cause was unknown |
 | [cost-of-rules-version-4](cost-of-rules-version-4.md) | What sessions and the order history cost, and what the transaction backoff gained |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes of 0.3.0 cost on the order path |
