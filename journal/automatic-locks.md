@@ -62,3 +62,19 @@ extracts. A node can omit a receipt from an extract, so `Void`, and any wait bey
 
 The ledger's model, the pre-execution comparison and the reference matcher have further seeds with these operations, and with outages around a period's end. With the wrong conflict set for a payment that arrives locked, the
 pre-execution comparison failed. [subaccounts.md](subaccounts.md#cost) has the cost of both features.
+
+## A million accounts in a minute
+
+`examples/onboarding` of `bexley-bench` starts 16,667 accounts a second, spread over 10 million. Each enables its lock, waits for the matchers, and sends an order. `peak` ran beside it at 150,000 actions/s, with 4 matchers and
+4 validators on a 32-core machine that other work shared, and with the data in RAM. Both runs spanned a checkpoint. Neither was audited.
+
+| p99 of the median second; of the worst, ms | Run 1 | Run 2, with no idle core |
+|---|--:|--:|
+| From an account's start to its order's ack | 192; 433 | 295; 2,102 |
+| The other orders meanwhile | 105; 187 | 122; 561 |
+| The other orders afterwards, median | 69 | 69 |
+
+All 1,000,000 accounts started in both, and no other order was refused, so there was no stall to fix. Run 1 lost one validator to [my memory limit](owner-keys-on-disk.md#result). The validators gained about 110 MiB, and 160 during the scan.
+
+**My first harness failed.** It called `Trader::enable_automatic_lock` for each account, which reads the nonce from several validators and polls every matcher. With 16 clients in one process, the validators refused 12,000 reads a second as
+`Overloaded`, and it did not finish. The example signs nonce 0, and shares one wait for each block. So the figures omit those reads, and four validators cannot serve them for 16,667 accounts a second from 16 connections.

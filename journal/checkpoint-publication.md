@@ -42,6 +42,7 @@ After three delays it publishes anyway, so lost reports cannot stop the pruning.
 ## Result
 
 In `a_leader_publishes_a_root_only_after_a_quorum_has_scanned`, two of four scans are 4 and 8 s late, on either chain. No view is skipped, and the root follows the first of them.
+Without the wait, its first case skips 18 views.
 
 ## Twelve separate matchers
 

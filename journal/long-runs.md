@@ -42,6 +42,10 @@ Two old and two new validators in one cluster, for 35 minutes at an offered 40,0
 
 From minute 10 on, the new validator's 21 MiB match the snapshot's growth of 17. The archive still varies with its history moves. The purges' effect on latency was not measured.
 
+## A second attempt
+
+`a0badca9` ran the same load on the same kind of machine, at a load average of 400. I stopped it after 12 minutes, because 30% of the actions had no ack. **A valid hour needs a machine of its own, and has not run.**
+
 ## With 10 million accounts
 
 In the [three runs](recovery-at-ten-million-accounts.md#three-runs) of `peak` at 150,000 actions/s, the peak resident MiB were:
@@ -53,4 +57,4 @@ In the [three runs](recovery-at-ten-million-accounts.md#three-runs) of `peak` at
 | 3 | 1,041; 1,038 to 1,062 | 1,103; 1,119 to 1,148 |
 
 **So 1,100 MiB holds for two minutes of `peak`, and not for five.** A ledger that was just restored after four minutes takes about 1,050 by itself, because buyers keep gaining balances. Only the 305 MiB of owner keys
-could make room. A matcher needs 5.4 to 5.9 GiB, and 6.5 after a state sync, which keeps the old state until the new one is loaded.
+could make room, and [later did](owner-keys-on-disk.md). A matcher needs 5.4 to 5.9 GiB, and 6.5 after a state sync, which keeps the old state until the new one is loaded.

@@ -12,9 +12,9 @@ Keys do not compress, but a validator needs one only for a transaction, an accou
 | Option | Resident MiB saved | Verdict |
 |---|--:|---|
 | Map a file | 0 | Not built. Each fault maps 64 KiB, so a scan or a second of transactions maps it all again. |
-| Read each key from a file, as the commit "Move a validator's oldest owner keys to a file" does | 241 | Rejected in review. With a warm page cache it only moves the memory out of the statistic. With a cold one, any sender makes the execution thread wait for the disk. |
+| Read each key from a file (`abb25d746`) | 241 | Rejected in review. With a warm page cache it only moves the memory out of the statistic. With a cold one, any sender makes the execution thread wait for the disk. |
 | Keep the first 16 bytes | 120 | Not built. It needs no secret, but 10 million targets lower a forgery to 2^105 attempts offline, and it saves less. |
-| **A file, and 8 bytes of a keyed hash** | **181** | Chosen |
+| **A file, and 8 bytes of a keyed hash** (`85d193315`) | **181** | Chosen |
 
 A transaction names its signer's key, and a deposit its recipient's. So the ledger only compares, and a match also supplies the key for the digest of the nonce's write. The hash is SipHash with a random key of the process.
 A forgery needs about 2^64 transactions, and convinces one validator, whose state then differs from the final block's.
