@@ -59,6 +59,10 @@ With six block intervals, the clients overfilled the matchers' queues: one match
 
 I first compared these builds with an LTO build of `a0badca9`, which acked 3.8 to 4.3 million at 216 to 274 ms, and so believed that I had lost a quarter of the throughput. An LTO build with the threshold of 90% (`342bce89`) acked 5.49 million at 188 ms, once.
 
+The LTO builds of `a0badca9` and `1d76991b` then alternated three times at 900,000/s, while other work raised the machine's load average to 800. Cancel p99 was 8,290, 516 and 639 ms before, and 6,160, 326 and 4,162 after. `bench`'s own send lag p99 was 0.1 to 8.2 s, so **these runs show nothing**.
+
+`cascade` with ten million accounts and 10,000 markets ran once with each of them, for 24 s of which 15 were busy, without a checkpoint or an audit. Neither refused an action, and cancel p99 was 26 ms before and 24 after. [Its earlier refusals](sdk-under-overload.md) were on a machine without IFMA, where I did not repeat it.
+
 ## On twelve machines
 
 Eight-core virtual machines with IFMA, one run each. The later commits also have [the change for lagging matchers](lagging-matchers.md), a threshold of 90% and six block intervals, and **ran on other hosts**, which took less from `fill-heavy`. So these runs do not separate the causes.
@@ -76,4 +80,4 @@ Five minutes of `peak` on `342bce89` refused nothing, with 32 / 84 ms. **The tar
 - **A longer executor queue** (`ee9b0ca90`). A matcher stops voting with four unexecuted blocks, so I expected twelve to hide slow machines' stalls. In the model with four of them, cancel p99 fell from 264 to 228 ms, and refusals rose from 0 to 24,713. On one machine it was 299 against 272.
 - **A multiple of the latency without load** as the target. A matcher that is busy from its start knows only its lowest sample, and that is the same on quiet and noisy hosts.
 - **Voting without signature checks once f + 1 others have voted.** It would spare a slow matcher about 40% of its work. But four Byzantine matchers could then pass a forged order, which takes nine today.
-- A log whose empty views take 5 to 130 ms still refuses 13% at half of its capacity in the queue model, with the cap of 260 ms. With 5 to 90 ms it refuses nothing, and that is the test.
+- A log whose empty views take 5 to 130 ms still refuses 12% at half of its capacity in the queue model, with the cap of 260 ms. With 5 to 90 ms it refuses nothing, and that is the test.

@@ -14,4 +14,4 @@ A block is *late* if its age on arrival exceeds the stream's lowest by 100 ms, w
 - **Only time spent waiting counts** toward the next comparison, 100 ms at first and up to 1.6 s. So a slow reader does not move, and a replay of old blocks has no late block.
 - **Two subscriptions at once** would hide a slow node entirely, and double every client's download. That was not built.
 
-A node that is late by a constant time from a stream's first block is not detected. The subscription to certified receipts and the other languages' clients did not change.
+A test with mock nodes shows the move. I did not measure it on a cluster. A node that is late by a constant time from a stream's first block is not detected. The subscription to certified receipts and the other languages' clients did not change.
