@@ -101,3 +101,12 @@ wandered between 42 and 87 ms, and each visit to its low end saturated the machi
 A lower priority for the validators helps the ack as much, but only where they share a machine with matchers, so I did not adopt it.
 
 **The p99 is the checkpoint's.** In most runs, the worst seconds are the two to four after its start: the ack's p99 rises from about 65 to 170 ms, and the machine needs one or two more cores. The paced scan lasts longer than that, so the cause is probably the copies after the capture.
+
+**The cost.** A higher ratio also amplifies a delay that fewer blocks do not remove. These audited runs of 25 to 30 s took turns on a machine with IFMA and spare cores. They had priority there, but several hundred other threads were runnable.
+
+| | Order to final, p50 / p99 ms | Mean wait for a proposal, ms | Blocks/s |
+|---|---|---|---|
+| `a0badca9`, a ratio of 3 | 238 / 287; 251 / 358 | 16; 18 | 31; 27 |
+| `1d76991b`, a ratio of 7 | 317 / 434; 287 / 463; 248 / 348 | 54; 49; 28 | 10; 10; 19 |
+
+So on a noisy machine, each fill waits 10 to 35 ms longer, with no gain. I saw this only after the code was final, and did not measure an idle machine with IFMA. The controller cannot tell that noise from its own load.

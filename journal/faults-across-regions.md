@@ -57,3 +57,8 @@ blocks were committed after 0.9 s. The change has not run there.
 | 12, which matchers could also use | The matchers refused 168,870 orders | 240; 510 to 540 | 500 |
 
 So settlement adds 50 to 100 ms with spare cores, and about 300 without them. The first second is probably the worst because the pacer needs ten blocks to slow down. The seconds of delay were again in the ack. I changed nothing for this.
+
+## Frankfurt's return, with the slower pacer
+
+Two audited runs of 45 s after `85c6b0fc`, on 20 cores of a shared machine with IFMA and with the data in memory, refused no order. The worst second's p99 was 705 and 520 ms, both after the return. The machine without IFMA, where
+orders had been refused, did not run this again, so the refusals are not shown to be fixed.
