@@ -47,6 +47,9 @@ A symbol's countdown cancelled the adapter's orders in every symbol, because a s
 The lead is a quarter of the countdown, and at most 1 s. It must cover two round trips, because the switch may move only after the cancels' acks. If it does not, every symbol is cancelled, as before.
 A bot that renews within the lead loses that symbol's orders early. So the adapter does nothing while it has no order in another symbol.
 
+The first version removed the countdown with its early cancel, so an order in the last second outlived it; a tester found that. The symbol now refuses orders until the end or a renewal. Holding them instead would delay every
+later order of other symbols. An order holds a read lock from that check until it is queued, so the cancels follow it.
+
 ## Traps
 
 - `Session::add_header` raises an expiry that has passed to the sequence. That would execute an order after its `recvWindow`, so the adapter rejects such a request itself.

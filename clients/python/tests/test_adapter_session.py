@@ -108,6 +108,30 @@ def test_countdown_of_a_symbol_spares_the_others_unless_the_adapter_is_down(clus
     wait_for_bids(adapter, [])
 
 
+def test_no_order_enters_between_a_symbols_early_cancel_and_its_countdowns_end(cluster, adapter):
+    restart_with_timeout(adapter, 0)
+    other_market = next(cluster.unused_markets)
+    other_symbol = f"COIN{other_market}/USD"
+    place_bid(adapter, 10)
+    adapter.exchange.create_order(other_symbol, "limit", "buy", 1, 10)
+    wait_until(lambda: cluster.client.get_book(other_market).bids)
+    start_s = time.monotonic()
+    countdown = {"symbol": other_symbol.replace("/", ""), "countdownTime": 4000}
+    adapter.exchange.fapiprivate_post_countdowncancelall(countdown)
+    wait_until(lambda: not cluster.client.get_book(other_market).bids)
+
+    def is_order_accepted():
+        try:
+            return adapter.exchange.create_order(other_symbol, "limit", "buy", 1, 9)
+        except ccxt.BaseError as error:
+            if "countdown is ending" not in str(error):
+                raise
+            return False
+
+    wait_until(is_order_accepted)
+    assert time.monotonic() - start_s > 3.8
+
+
 def test_matchers_refuse_an_order_without_the_switch(cluster, adapter):
     """A command in the adapter's session removes the switch, as a forced closure does."""
     restart_with_timeout(adapter, 3600)

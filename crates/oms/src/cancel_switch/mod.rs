@@ -20,7 +20,7 @@ use futures_util::future::try_join_all;
 use schedule::{Observation, Renewal, RenewalInput, Schedule, Target};
 pub use state::CancelSwitch;
 use state::SCHEDULE_KEY;
-pub use symbols::end_symbol_countdowns;
+pub use symbols::{QuotePermit, acquire_quote_permit, end_symbol_countdowns};
 use tokio::time::{sleep, timeout};
 
 use crate::{
@@ -186,7 +186,7 @@ pub async fn set_countdown(
         let mut schedule = manager.switch.schedule.lock();
         let input = read_renewal_input(&manager);
         schedule.renew_with_countdown(&input);
-        let (previous, trigger_us) = schedule.start_countdown(name, end_us, expires_at_us);
+        let (previous, trigger_us) = schedule.start_countdown(name.clone(), end_us, expires_at_us);
         (previous, submit_trigger(&manager, &mut schedule, input.target, trigger_us, expires_at_us))
     };
     let result = outcome.await;
@@ -198,6 +198,9 @@ pub async fn set_countdown(
             Err(_) => schedule.revert_countdown(previous),
         }
         manager.orders.set_metadata(SCHEDULE_KEY, &*schedule);
+    }
+    if result.is_ok() {
+        manager.switch.ending_countdowns.write().await.retain(|_, (symbol, _)| *symbol != name);
     }
     manager.orders.sync_to_disk().await;
     result

@@ -216,22 +216,22 @@ impl Schedule {
         }
     }
 
-    /// Returns the names of the countdowns that end within their lead, unless a change is unresolved.
+    /// Returns the names and ends of the countdowns that end within their lead, unless a change is unresolved.
     pub fn list_ending_countdowns(
         &self,
         now_us: u64,
         get_lead_us: impl Fn(&str) -> u64,
-    ) -> Vec<String> {
+    ) -> BTreeMap<String, u64> {
         let can_change = self.pending_countdown.is_none() && !self.has_countdown_ended(now_us);
         (self.named_deadlines_us.iter())
             .filter(|(name, end_us)| can_change && **end_us <= now_us + get_lead_us(name))
-            .map(|(name, _)| name.clone())
+            .map(|(name, end_us)| (name.clone(), *end_us))
             .collect()
     }
 
     /// Their orders are cancelled, so the next renewal is due, and postpones or removes the trigger.
-    pub fn remove_countdowns(&mut self, names: &[String]) {
-        self.named_deadlines_us.retain(|name, _| !names.contains(name));
+    pub fn remove_countdowns(&mut self, ends_us: &BTreeMap<String, u64>) {
+        self.named_deadlines_us.retain(|name, _| !ends_us.contains_key(name));
         (self.armed_target, self.has_failed_request) = (None, true);
     }
 

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use super::schedule::Schedule;
+use super::{schedule::Schedule, symbols::EndingCountdowns};
 use crate::{
     error::OrderResult,
     orders::{OrderStore, StoreResult},
@@ -22,6 +22,8 @@ pub struct CancelSwitch {
     pub(super) renewal_outcome: watch::Sender<OrderResult<()>>,
     /// By name, as last requested. It is held for the whole of each change to a countdown.
     pub(super) countdown_durations_us: tokio::sync::Mutex<BTreeMap<String, u64>>,
+    /// An order holds it from its check until it is queued, so a countdown's cancels follow that order.
+    pub(super) ending_countdowns: tokio::sync::RwLock<EndingCountdowns>,
     /// This machine's time at the gateway's last healthy answer.
     pub(super) last_answer_us: Mutex<u64>,
 }
@@ -34,6 +36,7 @@ impl CancelSwitch {
             schedule: Schedule::restore(stored).into(),
             renewal_outcome: watch::Sender::new(Ok(())),
             countdown_durations_us: Default::default(),
+            ending_countdowns: Default::default(),
             last_answer_us: get_time_us().into(),
         })
     }

@@ -2,19 +2,42 @@
 //!
 //! The matchers' switch cancels in every symbol. So shortly before a countdown ends, the adapter cancels
 //! that symbol's orders itself, and only then postpones the switch. If it fails, the switch fires on time.
+//! Nothing would cancel a later order, so the symbol accepts none until the countdown's end or renewal.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bexley_types::SECOND_US;
-use tokio::time::sleep;
+use tokio::{sync::RwLockReadGuard, time::sleep};
 
 use super::{MIN_POLL_INTERVAL, SCHEDULE_KEY, cancel_own_quotes, renew_switch};
-use crate::{error::OrderResult, manager::SharedManager};
+use crate::{
+    error::{OrderError, OrderResult},
+    manager::{OrderManager, SharedManager},
+};
 
 /// It has to cover two round trips to the matchers.
 const MAX_LEAD_US: u64 = SECOND_US;
 /// The lead of a short countdown is its duration divided by this.
 const LEAD_DIVISOR: u64 = 4;
+
+/// By market: the name and the end of the last countdown whose orders the adapter has cancelled.
+pub type EndingCountdowns = BTreeMap<u16, (String, u64)>;
+/// No countdown cancels its orders while this exists.
+pub type QuotePermit<'a> = RwLockReadGuard<'a, EndingCountdowns>;
+
+/// The caller keeps the permit until it has queued its order in `market`.
+pub async fn acquire_quote_permit(
+    manager: &OrderManager,
+    market: u16,
+) -> OrderResult<QuotePermit<'_>> {
+    let permit = manager.switch.ending_countdowns.read().await;
+    match permit.get(&market) {
+        Some((_, end_us)) if manager.client.get_log_time().0 <= *end_us => Err(OrderError::Busy(
+            "The symbol's countdown is ending, and the order was not sent.".into(),
+        )),
+        _ => Ok(permit),
+    }
+}
 
 pub async fn end_symbol_countdowns(manager: SharedManager) {
     loop {
@@ -32,14 +55,18 @@ async fn end_due_countdowns(manager: &SharedManager) -> OrderResult<()> {
     };
     let now_us = manager.client.get_log_time().0;
     let symbols = manager.switch.schedule.lock().list_ending_countdowns(now_us, get_lead_us);
-    let mut markets = BTreeSet::new();
-    for symbol in &symbols {
-        markets.extend(manager.get_catalog().find_pair_listings(symbol)?.iter().map(|it| it.id));
+    let mut ending = EndingCountdowns::new();
+    for (symbol, end_us) in &symbols {
+        for listing in manager.get_catalog().find_pair_listings(symbol)?.iter() {
+            ending.insert(listing.id, (symbol.clone(), *end_us));
+        }
     }
+    let markets = BTreeSet::from_iter(ending.keys().copied());
     // Without an order to spare, the switch does the same at the exact time.
     if symbols.is_empty() || !manager.orders.has_own_quotes_outside(&markets) {
         return Ok(());
     }
+    manager.switch.ending_countdowns.write().await.extend(ending);
     let envelope = manager.submitter.create_envelope(now_us + MAX_LEAD_US);
     cancel_own_quotes(manager, envelope, |market| markets.contains(&market)).await?;
     {

@@ -154,7 +154,7 @@ async fn replace_atomically(
 ) -> OrderResult<Replacement> {
     slot.let_cancels_pass();
     let prepared = order.prepare_order(manager, &slot, expires_at_us, Some(target.key)).await;
-    let (record, envelope) = match raise_ambiguous(prepared)? {
+    let (record, envelope, permit) = match raise_ambiguous(prepared)? {
         Ok(prepared) => prepared,
         Err(error) => {
             let outcome = submit_cancel(manager, target, false, expires_at_us);
@@ -168,7 +168,7 @@ async fn replace_atomically(
     let _guard = manager.unanswered_orders.read().await;
     let actions = std::iter::once(replacement).chain(iter_cancels(target, false)).collect();
     let outcome = manager.submitter.submit_actions(actions, envelope);
-    drop(slot);
+    drop((slot, permit));
     let ack = outcome.await;
     let cancel_result = select_result(&ack, 0).or_else(|_| select_result(&ack, 1));
     let placement = raise_ambiguous(record_result(manager, &record, select_result(&ack, 0)))?;

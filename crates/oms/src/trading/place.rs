@@ -11,7 +11,7 @@ use tokio::time::timeout;
 
 use super::market_order::{find_band_edge, has_quote_limit, is_within_cap, resolve_market_order};
 use crate::{
-    cancel_switch::wait_for_switch,
+    cancel_switch::{QuotePermit, acquire_quote_permit, wait_for_switch},
     catalog::Listing,
     error::{OrderError, OrderResult},
     manager::{OrderManager, SharedManager},
@@ -65,31 +65,34 @@ impl OrderRequest {
         expires_at_us: u64,
         replaced_key: Option<OrderKey>,
     ) -> OrderResult<(OrderKey, u64)> {
-        let (record, envelope) =
+        let (record, envelope, permit) =
             self.prepare_order(manager, &slot, expires_at_us, replaced_key).await?;
         let _guard = manager.unanswered_orders.read().await;
         let outcome =
             manager.submitter.submit_action(self.create_action(&record, None, None), envelope);
-        drop(slot);
+        drop((slot, permit));
         record_result(manager, &record, outcome.await)
     }
 
     /// Stores the order, and waits until it may be sent.
-    pub(super) async fn prepare_order(
+    pub(super) async fn prepare_order<'a>(
         &self,
-        manager: &SharedManager,
+        manager: &'a SharedManager,
         slot: &Slot,
         expires_at_us: u64,
         replaced_key: Option<OrderKey>,
-    ) -> OrderResult<(OrderRecord, Envelope)> {
+    ) -> OrderResult<(OrderRecord, Envelope, Option<QuotePermit<'a>>)> {
         let (record, mut envelope) =
             self.store_order(manager, slot, expires_at_us, replaced_key, None).await?;
         let key = record.key;
         manager.orders.sync_to_disk().await;
         slot.wait_for_predecessors().await;
+        let mut permit = None;
         if record.is_own_quote() {
             let trigger_us = wait_for_switch(manager, envelope).await;
             let trigger_us = trigger_us.map_err(|error| record_failure(manager, key, error))?;
+            let acquired = acquire_quote_permit(manager, key.0).await;
+            permit = Some(acquired.map_err(|error| record_failure(manager, key, error))?);
             envelope.requires_switch = trigger_us.is_some();
             // The order must not execute after its switch has fired.
             if let Some(trigger_us) = trigger_us.filter(|time_us| *time_us < expires_at_us) {
@@ -97,7 +100,7 @@ impl OrderRequest {
                 manager.orders.update_record(key, |it| it.lookup_time_us = Some(trigger_us))?;
             }
         }
-        Ok((record, envelope))
+        Ok((record, envelope, permit))
     }
 
     /// A stop or an order of a list must outlive the adapter, so it is outside the session and its switch.
