@@ -35,6 +35,35 @@ so this says nothing about a million new locks.
 | Three threads read and check chunks ahead of the restore, and four sort the owner index (`09d7a4203`) | A validator's restore, 4.3 s to 2.2 and 1.8; a matcher's order log, 8.7 s to 5.9 and 5.5. The two were not timed apart. A start's peak memory rose by 25 MiB. |
 | One local snapshot for a matcher that shares its disk (`e2cb9ba4b`) | `A` fell from 65 to 49 s. **Removed again** by `488b57245`, because [that disk was already the limit](snapshot-disk-load.md). |
 
+## Three later runs
+
+A large state now gets two local snapshots in an interval instead of one, which lowers the worst `A` from 44 to 34 s while the disk keeps up. That became affordable with [scans that yield to votes](snapshot-disk-load.md#yielding-to-votes).
+With `c = 0.42`, which a profile of a catch-up gave, the formula yields 40 s instead of 48. That profile was flat after `prefetch_group`, so I did not try to lower `c`.
+
+These builds also have [the leader's wait](checkpoint-publication.md) and [the file of owner keys](owner-keys-on-disk.md), so no run isolates one change.
+
+| | 4: `520b7586`, 300 s | 5: the same | 6: `9d016ffa`, 180 s |
+|---|--:|--:|--:|
+| Machine | Idle, one disk, no IFMA | The same, on another host | A load average of 700, data in RAM |
+| Time that the virtual CPUs waited for the host, s | 4,891 | 66 | |
+| Refused | 33% | **0** | 3.6% |
+| Audit | Passed | Not run | Not run |
+| Killed matcher: loaded; replayed; voting, s | 7.4; 50; not within 106 | 5.6; 14.1; **27.9** | 5.8; 9.1; 22.0 |
+| Wiped validator votes, s | 33.1 | **20.3** | |
+| Wiped matcher | Installed after 82 s; not voting when the load ended | | |
+| Validators' resident MiB at the end; peak | 967 to 1,092; 1,225 | 942 to 1,061; **1,096** | 833 to 845; 985 |
+| Final p99 before the faults: median second; worst, ms | Misses | 98; 299 | 288; misses |
+
+**Only run 5 is valid, and its kill was not the worst case.** A local snapshot had just been stored, so `A` was about 23 s. Later in that run, a congested disk stretched a scan to 40 s and suppressed the local snapshots. `A` then exceeds 60 s, and the
+formula gives over 55. So 45 s holds only while the disk keeps up. A seventh run, of a wiped matcher, exhausted the shared machine's memory. **Nothing was built for the wiped matcher, and it has no new valid figure.**
+
+**The worst second is still 3.1 times the median one, against a target of 2.** That second, the 6th, came while `bench` was still signing ahead; from the 18th to the fault, the worst was 174 ms. After the faults, the scans caused seconds of 350 to 712 ms.
+The disk alternated: for 15 to 30 s it took 600 to 690 MB/s with syncs of 1 ms and a p99 of 85 ms, and then about 430 MB/s with syncs of 6 to 16 ms, although the scans had slowed to under half. The logs alone write 245 MB/s.
+So eight nodes exceed that disk, and the second local snapshot adds to it. What would end the conflict between the two targets is an incremental snapshot: owner keys and retained records that the previous one already holds are about two thirds of its bytes.
+
+Before these, three runs of 100 s were to compare yielding scans with the old ones. The host took 4 to 13 cores, each second's p99 followed that, and 9 to 30% of the actions were refused. **So the gain of yielding is not measured.** `bench` also signed ahead on
+every core for the first 20 s of the load, for which the script now leaves time.
+
 ## Not built
 
 - **Downloading the ledger once.** An order log snapshot embeds a ledger, half of its 2.2 GB, and a wiped matcher first downloads another. That costs 4 to 9 s of its 70. The two are of different heights, and a matcher trusts the order log's

@@ -35,7 +35,7 @@ Chunks of 26 KB, one busy core, from a generated ledger of 10 million accounts a
 With `f642d8d84`, in the third run, the files had 0.45 and 0.90 GB. Digests and downloads still use the raw chunks. A node compresses only once its `chain_id` file makes older releases refuse the directory.
 
 **It costs CPU time:** an order log snapshot took about 7 s of the background thread instead of about 3, with writes to a RAM disk included. Three local snapshots a minute then kept that thread half busy, and finished too late to bring `A` below 38 s.
-So a local scan now takes a second for each 150 MB, up to a quarter of the interval, and the next starts after twice that time. A state of 2.2 GB gets one. That rule (`a1934edd4`) came after the runs.
+So a local scan now takes a second for each 150 MB, up to a quarter of the interval, and the next starts after twice that time. A state of 2.2 GB gets one. That rule (`a1934edd4`) came after the runs. It later became two.
 
 ## Yielding to votes
 
@@ -56,7 +56,7 @@ measure that layout again.
 | 2, with reused files and one local snapshot | 13.6 | The disk: syncs of 30 to 150 ms during each scan |
 | 3, with compression and three matchers in RAM | Refusals in half of the seconds | The cores, with a contended host: no sync took over 25 ms. In the last 40 s, after `bench` had signed everything, the p99 was 68 to 128 ms; no checkpoint started then. |
 
-**Wrong guess: deletion was the cause.** Reuse removed it, and the second run was worse, with more bytes. Still to measure: the final code on one disk, and on separate machines.
+**Wrong guess: deletion was the cause.** Reuse removed it, and the second run was worse, with more bytes. [Later runs](recovery-at-ten-million-accounts.md#three-later-runs) reached 3.1.
 
 Eight validators on three cores need about 15 core-seconds for a checkpoint, by arithmetic, within 16 s and at nice 15. In run 1, a starved scan took 45 s. A voter without the root withholds its vote, so such machines need a quarter of their time idle,
 or a longer `checkpoint_delay_us`.
