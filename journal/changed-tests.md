@@ -209,3 +209,9 @@ The [promise check](promise-check.md) extended the fault test's models in place.
 - `program_payments` counted every owner's operation but a lock as a payment. It now counts transfers and withdrawals, which were the only others.
 
 An independent model reviewed the change before it landed.
+
+## The ledger's age under rules version 3
+
+`e997485b` replaced the model's copy of `LedgerAge` by the lease, also for version 3, where it then used the plain age of the last settlement block. The two differ only in a stall of about half the receipt TTL.
+An upgrade run on a starved machine had one: the model expected `SettlementBacklog` for an order that executed, and then reported 2,653 violations. The model again has the
+rule of release 0.3.3's own model, for version 3 only. The same recorded history then has none of them.

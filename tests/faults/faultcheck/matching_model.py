@@ -17,6 +17,8 @@ MAX_REQUEST_LIFETIME_US = 60 * SECOND_US
 CANCEL_ACTIONS = ("Cancel", "CancelAll", "FenceAccount", "SuspendKey", *SCHEDULE_ACTIONS)
 FIRST_RULES_VERSION_WITH_LEASE = FIRST_RULES_VERSION_WITH_SESSIONS = 4
 DEFAULT_LEASE_US = 10 * SECOND_US
+RULES_VERSION_WITH_LEDGER_AGE = 3
+MAX_AGE_WINDOW_US = 5_000_000
 
 
 def compute_lease_us(history: History) -> int:
@@ -52,6 +54,7 @@ class MatchingModel:
         self.first_generation = history.setup["ledger"]["book_generation"]
         # The log time of this generation's newest batch that has come back, if one is recorded.
         self.renewed_at: int | None = None
+        self.ledger_age: tuple[int, int, int] | None = None
         for ledger in replay_ledger(history):
             self.ledger_states[ledger.height] = {
                 "rules_version": get_rules_version(history, ledger.height),
@@ -87,6 +90,30 @@ class MatchingModel:
             if name == "Requests":
                 for request in decode_requests(payload):
                     self.apply_request(request)
+        for height in range(self.settlement_height, self.settlement_height + embedded_count):
+            self.update_ledger_age(height)
+
+    def update_ledger_age(self, parent_height: int) -> None:
+        """Applies the embedded settlement block after `parent_height`, as rules version 3 does."""
+        if parent_height not in self.ledger_states:  # The record starts after genesis.
+            return
+        if self.ledger_states[parent_height + 1]["rules_version"] != RULES_VERSION_WITH_LEDGER_AGE:
+            return
+        now, parent_time = self.log_time, self.ledger_states[parent_height]["timestamp"]
+        time = self.ledger_states[parent_height + 1]["timestamp"]
+        initial_age = min(parent_time, now), parent_time, now
+        current_at, start_time, started_at = self.ledger_age or initial_age
+        current_at = min(current_at + time - parent_time, now)
+        period_us = min(self.parameters["receipt_ttl_us"] // 4, MAX_AGE_WINDOW_US)
+        if now // period_us != started_at // period_us:
+            if now - started_at > period_us // 2:
+                speed_percent = (time - start_time) * 100 // (now - started_at)
+                if 150 <= speed_percent <= 250:
+                    current_at = now
+                elif 33 <= speed_percent <= 300:
+                    current_at = max(current_at, min(time, now))
+            start_time, started_at = time, now
+        self.ledger_age = current_at, start_time, started_at
 
     def fire_cancel_triggers(self) -> None:
         for account, trigger_at in list(self.cancel_triggers.items()):
@@ -120,7 +147,7 @@ class MatchingModel:
 
     def start_generation(self, book_generation: int) -> None:
         self.book_generation, self.unresolved_batches = book_generation, []
-        self.renewed_at = None
+        self.renewed_at = self.ledger_age = None
         self.sessions.clear()
         self.fences.clear()
         self.books = {market: BookModel() for market in self.books}
@@ -138,7 +165,8 @@ class MatchingModel:
     def is_ledger_too_old(self) -> bool:
         """This predicts acks from the manual's rule. `check_freshness` judges that rule."""
         if self.get_ledger_state()["rules_version"] < FIRST_RULES_VERSION_WITH_LEASE:
-            age_us = self.log_time - self.get_ledger_state()["timestamp"]
+            timestamp = self.get_ledger_state()["timestamp"]
+            age_us = self.log_time - (self.ledger_age[0] if self.ledger_age else timestamp)
             return bool(age_us > self.parameters["receipt_ttl_us"] // 2)
         if self.renewed_at is None:  # The first generation's last renewal precedes the record.
             return bool(self.book_generation > self.first_generation)
