@@ -277,3 +277,8 @@ Three alternating 60 s runs of each commit, with 100 validators in five emulated
 
 **The median is 35 ms worse, and all of that is the ack.** No run meets 290 / 400. I have not found the cause. My guess is that the pacer, which sees only the validators' queueing delay, takes cores from the matchers that share this machine. The
 order path's new threads are the other candidate. A run with a fixed settlement interval of 65 ms would tell them apart. [It was the pacer](delay-based-pacing.md#the-ratio-was-too-low-for-one-shared-machine).
+
+## The final code with 1,000 validators
+
+**Question for the cluster.** The pacer's ratio changed after the only run that met 420 / 600, and on one machine the new ratio both won and lost. Does the final code still meet it, more than once? And does `crash` still refuse orders, now that the
+admission window follows a slow log? Only that layout has the validators' real queueing delay.
