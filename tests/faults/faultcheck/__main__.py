@@ -30,7 +30,7 @@ from .recorder import Recorder
 from .report import check_history
 from .session import Session
 from .sizes import FAULTS, SIZES, SMALL_FAULTS, Size, init_cluster
-from .testbed import Testbed, create_network, delay_regions
+from .testbed import Testbed, create_network, delay_regions, run_command
 from .upgrade import REPOSITORY, Upgrade
 
 # The mutations need a history with their kinds of events.
@@ -51,6 +51,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--fault", action="append", choices=FAULTS, help="inject only these")
     add("--features", action="store_true", help="add the workload of --size features")
     add("--degrade", action="store_true", help="add packet loss and slow disks")
+    add("--power-loss", action="store_true", help="each kill discards the unsynced writes")
     add("--byzantine", action="store_true", help="f matchers forge batches and reorder requests")
     add("--output-directory", type=Path, help="a new directory, which is kept after a pass too")
     add("--directory", type=Path, help="record this running cluster; needs --no-faults")
@@ -144,6 +145,9 @@ async def record_new_cluster(
 
     async def inject_faults() -> None:
         await session.start_background_load(output / "trace.csv", sorted({first_binary, binary}))
+        if arguments.power_loss:
+            await testbed.move_to_disks()
+            await session.wait_for_recovery("recovery on new disks")
         for index, node in enumerate(byzantine_matchers):
             recorder.start_task(forge_batches(recorder, node, is_flooder=not index))
         if conditions:
@@ -165,6 +169,8 @@ async def record_new_cluster(
         process.kill()
     has_passed = not upgrade or await upgrade.audit_chain()
     await testbed.kill_remaining_nodes()
+    for disk in testbed.disks.values():
+        run_command("umount", disk.directory)
     if forwarder:
         forwarder.kill()
     print(f"state syncs: {testbed.count_state_syncs()}")

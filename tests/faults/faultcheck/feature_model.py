@@ -289,7 +289,9 @@ class FeatureModel(MatchingModel):
             if not (other := market.find_order(order.account, options[name])):
                 yield create_error("OrderNotResting", fields)
             elif name == "oco_with" and (
-                market.get_partner(other) or not (order.trigger or other.state == "Untriggered")
+                market.get_partner(other)
+                or other.state == "Triggered"
+                or not (order.trigger or other.state == "Untriggered")
             ):
                 yield create_error("InvalidOcoOrder", fields)
 

@@ -317,14 +317,15 @@ class FeatureWorkload:
             await self.appoint_guardian()
 
     async def cancel_orders(self) -> None:
-        """End the trading, by a request that does not expire first."""
-        for trader in self.traders:
-            actions = [Variant("CancelAll", {"market": None})]
-            signed = self.client.sign_request(trader, actions, get_time_us() + 50 * SECOND_US)
-            while not any(
-                result.name == "Ok" for result in await self.client.send_request_copies(signed, 2)
-            ):
-                await asyncio.sleep(0.1)
+        await asyncio.gather(*map(self.cancel_trader_orders, self.traders))
+
+    async def cancel_trader_orders(self, trader: Trader) -> None:
+        """Sign each attempt anew, because a request can expire."""
+        results: list[Variant] = []
+        while not any(result.name == "Ok" for result in results):
+            await asyncio.sleep(0.1)
+            signed = self.client.sign_request(trader, [Variant("CancelAll", {"market": None})])
+            results = await self.client.send_request_copies(signed, 2)
 
     def get_market_range(self) -> Struct:
         return {"first": self.markets[0], "count": len(self.markets)}

@@ -303,12 +303,14 @@ class MarketModel(BookModel[FeatureOrder]):
         return targets[0] if is_pulled else price_ticks
 
     def drift_reference(self) -> None:
+        """A step out of the breaker's range trips it in the next second."""
+        if self.reference_ticks not in self.get_breaker_range():
+            self.start_auction(self.reference_ticks)
+            return
         price_ticks = self.reference_ticks
         prices = get_price_range(price_ticks, self.limits["drift_ppm_per_second"])
         low, high = min(prices[0], price_ticks - 1), max(prices[-1], price_ticks + 1)
         self.reference_ticks = clamp_price(self.find_drift_target(), low, high)
-        if self.reference_ticks not in self.get_breaker_range():
-            self.start_auction(self.reference_ticks)
 
     def pair_crossed_orders(self) -> list[tuple[FeatureOrder, FeatureOrder, int]]:
         """Execute the crossed orders at no price yet, and return each maker, taker and quantity."""
@@ -338,7 +340,7 @@ class MarketModel(BookModel[FeatureOrder]):
             self.queue_fill(self.fills[index])
             self.counts["auction fill"] += 1
         self.reference_ticks, self.auction_ends_at = price_ticks, None
-        self.window_ticks, self.is_retry_due = price_ticks, True
+        self.window_ticks = price_ticks
 
     def create_auction_view(self) -> Struct | None:
         """End a copy of the auction, to find its indicative price and volume."""
@@ -380,7 +382,7 @@ class MarketModel(BookModel[FeatureOrder]):
     def end_block(self, *, is_settlement_behind: bool) -> None:
         if not is_settlement_behind:
             self.fire_stops()
-        if not is_settlement_behind or not self.is_trading():
+        if not is_settlement_behind or self.status != "Open":
             self.uncounted_volumes.clear()
             self.checked_directions, self.is_retry_due = [], False
 

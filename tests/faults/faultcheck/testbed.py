@@ -14,6 +14,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from .cluster import Cluster, Node
+from .disks import Disk
 from .recorder import Recorder
 from .regions import (
     MATCHER_REGION,
@@ -117,12 +118,20 @@ class Testbed:
         self.recorder, self.cluster = recorder, recorder.cluster
         self.binaries = dict.fromkeys(self.cluster.nodes, binary)  # For each node's next start.
         self.scenario_binaries: dict[Node, Path] = {}  # These replace them as nodes.
+        self.disks: dict[Node, Disk] = {}  # A kill discards the unsynced writes of these.
         self.environments: dict[Node, dict[str, str]] = {}  # Further variables.
         self.processes: dict[Node, NodeProcess] = {}
         self.drop_rules: list[str] = []
 
     def get_path(self, node: Node, name: str) -> Path:
         return self.cluster.directory / "nodes" / node.name / name
+
+    async def move_to_disks(self) -> None:
+        """Restart the nodes, because a first start cannot rename its data to a mount point."""
+        await self.stop_nodes(self.cluster.nodes)
+        for node in self.cluster.nodes:
+            self.disks[node] = await asyncio.to_thread(Disk, self.get_path(node, "data"))
+        await self.start_nodes(self.cluster.nodes)
 
     def make_matchers_reorder(self, nodes: list[Node], scenario_binary: Path) -> None:
         """From its next start, each of nodes reorders, repeats and falsely refuses requests."""
@@ -187,6 +196,8 @@ class Testbed:
     async def kill_nodes(self, nodes: list[Node]) -> None:
         self.signal_nodes(nodes, signal.SIGKILL)
         await self.wait_for_exits(nodes, -signal.SIGKILL)
+        disks = [self.disks[node] for node in nodes if node in self.disks]
+        await asyncio.gather(*(asyncio.to_thread(disk.cut_power) for disk in disks))
 
     async def kill_remaining_nodes(self) -> None:
         """End the nodes after the recording, without an event."""
@@ -210,9 +221,16 @@ class Testbed:
         await self.delete_data(node, destination)
         paths = self.get_path(node, source), self.get_path(node, destination)
         await asyncio.to_thread(lambda: shutil.copytree(paths[0], paths[1], dirs_exist_ok=True))
+        await self.sync_disk(node)
 
     async def delete_data(self, node: Node, name: str = "data") -> None:
         await asyncio.to_thread(shutil.rmtree, self.get_path(node, name), ignore_errors=True)
+        await self.sync_disk(node)
+
+    async def sync_disk(self, node: Node) -> None:
+        """A power loss must not undo a part of the test's own change to a stopped node's data."""
+        if node in self.disks and node not in self.processes:
+            await asyncio.to_thread(self.disks[node].sync_writes)
 
     async def back_up_data(self, node: Node, destination: str) -> None:
         """Copy the data directory of a paused node, like a disk snapshot."""
