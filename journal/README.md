@@ -49,6 +49,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [burst-window](burst-window.md) | A small admission window for sudden bursts, so that cancels stay fast |
 | [adaptive-delay-target](adaptive-delay-target.md) | Why a slow order log refused orders with idle cores, and a window that follows it |
 | [lagging-matchers](lagging-matchers.md) | Why a matcher that fell behind downloaded every batch twice |
+| [stall-with-nine-matchers](stall-with-nine-matchers.md) | Why the order log stalled for 45 s with a quorum alive |
 | [slow-block-sources](slow-block-sources.md) | How a client leaves a node that sends final blocks late |
 | [late-voters](late-voters.md) | Slow leaders set the ack's tail, and are now skipped |
 | [order-path-model](order-path-model.md) | Twelve matchers and the SDK on simulated time, and the packet variants |
