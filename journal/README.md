@@ -219,6 +219,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [system-test-harness](system-test-harness.md) | One harness for the system tests |
 | [black-box-sessions](black-box-sessions.md) | Checking sessions from outside |
 | [upgrade-under-load](upgrade-under-load.md) | Checking an upgrade under load |
+| [final-regressions](final-regressions.md) | Regressions and upgrades on the final code |
 | [fuzzing](fuzzing.md) | Fuzz targets, and what they found |
 | [withdrawal-resolution](withdrawal-resolution.md) | Paying or refunding a withdrawal once, and statements |
 | [defaults-and-formats](defaults-and-formats.md) | Safe defaults, and fixtures of released formats |
