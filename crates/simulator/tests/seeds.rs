@@ -95,3 +95,9 @@ fn sessions_keep_their_order_in_20_000_resends() {
     let coverage = run_seeds(0..14, &Options { no_faults: true, ..options });
     assert!(coverage.get_count("session.order_rested") > 0);
 }
+
+/// A recovering matcher reports an expiry from a final block that no node has stored yet.
+#[test]
+fn accepts_an_expiry_from_a_deferred_block() {
+    run_seeds(2_027_309_518..2_027_309_519, &Options::default());
+}

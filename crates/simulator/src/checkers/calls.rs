@@ -68,10 +68,11 @@ impl Checkers {
                 Response::Request(Err(RequestError::Expired { log_time })),
             ) => {
                 require!(
-                    signed.request.expires_at < *log_time && self.chains.has_log_time(*log_time),
+                    signed.request.expires_at < *log_time,
                     Retries,
-                    "node {node} reports an expiry at {log_time}, which the order log has not reached"
+                    "node {node} reports an expiry at {log_time}, which is not after expires_at"
                 );
+                self.check_log_claim(node, log_heights, LogClaim::Expiry(*log_time))?;
                 true
             }
             (_, Response::Error(_)) | (Query::SubmitRequest(_), Response::Request(Err(_))) => true,

@@ -94,9 +94,10 @@ impl ChainChecker {
         headers.map(|header| header.view.0 - header.parent_view.0).sum()
     }
 
-    pub fn has_log_time(&self, log_time: Timestamp) -> bool {
-        let mut blocks = self.blocks.range((Tier::OrderLog, BlockHeight(0))..).rev();
-        blocks.any(|(_, known)| known.block.get_header().timestamp == log_time)
+    /// Returns whether a final order log block up to `max_height` has the timestamp `log_time`.
+    pub fn has_log_time(&self, log_time: Timestamp, max_height: BlockHeight) -> bool {
+        let keys = (Tier::OrderLog, BlockHeight(0))..=(Tier::OrderLog, max_height);
+        self.blocks.range(keys).rev().any(|(_, known)| known.block.get_header().timestamp == log_time)
     }
 
     pub fn get_tip(&self, tier: Tier) -> &BlockHeader {

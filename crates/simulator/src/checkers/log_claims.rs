@@ -1,9 +1,9 @@
-//! Acks and batch shares follow from the final order log.
+//! Acks, expiries and batch shares follow from the final order log.
 //!
 //! The checkers learn of a block when a node stores it, which a node defers if it has no current
 //! ledger and does not vote. Its claim is then checked once the block that it had committed is stored.
 
-use bexley_types::{BlockHeight, Digest, Request, RequestAck, Tier};
+use bexley_types::{BlockHeight, Digest, Request, RequestAck, Tier, Timestamp};
 
 use super::Checkers;
 use crate::{
@@ -14,6 +14,8 @@ use crate::{
 pub enum LogClaim {
     BatchShare(Digest),
     Ack(Request, RequestAck),
+    /// The `log_time` of `RequestError::Expired`.
+    Expiry(Timestamp),
 }
 
 /// The order log heights of the node that makes a claim.
@@ -58,6 +60,11 @@ impl Checkers {
                         .is_some_and(|height| height <= heights.committed),
                     NoConflict,
                     "node {node} signs batch {digest}, which the order log did not close"
+                ),
+                LogClaim::Expiry(log_time) => require!(
+                    self.chains.has_log_time(log_time, heights.committed),
+                    Retries,
+                    "node {node} reports an expiry at {log_time}, which the order log has not reached"
                 ),
                 LogClaim::Ack(request, ack) => {
                     let expected = self.order_log.find_result(&request);

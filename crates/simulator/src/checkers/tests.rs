@@ -6,7 +6,7 @@ use bexley_ledger::fixtures::{TestConfig, TestGenesis, create_fill, create_fills
 use bexley_replica::{ReplicaConfig, Role};
 use bexley_types::{
     BlockHeight, BlockReference, BookGeneration, Digest, Epoch, MarketId, ReceiptOutcome,
-    RequestAck, SECOND_US, SnapshotId, Tier, View, Vote,
+    RequestAck, SECOND_US, SnapshotId, Tier, Timestamp, View, Vote,
     client_protocol::{CallError, Query, Response},
 };
 
@@ -168,6 +168,18 @@ fn defers_a_share_only_for_a_block_that_a_nonvoter_committed() {
         let mut checkers = create_checkers();
         let heights = LogHeights { committed: BlockHeight(1), deferrable: BlockHeight(deferrable) };
         let immediate = checkers.check_log_claim(0, heights, LogClaim::BatchShare(Digest::ZERO));
+        assert_eq!([immediate, checkers.check_early_claims(true)].map(find_violation), expected);
+    }
+}
+
+#[test]
+fn reports_a_false_expiry_even_if_its_check_is_deferred() {
+    for (deferrable, expected) in
+        [(0, [Some(Promise::Retries), None]), (1, [None, Some(Promise::Retries)])]
+    {
+        let mut checkers = create_checkers();
+        let heights = LogHeights { committed: BlockHeight(1), deferrable: BlockHeight(deferrable) };
+        let immediate = checkers.check_log_claim(0, heights, LogClaim::Expiry(Timestamp(1)));
         assert_eq!([immediate, checkers.check_early_claims(true)].map(find_violation), expected);
     }
 }
