@@ -101,3 +101,9 @@ fn sessions_keep_their_order_in_20_000_resends() {
 fn accepts_an_expiry_from_a_deferred_block() {
     run_seeds(2_027_309_518..2_027_309_519, &Options::default());
 }
+
+/// An archive's clock steps from 2,102 s to 25 s ahead while it measures the lead.
+#[test]
+fn an_archive_stores_blocks_after_its_fast_clock_steps_back() {
+    run_seeds(2_027_278_122..2_027_278_123, &Options::default());
+}

@@ -97,7 +97,10 @@ impl ChainChecker {
     /// Returns whether a final order log block up to `max_height` has the timestamp `log_time`.
     pub fn has_log_time(&self, log_time: Timestamp, max_height: BlockHeight) -> bool {
         let keys = (Tier::OrderLog, BlockHeight(0))..=(Tier::OrderLog, max_height);
-        self.blocks.range(keys).rev().any(|(_, known)| known.block.get_header().timestamp == log_time)
+        self.blocks
+            .range(keys)
+            .rev()
+            .any(|(_, known)| known.block.get_header().timestamp == log_time)
     }
 
     pub fn get_tip(&self, tier: Tier) -> &BlockHeader {

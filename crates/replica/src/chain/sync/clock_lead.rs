@@ -56,6 +56,8 @@ impl ClockLead {
             // A clock was corrected, so every measurement before that is obsolete.
             *self = Self { lead_us: age_us, ..Self::default() };
         }
+        // After a backward step of the clock, a later `passed_at` would block its member's new claims.
+        self.pending_tips.retain(|_, tip| tip.passed_at.unwrap_or(tip.requested_at) <= wall_time);
         let is_due = |_: &NodeKey, tip: &mut PendingTip| {
             tip.height < height
                 && wall_time.get_us_since(*tip.passed_at.get_or_insert(wall_time))
