@@ -215,3 +215,9 @@ An independent model reviewed the change before it landed.
 `e997485b` replaced the model's copy of `LedgerAge` by the lease, also for version 3, where it then used the plain age of the last settlement block. The two differ only in a stall of about half the receipt TTL.
 An upgrade run on a starved machine had one: the model expected `SettlementBacklog` for an order that executed, and then reported 2,653 violations. The model again has the
 rule of release 0.3.3's own model, for version 3 only. The same recorded history then has none of them.
+
+## Expiries from a deferred block
+
+The simulator's `Retries` check refused a true `Expired` from a final block that no node had stored yet ([seed 2027309518](simulator-findings.md)). It now waits for that block, as
+for an ack, and requires it to be at or below the node's committed height. `reports_a_false_expiry_even_if_its_check_is_deferred` shows that a false expiry still fails.
+An independent model reviewed the change before it landed.

@@ -256,3 +256,16 @@ A temporary variant, in which read errors were frequent and always restarted who
 
 **A seed did not determine a run with read errors.** Two runs of seeds 0 to 59 gave different trace hashes. A starting matcher loads its two snapshots on two threads, and both
 drew their read errors from one generator. Each tier now has its own. Test: `read_errors_of_one_tier_do_not_depend_on_reads_of_the_other`.
+
+## About 36,000 seeds at `1d76991b`
+
+Two seeds failed. Both are now tests in `crates/simulator/tests/seeds.rs`, which reach these paths only until a change to the replicas moves their schedules.
+
+**2027309518: a checker error.** A recovering matcher finalized view 43 with a quorum, deferred storing the block, and answered `Expired` with its timestamp.
+The checker learns of a block from a store, and the first came 0.42 s later. The answer was true. Acks and batch shares already waited for such a block, and expiries now do.
+The block must now also be at or below the node's committed height, which the old check did not require.
+
+**2027278122: a product bug.** An archive's clock stepped to 2,102 s ahead, and 1.4 s later back to 25 s ahead, while it [measured its lead](bugs/fast-clock-gateway-refuses-reads.md).
+Each pending tip kept a `passed_at` from the old clock, so its sample was due 2,077 s later, and until then it blocked that member's new claims. The settlement lead stayed 0 and
+the node stayed unready, so it executed the order log but deferred every store. It gave no wrong answer. `ClockLead` now discards a claim whose local time is after the current one.
+The first guess was `344a96be2`, which limits trust anchors to their epoch. That was wrong: the run has one epoch.
