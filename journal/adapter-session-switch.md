@@ -48,7 +48,7 @@ The lead is a quarter of the countdown, and at most 1 s. It must cover two round
 A bot that renews within the lead loses that symbol's orders early. So the adapter does nothing while it has no order in another symbol.
 
 The first version removed the countdown with its early cancel, so an order in the last second outlived it; a tester found that. The symbol now refuses orders until the end or a renewal. Holding them instead would delay every
-later order of other symbols. An order holds a read lock from that check until it is queued, so the cancels follow it.
+later order of other symbols. An order holds a read lock from that check until it is queued, so the cancels follow it. The refusal is stored, because the tester also restarted the adapter within that second.
 
 ## Traps
 

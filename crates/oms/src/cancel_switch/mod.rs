@@ -20,6 +20,7 @@ use futures_util::future::try_join_all;
 use schedule::{Observation, Renewal, RenewalInput, Schedule, Target};
 pub use state::CancelSwitch;
 use state::SCHEDULE_KEY;
+use symbols::update_ending_countdowns;
 pub use symbols::{QuotePermit, acquire_quote_permit, end_symbol_countdowns};
 use tokio::time::{sleep, timeout};
 
@@ -200,7 +201,7 @@ pub async fn set_countdown(
         manager.orders.set_metadata(SCHEDULE_KEY, &*schedule);
     }
     if result.is_ok() {
-        manager.switch.ending_countdowns.write().await.retain(|_, (symbol, _)| *symbol != name);
+        update_ending_countdowns(&manager, |it| it.retain(|_, (symbol, _)| *symbol != name)).await;
     }
     manager.orders.sync_to_disk().await;
     result

@@ -13,6 +13,7 @@ use crate::{
 };
 
 pub(super) const SCHEDULE_KEY: &str = "cancel_schedule";
+pub(super) const ENDING_COUNTDOWNS_KEY: &str = "ending_countdowns";
 
 pub struct CancelSwitch {
     pub(super) timeout: Option<Duration>,
@@ -31,12 +32,13 @@ pub struct CancelSwitch {
 impl CancelSwitch {
     pub fn load(orders: &OrderStore, timeout: Option<Duration>) -> StoreResult<Self> {
         let stored: Option<Schedule> = orders.find_metadata(SCHEDULE_KEY)?;
+        let ending: Option<EndingCountdowns> = orders.find_metadata(ENDING_COUNTDOWNS_KEY)?;
         Ok(Self {
             timeout,
             schedule: Schedule::restore(stored).into(),
             renewal_outcome: watch::Sender::new(Ok(())),
             countdown_durations_us: Default::default(),
-            ending_countdowns: Default::default(),
+            ending_countdowns: ending.unwrap_or_default().into(),
             last_answer_us: get_time_us().into(),
         })
     }

@@ -9,7 +9,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use bexley_types::SECOND_US;
 use tokio::{sync::RwLockReadGuard, time::sleep};
 
-use super::{MIN_POLL_INTERVAL, SCHEDULE_KEY, cancel_own_quotes, renew_switch};
+use super::{
+    MIN_POLL_INTERVAL, SCHEDULE_KEY, cancel_own_quotes, renew_switch, state::ENDING_COUNTDOWNS_KEY,
+};
 use crate::{
     error::{OrderError, OrderResult},
     manager::{OrderManager, SharedManager},
@@ -39,6 +41,16 @@ pub async fn acquire_quote_permit(
     }
 }
 
+/// They are stored, because the adapter can restart before one ends.
+pub async fn update_ending_countdowns(
+    manager: &OrderManager,
+    update: impl FnOnce(&mut EndingCountdowns),
+) {
+    let mut countdowns = manager.switch.ending_countdowns.write().await;
+    update(&mut countdowns);
+    manager.orders.set_metadata(ENDING_COUNTDOWNS_KEY, &*countdowns);
+}
+
 pub async fn end_symbol_countdowns(manager: SharedManager) {
     loop {
         if let Err(error) = end_due_countdowns(&manager).await {
@@ -66,7 +78,7 @@ async fn end_due_countdowns(manager: &SharedManager) -> OrderResult<()> {
     if symbols.is_empty() || !manager.orders.has_own_quotes_outside(&markets) {
         return Ok(());
     }
-    manager.switch.ending_countdowns.write().await.extend(ending);
+    update_ending_countdowns(manager, |countdowns| countdowns.extend(ending)).await;
     let envelope = manager.submitter.create_envelope(now_us + MAX_LEAD_US);
     cancel_own_quotes(manager, envelope, |market| markets.contains(&market)).await?;
     {
