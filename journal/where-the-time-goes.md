@@ -282,3 +282,25 @@ order path's new threads are the other candidate. A run with a fixed settlement 
 
 **Question for the cluster.** The pacer's ratio changed after the only run that met 420 / 600, and on one machine the new ratio both won and lost. Does the final code still meet it, more than once? And does `crash` still refuse orders, now that the
 admission window follows a slow log? Only that layout has the validators' real queueing delay.
+
+## The emulation against the release
+
+`scripts/wide-area-benchmark` of `f83732b8` ran the release `58cf1de` and `f83732b8` alternately, three times each, with no discarded run. The release needs `--no-regions`. Both are builds of the shipped release profile, with thin LTO.
+The settings are the defaults: 100 validators, 4 matchers, 200,000 accounts, 300 markets, and `fill-heavy` at 60,000 actions/s with a new seed, for 10 + 60 s. The machine was an idle 32-core AMD EPYC without IFMA.
+**No action was refused or timed out, and all six audits passed**, without `--rematch`, each with one checkpoint root.
+
+| Each run, in order | `58cf1de` | `f83732b8` |
+|---|---|---|
+| **Order to final, p50 / p99 ms** | 848 / 1,245; 901 / 2,310; 848 / 1,516 | **266 / 342; 266 / 350; 268 / 356** |
+| Ack, p50 / p99 ms | 16 / 86; 22 / 1,212; 15 / 477 | 38 / 94; 38 / 86; 41 / 100 |
+| Settlement blocks a second | 3.2; 2.9; 3.1 | 18.4; 18.6; 18.9 |
+| Order log blocks a second | 196; 136; 200 | 101; 103; 94 |
+| A validator's cores | 0.10; 0.09; 0.10 | 0.18; 0.18; 0.18 |
+| A matcher's cores | 2.24; 2.02; 2.23 | 1.67; 1.65; 1.64 |
+| Steal time in `/proc/stat`, % | 0.14; 0.26; 0.11 | 0.16; 0.05; 0.15 |
+| Seed | 3578081634; 2111324095; 1511140040 | 366814820; 1409972232; 3205951010 |
+
+In the median run, order to final is 3.2 times faster at p50 and 4.3 times at p99. All three runs meet 290 / 400.
+
+**The cost: the ack's p50 rose from 16 to 38 ms**, and a validator uses about 1.8 times the CPU. The 100 validators take 8 more of the cores that they share with the matchers, which
+[probably explains the ack](delay-based-pacing.md#the-ratio-was-too-low-for-one-shared-machine); these runs do not isolate that. The worst seconds of the release's two slower runs were between the 49th and the 53rd, with a slow ack too. That is not diagnosed.
