@@ -52,3 +52,21 @@ The failed run missed a liveness deadline during the two minutes in which the ot
 - One promise on sealed epochs [had become weaker](settled-batches-as-trust-anchors.md#comparison-with-the-releases) than in `58cf1de`, and is fixed.
 - A restart with survivors still stops after a notarized last block, because [continuing could fork the chain](bugs/restart-with-pending-change-halts-again.md). It and Python's expired stored command have strict expected failures.
   The known issues that are figures of speed have none, because no fast and deterministic test can hold them.
+
+## Three failures with 1,000 validators
+
+Each scenario ran once at `d1410878`, with `--size small --validators 1000`, on one otherwise idle 32-core machine with a RAM disk. That size has 100 fills a second, and enforces no timing.
+
+| Scenario | Result |
+|---|---|
+| `rotation` | Passed with its audit, in 120 s |
+| `bad-receipts` | Passed with its audit, in 149 s |
+| `replay` | **Failed** after 46 s. Its first two checks passed: resubmitted batches were refused on the running cluster and after a rotation. |
+
+After the kill and restart of all nodes, the scenario's first order got `SettlementBacklog`, and the scenario accepts only a fill. The restart took longer than the [ledger lease](ledger-lease.md) of 10 s, so that is probably the documented refusal until the
+lease is renewed. With four validators, the restart is shorter and the scenario passes. I did not confirm that cause, change the scenario or repeat it. So replay protection after a restart, pruning and a state sync is not shown with 1,000 validators.
+
+## Changes after these checks
+
+The checks above, the [promise check](promise-check.md) and the [largest layout](largest-layout.md) used `1d76991b`. Three product changes followed: two to the adapter's [countdown for one symbol](adapter-session-switch.md), and one line for a
+[clock that steps back](simulator-findings.md). The test suites ran on them, and those checks were not repeated. The second countdown fix, for a restart within one second, was checked only by a tester's script.

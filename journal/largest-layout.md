@@ -106,3 +106,41 @@ Virginia's two machines hold every near leader here, and were 1% to 4% idle.
 
 **Question for the cluster.** The rehearsal's stall came from memory, and a validator now needs 180 MiB less. With 1,000 validators, only two of a machine's eight store each checkpoint. Does the final code meet the target on the whole layout? And does it
 lose no acked fill, and recover within 30 s, when Frankfurt is cut off and three matchers die in the peak? Only the layout itself, with 494 cores, answers that.
+
+**It does neither.** These are two runs of `1d76991b`, with one trace, on one set of machines with IFMA. Each has 300 s, of which seconds 163 to 223 are at 300,000 actions a second. Both audits passed, without `--rematch`.
+
+| | No fault | With the faults from second 182 to 202 |
+|---|--:|--:|
+| Before the peak, the median second's final p50 / p99, ms | 635 / 844 | 635 / 831 |
+| Refused, of 54.7 million actions | 2.5%, all in seconds 177 to 225 | 23%, and 1% timed out |
+| Failed transactions, of 1.5 million | 12% | 6% |
+| Cancel ack, p50 / p99 ms | 81 / 586 | 59 / miss |
+| Longest gap between final fills | 3.7 s | 52 s |
+| Settlement blocks a second; skipped views | 5.4; 4 | 5.7; 3 |
+| A validator's cores; memory at the median and at most, MiB | 0.22; 1,030 and 1,394 | 0.21; 1,009 and 1,203 |
+
+- **The refusals came from the matchers,** whose hosts took 32% to 55% of three and about 20% of two more. The rehearsal had refused nothing with three such hosts, but it had 41 validators and a wider admission window, so the cause is not separated.
+- **Settlement is too slow even before the peak.** `finalize` took 478 ms, against 265 with a third of the load and no transactions. At 5.4 blocks of 1,024 transactions, the chain carries only 10% more than it is offered, so any stall fails some.
+- **The faults lost no acked fill.** No receipt expired or was rejected, every matcher ended with no unresolved receipt, and the 1,000 validators agreed. 1,070 acked orders became final only after `bench`'s 10 s.
+- **Latency returned 37 s after the heal, not within 30.** The three killed matchers were drawn at random, and restarted at the heal. [A fourth was already far behind](stall-with-nine-matchers.md), so the order log had no quorum until they had replayed their blocks.
+
+Sending the 475 MB archive to 146 machines took 135 s, and a load machine needs 150 s until its first request. I allowed less in both runs, and started `bench` again by hand on the idle cluster.
+
+While the second audit ran, the idle validators' machines ran [simulator seeds](simulator-findings.md). 46 of them finished their 800 in time, and two of those 36,800 seeds failed. The others printed no failure, but also no count.
+
+## Twelve matchers with the final code
+
+**Question for the cluster.** The SDK now leaves a late source of blocks, which only a mock has shown, and two constants of the admission changed. Do `quote-heavy`, `bursty` and the `peak` pass on the twelve machines?
+
+Only the `peak`'s refusals and finality do. These are single runs of `1d76991b` with IFMA, on new machines, and each audit passed.
+
+| | `quote-heavy`, 450,000/s | `peak`, 120 s | `bursty` |
+|---|--:|--:|--:|
+| Refused | 4.4% | 0 | 0 |
+| Final, p50 / p99 ms | miss | 228 / 557 | 235 / 541 |
+| Cancel ack | 123 / 1,663 | 71 / 173 | 52 / 130 |
+| Mean `order_log` stage | 121 | 54 | 25 |
+| Matchers whose host took over 15% | 4 | 5 | 7 |
+
+The `peak` has no second above 770 ms now, although the validators' host took 62%, so the late source of blocks seems fixed. **`quote-heavy` refused orders again.** Its log round was almost three times that of `6420d8b7` on other machines. Either these
+machines were slower, or the admission's two new constants, which were chosen for cancels in an overload, cost capacity. I did not run both builds on one set of machines.

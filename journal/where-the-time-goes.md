@@ -283,6 +283,22 @@ order path's new threads are the other candidate. A run with a fixed settlement 
 **Question for the cluster.** The pacer's ratio changed after the only run that met 420 / 600, and on one machine the new ratio both won and lost. Does the final code still meet it, more than once? And does `crash` still refuse orders, now that the
 admission window follows a slow log? Only that layout has the validators' real queueing delay.
 
+It does not meet it. These are four runs of `1d76991b` on one set of machines with IFMA, two for each trace. No order was refused, and every audit passed. The hosts took 7% to 8% of the validators' time.
+
+| ms | `fill-heavy` | Again | `crash` | Again |
+|---|--:|--:|--:|--:|
+| **Order to final, p50 / p99** | **408 / 602** | **434 / 1,057** | **4,293 / 6,357** | **1,327 / 2,359** |
+| Ack, p50 / p99 | 34 / 65 | 48 / 113 | 48 / 293 | 47 / 150 |
+| Means: wait for a proposal; finalize | 77; 265 | 83; 263 | 770; 277 | 146; 268 |
+| Blocks a second; skipped views | 6.5; 0 | 9.3; 2 | 7.2; 3 | 7.1; 1 |
+| Longest gap between final fills | 326 | 680 | 5,295 | 993 |
+| The most that a matcher's host took | 21% | 50% | 46% | 43% |
+
+The first run is 23 / 33 ms slower than `4543f693` was on other machines, with one block a second less. That fits the pacer's higher ratio, but no run compared the two here. The second run's p99 comes from two seconds after a gap of 680 ms.
+
+**`crash` no longer refuses orders, but settlement stalls at its start.** Most of its fills fall in those ten seconds, so the median shows it too. In the second run, no validator logged a refused proposal. So the skipped view was probably a timeout, on the first
+full block after a quiet chain. I did not keep the first run's logs, and did not trace either. The release had a p99 of 1,655 ms on other machines, so this may be a regression.
+
 ## The emulation against the release
 
 `scripts/wide-area-benchmark` of `f83732b8` ran the release `58cf1de` and `f83732b8` alternately, three times each, with no discarded run. The release needs `--no-regions`. Both are builds of the shipped release profile, with thin LTO.
