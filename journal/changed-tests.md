@@ -221,3 +221,11 @@ rule of release 0.3.3's own model, for version 3 only. The same recorded history
 The simulator's `Retries` check refused a true `Expired` from a final block that no node had stored yet ([seed 2027309518](simulator-findings.md)). It now waits for that block, as
 for an ack, and requires it to be at or below the node's committed height. `reports_a_false_expiry_even_if_its_check_is_deferred` shows that a false expiry still fails.
 An independent model reviewed the change before it landed.
+
+## Two races in tests
+
+Both failed once in a CI run whose code had passed the run before. No assertion or limit changed, and nobody else reviewed either change.
+
+- `test_exports_and_audit_read_the_new_archives` gave a new archive an ephemeral port, and that node logged `Address already in use`. It now takes ports from a reserved block.
+- `executes_a_burst_in_trace_order_across_a_failover` requires that its first order executes, but the order's adjacent cancel executed first, which a session permits. Simulator seeds were loading the machine. Only the final cancel-all
+  removes that order now.

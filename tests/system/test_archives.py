@@ -1,14 +1,15 @@
 """Exports, audits and old fills while archives change or lose their stores."""
 
 import csv
+import itertools
 import json
 import re
 import shutil
-import socket
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import list_names, wait_until
+from harness.cluster import reserve_ports
 
 
 def create_fills(cluster, fill_count):
@@ -26,14 +27,19 @@ def create_fills(cluster, fill_count):
     wait_until(lambda: get_base_total() == expected_total)
 
 
-def find_free_address():
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return f"127.0.0.1:{listener.getsockname()[1]}"
+def iter_free_addresses():
+    """An outgoing connection can take an ephemeral port before the node listens on it."""
+    with reserve_ports() as reservation:
+        for port in itertools.count(reservation.getsockname()[1]):
+            yield f"127.0.0.1:{port}"
+
+
+FREE_ADDRESSES = iter_free_addresses()
 
 
 def spawn_settlement_archive(cluster, name):
     directory = cluster.get_node_directory(name)
-    node = {f"{kind}_address": find_free_address() for kind in ("peer", "client", "metrics")}
+    node = {f"{kind}_address": next(FREE_ADDRESSES) for kind in ("peer", "client", "metrics")}
     cluster.nodes[name] = node | {"role": "validator"}
     cluster.run_command(
         f"admin init-node --directory {directory} --name {name} --role validator"

@@ -167,7 +167,11 @@ fn executes_a_burst_in_trace_order_across_a_failover() {
     for id in 1..=ORDER_COUNT {
         // The first quantity is above a generated market's default limit.
         let quantity_lots = if id == 1 { 1_000_001 } else { 1 };
-        trace += &format!("0,0,place,{id},0,buy,gtc,1,{quantity_lots}\n0,0,cancel,{id},0,,,,\n");
+        trace += &format!("0,0,place,{id},0,buy,gtc,1,{quantity_lots}\n");
+        // The first order must execute, and an adjacent cancel can supersede it.
+        if id > 1 {
+            trace += &format!("0,0,cancel,{id},0,,,,\n");
+        }
     }
     trace += "0,0,cancel_all,,0,,,,\n";
     fs::write(workspace.get_path("trace.csv"), trace).unwrap();
