@@ -97,6 +97,37 @@ impl Recorder {
         self.record_proposal(ScheduleValidators(change));
         self.record_transaction(self.chain.create_readiness_report(&next, 0));
     }
+
+    fn record_version_4_operations(&mut self) {
+        let transfer = |atoms| KeyedOperation::Owner {
+            account: BUYER,
+            operation: OwnerOperation::Transfer {
+                recipient: SELLER,
+                asset: QUOTE,
+                amount: Amount(atoms),
+            },
+        };
+        let operation = IssuerOperation::DepositToAccount { account: SELLER, amount: Amount(7) };
+        let deposit = KeyedOperation::Issuer { asset: BASE, operation, reference: String::new() };
+        // A success, its repetition, a conflict, a failure and its repetition.
+        let transfers = [(1, 5), (1, 5), (1, 6), (2, u64::MAX), (2, u64::MAX)];
+        let operations = transfers.map(|(key_number, atoms)| (key_number, transfer(atoms)));
+        for (key_number, operation) in operations.into_iter().chain([(3, deposit)]) {
+            let command = self.chain.create_keyed_command(key_number, operation);
+            _ = self.chain.commit_transaction(self.chain.sign_keyed_command(command));
+            self.record_snapshot();
+        }
+        self.chain.create_subaccount(BUYER, "desk");
+        for operation in [
+            OwnerOperation::EnableAutomaticLock,
+            OwnerOperation::SetCancelAfterClosure { timeout_us: Some(60 * SECOND_US) },
+        ] {
+            self.record_transaction(self.chain.create_command(SELLER, operation));
+        }
+        self.record_transaction(self.chain.create_deposit(SELLER, QUOTE, Amount(7)));
+        self.record_proposal(self.chain.genesis.create_guardian_operation(60 * SECOND_US));
+        self.record_transaction(self.chain.create_pause(None, SECOND_US));
+    }
 }
 
 /// Never edit the expected digests.
@@ -118,6 +149,25 @@ fn released_rules_keep_their_snapshots_and_state_digests() {
         "d021f00b61559f92a86a437daf567ed163fc9e142a3988bf6cdda69fa9477784",
         "7a3f3f6d7e5eaf1426908a7878af9f90d8d80922564c22a0c8e6840da2ea3c98",
         "f74451720c29891b48ecba0d79070635a81bf1249e6ba3dfbeeafc2298ae781e",
+    ];
+    assert_eq!(actual, expected);
+}
+
+/// Release 0.4.0 produced the expected digests. Never edit them.
+#[test]
+fn rules_version_4_keeps_its_snapshots_and_state_digests() {
+    let actual = [3, 4].map(|first_version| {
+        let mut recorder = Recorder::new(RulesVersion(first_version));
+        let activation = RulesActivation { version: RulesVersion::V4, height: BlockHeight(0) };
+        recorder.record_proposal(ActivateRules(activation));
+        recorder.record_version_1_operations();
+        recorder.record_version_2_operations();
+        recorder.record_version_4_operations();
+        hash_value(HashDomain::StateDigest, &recorder.roots).to_string()
+    });
+    let expected = [
+        "a21eb6f49ed0550c4e66d20adec7af5e0e465552d4ffabcca9228cfa1ac30bf7",
+        "5af770d845c8011c5bcc7a79ec65a26b64cde167bc2d7a070c76a6849893bdef",
     ];
     assert_eq!(actual, expected);
 }

@@ -1,6 +1,7 @@
-//! Pins the engine's output under rules versions 1 to 3, whose blocks must replay exactly.
+//! Pins the engine's output under rules versions 1 to 4, whose blocks must replay exactly.
 //!
-//! Release 0.3.3's engine produced every digest. Never change a digest or those versions' traffic.
+//! Release 0.3.3's engine produced the digests of versions 1 to 3, and 0.4.0's those of version 4.
+//! Never change a digest or those versions' traffic.
 
 use bexley_matching::{BookEvent, OrderEvent};
 use bexley_types::{client_protocol::OrderStatus, *};
@@ -96,7 +97,7 @@ impl Traffic {
         self.previous_request.insert(request).clone()
     }
 
-    /// Under the released versions, it changes nothing and draws nothing.
+    /// Before version 4, it changes nothing and draws nothing.
     fn add_options(&mut self, account: AccountId, actions: Vec<Action>) -> Vec<Action> {
         let has_options = self.exchange.chain.ledger.get_rules_version() >= RulesVersion::V4;
         let mut related_ids = Vec::new();
@@ -327,6 +328,16 @@ fn version_3_equals_the_release() {
     let expected = [
         ["b36a30321ac41631", "aae0191e377138af", "aa7336c1720d3c0d", "b2e6224915904ad5"],
         ["7df4040cfa32b926", "03ec65c3e06df866", "d50d9081e2abdf8e", "5e579fc73d0b09fc"],
+    ];
+    assert_eq!(digests, expected);
+}
+
+#[test]
+fn version_4_equals_the_release() {
+    let digests = [Profile::Shallow, Profile::Deep].map(|it| compute_digests(RulesVersion::V4, it));
+    let expected = [
+        ["cc3bb69730e3417d", "0d896aa92ce94124", "3fddf2f9fe2fa5ab", "6d0ec82c0443d6f2"],
+        ["6d8472bac783c169", "2a9dbfa85964712b", "976a95b24e20824a", "b116279eaf50f0eb"],
     ];
     assert_eq!(digests, expected);
 }

@@ -66,6 +66,37 @@ fn rules_version_3_is_unchanged() {
 }
 
 #[test]
+fn rules_version_4_is_unchanged() {
+    let expected = json!({
+        "has_snapshot_sections": true,
+        "has_idempotency_keys": true,
+        "has_account_deposits": true,
+        "records_open_withdrawals": true,
+        "has_encryption_keys": true,
+        "hashes_global_writes": true,
+        "hashes_changed_entries": true,
+        "max_asset_count": 65_535,
+        "max_market_count": 65_535,
+        "full_account_chunk_bytes": 256 << 10,
+        "has_regions": true,
+        "has_automatic_locks": true,
+        "has_subaccounts": true,
+        "has_guardian": true,
+        "wide_area_lookahead": 4,
+        "max_log_block_bytes": 6 << 20,
+        "protects_new_markets": true,
+        "follows_unfilled_orders": true,
+        "allows_cancel_only_reductions": true,
+        "has_sessions": true,
+        "retains_results_for_late_copies": true,
+        "stores_order_ids": true,
+        "tracks_ledger_age": false,
+        "has_ledger_lease": true,
+    });
+    assert_eq!(list_changes(4), expected);
+}
+
+#[test]
 fn an_unknown_version_has_the_nearest_rules() {
     assert_eq!(RulesVersion(0).get_config(), RulesVersion::V1.get_config());
     assert_eq!(RulesVersion(u16::MAX).get_config(), RulesVersion::NEWEST.get_config());
