@@ -176,7 +176,7 @@ def test_orders_keep_a_switch_across_the_activation(tmp_path, has_old_order):
         with adapter:
             old_order = adapter.exchange.create_order(adapter.symbol, "limit", "buy", 1, 8)
             cluster.execute_proposal("activate-rules")
-            wait_until(lambda: cluster.client.get_json("/rules")["rules_version"] == 4)
+            wait_until(lambda: cluster.client.get_json("/rules")["rules_version"] >= 4)
             wait_for_log_time(cluster, 12)
             place_bid(adapter, 10)
             assert list_bid_prices(adapter) == [10, 8]

@@ -21,8 +21,9 @@ impl RulesVersion {
     pub const V2: Self = Self(2);
     pub const V3: Self = Self(3);
     pub const V4: Self = Self(4);
+    pub const V5: Self = Self(5);
     /// The newest rules that this build executes. It also executes all older ones.
-    pub const NEWEST: Self = Self::V4;
+    pub const NEWEST: Self = Self::V5;
 
     pub fn is_supported(self) -> bool {
         (Self::V1..=Self::NEWEST).contains(&self)

@@ -45,20 +45,30 @@ call_adapter() {
     "$(jq -r .url adapter.json)/api/v3/$2?$query&signature=${signature%% *}"
 }
 
-# Usage: trade_through_adapter [ADAPTER_OPTION...]
-# Account 2 buys 8 lots of market 0 through an adapter, of which some must fill.
-trade_through_adapter() {
+# Usage: start_adapter [ADAPTER_OPTION...]
+start_adapter() {
   gateway=$(jq -r '.nodes[] | select(.role == "gateway") | .url' net/cluster.json)
   wait_for_text '"is_ready":true' curl -s "$gateway/v1/status"
+  rm -f adapter.json
   "$bexley" adapter --account 2 --gateway "$gateway" --state-directory adapter \
     --listen 127.0.0.1:0 --json "$@" >adapter.json &
   adapter_pid=$!
   wait_for_text url cat adapter.json
+}
+
+stop_adapter() {
+  kill "$adapter_pid"
+  wait "$adapter_pid" || true
+}
+
+# Usage: trade_through_adapter [ADAPTER_OPTION...]
+# Account 2 buys 8 lots of market 0 through an adapter, of which some must fill.
+trade_through_adapter() {
+  start_adapter "$@"
   call_adapter POST order \
     'symbol=COIN0USD&side=BUY&type=LIMIT&timeInForce=GTC&price=0.1&quantity=0.008&newClientOrderId=fixture'
   wait_for_text PARTIALLY_FILLED call_adapter GET order 'symbol=COIN0USD&origClientOrderId=fixture'
-  kill "$adapter_pid"
-  wait "$adapter_pid" || true
+  stop_adapter
 }
 
 write_fixture() {

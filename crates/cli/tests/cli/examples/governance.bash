@@ -140,7 +140,7 @@ wait_until check_json '.validator_epoch == 1' ledger
 
 # include upgrades.md: activate-rules
 pass_proposals upgrade
-check_json '.rules_version == 4' ledger
+check_json '.rules_version == 5' ledger
 
 stop_nodes
 # include auditing.md: proof verify
