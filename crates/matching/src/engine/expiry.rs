@@ -88,7 +88,11 @@ impl MatchingEngine {
                     let sequencer = self.sequencer.as_mut().expect("no request is in progress");
                     let PreTradeRisk { sessions, template, .. } = &mut self.risk;
                     sequencer.sessions.fire_switch(&mut sessions.switches, key, template.log_time);
-                    self.remove_session_orders(key, budget)
+                    let used_budget = self.remove_session_orders(key, budget);
+                    if self.post_trade.feed.is_some() && used_budget == budget {
+                        self.report_closed_orders(self.iter_switched_slots(key).collect());
+                    }
+                    used_budget
                 }
                 DueWork::FiredSwitch(key) => self.remove_session_orders(key, budget),
                 DueWork::Order(slot) => {

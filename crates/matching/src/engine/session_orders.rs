@@ -53,32 +53,35 @@ impl MatchingEngine {
     }
 
     /// Removes up to `budget` orders that the session's switch has closed, and returns the used
-    /// budget. The search visits each order of the account, so a block may exceed it by one search.
+    /// budget. The search may visit each order of the account, so a block may exceed it by one search.
     pub(super) fn remove_session_orders(&mut self, key: SessionKey, budget: usize) -> usize {
-        let ((account, session_id), log_time) = (key, self.risk.get_log_time());
-        let switches = &self.risk.sessions.switches;
-        let (visit_count, mut slots) =
-            (self.books.count_account_orders(account) as usize, Vec::new());
-        self.books.visit_account_orders(account, |slot, order| {
-            let session = order.get_session().filter(|session| session.session_id == session_id);
-            slots.extend(
-                session
-                    .filter(|it| switches.has_closed_order(account, *it, log_time))
-                    .map(|_| slot),
-            );
-        });
-        let remaining_slots = slots.split_off(budget.min(slots.len()));
+        let visit_count = self.books.count_account_orders(key.0) as usize;
+        let mut slots: Vec<_> = self.iter_switched_slots(key).take(budget + 1).collect();
+        let is_finished = slots.len() <= budget;
+        slots.truncate(budget);
         for (index, slot) in slots.iter().enumerate() {
             self.books.prefetch_removals(&slots, index);
             let reason = self.find_close_reason(self.books.get_order(*slot));
             self.books.close_order(*slot, reason.expect("the switch closed it"), &mut self.events);
         }
-        if remaining_slots.is_empty() {
+        if is_finished {
             self.risk.sessions.switches.set_fired(key, None);
-        } else if self.post_trade.feed.is_some() {
-            self.report_closed_orders(remaining_slots);
         }
         budget.min(1 + slots.len() + visit_count / VISITS_PER_EXPIRY)
+    }
+
+    /// Yields the resting orders that the session's switch has closed.
+    pub(super) fn iter_switched_slots(
+        &self,
+        (account, session_id): SessionKey,
+    ) -> impl Iterator<Item = OrderSlot> {
+        let (switches, log_time) = (&self.risk.sessions.switches, self.risk.get_log_time());
+        self.books.iter_account_slots(account, None).filter(move |slot| {
+            self.books.get_order(*slot).get_session().is_some_and(|session| {
+                session.session_id == session_id
+                    && switches.has_closed_order(account, session, log_time)
+            })
+        })
     }
 
     /// Ends the suspensions of the keys that `settlement` has added again or revoked.

@@ -181,6 +181,27 @@ fn a_switch_closes_only_its_sessions_orders_at_once_and_no_renewal_revives_them(
     assert_reverts_change_nothing(initial_engine, &exchange, 3);
 }
 
+/// Each of these blocks removes as many orders. Other processes cannot shorten the fastest one.
+#[test]
+fn the_cost_of_a_block_does_not_depend_on_the_orders_that_a_switch_has_left() {
+    let mut exchange =
+        Exchange::with_config(|config| config.parameters.max_open_orders_per_account = 400_000);
+    let now = exchange.get_log_time();
+    let header = create_header(1, now.0);
+    let results = exchange.submit_in_session(header, (0..400_000).map(|id| create_bid(id, 1, 1)));
+    assert!(results.iter().all(Result::is_ok));
+    exchange.submit_in_session(header, [create_schedule(now.add_us(SECOND_US))]);
+    exchange.execute_block(SECOND_US, Vec::new());
+    assert_eq!(list_closes(&exchange).len(), 400_000);
+    let durations = Vec::from_iter((0..190).map(|_| {
+        let start_time = std::time::Instant::now();
+        assert_eq!(exchange.execute_block(1, Vec::new()).events.len(), 2_048);
+        start_time.elapsed()
+    }));
+    let [first, last] = [&durations[..40], &durations[150..]].map(|it| *it.iter().min().unwrap());
+    assert!(first < 5 * last, "an early block took {first:?}, and a late one {last:?}");
+}
+
 #[test]
 fn a_renewal_revives_no_order_while_other_expiries_delay_the_due_switch() {
     let mut exchange = Exchange::new();
