@@ -218,6 +218,7 @@ impl ClusterState {
             }
             Query::GetBookOrders { .. }
             | Query::GetBalances { .. }
+            | Query::GetOpenOrders { .. }
             | Query::GetMarketStatuses { .. } => engine.answer_stream_query(&query),
             Query::GetLedger { .. } | Query::GetLastLedger => {
                 Response::Ledger(Box::new(self.chain.ledger.get_view()))

@@ -4,15 +4,20 @@ use bexley_types::{
     AccountId, MarketId, MarketStatus, Side,
     client_protocol::{
         AccountSelector, BalancesView, BookLevelOrders, BookOrdersView, CallError,
-        MAX_BOOK_ORDER_COUNT, Query, Response,
+        MAX_BOOK_ORDER_COUNT, OpenOrderView, OpenOrdersPage, OrderPlacementView, Query, Response,
     },
 };
 
 use super::MatchingEngine;
+use crate::book::Placement;
+
+/// A page of open orders ends with the account that reaches one of these counts.
+const PAGE_ORDER_COUNT: usize = 8_192;
+const PAGE_ACCOUNT_COUNT: u32 = 65_536;
 
 impl MatchingEngine {
-    /// Answers `GetBookOrders`, `GetBalances` and `GetMarketStatuses`, if the engine records events. A
-    /// matcher's does not, so no client can make it copy a whole book.
+    /// Answers `GetBookOrders`, `GetBalances`, `GetMarketStatuses` and `GetOpenOrders`, if the engine
+    /// records events. A matcher's does not, so no client can make it copy a whole book.
     pub fn answer_stream_query(&self, query: &Query) -> Response {
         let position = self.get_position();
         match *query {
@@ -30,6 +35,9 @@ impl MatchingEngine {
                     statuses: self.list_market_statuses(),
                     auctions,
                 }
+            }
+            Query::GetOpenOrders { first_account } => {
+                Response::OpenOrders(self.list_open_orders(first_account))
             }
             _ => Response::Error(CallError::Unsupported),
         }
@@ -53,6 +61,36 @@ impl MatchingEngine {
             }
         }
         Some(book)
+    }
+
+    /// An account's orders of one market are oldest first.
+    fn list_open_orders(&self, first_account: AccountId) -> OpenOrdersPage {
+        let mut accounts = (first_account.0..self.risk.ledger.get_account_count()).map(AccountId);
+        let (mut orders, mut visit_count) = (Vec::new(), 0);
+        for account in accounts.by_ref().take(PAGE_ACCOUNT_COUNT as usize) {
+            let order_count = self.books.count_account_orders(account) as usize;
+            if order_count == 0 {
+                continue;
+            }
+            self.books.visit_account_orders(account, |slot, order| {
+                let (client_order_id, market) = (order.terms.client_order_id, order.terms.market);
+                orders.extend(self.find_close_reason(order).is_none().then(|| OpenOrderView {
+                    account,
+                    order: order.to_view(self.books.get_open_status(slot)),
+                    placement: order.get_placement().map(|Placement { log_height, index }| {
+                        OrderPlacementView { client_order_id, log_height, index }
+                    }),
+                    session: order.get_session(),
+                    next_fill_sequence: self.post_trade.batcher.get_next_fill_sequence(market),
+                }));
+            });
+            visit_count += order_count;
+            if visit_count >= PAGE_ORDER_COUNT {
+                break;
+            }
+        }
+        orders.reverse();
+        OpenOrdersPage { position: self.get_position(), orders, next_account: accounts.next() }
     }
 
     fn get_balances(&self, account: AccountId) -> Option<BalancesView> {

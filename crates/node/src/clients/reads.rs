@@ -183,6 +183,9 @@ async fn answer_read(sender: &PacedSender, call_id: u64, mut query: Query) {
     let is_proof = matches!(query, Query::GetBalanceProof { .. });
     let load = async {
         let response = match check_freshness(&sender.context, &query) {
+            _ if matches!(query, Query::GetOpenOrders { .. }) => {
+                Response::Error(CallError::Unsupported)
+            }
             Err(error) => Response::Error(error),
             Ok(()) => sender.context.query_replica(query).await,
         };

@@ -257,6 +257,7 @@ fn estimate_cost(query: &Query) -> usize {
         | Query::GetIdempotencyRecord { .. }
         | Query::GetNextReceiptSequence { .. }
         | Query::GetStoredHeights { .. }
+        | Query::GetOpenOrders { .. }
         | Query::GetLastLedger
         | Query::GetAccountSettings { .. } => 2,
         Query::SubmitTransaction(transaction) => 1 + count_kibibytes(transaction),

@@ -81,7 +81,7 @@ pub(super) fn answer_matcher_query(
                 engine.answer_stream_query(&query)
             })
         }
-        Query::GetMarketStatuses { .. } => {
+        Query::GetMarketStatuses { .. } | Query::GetOpenOrders { .. } => {
             read_engine(context, chains, caller, BlockHeight(0), move |engine| {
                 engine.answer_stream_query(&query)
             })

@@ -1,6 +1,7 @@
 //! The messages between the SDK and a node. Each frame holds one Borsh value.
 
 mod book_orders;
+mod open_orders;
 mod pages;
 mod views;
 
@@ -8,6 +9,7 @@ use std::sync::Arc;
 
 pub use book_orders::*;
 use borsh::{BorshDeserialize, BorshSerialize};
+pub use open_orders::*;
 pub use pages::*;
 pub use views::*;
 
@@ -177,6 +179,10 @@ pub enum Query {
         market: MarketId,
         min_log_height: BlockHeight,
     },
+    /// Only within a gateway's process, because a page has no size limit.
+    GetOpenOrders {
+        first_account: AccountId,
+    },
 }
 
 /// As the last of a request's `predecessor_ids`, this says that an earlier attempt has no answer and
@@ -345,6 +351,7 @@ pub enum Response {
         status: Option<Box<AuctionStatusView>>,
     },
     BlockTransactions(Arc<BlockTransactions>),
+    OpenOrders(OpenOrdersPage),
 }
 
 impl Response {
