@@ -14,6 +14,7 @@ use std::{
 
 use bexley_cluster::NodeEntry;
 use bexley_node::NodeRole;
+use bexley_terminal::files::read_json;
 use bexley_types::RulesVersion;
 use serde_json::{Value, json};
 
@@ -56,7 +57,7 @@ fn opens_the_data_of_rules_version_1() {
 fn opens_the_data_of_rules_version_2() {
     let _lock = lock_ports(20150);
     let test = start_fixture("rules-2.tar.gz", 3);
-    check_history_after_closure(&test, &[["0-0-1", "4"], ["0-0-2", "1"], ["1-0-1", "6"]]);
+    check_history_after_closure(&test, &[["0-0-1", "4"], ["0-0-2", "1"], ["1-0-1", "6"]], 0);
     check_upgrade(&test, 5);
 }
 
@@ -64,7 +65,7 @@ fn opens_the_data_of_rules_version_2() {
 fn opens_the_data_of_rules_version_3() {
     let _lock = lock_ports(20200);
     let test = start_fixture("rules-3.tar.gz", 2);
-    check_history_after_closure(&test, &[["0-0-1", "4"], ["1-0-1", "6"]]);
+    check_history_after_closure(&test, &[["0-0-1", "4"], ["1-0-1", "6"]], 0);
     check_upgrade(&test, 4);
 }
 
@@ -72,26 +73,118 @@ fn opens_the_data_of_rules_version_3() {
 fn opens_the_data_of_release_0_3_3() {
     let _lock = lock_ports(20250);
     let test = start_fixture("0.3.3.tar.gz", 2);
-    check_history_after_closure(&test, &[["0-0-1", "4"], ["1-0-1", "6"]]);
+    check_history_after_closure(&test, &[["0-0-1", "4"], ["1-0-1", "6"]], 0);
     check_upgrade(&test, 4);
 }
 
-/// Checks a fixture that `generate-rules` wrote. `expected_fills` has each fill's ID and quantity.
-fn check_history_after_closure(test: &TestCluster, expected_fills: &[[&str; 2]]) {
+#[test]
+fn opens_the_data_of_release_0_4_0() {
+    let _lock = lock_ports(20300);
+    let test = start_fixture("0.4.0.tar.gz", 2);
+    check_order_history(&test);
+    check_overdue_auction_and_switch(&test);
+    check_idempotency_keys(&test);
+    check_order_list(&test);
+    check_history_after_closure(&test, &[["0-0-1", "4"], ["1-0-1", "6"]], 1);
+    check_upgrade(&test, 5);
+    check_stop_after_upgrade(&test);
+}
+
+/// The fixture holds the pages that its own gateway served.
+fn check_order_history(test: &TestCluster) {
+    for account in [0, 6] {
+        let expected: Value =
+            read_json(&test.get_path(&format!("order-history-{account}.json"))).unwrap();
+        let page = wait_for_json(test, &format!("accounts/{account}/order-history"), |_| true);
+        let expected_orders = expected["orders"].as_array().unwrap();
+        assert_eq!(page["orders"].as_array().unwrap().len(), expected_orders.len(), "{page}");
+        for (index, expected_order) in expected_orders.iter().enumerate() {
+            for (name, value) in expected_order.as_object().unwrap() {
+                assert_eq!(&page["orders"][index][name], value, "{name} of {expected_order}");
+            }
+        }
+    }
+}
+
+fn check_overdue_auction_and_switch(test: &TestCluster) {
+    let has_items = |name: &'static str, count| {
+        move |page: &Value| page[name].as_array().is_some_and(|items| items.len() == count)
+    };
+    let page = wait_for_json(test, "markets/2/trades?after=start", has_items("fills", 1));
+    let keys = ["price_ticks", "quantity_lots"];
+    assert_eq!(select_fields(&page["fills"], &keys), json!([["100", "3"]]));
+    wait_for_json(test, "accounts/5/orders", has_items("orders", 0));
+}
+
+/// Without the commands' records, only the ledger knows the keys.
+fn check_idempotency_keys(test: &TestCluster) {
+    let read_balances = || {
+        [4, 7].map(|account| {
+            let view = test.call(&format!("account show --account {account}"));
+            select_fields(&view["account"]["balances"], &["available"])
+        })
+    };
+    let expected = read_balances();
+    assert_eq!(expected[0][0], json!(["999999993"]));
+    for data_directory in [".local/share", "other-machine"] {
+        for arguments in [
+            "transfer --account 4 --recipient 5 --asset 0 --amount 7 --idempotency-key paid",
+            "withdraw --account 7 --asset 2 --amount 9 --destination bank --idempotency-key unlocked",
+        ] {
+            let mut command = test.create_command(&format!("account {arguments} --directory net"));
+            let output =
+                command.env("XDG_DATA_HOME", test.get_path(data_directory)).output().unwrap();
+            assert!(output.status.success(), "{arguments}: {output:?}");
+        }
+    }
+    assert_eq!(read_balances(), expected);
+}
+
+fn check_order_list(test: &TestCluster) {
+    let (_adapter, url) = start_adapter(test);
+    let [above, below] = ["above", "below"].map(|name| {
+        call_signed(test, &url, "GET", &format!("symbol=COIN1USD&origClientOrderId={name}"))
+    });
+    assert_eq!([&above["status"], &below["status"]], ["NEW", "NEW"], "{above} {below}");
+    assert!(above["orderListId"] == below["orderListId"] && above["orderListId"] != -1);
+}
+
+/// A fill of the sub-account's bid fires the stop, which cancels its sibling and sells to the next bid.
+fn check_stop_after_upgrade(test: &TestCluster) {
+    test.call("order place --account 3 --market 1 --side sell --price-ticks 95 --quantity-lots 2");
+    let page = wait_for_json(test, "markets/1/trades?after=start", |page| {
+        page["fills"].as_array().is_some_and(|fills| fills.len() == 2)
+    });
+    let keys = ["maker_account", "taker_account", "price_ticks"];
+    assert_eq!(select_fields(&page["fills"], &keys), json!([[9, 3, "95"], [4, 6, "94"]]));
+    assert_eq!(test.call("market book --market 1")["asks"], json!([]));
+    test.call("audit --rematch");
+}
+
+/// Checks a fixture that `generate-rules` wrote. `expected_fills` has the ID and the quantity of each
+/// fill in market 0.
+fn check_history_after_closure(
+    test: &TestCluster,
+    expected_fills: &[[&str; 2]],
+    other_fill_count: usize,
+) {
     check_book_and_proofs(test);
     let page = wait_for_json(test, "accounts/0/fills", |_| true);
     assert_eq!(
         select_fields(&page["fills"], &["id", "status", "quantity_lots"]),
         expected_fills.iter().map(|[id, lots]| json!([id, "settled", lots])).collect::<Value>()
     );
-    let page = wait_for_json(test, "withdrawals?after=0", |_| true);
+    let page = wait_for_json(test, "withdrawals?after=0&asset=0", |_| true);
     assert_eq!(
         select_fields(&page["withdrawals"], &["amount", "status"]),
         json!([["70", "refunded"], ["30", "pending"]])
     );
     check_adapter_and_trade(test, 2);
     check_recorded_payments(test);
-    assert_eq!(test.call("audit --rematch")["fill_count"], expected_fills.len() + 1);
+    assert_eq!(
+        test.call("audit --rematch")["fill_count"],
+        expected_fills.len() + other_fill_count + 1
+    );
 }
 
 /// The journals hold one resolved payment, two that executed without a recorded outcome, and the
@@ -160,7 +253,7 @@ fn check_node_alone(test: &TestCluster, node: &NodeEntry, fill_count: u64) {
     test.call(&format!("cluster stop --node {}", node.name));
     // A damaged vote log, or an index of a new format, adds a directory.
     let mut names = list_names(&directory.join("data"));
-    // An archive creates the first at its first check of an object. No release has the second.
+    // An archive creates the first at its first check of an object. Releases before 0.4.0 lack the second.
     let is_new = |name: &OsString| name == "history.scrub" || name == "order-history-v1";
     names.retain(|name| !is_new(name) || expected_names.contains(name));
     assert_eq!(names, expected_names, "{}", node.name);
@@ -235,7 +328,8 @@ impl Drop for AdapterProcess {
     }
 }
 
-fn check_adapter_and_trade(test: &TestCluster, expected_fill_sequence: u64) {
+/// Returns the process and its URL.
+fn start_adapter(test: &TestCluster) -> (AdapterProcess, String) {
     let gateway = test.cluster.find_node("gateway-0").unwrap().url.as_ref().unwrap();
     let mut command = test.create_command(&format!(
         "adapter --directory net --account 2 --gateway {gateway} --state-directory adapter \
@@ -251,6 +345,11 @@ fn check_adapter_and_trade(test: &TestCluster, expected_fill_sequence: u64) {
         output.contains('\n')
     });
     let url = output.lines().next().unwrap().strip_prefix("Listening on ").unwrap();
+    (adapter, url.to_owned())
+}
+
+fn check_adapter_and_trade(test: &TestCluster, expected_fill_sequence: u64) {
+    let (_adapter, url) = &start_adapter(test);
     let order = get_adapter_order(test, url);
     assert_eq!(order["status"], "PARTIALLY_FILLED", "{order}");
     assert_eq!(order["executedQty"].as_str().unwrap().parse(), Ok(0.006));
