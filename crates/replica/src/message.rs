@@ -5,7 +5,7 @@ use std::{ops::Range, sync::Arc};
 use bexley_types::{
     AggregateCertificate, Block, BlockHeight, BlsShare, CertifiedBatch, Digest, Epoch,
     FinalityProof, LogPayload, NodeKey, Payload, ReceiptBatch, RequestBatch, SignedAddressRecord,
-    Timestamp, Transaction, ValidatorHandover, View,
+    SignerBitmap, Timestamp, Transaction, ValidatorHandover, View,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -168,6 +168,17 @@ pub enum ChainMessage<P> {
     ScanFinished {
         height: BlockHeight,
     },
+    /// Like `ScanFinished`, but only in a grid. Release 0.4.0 drops it.
+    RootHolders(RootHolders),
+}
+
+/// The members of `epoch` that reported the root of the checkpoint at `height` during `round`.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct RootHolders {
+    pub epoch: Epoch,
+    pub height: BlockHeight,
+    pub round: u64,
+    pub members: SignerBitmap,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -40,8 +40,8 @@ pub(crate) struct Branch<P> {
 pub(crate) enum Verdict {
     Valid,
     Invalid(String),
-    /// The check is repeated at each poll.
-    Pending,
+    /// The check is repeated at each poll. The text names what it waits for.
+    Pending(&'static str),
     /// Like `Pending`, for a block within the size limits that the executor or a job is checking.
     Executing,
 }

@@ -1,22 +1,16 @@
 //! Passes a chain's messages, completions and polls to its components, and acts on their events.
 
-use bexley_types::{FinalizedBlock, MonotonicTime, NodeKey, RulesVersion, Vote};
+use bexley_types::{FinalizedBlock, MonotonicTime, NodeKey, Vote};
 
 use super::{
     Application, Chain, ChainCompletion,
-    proposer::{BuildRequest, ProposalInputs, VerificationRequest},
+    proposer::{BuildRequest, ProposalInputs, VerificationRequest, has_scan_reports},
     server::ServedData,
     state::Lifecycle,
     sync::{Announcement, ReceivedHistory, SyncEvent},
     voter::{Voter, VoterEvent},
 };
 use crate::{ChainMessage, ProvenBlock, context::Context};
-
-/// Returns the members with which this one exchanges `ScanFinished`. Older releases cannot decode it.
-fn list_report_peers<'a, A: Application>(voter: &'a Voter<A>, application: &A) -> &'a [NodeKey] {
-    let has_reports = application.get_rules_version() >= RulesVersion::V4;
-    voter.get_neighbors().filter(|_| has_reports).unwrap_or_default()
-}
 
 impl<A: Application> Chain<A> {
     pub fn handle_message(
@@ -74,8 +68,18 @@ impl<A: Application> Chain<A> {
                 history.handle_ancestors(context, state, application, sender, end_height, blocks);
             }
             ChainMessage::ScanFinished { height } => {
-                let report_peers = list_report_peers(voter, application);
-                self.checkpoints.record_report(report_peers, sender, height);
+                if let Some(committee) = voter.get_committee()
+                    && let Some(member) = committee.find_member(&sender)
+                {
+                    let reports = self.checkpoints.get_reports_mut();
+                    reports.record_report(committee.get_epoch(), member, height);
+                }
+            }
+            ChainMessage::RootHolders(gossip) => {
+                let is_neighbor = voter.get_neighbors().is_some_and(|it| it.contains(&sender));
+                if is_neighbor && voter.is_in_grid() {
+                    self.checkpoints.get_reports_mut().record_gossip(&gossip);
+                }
             }
             // The matcher role takes the answers to its own query.
             ChainMessage::CurrentView { .. } => {}
@@ -211,8 +215,9 @@ impl<A: Application> Chain<A> {
             self.synchronizer.poll_tip_probe(context, &self.state, self.backlog.get_final_height());
         }
         self.checkpoints.poll::<A>(context);
-        let report_peers = list_report_peers(&self.voter, application);
-        self.checkpoints.send_due_report::<A>(context, self.state.get_header(), report_peers);
+        let has_reports = has_scan_reports(application);
+        self.checkpoints.poll_reports(context, self.state.get_header(), &self.voter, has_reports);
+        self.log_stall(context);
         self.poll_download(context, application);
         if self.accepts_blocks() {
             let max_generation = self.synchronizer.get_started_generation();
@@ -225,8 +230,7 @@ impl<A: Application> Chain<A> {
     fn poll_proposals(&mut self, context: &mut Context<'_>, application: &mut A) {
         let Some(view) = self.voter.get_view().filter(|_| self.accepts_blocks()) else { return };
         let Self { state, checkpoints, backlog, voter, proposer, .. } = self;
-        let report_peers = list_report_peers(voter, application);
-        let inputs = ProposalInputs { state, checkpoints, report_peers, backlog, application };
+        let inputs = ProposalInputs { state, checkpoints, backlog, application };
         if let Some(review) = proposer.poll_verification(context, inputs, view) {
             if let Some(proposal) = review.unlogged {
                 backlog.add_logged_block(proposal.block.clone(), &proposal.payloads);
@@ -240,10 +244,10 @@ impl<A: Application> Chain<A> {
         }
 
         let Self { state, checkpoints, backlog, voter, proposer, .. } = self;
-        let report_peers = list_report_peers(voter, application);
-        let inputs = ProposalInputs { state, checkpoints, report_peers, backlog, application };
+        let inputs = ProposalInputs { state, checkpoints, backlog, application };
         let view = voter.get_view().unwrap_or(view);
         if let Some(proposal) = proposer.poll_build(context, inputs, view) {
+            checkpoints.get_reports_mut().record_proposal(proposal.block.get_header());
             backlog.add_logged_block(proposal.block.clone(), &proposal.payloads);
             let events = voter.propose_block(context, proposal);
             self.handle_voter_events(context, application, events);
@@ -286,6 +290,7 @@ impl<A: Application> Chain<A> {
                 }
                 VoterEvent::VerificationRequested { block, arrived_at } => {
                     let received_at = context.wall_time;
+                    self.checkpoints.get_reports_mut().record_proposal(block.get_header());
                     self.proposer.request_verification(VerificationRequest {
                         block,
                         received_at,

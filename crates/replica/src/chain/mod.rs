@@ -20,6 +20,7 @@ mod replay;
 mod request_tracker;
 mod response_limit;
 mod server;
+mod stall_log;
 mod state;
 mod sync;
 #[cfg(test)]
@@ -110,6 +111,7 @@ pub(crate) struct Chain<A: Application> {
     /// Whether stored blocks may follow the committed one.
     resumes_replay: bool,
     replay_retried_at: MonotonicTime,
+    stall_logged_at: MonotonicTime,
     /// See `set_halted`.
     is_halted: bool,
     startup: Option<Startup<A::Payload>>,
@@ -143,6 +145,7 @@ impl<A: Application> Chain<A> {
             executed_height: snapshot_height,
             resumes_replay: false,
             replay_retried_at: context.now,
+            stall_logged_at: context.now,
             is_halted: false,
             startup: None,
             state: ChainState {

@@ -2,7 +2,7 @@
 
 use bexley_types::{
     Block, BlockHeader, BlockReference, Digest, Epoch, MAX_BLOCK_BATCH_BYTES,
-    MAX_TRANSACTIONS_PER_BLOCK, MemberIndex, MonotonicTime, NodeKey, Payload, Timestamp, View,
+    MAX_TRANSACTIONS_PER_BLOCK, MemberIndex, MonotonicTime, Payload, RulesVersion, Timestamp, View,
 };
 
 use super::{
@@ -15,6 +15,8 @@ use super::{
     state::ChainState,
 };
 use crate::context::Context;
+
+const CLOCK_STEP: &str = "the confirmation of a clock step";
 
 pub(super) struct BuildRequest {
     pub epoch: Epoch,
@@ -49,8 +51,6 @@ pub(super) struct Review<P> {
 pub(super) struct ProposalInputs<'a, A: Application> {
     pub state: &'a ChainState,
     pub checkpoints: &'a Checkpoints,
-    /// See `Checkpoints::find_publishable_root`.
-    pub report_peers: &'a [NodeKey],
     pub backlog: &'a mut Backlog<A>,
     pub application: &'a mut A,
 }
@@ -68,6 +68,8 @@ pub(super) struct Proposer {
     verification_request: Option<VerificationRequest>,
     /// Whether a `Review` has held the requested block.
     is_request_logged: bool,
+    /// What the requested block's verification last waited for.
+    awaited_input: Option<&'static str>,
 }
 
 impl Proposer {
@@ -77,6 +79,11 @@ impl Proposer {
 
     pub fn request_verification(&mut self, request: VerificationRequest) {
         (self.verification_request, self.is_request_logged) = (Some(request), false);
+    }
+
+    pub fn get_awaited_input(&self) -> Option<&'static str> {
+        let verification = self.verification_request.as_ref().and(self.awaited_input);
+        verification.or(self.build_request.as_ref().map(|_| "this node's proposal"))
     }
 
     pub fn cancel_requests(&mut self) {
@@ -125,8 +132,13 @@ impl Proposer {
     ) -> Option<Review<A::Payload>> {
         self.verification_request.take_if(|request| request.block.get_header().view < current_view);
         let request = self.verification_request.as_ref()?;
-        let is_valid = match inputs.verify_proposal(context, request) {
-            Verdict::Pending => return None,
+        let verdict = inputs.verify_proposal(context, request);
+        self.awaited_input = match verdict {
+            Verdict::Pending(awaited_input) => Some(awaited_input),
+            _ => Some("the proposal's execution"),
+        };
+        let is_valid = match verdict {
+            Verdict::Pending(_) => return None,
             Verdict::Executing if self.is_request_logged => return None,
             Verdict::Executing => None,
             Verdict::Valid => Some(true),
@@ -145,6 +157,11 @@ impl Proposer {
         self.verification_request.take_if(|_| is_valid.is_some());
         Some(Review { block, unlogged, is_valid })
     }
+}
+
+/// Releases before rules version 4 report no finished scans.
+pub(super) fn has_scan_reports(application: &impl Application) -> bool {
+    application.get_rules_version() >= RulesVersion::V4
 }
 
 /// A batch can take a quarter of a block.
@@ -168,7 +185,7 @@ fn check_timestamp_lag(
     earliest_wall_time: Timestamp,
 ) -> Option<Verdict> {
     (received_at > deadline).then(|| match earliest_wall_time <= deadline {
-        true => Verdict::Pending,
+        true => Verdict::Pending(CLOCK_STEP),
         false => Verdict::Invalid("timestamp lags this node's clock".into()),
     })
 }
@@ -206,18 +223,18 @@ impl<A: Application> ProposalInputs<'_, A> {
         }
         let height = parent.height.next();
         let parameters = &context.environment.genesis.parameters;
-        // Voters of release 0.3.0 may have nullified the previous view for the optional step.
+        // The previous view may have failed for a root that its voters lacked, or for the optional
+        // step, which voters of release 0.3.0 refuse.
         let is_next_view = request.view == parent_view.next();
+        let root = match is_book_start(parent) {
+            true => self.checkpoints.get_root(parent.checkpoints.started_height),
+            false => (self.checkpoints)
+                .find_publishable_root(parent, has_scan_reports(self.application))
+                .filter(|_| is_next_view),
+        };
         let checkpoints = match is_next_view && self.application.precedes_book_start(parent) {
-            true => {
-                let root = self.checkpoints.get_root(parent.checkpoints.started_height);
-                advance_suspended_checkpoints(parameters, parent, timestamp, root)
-            }
-            false => {
-                let root =
-                    self.checkpoints.find_publishable_root(parameters, parent, self.report_peers);
-                advance_checkpoints(parameters, parent, timestamp, root)
-            }
+            true => advance_suspended_checkpoints(parameters, parent, timestamp, root),
+            false => advance_checkpoints(parameters, parent, timestamp, root),
         };
         let header = BlockHeader {
             epoch,
@@ -262,7 +279,7 @@ impl<A: Application> ProposalInputs<'_, A> {
         }
         let complete = self.backlog.complete_proposal(self.state, self.application, &request.block);
         let Some(branch) = self.backlog.collect_branch(self.state, header.parent_digest) else {
-            return Verdict::Pending;
+            return Verdict::Pending("the proposal's ancestors");
         };
         let parent_timestamp = branch.parent.get_header().timestamp;
         let trend_limit =
@@ -271,13 +288,13 @@ impl<A: Application> ProposalInputs<'_, A> {
             return Verdict::Invalid("timestamp is ahead of this node's clock".into());
         }
         if context.is_jump_contradicted(A::TIER, parent_timestamp, header.timestamp) {
-            return Verdict::Pending;
+            return Verdict::Pending(CLOCK_STEP);
         }
         let verdict = self.verify_header(context, branch.parent.get_header(), header);
         if !matches!(verdict, Verdict::Valid) {
             return verdict;
         }
-        let Some(complete) = complete else { return Verdict::Pending };
+        let Some(complete) = complete else { return Verdict::Pending("the proposal's payloads") };
         match self.application.verify_block(context, &branch, &complete) {
             Verdict::Valid => {
                 (self.application.find_omission(context, &complete, request.arrived_at)).map_or(
@@ -322,7 +339,7 @@ impl<A: Application> ProposalInputs<'_, A> {
             return Verdict::Invalid("the first block after a book start publishes no root".into());
         }
         match (claimed_root, self.checkpoints.get_root(parent.checkpoints.started_height)) {
-            (Some(_), None) => Verdict::Pending,
+            (Some(_), None) => Verdict::Pending("this node's checkpoint scan"),
             (Some(claimed), Some(own)) if claimed != own => {
                 Verdict::Invalid(format!("checkpoint root {claimed} differs from {own}"))
             }
@@ -346,7 +363,7 @@ mod tests {
         };
         assert!(check_lag(10, 10).is_none());
         assert!(check_lag(10, 40).is_none());
-        assert!(matches!(check_lag(40, 10), Some(Verdict::Pending)));
+        assert!(matches!(check_lag(40, 10), Some(Verdict::Pending(_))));
         assert!(matches!(check_lag(40, 11), Some(Verdict::Invalid(_))));
     }
 }

@@ -277,9 +277,8 @@ fn verify_at_genesis(pooled: &[Block], proposal: Block) -> Verdict {
         VerificationRequest { block: proposal, received_at, arrived_at: MonotonicTime(0) };
     loop {
         let Chain { state, checkpoints, backlog, .. } = &mut chain;
-        let verdict =
-            ProposalInputs { state, checkpoints, report_peers: &[], backlog, application }
-                .verify_proposal(&mut fixture.create_context(), &request);
+        let verdict = ProposalInputs { state, checkpoints, backlog, application }
+            .verify_proposal(&mut fixture.create_context(), &request);
         let Some(Completion::Settlement(completion)) = fixture.run_jobs().pop() else {
             return verdict;
         };

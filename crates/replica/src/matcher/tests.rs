@@ -426,7 +426,7 @@ fn verify_and_build(rules_version: RulesVersion, batches: &[RequestBatch]) -> (V
 fn no_block_takes_an_action_of_rules_version_4_before_its_activation() {
     let signed = sign_request(&Fixture::new(), vec![Action::FenceAccount]);
     let batches = [RequestBatch::new(0, vec![signed])];
-    assert!(matches!(verify_and_build(RulesVersion::V3, &batches), (Verdict::Pending, 0)));
+    assert!(matches!(verify_and_build(RulesVersion::V3, &batches), (Verdict::Pending(_), 0)));
     assert!(matches!(verify_and_build(RulesVersion::V4, &batches), (Verdict::Valid, 1)));
 }
 
@@ -438,7 +438,7 @@ fn a_block_exceeds_2_mib_only_from_rules_version_4() {
     // The limit on actions does not apply to these 32,000.
     let batches: Vec<_> = (0..32).map(|nonce| RequestBatch::new(nonce, requests.clone())).collect();
     let (verdict, proposed_count) = verify_and_build(RulesVersion::V3, &batches);
-    assert!(matches!(verdict, Verdict::Pending) && proposed_count == count_batches(2));
+    assert!(matches!(verdict, Verdict::Pending(_)) && proposed_count == count_batches(2));
     assert!(matches!(
         verify_and_build(RulesVersion::V3, &batches[..proposed_count]).0,
         Verdict::Valid

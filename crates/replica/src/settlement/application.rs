@@ -579,11 +579,15 @@ impl Application for SettlementApplication {
         }
         let committed_height = parent.height.0 - branch.ancestors.len() as u64;
         if committed_height > self.executor.get_finalized_height().0 + MAX_UNAPPLIED_BLOCK_COUNT {
-            return Verdict::Pending;
+            return Verdict::Pending("the execution of final blocks");
         }
         self.start_execution(context, &branch.ancestors, Some(proposal));
         let batch_bytes: usize = proposal.payloads.iter().map(Payload::count_bytes).sum();
-        if batch_bytes <= MAX_BLOCK_BATCH_BYTES { Verdict::Executing } else { Verdict::Pending }
+        if batch_bytes <= MAX_BLOCK_BATCH_BYTES {
+            Verdict::Executing
+        } else {
+            Verdict::Pending("the check of an oversized proposal")
+        }
     }
 
     fn find_omission(

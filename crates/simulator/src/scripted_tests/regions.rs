@@ -21,12 +21,12 @@ use crate::{
 };
 
 /// Virginia and Frankfurt have two rows each.
-const VALIDATOR_COUNT: usize = 36;
+pub(super) const VALIDATOR_COUNT: usize = 36;
 const MATCHERS: Range<NodeId> = VALIDATOR_COUNT..VALIDATOR_COUNT + 4;
 /// Without a fault, the median is about 197 ms.
 const MAX_CALM_MEDIAN_MS: u64 = 210;
 
-fn run_regional_script(
+pub(super) fn run_regional_script(
     configure: impl FnOnce(&mut Scenario),
     script: impl FnOnce(&mut Simulation),
 ) {

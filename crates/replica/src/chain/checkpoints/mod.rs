@@ -17,8 +17,8 @@ mod stride;
 use std::collections::BTreeMap;
 
 use bexley_types::{
-    BlockHeader, BlockHeight, ChainParameters, Checkpoint, Digest, MonotonicTime, NodeKey,
-    SnapshotId, Tier, encode_value, merkle::MerkleTree,
+    BlockHeader, BlockHeight, Checkpoint, Digest, MonotonicTime, SnapshotId, Tier, encode_value,
+    merkle::MerkleTree,
 };
 
 use self::{
@@ -35,6 +35,7 @@ pub(super) use self::{
 use super::{
     Application, ChainCompletion,
     state::{ChainState, Lifecycle},
+    voter::Voter,
 };
 use crate::{
     ChainConfig, ChainMessage, Event, JobPriority, Output,
@@ -119,40 +120,47 @@ impl Checkpoints {
         self.roots.get(&height).copied().or(unstored.map(|unstored| unstored.root))
     }
 
-    /// Returns the root that a child of `parent` may publish, once enough of `report_peers` have it.
-    pub fn find_publishable_root(
-        &self,
-        parameters: &ChainParameters,
-        parent: &BlockHeader,
-        report_peers: &[NodeKey],
-    ) -> Option<Digest> {
-        self.get_root(parent.checkpoints.started_height)
-            .filter(|_| self.reports.allows_publication(parameters, parent, report_peers))
+    /// Returns the root that a child of `parent` may publish. With `has_reports`, a quorum must have it.
+    pub fn find_publishable_root(&self, parent: &BlockHeader, has_reports: bool) -> Option<Digest> {
+        self.get_root(parent.checkpoints.started_height).filter(|_| {
+            !self.reports.has_recent_failure(parent)
+                && (!has_reports || self.reports.has_quorum(parent))
+        })
     }
 
-    /// See `ScanReports::record_report`.
-    pub fn record_report(
-        &mut self,
-        report_peers: &[NodeKey],
-        sender: NodeKey,
-        height: BlockHeight,
-    ) {
-        self.reports.record_report(report_peers, sender, height);
+    pub fn get_reports_mut(&mut self) -> &mut ScanReports {
+        &mut self.reports
     }
 
-    pub fn send_due_report<A: Application>(
+    /// With `has_reports`, tells the neighbors that this node has the started checkpoint's root, and who else has.
+    pub fn poll_reports<A: Application>(
         &mut self,
         context: &mut Context<'_>,
         committed: &BlockHeader,
-        report_peers: &[NodeKey],
+        voter: &Voter<A>,
+        has_reports: bool,
     ) {
+        let membership = voter.get_committee().map(|it| (it.get_epoch(), it.get_members().len()));
+        self.reports.advance_round(committed, membership);
+        let (Some((epoch, _)), Some(member), Some(neighbors), true) =
+            (membership, voter.get_member_index(), voter.get_neighbors(), has_reports)
+        else {
+            return;
+        };
         let height = committed.checkpoints.started_height;
-        if !report_peers.is_empty()
+        if voter.is_voting()
             && self.get_root(height).is_some()
             && self.reports.take_due_report(&context.environment.genesis.parameters, committed)
         {
+            self.reports.record_report(epoch, member, height);
             let report = ChainMessage::ScanFinished { height };
-            A::send_message(context, report_peers.iter().copied(), report);
+            A::send_message(context, neighbors.iter().copied(), report);
+        }
+        if voter.is_in_grid()
+            && self.reports.find_gossip_time().is_some_and(|time| context.is_due(time))
+            && let Some(gossip) = self.reports.take_gossip(context.now)
+        {
+            A::send_message(context, neighbors.iter().copied(), ChainMessage::RootHolders(gossip));
         }
     }
 

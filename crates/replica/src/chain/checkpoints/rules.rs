@@ -71,7 +71,7 @@ pub(in crate::chain) fn is_book_start(header: &BlockHeader) -> bool {
 }
 
 /// As `started_at`, it keeps any checkpoint from starting or being published.
-const SUSPENDED: Timestamp = Timestamp::MAX;
+pub(super) const SUSPENDED: Timestamp = Timestamp::MAX;
 
 /// Returns the checkpoint state of `header`, given `advanced` from [`advance_checkpoints`].
 ///

@@ -92,6 +92,10 @@ impl<A: Application> Voter<A> {
         self.session.as_ref().map_or(&[], |session| &session.regional_holders)
     }
 
+    pub fn is_in_grid(&self) -> bool {
+        self.session.as_ref().is_some_and(|session| !session.topology.grid.is_mesh())
+    }
+
     pub fn is_wide_area(&self) -> bool {
         self.session.as_ref().is_some_and(|session| session.topology.regions.is_wide_area())
     }

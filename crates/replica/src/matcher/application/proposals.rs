@@ -249,7 +249,7 @@ impl OrderLogApplication {
             parent_height,
             &settlement_blocks,
         ) {
-            Verdict::Valid if is_pending => Verdict::Pending,
+            Verdict::Valid if is_pending => Verdict::Pending("this node's rules or epoch end"),
             // The vote's sync overlaps the checks, and the vote leaves only after both.
             Verdict::Valid if is_checking => Verdict::Executing,
             verdict => verdict,
@@ -286,7 +286,7 @@ impl OrderLogApplication {
                         self.events
                             .push_back(OrderLogEvent::SettlementBlockProposed(Arc::clone(block)));
                     }
-                    return Verdict::Pending;
+                    return Verdict::Pending("the check of a proposed settlement block");
                 }
             }
         }
