@@ -44,6 +44,35 @@ After three delays it publishes anyway, so lost reports cannot stop the pruning.
 In `a_leader_publishes_a_root_only_after_a_quorum_has_scanned`, two of four scans are 4 and 8 s late, on either chain. No view is skipped, and the root follows the first of them.
 Without the wait, its first case skips 18 views.
 
+## The sample was wrong
+
+With 1,000 validators in five regions and Frankfurt cut off, [settlement stalled for 5.7 and 11 s](bugs/checkpoint-stalls-settlement-without-a-region.md). The design above had three faults. A row lies in one region, so
+the sample hardly shows a lost one. A report never expired, so a stopped member still counted. And after three delays every leader published anyway, so a scan that was slow enough stopped the chain.
+
+| Option | Verdict |
+|---|---|
+| Give a node its root before it stores the snapshot | Not built. It ends the measured case, a slow sync, but not a starved scan. A published checkpoint would also have fewer copies. |
+| Vote on `f + 1` signed roots | Not built. Only this also withstands a lying member, but it changes the header and a voting rule, and could not help rules version 4. |
+| Two hops: each neighbor reports its own neighbors | Not built. With a share `d` down at random it sees `(1 - d)(1 - d²)` of the members, which is under a quorum from `d = 0.28`. It would never publish with a third down. |
+| Gossip one growing set | Not built. A stopped member's bit circulates for ever. |
+| **Gossip a set that restarts every 2 s of block time** | Chosen. The leader counts the last two rounds. A mesh needs no gossip, so there nobody can report for another. |
+
+The deadline of three delays is gone: a quorum that can vote for the root can also report it. The reports can still be wrong, if a member stops within 4 s or lies. So a leader publishes only directly after a notarized view, and
+not within 4 to 6 s of a failed attempt. Each proposer causes that pause once for a checkpoint, because a Byzantine one could otherwise repeat it in each term and prevent all pruning.
+
+| Case | Before | After |
+|---|--:|--:|
+| 100 validators as processes, 30 down, 17 whose snapshot syncs take 22 s: longest gap between blocks. One run each, the first by a model tester. | 12.3 s | 0.5 s |
+| Simulator, 4 validators, one late scan, one member stops after its report: nullifications that one member logged in about 20 s, three seeds | 7 to 9 | 1 to 2 |
+
+**Cost.** From 2 s before a publication until it, a member sends each neighbor one report a second, and in a grid up to four bitmaps of 125 bytes a second. If a quorum never finishes its scans, the chain now runs on without pruning.
+
+**What the tests showed besides.** My first regional test used sparse traffic, and failed in one of three seeds without any publication. An idle leader proposed 370 ms after its last block, and a validator in Singapore timed out 1.4 ms before the
+proposal reached it. With exactly a quorum up, that costs a view and a second. The test now runs under a steady load, and that margin is an open lead.
+
+`a_row_pulls_a_delayed_batch_from_its_own_region` then failed with a median of 212 ms against its limit of 210, while eleven other seeds gave 197 to 200. The extra reports had shifted the start-up, so the pacer still used 70 ms
+between blocks when the fault began. The test now waits for a calm second first, and keeps its limit.
+
 ## Twelve separate matchers
 
 A run of `a0badca9` at 300,000 `fill-heavy` actions a second refused orders from its 47th second on, and we first blamed the checkpoint. By the chain's start time, that scan ran in seconds 11 to 25, with a p99 of about 250 ms against 170.
