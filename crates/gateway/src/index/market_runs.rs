@@ -1,7 +1,8 @@
 //! For each pair with several markets, the order in which its settled fills moved between them.
 //!
 //! The table is never pruned. Each written block extends it. When a pair gets another market, or an
-//! earlier release has written the index, the stored history supplies the missing runs.
+//! earlier release has written the index, the stored history supplies the missing runs. Such a release
+//! may also have run since, so each start derives the runs of the retained fills again.
 
 use std::collections::BTreeMap;
 
@@ -10,7 +11,7 @@ use fjall::{Keyspace, OwnedWriteBatch};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    FillRecord, FillScope, FillState, Index, IndexError, PageRange, read_value,
+    FillLookup, FillRecord, FillScope, FillState, Index, IndexError, PageRange, read_value,
     writes::encode_value,
 };
 
@@ -142,6 +143,28 @@ impl Index {
             writer.run_tables.insert_pair(pair.clone());
         }
         Ok(pair)
+    }
+
+    /// Replaces the runs whose first fill is not pruned.
+    pub(super) fn refresh_retained_runs(&self) -> Result<(), IndexError> {
+        let mut writer = self.writer.lock();
+        for (market, stored) in &mut writer.run_tables.pairs {
+            if stored.is_truncated {
+                continue;
+            }
+            let mut pair = PairRuns { cursor: None, ..stored.clone() };
+            while let Some(id) = pair.runs.last().and_then(|run| run.first_fill)
+                && self.find_fill(id)? != FillLookup::Pruned
+            {
+                pair.runs.pop();
+            }
+            self.add_retained_runs(&mut pair)?;
+            if pair != *stored {
+                self.metadata.insert(create_pair_key(*market), encode_value(&pair))?;
+                *stored = pair;
+            }
+        }
+        Ok(())
     }
 
     /// Only candles remain of pruned fills. They cannot show two moves within one second.
@@ -276,6 +299,28 @@ mod tests {
     }
 
     #[test]
+    fn a_start_adds_the_fills_that_an_earlier_release_wrote_after_a_rollback() {
+        for has_later_fill in [false, true] {
+            let directory = TempDir::new().unwrap();
+            let index = Index::open(directory.path(), 0).unwrap();
+            write_fill(&index, 0, 0, ReceiptOutcome::Settled);
+            list_runs(&index);
+            let tables = std::mem::take(&mut index.writer.lock().run_tables);
+            for market in [0, 1, 1] {
+                write_fill(&index, market, 0, ReceiptOutcome::Settled);
+            }
+            // Release 0.4.0 extended the outdated table.
+            if has_later_fill {
+                index.writer.lock().run_tables = tables;
+                write_fill(&index, 1, 0, ReceiptOutcome::Settled);
+            }
+            drop(index);
+            let index = Index::open(directory.path(), 0).unwrap();
+            assert_eq!(list_runs(&index), [(0, [1, 2]), (1, [3, index.get_height().0])]);
+        }
+    }
+
+    #[test]
     fn runs_within_one_second_outlive_their_fills() {
         let directory = TempDir::new().unwrap();
         let index = Index::open(directory.path(), 1).unwrap();
@@ -284,7 +329,10 @@ mod tests {
             write_fill(&index, market, hours * HOUR_US, ReceiptOutcome::Settled);
         }
         assert!(index.get_first_fill_height() > BlockHeight(4));
-        assert_eq!(list_runs(&index), [(0, [1, 1]), (1, [2, 2]), (0, [3, 3]), (1, [4, 7])]);
+        let expected = [(0, [1, 1]), (1, [2, 2]), (0, [3, 3]), (1, [4, 7])];
+        assert_eq!(list_runs(&index), expected);
+        drop(index);
+        assert_eq!(list_runs(&Index::open(directory.path(), 1).unwrap()), expected);
     }
 
     #[test]

@@ -239,6 +239,7 @@ impl Index {
         if unindexed_height.0 == 0 {
             index.number_withdrawals(&index.writer.lock())?;
         }
+        index.refresh_retained_runs()?;
         index.restore_closed_time();
         Ok(index)
     }
