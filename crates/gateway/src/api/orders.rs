@@ -99,8 +99,9 @@ pub async fn get_order(
         let wait = state.order_history.wait_for_block(|_, time| time >= retained_after);
         timeout(CATCH_UP_TIMEOUT, wait).await.map_err(|_| describe_history_lag(&state))?;
         let read_history = move |state: &GatewayState| {
-            let reader = state.order_history.create_reader(account);
-            find_closed_view(&reader, client_order_id, position, retained_after)
+            state.order_history.read_account(account, |reader| {
+                find_closed_view(reader, client_order_id, position, retained_after)
+            })
         };
         let closed;
         (closed, absent_after) = state.run_blocking(read_history).await??;
@@ -189,8 +190,7 @@ pub async fn list_order_history(
         _ = state.get_ledger().await;
     }
     let markets = state.feeds.fills.get_markets();
-    let read_page = move |state: &GatewayState| {
-        let reader = state.order_history.create_reader(account);
+    let read_page = move |state: &GatewayState, reader: &HistoryReader| {
         let (generation, index) =
             (BookGeneration::from_log_height(reader.get_position().0), &state.index);
         if index.get_book_generation() < generation {
@@ -214,7 +214,10 @@ pub async fn list_order_history(
         remove_void_fills(index, &markets, account, &mut page.items)?;
         Ok(reader.describe_page(page))
     };
-    let page = state.run_blocking(read_page).await??;
+    let read_history = move |state: &GatewayState| {
+        state.order_history.read_account(account, |reader| read_page(state, reader))
+    };
+    let page = state.run_blocking(read_history).await??;
     if page.orders.is_empty() {
         check_account(&state, account).await?;
     }

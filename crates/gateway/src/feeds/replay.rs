@@ -155,7 +155,7 @@ async fn replay_orders(
         let after = BlockHeight(start_position);
         let wait = state.order_history.wait_for_block(|height, _| height > after);
         let read_page = move |state: &GatewayState| {
-            read_stored_changes(&state.order_history.create_reader(account), after)
+            state.order_history.read_account(account, |reader| read_stored_changes(reader, after))
         };
         if timeout(CATCH_UP_TIMEOUT, wait).await.is_ok()
             && let Some(page) = state.run_blocking(read_page).await??

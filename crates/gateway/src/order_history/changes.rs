@@ -2,7 +2,7 @@
 
 use bexley_api::{CloseReason, OrderId};
 use bexley_matching::{OrderEvent, OrderEventKind};
-use bexley_types::client_protocol::{LogPosition, OrderView};
+use bexley_types::client_protocol::{LogPosition, OpenOrderView, OrderView};
 
 use super::{
     codec::Codec,
@@ -12,14 +12,6 @@ use super::{
 
 /// The first `OrderId::index` of the orders whose placement is in a gap, and before rules version 4.
 const FIRST_LOCAL_INDEX: u32 = 1 << 31;
-
-/// The follower's answers about an open order that may have changed in a gap.
-pub struct Lookup {
-    pub key: ClientKey,
-    pub view: Option<OrderView>,
-    /// The follower knows it only for a resting order that was placed under rules version 4 or later.
-    pub order_id: Option<OrderId>,
-}
 
 pub struct Changes<'a> {
     state: &'a mut HistoryState,
@@ -72,6 +64,32 @@ impl<'a> Changes<'a> {
         Some(record)
     }
 
+    /// Removes and returns the record of the open order that `view` shows, if the history has one.
+    fn take_continued_order(
+        &mut self,
+        key: ClientKey,
+        known_id: Option<OrderId>,
+        view: &OrderView,
+    ) -> Option<OrderRecord> {
+        let mut record = self.take_open_order(key, |it| !it.is_continued_by(known_id, view))?;
+        if known_id.is_none() && record.height <= self.state.checkpoint.missed_height {
+            record.clear_origin();
+        }
+        Some(record)
+    }
+
+    fn resolve_order_id(
+        &mut self,
+        known_id: Option<OrderId>,
+        previous: Option<OrderRecord>,
+    ) -> OrderId {
+        known_id.or(previous.map(|previous| previous.order_id)).unwrap_or_else(|| {
+            self.next_local_index += 1;
+            // An order from a gap must precede one that this block places with its `client_order_id`.
+            OrderId { log_height: self.position.log_height.0 - 1, index: self.next_local_index - 1 }
+        })
+    }
+
     pub fn apply_event(&mut self, event: &OrderEvent) {
         let key = (event.account, event.order.order.client_order_id);
         let (height, log_height) = (self.position.log_height, self.position.log_height.0);
@@ -83,6 +101,7 @@ impl<'a> Changes<'a> {
             session: event.session,
             filled_quote: Some(event.filled_quote),
             fills: (event.filled_lots > 0).then_some(FillRange { first_sequence, last_sequence }),
+            missed_fills: None,
             created_at: Some(event.log_time),
             updated_at: event.log_time,
             height,
@@ -108,69 +127,56 @@ impl<'a> Changes<'a> {
             | OrderEventKind::Closed => {
                 let known_id = (event.order_id)
                     .map(|id| OrderId { log_height: id.log_height.0, index: id.index });
-                let mut previous =
-                    self.take_open_order(key, |it| !it.is_continued_by(known_id, &event.order));
-                if let Some(previous) = &mut previous
-                    && previous.height <= self.state.checkpoint.missed_height
-                    && known_id.is_none()
-                {
-                    previous.clear_origin();
-                }
-                // An order from a gap must precede one that this block places with its `client_order_id`.
-                let mut record = create_record(log_height - 1, self.next_local_index);
+                let previous = self.take_continued_order(key, known_id, &event.order);
+                let order_id = self.resolve_order_id(known_id, previous);
+                let mut record = create_record(order_id.log_height, order_id.index);
+                let max_sequence = record.fills.map(|fills| fills.first_sequence - 1);
                 let earlier_lots = event.order.filled_lots - event.filled_lots;
-                let earlier_quote = match previous {
-                    Some(previous) if previous.view.filled_lots == earlier_lots => {
-                        previous.filled_quote
-                    }
-                    _ => (earlier_lots == 0).then_some(0),
-                };
-                record.filled_quote = earlier_quote.map(|quote| quote + event.filled_quote);
-                if earlier_lots > 0 {
-                    let earlier =
-                        previous.filter(|previous| previous.view.filled_lots == earlier_lots);
-                    record.fills =
-                        earlier.and_then(|earlier| earlier.fills).map(|earlier| FillRange {
-                            first_sequence: earlier.first_sequence,
-                            ..record.fills.unwrap_or(earlier)
-                        });
-                }
+                record.add_earlier_fills(previous.as_ref(), earlier_lots, max_sequence);
                 record.created_at = previous.and_then(|previous| previous.created_at);
                 record.trigger = record.trigger.or(previous.and_then(|previous| previous.trigger));
-                match known_id.or(previous.map(|previous| previous.order_id)) {
-                    Some(order_id) => record.order_id = order_id,
-                    None => self.next_local_index += 1,
-                }
                 record
             }
         };
         self.store_record(record)
     }
 
-    /// `lookup` is of heights from `missed_height` up to this block.
-    pub fn apply_lookup(&mut self, lookup: Lookup) {
-        let Lookup { key, view, order_id } = lookup;
-        let missed_height = self.state.checkpoint.missed_height;
-        if self.state.find_open_order(key).is_none_or(|it| it.height > missed_height) {
-            return;
-        }
-        // Nothing shows whether a closed order is this one, or a later one with its `client_order_id`.
-        let view = view.filter(|view| view.status.is_open());
-        let is_replaced =
-            |it: &OrderRecord| view.is_none_or(|view| !it.is_continued_by(order_id, &view));
-        let Some((mut record, view)) = self.take_open_order(key, is_replaced).zip(view) else {
-            return;
+    /// `open` is of a height from `missed_height` on, and its order has had no event since.
+    pub fn apply_open_order(&mut self, open: OpenOrderView) {
+        let OpenOrderView { account, order: view, placement, session, next_fill_sequence } = open;
+        let known_id = placement.map(|it| OrderId { log_height: it.log_height.0, index: it.index });
+        let key = (account, view.order.client_order_id);
+        let previous = self.take_continued_order(key, known_id, &view);
+        let unchanged = previous.filter(|previous| previous.view == view);
+        let mut record = OrderRecord {
+            account,
+            order_id: self.resolve_order_id(known_id, previous),
+            view,
+            session,
+            filled_quote: Some(0),
+            fills: None,
+            missed_fills: None,
+            created_at: previous.and_then(|previous| previous.created_at),
+            updated_at: unchanged.map_or(self.position.log_time, |it| it.updated_at),
+            height: self.position.log_height,
+            close_reason: None,
+            rejection: None,
+            is_repeat: false,
+            trigger: view.status.get_trigger().or(previous.and_then(|it| it.trigger)),
         };
-        if order_id.is_none() {
-            record.clear_origin();
-        }
-        if view != record.view {
-            record.updated_at = self.position.log_time;
-        }
-        if view.filled_lots != record.view.filled_lots {
-            (record.filled_quote, record.fills) = (None, None);
-        }
-        record.view = view;
+        record.add_earlier_fills(previous.as_ref(), view.filled_lots, Some(next_fill_sequence - 1));
         self.store_record(record)
+    }
+
+    /// Closes the orders of a shard that no block has written since the last gap. Returns the shard's
+    /// previous length, or `None` if `shard_index` is beyond the last one.
+    pub fn close_missed_orders(&mut self, shard_index: usize) -> Option<usize> {
+        let shard = self.state.shards.get(shard_index)?;
+        let (order_count, missed_height) = (shard.len(), self.state.checkpoint.missed_height);
+        let missed = shard.iter().filter(|(_, record)| record.unpack().height <= missed_height);
+        for key in Vec::from_iter(missed.map(|(key, _)| *key)) {
+            self.take_open_order(key, |_| true);
+        }
+        Some(order_count)
     }
 }

@@ -8,7 +8,7 @@ use bexley_types::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Serialize, de::DeserializeOwned};
 
-use super::records::{FillRange, OrderRecord};
+use super::records::{FillRange, MissedFills, OrderRecord};
 use crate::index::IndexError;
 
 const HAS_CREATED_AT: u8 = 1;
@@ -18,6 +18,7 @@ const HAS_REJECTION: u8 = 8;
 const IS_REPEAT: u8 = 16;
 const HAS_TRIGGER: u8 = 32;
 const HAS_FILLS: u8 = 64;
+const HAS_MISSED_FILLS: u8 = 128;
 /// In place of the index of an `OrderStatus` whose encoding has a body. That encoding follows.
 const FRAMED_STATUS: u8 = 15;
 
@@ -80,6 +81,7 @@ impl Codec {
             (record.is_repeat, IS_REPEAT),
             (record.trigger.is_some(), HAS_TRIGGER),
             (record.fills.is_some(), HAS_FILLS),
+            (record.missed_fills.is_some(), HAS_MISSED_FILLS),
         ];
         let status_index = find_variant_index(status).unwrap_or(FRAMED_STATUS);
         output.extend([
@@ -113,6 +115,7 @@ impl Codec {
             write_varint(output, first_sequence);
             write_difference(output, &mut first_sequence, last_sequence);
         }
+        record.missed_fills.inspect(|fills| write_varint(output, (fills.lots, fills.max_sequence)));
     }
 
     /// Calls `visit_record` with each record of `input`, in order.
@@ -157,6 +160,7 @@ impl Codec {
             session: None,
             filled_quote: None,
             fills: None,
+            missed_fills: None,
             created_at: None,
             updated_at,
             height,
@@ -190,6 +194,10 @@ impl Codec {
             let first_sequence = read_varint(input)?;
             let last_sequence = read_difference(input, &mut { first_sequence })?;
             record.fills = Some(FillRange { first_sequence, last_sequence });
+        }
+        if flags & HAS_MISSED_FILLS != 0 {
+            let (lots, max_sequence) = read_varint(input)?;
+            record.missed_fills = Some(MissedFills { lots, max_sequence });
         }
         Some(record)
     }

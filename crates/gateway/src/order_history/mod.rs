@@ -11,6 +11,7 @@ mod files;
 mod filter;
 mod journal;
 mod reads;
+mod reconciliation;
 mod recorder;
 mod records;
 mod state;
@@ -20,7 +21,7 @@ mod tests;
 mod void_fills;
 mod writer;
 
-use std::{fs, io, path::Path, sync::Arc};
+use std::{io, path::Path, sync::Arc};
 
 use bexley_types::{BlockHeight, Timestamp};
 use borsh::BorshDeserialize;
@@ -42,19 +43,16 @@ pub struct OrderHistory {
 }
 
 impl OrderHistory {
-    /// A damaged history is moved to `directory` with the extension `damaged`, and a new one starts.
+    /// A damaged snapshot or journal is moved to `directory` with the extension `damaged`. The tables stay.
     pub fn open(directory: &Path, max_bytes: u64) -> Result<(Self, HistoryWriter), IndexError> {
         let writer = match HistoryWriter::open(directory, max_bytes) {
             Err(error) if error.is_damage() => {
                 let target = directory.with_extension("damaged");
                 tracing::error!(
                     %error, target = %target.display(),
-                    "the order history is damaged; moving it away and starting a new one"
+                    "the order history is damaged; continuing from its last table"
                 );
-                if target.try_exists()? {
-                    fs::remove_dir_all(&target)?;
-                }
-                fs::rename(directory, target)?;
+                writer::discard_open_orders(directory, &target)?;
                 HistoryWriter::open(directory, max_bytes)?
             }
             result => result?,

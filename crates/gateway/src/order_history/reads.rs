@@ -10,7 +10,7 @@ use bexley_types::{
 use super::{
     OrderHistory,
     filter::FilterKey,
-    records::{Checkpoint, ClientKey, OrderKey, OrderRecord, Rank},
+    records::{Checkpoint, ClientKey, Gap, OrderKey, OrderRecord, Rank},
     state::{Run, Shard},
     table::Table,
 };
@@ -27,8 +27,21 @@ pub struct HistoryReader {
 }
 
 impl OrderHistory {
-    /// It blocks, as do the reader's methods.
-    pub fn create_reader(&self, account: AccountId) -> HistoryReader {
+    /// Repeats `read` if it finds a damaged table, so that its reader lists that table's blocks as a
+    /// gap. It blocks.
+    pub fn read_account<T>(&self, account: AccountId, read: impl Fn(&HistoryReader) -> T) -> T {
+        loop {
+            let mut reader = self.create_reader(account);
+            let gaps = reader.list_damaged_blocks();
+            gaps.iter().for_each(|gap| reader.checkpoint.add_gap(*gap));
+            let result = read(&reader);
+            if reader.list_damaged_blocks() == gaps {
+                return result;
+            }
+        }
+    }
+
+    pub(super) fn create_reader(&self, account: AccountId) -> HistoryReader {
         let state = self.state.lock();
         HistoryReader {
             account,
@@ -47,7 +60,7 @@ enum Source<'a> {
     Run(&'a Run),
 }
 
-type Records<'a> = Box<dyn DoubleEndedIterator<Item = Result<OrderRecord, IndexError>> + 'a>;
+type Records<'a> = Box<dyn DoubleEndedIterator<Item = OrderRecord> + 'a>;
 
 impl<'a> Source<'a> {
     /// Yields the records in `keys`, ascending. It may omit those that match none of `filter_keys`.
@@ -61,17 +74,18 @@ impl<'a> Source<'a> {
                 let orders = &orders[orders.partition_point(|(key, ..)| key < keys.start())..];
                 let orders = &orders[..orders.partition_point(|(key, ..)| key <= keys.end())];
                 let has_id = |id| filter_keys.iter().any(|key| key.1.is_none_or(|it| it.0 == id));
-                Box::new(orders.iter().filter(move |it| has_id(it.1)).map(|it| Ok(it.2.unpack())))
+                Box::new(orders.iter().filter(move |it| has_id(it.1)).map(|it| it.2.unpack()))
             }
-            Self::Table(table) => Box::new(table.read_pages(keys, filter_keys)?.flat_map(|page| {
-                let (records, error) = page.map_or_else(|it| (vec![], Some(it)), |it| (it, None));
-                records.into_iter().map(Ok).chain(error.map(Err))
-            })),
+            Self::Table(table) => Box::new(table.read_pages(keys, filter_keys)?.flatten()),
         })
     }
 }
 
 impl HistoryReader {
+    fn list_damaged_blocks(&self) -> Vec<Gap> {
+        self.tables.iter().filter(|it| it.is_damaged()).map(|it| it.get_blocks()).collect()
+    }
+
     /// Returns the height and the time of the last recorded block.
     pub fn get_position(&self) -> (BlockHeight, Timestamp) {
         self.checkpoint.position
@@ -134,9 +148,7 @@ impl HistoryReader {
             let mut records = source.scan_records(keys, filter_keys)?;
             let read_next = || if is_ascending { records.next() } else { records.next_back() };
             let records = std::iter::from_fn(read_next);
-            for record in records.filter(|it| it.as_ref().map_or(true, is_selected)).take(limit) {
-                found.push(record?);
-            }
+            found.extend(records.filter(is_selected).take(limit));
             sort_from_cursor(&mut found, range);
             found.truncate(limit);
             if let Some(farthest) = found.get(limit - 1) {
@@ -192,9 +204,7 @@ impl HistoryReader {
         let mut max_height = None;
         for (source, _) in self.iter_sources().filter(|(_, last_height)| *last_height > after) {
             let keys = (self.account, OrderId::default())..=(self.account, MAX_ORDER_ID);
-            for record in source.scan_records(keys, &filter_keys)? {
-                items.extend(Some(record?).filter(|record| record.height > after));
-            }
+            items.extend(source.scan_records(keys, &filter_keys)?.filter(|it| it.height > after));
             // The page then ends within the sources that were read.
             if items.len() > limit {
                 items.sort_by_cached_key(|record| record.height);

@@ -26,8 +26,9 @@ pub struct OrderRecord {
     pub session: Option<OrderSession>,
     /// `None` if the order filled in a gap.
     pub filled_quote: Option<u128>,
-    /// `None` if the order has no fill, or filled in a gap.
+    /// Covers every fill after `missed_fills`. With neither, any fills are of unknown sequences.
     pub fills: Option<FillRange>,
+    pub missed_fills: Option<MissedFills>,
     /// `None` if the order may have been placed in a gap.
     pub created_at: Option<Timestamp>,
     pub updated_at: Timestamp,
@@ -44,7 +45,16 @@ pub struct OrderRecord {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct FillRange {
     pub first_sequence: u64,
+    /// An upper bound if the last fill was in a gap.
     pub last_sequence: u64,
+}
+
+/// An order's fills from its first one on, if that was in a gap.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct MissedFills {
+    pub lots: u64,
+    /// None has a greater sequence.
+    pub max_sequence: u64,
 }
 
 /// Which closed order answers a lookup of a reused `client_order_id`.
@@ -85,8 +95,39 @@ impl OrderRecord {
     /// Only the engine's order ID proves that no equal order took this one's `client_order_id` in a gap. Without that
     /// proof, the record continues as that of an order that may have been placed there.
     pub fn clear_origin(&mut self) {
-        (self.created_at, self.fills) = (None, None);
+        (self.created_at, self.fills, self.missed_fills) = (None, None, None);
         self.filled_quote.take_if(|_| self.view.filled_lots > 0);
+    }
+
+    pub fn has_unbounded_fills(&self) -> bool {
+        self.view.filled_lots > 0 && self.fills.is_none() && self.missed_fills.is_none()
+    }
+
+    /// Extends `filled_quote` and `fills`, which are those of one event, by the order's `earlier_lots`.
+    /// `previous` is its last record. `max_sequence` bounds the sequences of those lots.
+    pub fn add_earlier_fills(
+        &mut self,
+        previous: Option<&Self>,
+        earlier_lots: u64,
+        max_sequence: Option<u64>,
+    ) {
+        if earlier_lots == 0 {
+            return;
+        }
+        let complete = previous.filter(|previous| previous.view.filled_lots == earlier_lots);
+        let earlier_quote = complete.and_then(|previous| previous.filled_quote);
+        self.filled_quote = earlier_quote.zip(self.filled_quote).map(|(left, right)| left + right);
+        if let Some(&Self { fills: Some(earlier), missed_fills, .. }) = previous {
+            let earlier_end = complete.map(|_| earlier.last_sequence).or(max_sequence);
+            let last_sequence = self.fills.map(|fills| fills.last_sequence).or(earlier_end);
+            let last_sequence = last_sequence.unwrap_or(u64::MAX);
+            self.fills = Some(FillRange { last_sequence, ..earlier });
+            self.missed_fills = missed_fills;
+        } else {
+            let missed =
+                max_sequence.map(|max_sequence| MissedFills { lots: earlier_lots, max_sequence });
+            self.missed_fills = complete.and_then(|previous| previous.missed_fills).or(missed);
+        }
     }
 
     /// Returns whether `view` can be a later state of this open order. Without the engine's `order_id`,

@@ -38,6 +38,8 @@ pub struct Table {
     footer: Footer,
     pub byte_count: u64,
     is_deleted: AtomicBool,
+    /// Whether a read has skipped a page.
+    is_damaged: AtomicBool,
 }
 
 impl Table {
@@ -69,7 +71,7 @@ impl Table {
         let footer_offset = builder.get_offset();
         builder.write_frame(&encode_value(&footer))?;
         builder.write_frame(&encode_value(&footer_offset))?;
-        Ok(Self { path, footer, byte_count: builder.finish_file()?, is_deleted: false.into() })
+        Ok(Self::new(path, footer, builder.finish_file()?))
     }
 
     pub fn open(path: PathBuf) -> Result<Self, IndexError> {
@@ -79,7 +81,22 @@ impl Table {
         let end = end.ok_or_else(|| describe_damage(&path))?;
         let start = decode_stored_value(&read_frame_at(&file, &path, [end, byte_count])?)?;
         let footer = decode_stored_value(&read_frame_at(&file, &path, [start, end])?)?;
-        Ok(Self { path, footer, byte_count, is_deleted: false.into() })
+        Ok(Self::new(path, footer, byte_count))
+    }
+
+    fn new(path: PathBuf, footer: Footer, byte_count: u64) -> Self {
+        Self { path, footer, byte_count, is_deleted: false.into(), is_damaged: false.into() }
+    }
+
+    pub fn is_damaged(&self) -> bool {
+        self.is_damaged.load(Relaxed)
+    }
+
+    fn record_damage(&self, error: &IndexError) {
+        if !self.is_damaged.swap(true, Relaxed) {
+            let path = self.path.display();
+            tracing::error!(%error, %path, "the order history continues without a damaged page");
+        }
     }
 
     pub fn get_blocks(&self) -> Gap {
@@ -91,33 +108,36 @@ impl Table {
         self.is_deleted.store(true, Relaxed);
     }
 
-    /// Returns the pages that can hold a record in `keys` that matches one of `filter_keys`.
+    /// Returns the pages that can hold a record in `keys` that matches one of `filter_keys`. An
+    /// unreadable page is empty, and sets `is_damaged`.
     pub fn read_pages(
         &self,
         keys: RangeInclusive<OrderKey>,
         filter_keys: &[FilterKey],
-    ) -> Result<impl DoubleEndedIterator<Item = Result<Vec<OrderRecord>, IndexError>>, IndexError>
-    {
+    ) -> Result<impl DoubleEndedIterator<Item = Vec<OrderRecord>>, IndexError> {
         let (file, Footer { pages, filter_offset, .. }) = (File::open(&self.path)?, &self.footer);
-        let mut indexes = 0..0;
-        for key in filter_keys {
+        let may_contain = |key: &FilterKey| {
             let frame_bytes = (FRAME_HEADER_BYTES + FILTER_PAGE_BYTES) as u64;
             let page_index = key.get_page_index(self.footer.filter_page_count) as u64;
             let start = filter_offset + page_index * frame_bytes;
-            if key.may_be_in(&read_frame_at(&file, &self.path, [start, start + frame_bytes])?) {
-                let count_pages = |key| pages.partition_point(|(first, _)| first <= key);
-                indexes = count_pages(keys.start()).saturating_sub(1)..count_pages(keys.end());
-                break;
-            }
-        }
+            let page = read_frame_at(&file, &self.path, [start, start + frame_bytes]);
+            page.ok().is_none_or(|page| key.may_be_in(&page))
+        };
+        let count_pages = |key| pages.partition_point(|(first, _)| first <= key);
+        let indexes = match filter_keys.iter().any(may_contain) {
+            true => count_pages(keys.start()).saturating_sub(1)..count_pages(keys.end()),
+            false => 0..0,
+        };
         Ok(indexes.map(move |index| {
             let end = pages.get(index + 1).map_or(*filter_offset, |(_, offset)| *offset);
-            let (page, mut records) =
-                (read_frame_at(&file, &self.path, [pages[index].1, end])?, Vec::new());
-            Codec::default().decode_records(&page, |record| {
-                records.extend(keys.contains(&record.get_order_key()).then_some(record));
-            })?;
-            Ok(records)
+            let mut records = Vec::new();
+            let result = read_frame_at(&file, &self.path, [pages[index].1, end]).and_then(|page| {
+                Codec::default().decode_records(&page, |record| {
+                    records.extend(keys.contains(&record.get_order_key()).then_some(record));
+                })
+            });
+            result.unwrap_or_else(|error| self.record_damage(&error));
+            records
         }))
     }
 }

@@ -1,11 +1,12 @@
 //! Every read against a list of all records, across tables, restarts and damaged files.
 
-use std::{collections::BTreeMap, path::PathBuf};
+use std::{collections::BTreeMap, fs, path::PathBuf};
 
 use bexley_api::OrderId;
 use bexley_matching::{BookEvent, CloseReason, OrderEvent, OrderEventKind};
+use bexley_replica::Event;
 use bexley_types::{
-    client_protocol::{LogPosition, OrderStatus, OrderView},
+    client_protocol::{LogPosition, OpenOrderView, OpenOrdersPage, OrderStatus, OrderView},
     *,
 };
 use rand::{Rng, SeedableRng, rngs::StdRng};
@@ -44,7 +45,7 @@ impl Model {
         (0..block_count).map(generate_block).collect()
     }
 
-    fn generate_event(&mut self, position: LogPosition, index: u32) -> BookEvent {
+    fn generate_event(&mut self, position: LogPosition, index: u32) -> OrderEvent {
         let (LogPosition { log_height, log_time, .. }, random) = (position, &mut self.generator);
         // The last account is rare.
         let account = AccountId(random.random_range(0..(ACCOUNT_COUNT - 1) * 100 + 1) / 100);
@@ -71,6 +72,7 @@ impl Model {
             view: OrderView { order, status, filled_lots: 0, resting_lots: 9 },
             session: random.random_bool(0.5).then_some(session),
             fills: None,
+            missed_fills: None,
             filled_quote: Some(0),
             created_at: Some(log_time),
             updated_at: log_time,
@@ -113,7 +115,7 @@ impl Model {
         self.records.insert(record.get_order_key(), record);
         let (order, session, filled_quote) =
             (record.view, record.session, u128::from(filled_lots) << 70);
-        BookEvent::OrderChanged(OrderEvent {
+        OrderEvent {
             order_id: None,
             account,
             order,
@@ -124,7 +126,7 @@ impl Model {
             filled_quote,
             fill_sequences: (log_height.0, log_height.0),
             close_reason,
-        })
+        }
     }
 
     /// The orders that closed up to `complete_height` are expected to be absent.
@@ -242,19 +244,98 @@ fn blocks_after_a_torn_journal_frame_are_recorded_again() {
 }
 
 #[test]
-fn a_damaged_page_is_an_error_and_a_damaged_footer_is_a_gap() {
+fn a_damaged_page_or_footer_is_a_gap_from_the_first_read_on() {
     let directory = TempDir::new().unwrap();
     write_history(&directory, MAX_BYTES);
     let path = find_file(&directory, "table", 1);
     let blocks = table::Table::open(path.clone()).unwrap().get_blocks();
-    let list_orders = || {
+    let count_orders = |expected_gaps: &[(u64, u64)]| {
         let (history, _writer) = OrderHistory::open(directory.path(), MAX_BYTES).unwrap();
-        let reader = history.create_reader(AccountId(0));
-        reader.list_changed_orders(BlockHeight(0), 100_000).map(|page| reader.describe_page(page))
+        let page = history.read_account(AccountId(0), |reader| {
+            reader.describe_page(reader.list_changed_orders(BlockHeight(0), 100_000).unwrap())
+        });
+        let gaps = page.gaps.iter().map(|gap| (gap.after_sequence.0, gap.to_sequence.0));
+        assert_eq!(Vec::from_iter(gaps), expected_gaps);
+        page.orders.len()
     };
+    let (intact_count, gap) = (count_orders(&[]), (blocks.after.0.0, blocks.to.0.0));
     flip_bit(&path, |_| 100);
-    assert!(matches!(list_orders(), Err(IndexError::OrderHistory(_))));
+    let count_without_page = count_orders(&[gap]);
     flip_bit(&path, |length| length - 30);
-    let [gap] = &list_orders().unwrap().gaps[..] else { panic!("expected one gap") };
-    assert_eq!((gap.after_sequence.0, gap.to_sequence.0), (blocks.after.0.0, blocks.to.0.0));
+    assert!(count_orders(&[gap]) < count_without_page && count_without_page < intact_count);
+}
+
+#[test]
+fn a_damaged_snapshot_loses_no_table() {
+    let directory = TempDir::new().unwrap();
+    let path = directory.path().join("history");
+    let mut model = Model::new();
+    let blocks = model.generate_blocks(400);
+    OrderHistory::open(&path, MAX_BYTES).unwrap().1.write_blocks(&blocks).unwrap();
+    let last_table = table::Table::open(list_files(&path, "table").unwrap().pop().unwrap());
+    let last_height = last_table.unwrap().get_blocks().to.0;
+    flip_bit(&path.join("open-orders"), |length| length / 2);
+    model.records.retain(|_, it| it.close_reason.is_some() && it.height <= last_height);
+    for _ in 0..2 {
+        let (history, _writer) = OrderHistory::open(&path, MAX_BYTES).unwrap();
+        assert_eq!(history.get_height(), last_height);
+        model.check_history(&history, 0);
+    }
+}
+
+/// Returns the number of `blocks` that are queued while the writer takes none.
+async fn count_queued_blocks(blocks: &[&Arc<[BookEvent]>]) -> usize {
+    let (sender, events) = tokio::sync::broadcast::channel(blocks.len());
+    let (task, queue) = create_block_queue(events);
+    for book_events in blocks.iter().map(|events| Arc::clone(events)) {
+        _ = sender.send(Event::OrderLogReplayed { position: LogPosition::default(), book_events });
+    }
+    drop(sender);
+    task.await;
+    queue.len()
+}
+
+#[tokio::test]
+async fn only_a_backlog_of_actions_makes_the_queue_drop_blocks() {
+    let event = Model::new().generate_event(LogPosition::default(), 0);
+    let create_block = |kind, close_reason| -> Arc<[BookEvent]> {
+        let event = BookEvent::OrderChanged(OrderEvent { kind, close_reason, ..event });
+        std::iter::repeat_n(event, recorder::MAX_QUEUED_WEIGHT / 4 + 1).collect()
+    };
+    let halt = create_block(OrderEventKind::Closed, Some(CloseReason::Halted));
+    assert_eq!(count_queued_blocks(&[&halt; 5]).await, 5);
+    let amends = create_block(OrderEventKind::Amended, None);
+    assert_eq!(count_queued_blocks(&[&amends; 5]).await, 4);
+}
+
+/// The order that a page shows closes before the page's block is recorded, or after it.
+#[test]
+fn a_page_of_open_orders_revives_no_order_that_closes_later() {
+    for page_height in [6, 7] {
+        let directory = TempDir::new().unwrap();
+        let (history, mut writer) = OrderHistory::open(directory.path(), MAX_BYTES).unwrap();
+        let create_position =
+            |height| LogPosition { log_height: BlockHeight(height), ..LogPosition::default() };
+        let placed = Model::new().generate_event(create_position(1), 0);
+        let order = OrderView { status: OrderStatus::Resting, ..placed.order };
+        writer.write_blocks(&[(create_position(6), Vec::new())]).unwrap();
+        let (account, placement, session) = (placed.account, None, None);
+        let open = OpenOrderView { account, order, placement, session, next_fill_sequence: 1 };
+        let create_page = |height| OpenOrdersPage {
+            position: create_position(height),
+            orders: vec![open],
+            next_account: None,
+        };
+        assert!(!writer.add_open_orders(create_page(5)));
+        assert!(writer.add_open_orders(create_page(page_height)));
+        let (kind, close_reason) = (OrderEventKind::Closed, Some(CloseReason::UserCancel));
+        let closed = OrderEvent { kind, close_reason, ..placed };
+        let blocks = [7, 8].map(|height| {
+            (create_position(height), Vec::from_iter((height == page_height + 1).then_some(closed)))
+        });
+        writer.write_blocks(&blocks).unwrap();
+        let page = history.create_reader(account).list_orders(None, PageRange::After(None), 9);
+        let reasons = page.unwrap().items.into_iter().map(|record| record.close_reason);
+        assert_eq!(Vec::from_iter(reasons), [close_reason.map(convert_close_reason)]);
+    }
 }

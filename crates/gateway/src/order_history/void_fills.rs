@@ -10,7 +10,7 @@ use bexley_types::{
     AccountId, ClientOrderId, Fill, FillId, Market, Side, client_protocol::OrderStatus,
 };
 
-use super::records::{FillRange, OrderRecord};
+use super::records::OrderRecord;
 use crate::index::{FillLookup, FillRecord, FillScope, Index, IndexError, PageRange};
 
 /// The search for a market's final fills reads at most this many pages, from the closure backward.
@@ -32,8 +32,11 @@ pub fn remove_void_fills(
         let Some(fill_sequence) = index.find_closing_fill_sequence(market, book_generation) else {
             continue;
         };
-        records
-            .retain(|record| record.fills.is_none_or(|fills| fills.last_sequence > fill_sequence));
+        records.retain(|record| {
+            let missed_end = record.missed_fills.map(|fills| fills.max_sequence);
+            let end = record.fills.map(|fills| fills.last_sequence).or(missed_end);
+            end.is_none_or(|end| end > fill_sequence)
+        });
         if records.is_empty() {
             continue;
         }
@@ -41,13 +44,14 @@ pub fn remove_void_fills(
             FillLookup::Final(record) => Some(record),
             _ => None,
         };
-        // A record without sequences may have filled at any time up to its last change.
-        records.retain(|record| {
-            record.fills.is_some()
-                || last_fill.is_none_or(|last| record.updated_at >= last.log_time)
+        // A fill's `log_time` is that of the end of its batch, which follows every earlier match.
+        records.retain(|record| last_fill.is_none_or(|last| record.updated_at >= last.log_time));
+        let is_of_last_block =
+            |record: &OrderRecord| last_fill.is_some_and(|last| record.updated_at == last.log_time);
+        let first_sequences = records.iter().filter_map(|record| {
+            let first_sequence = record.fills.map(|fills| fills.first_sequence);
+            first_sequence.or(is_of_last_block(record).then_some(0))
         });
-        let first_sequences =
-            records.iter().filter_map(|record| Some(record.fills?.first_sequence));
         let first_sequence = first_sequences.min().unwrap_or(u64::MAX);
         let mut final_fills =
             FinalFills { first_sequence: fill_sequence + 1, ..Default::default() };
@@ -55,7 +59,17 @@ pub fn remove_void_fills(
             final_fills.read_fills(index, account, last_fill, first_sequence)?;
         }
         for record in records {
-            final_fills.correct_record(record, markets.get(usize::from(market.0)));
+            // Only a full batch ends within a block, and leaves some of that block's fills void.
+            let is_final = record.fills.is_none()
+                && is_of_last_block(record)
+                && final_fills.sum_lots(record, 0) >= record.view.filled_lots;
+            if !is_final {
+                final_fills.correct_record(
+                    record,
+                    fill_sequence,
+                    markets.get(usize::from(market.0)),
+                );
+            }
         }
     }
     Ok(())
@@ -114,21 +128,43 @@ impl FinalFills {
         self.by_order.entry(key).or_default().push((id.fill_sequence, fill));
     }
 
-    /// The order was open at the last final fill, so no other has had its `client_order_id` since its
-    /// first fill. If some of its final fills are unknown, `filled_quote` is too.
-    fn correct_record(&self, record: &mut OrderRecord, market: Option<&Market>) {
+    /// Yields the fills from `first_sequence` on that have the `client_order_id` and the side of `record`.
+    fn iter_fills(&self, record: &OrderRecord, first_sequence: u64) -> impl Iterator<Item = &Fill> {
         let order = record.view.order;
-        let first_sequence = record.fills.map(|FillRange { first_sequence, .. }| first_sequence);
         let fills = self.by_order.get(&(order.client_order_id, order.side)).into_iter().flatten();
-        let fills =
-            fills.filter(|(sequence, _)| first_sequence.is_some_and(|first| *sequence >= first));
-        let is_complete = first_sequence.is_some_and(|first| first >= self.first_sequence);
-        record.view.filled_lots = fills.clone().map(|(_, fill)| fill.quantity_lots).sum();
-        let compute_quote = |(_, fill): &(u64, Fill)| {
+        fills.filter(move |(sequence, _)| *sequence >= first_sequence).map(|(_, fill)| fill)
+    }
+
+    fn sum_lots(&self, record: &OrderRecord, first_sequence: u64) -> u64 {
+        self.iter_fills(record, first_sequence).map(|fill| fill.quantity_lots).sum()
+    }
+
+    /// `last_sequence` is that of the market's last final fill. An order with a void fill was open at
+    /// that one, so no other has had its `client_order_id` since its first fill. If some of its final
+    /// fills are unknown, `filled_quote` is too.
+    fn correct_record(
+        &self,
+        record: &mut OrderRecord,
+        last_sequence: u64,
+        market: Option<&Market>,
+    ) {
+        let first_sequence = record.fills.map_or(u64::MAX, |fills| fills.first_sequence);
+        let missed_fills = record.missed_fills.filter(|fills| fills.max_sequence <= last_sequence);
+        let final_lots =
+            missed_fills.map_or(0, |fills| fills.lots) + self.sum_lots(record, first_sequence);
+        // Its `last_sequence` was only a bound.
+        if final_lots >= record.view.filled_lots {
+            return;
+        }
+        let is_complete = record.fills.is_some()
+            && record.missed_fills.is_none()
+            && first_sequence >= self.first_sequence;
+        let compute_quote = |fill: &Fill| {
             Some(u128::from(market?.compute_quote_amount(fill.price_ticks, fill.quantity_lots)?.0))
         };
-        record.filled_quote =
-            fills.map(compute_quote).sum::<Option<u128>>().filter(|_| is_complete);
+        let quotes = self.iter_fills(record, first_sequence).map(compute_quote);
+        record.filled_quote = quotes.sum::<Option<u128>>().filter(|_| is_complete);
+        record.view.filled_lots = final_lots;
         // A closed record with an open status has an unknown outcome.
         (record.view.status, record.view.resting_lots) = (OrderStatus::Resting, 0);
         record.close_reason = Some(CloseReason::ForcedClosure);

@@ -9,17 +9,21 @@ use std::{
     time::{Duration, Instant},
 };
 
-use bexley_matching::BookEvent;
-use bexley_types::{BlockHeight, client_protocol::LogPosition};
+use bexley_matching::OrderEvent;
+use bexley_types::{
+    AccountId,
+    client_protocol::{LogPosition, OpenOrdersPage},
+};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use super::{
     OrderHistory,
-    changes::{Changes, Lookup},
+    changes::Changes,
     files::{TEMPORARY_EXTENSION, append_frame, list_files},
     journal::{encode_block_header, load_snapshot, open_journal, replay_journal, write_snapshot},
-    records::{Gap, Position},
+    reconciliation::Reconciliation,
+    records::{Checkpoint, Gap, Position},
     state::HistoryState,
     table::{TABLE_EXTENSION, Table},
 };
@@ -36,18 +40,8 @@ const JOURNAL_TO_SNAPSHOT_RATIO: u64 = 2;
 /// A restart replays the follower's blocks, so a sync only bounds what a power loss can turn into a gap,
 /// and what the kernel writes at once.
 const SYNC_INTERVAL: Duration = Duration::from_millis(250);
-const MAX_SCANNED_ORDER_COUNT: usize = 4_096;
 
-pub type LogBlock = (LogPosition, Arc<[BookEvent]>);
-
-/// The follower's answers about open orders that may have changed in a gap.
-pub struct Lookups {
-    /// No answer is of a greater height.
-    pub max_height: BlockHeight,
-    pub orders: Vec<Lookup>,
-    /// The value of `scan_start` after them.
-    pub next_scan_start: Option<usize>,
-}
+pub type LogBlock = (LogPosition, Vec<OrderEvent>);
 
 /// Disk work on another thread. Dropping it waits for that thread.
 #[derive(Default)]
@@ -93,10 +87,7 @@ pub struct HistoryWriter {
     sync_job: Job<()>,
     /// Returns the length of the snapshot, if it wrote one.
     table_job: Job<Option<u64>>,
-    /// The shard at which the search for unchecked orders continues. `None` once it has ended.
-    scan_start: Option<usize>,
-    /// They wait for the block of their `max_height`.
-    lookups: Option<Lookups>,
+    reconciliation: Option<Reconciliation>,
 }
 
 /// A table whose footer is damaged gets the extension `damaged`, and its blocks become a gap.
@@ -114,6 +105,24 @@ fn open_tables(directory: &Path) -> Result<Vec<Arc<Table>>, IndexError> {
     Ok(tables)
 }
 
+/// Moves the snapshot and the journal of `directory` to `target`. The history then ends with its last
+/// table, and its open orders are those of the follower.
+pub(super) fn discard_open_orders(directory: &Path, target: &Path) -> Result<(), IndexError> {
+    if target.try_exists()? {
+        fs::remove_dir_all(target)?;
+    }
+    fs::create_dir(target)?;
+    for entry in fs::read_dir(directory)?.collect::<Result<Vec<_>, _>>()? {
+        if entry.path().extension().is_none_or(|extension| extension != TABLE_EXTENSION) {
+            fs::rename(entry.path(), target.join(entry.file_name()))?;
+        }
+    }
+    let position = open_tables(directory)?.last().map(|it| it.get_blocks().to).unwrap_or_default();
+    let checkpoint = Checkpoint { position, gaps: Vec::new(), missed_height: position.0 };
+    write_snapshot(directory, (checkpoint, Vec::new()))?;
+    Ok(())
+}
+
 impl HistoryWriter {
     pub(super) fn open(directory: &Path, max_bytes: u64) -> Result<Self, IndexError> {
         fs::create_dir_all(directory)?;
@@ -124,6 +133,8 @@ impl HistoryWriter {
         state.sealed_position = table_position.unwrap_or_default().max(state.checkpoint.position);
         let journal_bytes = replay_journal(directory, &mut state)?;
         state.add_table_gaps();
+        // A restart may have interrupted it, and release 0.4.0 added no order from a gap.
+        let reconciliation = (state.checkpoint.missed_height.0 > 0).then(Reconciliation::new);
         Ok(Self {
             directory: directory.into(),
             max_bytes,
@@ -136,8 +147,7 @@ impl HistoryWriter {
             synced_at: Instant::now(),
             sync_job: Job::default(),
             table_job: Job::default(),
-            scan_start: Some(0),
-            lookups: None,
+            reconciliation,
         })
     }
 
@@ -177,22 +187,15 @@ impl HistoryWriter {
     }
 
     /// Returns the block's frame for the journal.
-    fn apply_block(&mut self, position: LogPosition, events: &[BookEvent]) -> Vec<u8> {
+    fn apply_block(&mut self, position: LogPosition, events: &[OrderEvent]) -> Vec<u8> {
         let (mut state, next) = (self.state.lock(), (position.log_height, position.log_time));
         let header = encode_block_header(state.checkpoint.position.0, next);
         if state.checkpoint.advance_position(next) {
-            (self.scan_start, self.lookups) = (Some(0), None);
+            self.reconciliation = Some(Reconciliation::new());
         }
         let mut changes = Changes::new(&mut state, position, header);
-        for event in events {
-            if let BookEvent::OrderChanged(event) = event {
-                changes.apply_event(event);
-            }
-        }
-        if let Some(lookups) = self.lookups.take_if(|it| it.max_height <= position.log_height) {
-            lookups.orders.into_iter().for_each(|lookup| changes.apply_lookup(lookup));
-            self.scan_start = lookups.next_scan_start;
-        }
+        events.iter().for_each(|event| changes.apply_event(event));
+        self.reconciliation.take_if(|it| it.apply_block(&mut changes, position.log_height, events));
         let mut frame = Vec::new();
         append_frame(&mut frame, &changes.finish_block());
         frame
@@ -236,34 +239,13 @@ impl HistoryWriter {
         })
     }
 
-    /// Returns the next open orders that may have changed in a gap, without their views, unless earlier
-    /// ones still wait. Pass the result to `set_lookups`.
-    pub fn list_unchecked_orders(&self) -> Option<Lookups> {
-        let start = self.scan_start.filter(|_| self.lookups.is_none())?;
-        let HistoryState { checkpoint, shards, .. } = &*self.state.lock();
-        let (mut keys, mut scanned_count, mut index) = (Vec::new(), 0, start);
-        while let Some(shard) =
-            shards.get(index).filter(|_| scanned_count < MAX_SCANNED_ORDER_COUNT)
-        {
-            let orders = shard.iter().filter(|it| it.1.unpack().height <= checkpoint.missed_height);
-            keys.extend(orders.map(|(key, _)| *key));
-            scanned_count += shard.len();
-            // A checked order gets a new height, so the next scan of this shard finds the others.
-            index += usize::from(keys.len() <= MAX_SCANNED_ORDER_COUNT);
-        }
-        keys.truncate(MAX_SCANNED_ORDER_COUNT);
-        keys.sort_unstable();
-        Some(Lookups {
-            max_height: checkpoint.position.0,
-            orders: keys
-                .into_iter()
-                .map(|key| Lookup { key, view: None, order_id: None })
-                .collect(),
-            next_scan_start: (index < shards.len()).then_some(index),
-        })
+    /// Returns the `first_account` of the page that `add_open_orders` expects, if any.
+    pub fn find_next_account(&self) -> Option<AccountId> {
+        self.reconciliation.as_ref()?.find_next_account()
     }
 
-    pub fn set_lookups(&mut self, lookups: Lookups) {
-        self.lookups = Some(lookups);
+    /// Returns `false` if `page` is older than the last recorded block, and so must be read again.
+    pub fn add_open_orders(&mut self, page: OpenOrdersPage) -> bool {
+        self.reconciliation.as_mut().is_some_and(|it| it.add_page(&self.state.lock(), page))
     }
 }

@@ -60,7 +60,8 @@ fn wait_for_orders(gateway: &TestGateway, account: u32, expected: &[&str]) -> Va
     wait_until("every open order is checked", || {
         gateway.settle_fills();
         let page = read_history(gateway, account, "");
-        !describe_orders(&page).iter().any(|order| order.contains("null null"))
+        let orders = describe_orders(&page);
+        orders.len() >= expected.len() && !orders.iter().any(|order| order.contains("null null"))
     });
     let page = read_history(gateway, account, "");
     assert_eq!(describe_orders(&page), expected);
@@ -164,6 +165,7 @@ fn a_gap_is_reported_and_its_changes_are_recovered_or_unknown() {
         "3 resting null 0",
         "4 null unknown 0",
         "5 null unknown 0",
+        "4 resting null 0",
     ];
     let page = wait_for_orders(&gateway, SELLER, &expected);
     let quotes = [0, 1, 2].map(|index| page["orders"][index]["filled_quote"].clone());
@@ -171,7 +173,7 @@ fn a_gap_is_reported_and_its_changes_are_recovered_or_unknown() {
     let [gap] = &page["gaps"].as_array().unwrap()[..] else { panic!("{page}") };
 
     gateway.execute_actions(SELLER, [create_cancel(4)]);
-    expected.push("4 cancelled user_cancel 0");
+    expected[5] = "4 cancelled user_cancel 0";
     assert!(wait_for_orders(&gateway, SELLER, &expected)["orders"][5]["created_us"].is_null());
     gateway.skip_time(FORGET_US);
     let lookup = gateway.get_json("/v1/accounts/1/orders/5");
@@ -229,12 +231,14 @@ fn an_order_keeps_its_identity_across_a_gap_only_if_the_engine_proves_it() {
         "3 null unknown 0",
         "4 null unknown 0",
         "5 resting null 0",
+        "1 resting null 0",
+        "3 resting null 0",
         "4 cancelled user_cancel 0",
     ];
     let page = wait_for_orders(&gateway, SELLER, &expected);
-    let has_origin = [4, 5].map(|index| !page["orders"][index]["created_us"].is_null());
+    let has_origin = [4, 7].map(|index| !page["orders"][index]["created_us"].is_null());
     assert_eq!(has_origin, [true, false]);
-    let (gap, order_id) = (&page["gaps"][0], page["orders"][5]["order_id"].as_str().unwrap());
+    let (gap, order_id) = (&page["gaps"][0], page["orders"][7]["order_id"].as_str().unwrap());
     assert_eq!(
         order_id,
         format!("{}-0", gap["to_sequence"].as_str().unwrap().parse::<u64>().unwrap() - 1)
@@ -304,6 +308,60 @@ fn a_forced_closure_removes_void_fills_from_the_history() {
         assert_eq!(quotes[1..], [3 * lot_quote, 0, 0].map(|atoms| atoms.to_string()));
         let page = read_history(&gateway, BUYER, "updated_after=0&skip_gaps=true");
         assert_eq!(list_fields(&page["orders"], "filled_lots"), ["2", "1", "2", "0"]);
+        gateway.restart_gateway(false);
+    }
+}
+
+/// Each order fills 4 of its 10 lots in a gap. The last one has fills from before the gap too.
+#[test]
+fn a_forced_closure_keeps_the_final_fills_of_a_gap() {
+    for (is_placed_in_gap, final_lots, void_lots, expected) in [
+        (true, 6, 0, "1 filled filled 10"),
+        (true, 0, 0, "1 null forced_closure 4"),
+        (true, 0, 6, "1 null forced_closure 4"),
+        (true, 1, 2, "1 null forced_closure 5"),
+        (false, 1, 2, "1 null forced_closure 5"),
+    ] {
+        let mut gateway = TestGateway::start();
+        let buy_lots = |lots| (0..lots).for_each(|_| gateway.place_order(BUYER, Side::Buy, 100, 1));
+        let place_ask = || {
+            gateway.execute_actions(SELLER, [Action::Place(create_ask(&gateway, 1, 100, 10))]);
+            buy_lots(1);
+        };
+        if !is_placed_in_gap {
+            place_ask();
+        }
+        miss_blocks(&gateway, || {
+            if is_placed_in_gap {
+                place_ask();
+            }
+            buy_lots(3);
+        });
+        wait_for_orders(&gateway, SELLER, &["1 resting null 4"]);
+        buy_lots(final_lots);
+        gateway.skip_time(SECOND_US);
+        gateway.settle_fills();
+        buy_lots(void_lots);
+        read_history(&gateway, SELLER, "");
+        gateway.cluster.lock().force_rotation();
+        wait_for_orders(&gateway, SELLER, &[expected]);
+        gateway.restart_gateway(false);
+        wait_for_orders(&gateway, SELLER, &[expected]);
+    }
+}
+
+#[test]
+fn a_new_history_lists_the_orders_that_rest_at_its_start() {
+    let mut gateway = TestGateway::start();
+    place_ask_in_session(&gateway, 1, 100, 7);
+    gateway.place_order(BUYER, Side::Buy, 100, 1);
+    let original = read_history(&gateway, SELLER, "");
+    gateway.restart_gateway(true);
+    for _ in 0..2 {
+        let page = wait_for_orders(&gateway, SELLER, &["1 resting null 1"]);
+        for name in ["order_id", "session_id"] {
+            assert_eq!(page["orders"][0][name], original["orders"][0][name]);
+        }
         gateway.restart_gateway(false);
     }
 }
