@@ -1,6 +1,7 @@
 """The Binance adapter under pruning, wrong clocks, forced rotations and power loss."""
 
 import contextlib
+import functools
 import json
 import shutil
 import subprocess
@@ -10,6 +11,7 @@ import pytest
 from harness import list_names, require, wait_until
 from harness.adapter import SYMBOL, Adapter
 from harness.firewall import respawn_nodes
+from harness.loop_disk import LoopDisk
 from websockets.sync.client import connect
 
 from bexley import LedgerTime, SetLockDeadline, Side
@@ -205,6 +207,27 @@ def test_tickers_continue_during_a_subscription_of_over_8_s(start_cluster):
         end_time = time.monotonic() + 4
         while time.monotonic() < end_time:
             assert socket.recv(20)
+
+
+def test_order_id_of_another_client_survives_a_power_loss(start_cluster, tmp_path):
+    cluster = start_cluster()
+    adapter, trader = Adapter(cluster, 2), cluster.create_trader(2)
+
+    def find_order_id(native_id):
+        return adapter.get_order(origClientOrderId=f"native-{native_id}")[1].get("orderId")
+
+    with LoopDisk(tmp_path) as disk:
+        adapter.state_directory = disk.mount_point / "adapter"
+        adapter.start_process()
+        for native_id in range(1, 6):
+            terms = {"price_ticks": 10_000, "quantity_lots": 100, "client_order_id": native_id}
+            trader.place_order(0, Side.BUY, **terms)
+            order_id = wait_until(functools.partial(find_order_id, native_id), interval_s=0.001)
+            adapter.kill_process()
+            disk.simulate_power_loss()
+            adapter.start_process()
+            assert find_order_id(native_id) == order_id
+        adapter.kill_process()
 
 
 @contextlib.contextmanager

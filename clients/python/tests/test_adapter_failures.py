@@ -170,6 +170,29 @@ def test_orders_with_one_id_from_while_no_adapter_ran_stay_apart(cluster, adapte
     assert len({trade["orderId"] for trade in adapter.call_signed("GET", "myTrades").json()}) == 3
 
 
+def test_snapshot_hides_no_order_that_closed_since_the_cursor(cluster, adapter):
+    def remove_cursor(frame):
+        """Closes an order, and makes the subscription start with a snapshot, as a late one does."""
+        if list(frame[:2]) != [0x81, 0x80 + len(frame) - 6]:
+            return frame
+        text = bytes(byte ^ frame[2 + index % 4] for index, byte in enumerate(frame[6:]))
+        text, count = re.subn(rb'(?<="after":)"\d+"', lambda it: b"null".ljust(len(it[0])), text)
+        if not count:
+            return frame
+        terms = {"price_ticks": 10_000, "quantity_lots": 1000, "client_order_id": 7}
+        adapter.owner.place_order(adapter.market, Side.BUY, **terms)
+        adapter.owner.submit_action(Cancel(7, adapter.market))
+        url = f"{cluster.gateway_url}/v1/accounts/{adapter.market}/order-history"
+        wait_until(lambda: '"cancelled"' in requests.get(url, timeout=TIMEOUT_S).text)
+        return frame[:2] + bytes(4) + text
+
+    wait_until(lambda: cluster.client.get_status().log_height >= 10)  # "null" fits in its cursor.
+    with run_proxy(cluster.gateway_url, remove_cursor) as adapter.gateway_url:
+        adapter.restart()
+        orders = adapter.call_signed("GET", "allOrders").json()
+    assert [(it["clientOrderId"], it["status"]) for it in orders] == [("native-7", "CANCELED")]
+
+
 def test_fill_page_of_a_lagging_gateway_does_not_close_an_order(cluster, adapter):
     """As behind a load balancer, the fill pages are older than the other answers."""
     order = adapter.exchange.create_order(adapter.symbol, "limit", "buy", 3, 10)

@@ -8,7 +8,8 @@ use std::{
 use axum::{
     Extension, Router,
     extract::{Request, State},
-    middleware::{from_fn_with_state, map_request_with_state, map_response},
+    middleware::{Next, from_fn_with_state, map_request_with_state, map_response},
+    response::Response,
     routing::get,
     serve::Listener,
 };
@@ -118,6 +119,7 @@ async fn serve_routes(listener: LimitedListener, state: SharedState) -> io::Resu
     let connections = state.connections.clone();
     let add_layers = |router: Router<SharedState>| {
         (router.fallback(refuse_call).method_not_allowed_fallback(refuse_call))
+            .layer(from_fn_with_state(state.clone(), sync_reported_ids))
             .layer(map_request_with_state(state.clone(), check_route_available))
             .layer(from_fn_with_state(state.clone(), rest::add_usage_headers))
             .with_state(state.clone())
@@ -142,4 +144,22 @@ async fn check_route_available(
         | ("GET", "/api/v3/time" | "/api/v3/exchangeInfo" | SOCKET_API_PATH) => Ok(request),
         _ => Ok(state.manager.check_started().map(|()| request)?),
     }
+}
+
+/// Holds an answer that can show another client's order until that order's `orderId` is on disk.
+async fn sync_reported_ids(
+    State(state): State<SharedState>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let can_show_order = match request.uri().path().trim_start_matches("/api/v3/") {
+        "order" => request.method() != "POST",
+        "openOrders" | "allOrders" | "myTrades" | "orderList" | "openOrderList" => true,
+        path => path.starts_with("order/"),
+    };
+    let response = next.run(request).await;
+    if can_show_order {
+        state.manager.orders.sync_order_ids().await;
+    }
+    response
 }

@@ -192,13 +192,19 @@ fn stream_reports(
     unit: TimeUnit,
 ) -> impl Stream<Item = ApiResult<Value>> + Send {
     stream::unfold(
-        (state.manager.orders.events.subscribe(), state),
-        move |(mut events, state)| async move {
+        (state.manager.orders.events.subscribe(), 0, state),
+        move |(mut events, mut synced_count, state)| async move {
             let report = loop {
                 let event = match events.recv().await {
                     Ok(event) => event,
                     Err(error) => break Err(ApiError::new(Code::Disconnected, error)),
                 };
+                // One sync covers this event and the queued ones.
+                if synced_count == 0 {
+                    synced_count = events.len() + 1;
+                    state.manager.orders.sync_order_ids().await;
+                }
+                synced_count -= 1;
                 let (market, mut catalog) = (event.record.key.0, state.manager.get_catalog());
                 if usize::from(market) >= catalog.market_count {
                     catalog = match state.manager.refresh_catalog().await {
@@ -210,7 +216,7 @@ fn stream_reports(
                     break format_execution_report(&event, listing, &state, unit).await;
                 }
             };
-            Some((report, (events, state)))
+            Some((report, (events, synced_count, state)))
         },
     )
 }

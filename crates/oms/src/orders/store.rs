@@ -2,14 +2,16 @@
 //!
 //! A fill and the cursor after it commit in one batch, so each fill counts once across restarts.
 //! Only an order's name and type cannot be read again from the gateway; `sync_to_disk` saves them
-//! before an order is sent.
+//! before an order is sent. `sync_order_ids` saves the ID of another client's order before it is reported.
 
 mod history;
+mod lists;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::{Range, RangeInclusive},
     path::Path,
+    sync::Arc,
 };
 
 use bexley_api::{self as api, Fill, Order};
@@ -97,6 +99,9 @@ struct Summary {
     own_quote_keys: BTreeSet<(bool, OrderKey)>,
     /// The records created since the start.
     created_count: usize,
+    /// Those of them that `create_native_record` made, and how many of these a sync has covered.
+    native_count: u64,
+    synced_native_count: u64,
     /// Signals the next change of each record that a call waits for.
     watchers: BTreeMap<OrderKey, watch::Sender<()>>,
 }
@@ -338,8 +343,29 @@ impl OrderStore {
         self.database.sync_to_disk().await
     }
 
+    /// Returns once every order ID that a read or an event has shown survives a power loss.
+    pub async fn sync_order_ids(self: &Arc<Self>) {
+        let has_unsynced_id = {
+            let summary = self.summary.lock();
+            summary.synced_native_count < summary.native_count
+        };
+        if has_unsynced_id {
+            // A stream that is not polled must not hold the lock that every order's sync needs.
+            let store = self.clone();
+            let task = tokio::spawn(async move { store.run_sync(store.sync_to_disk()).await });
+            task.await.expect("a failed sync exits the process")
+        }
+    }
+
     pub(super) async fn record_synced_batches(&self) {
-        self.database.record_synced_batches().await
+        self.run_sync(self.database.record_synced_batches()).await
+    }
+
+    async fn run_sync(&self, sync: impl Future<Output = ()>) {
+        let native_count = self.summary.lock().native_count;
+        sync.await;
+        let mut summary = self.summary.lock();
+        summary.synced_native_count = summary.synced_native_count.max(native_count);
     }
 
     pub fn update_record(
@@ -363,6 +389,7 @@ impl OrderStore {
             let index = if is_snapshot { BLOCK_END_INDEX } else { index };
             self.apply_view(view, (list.sequence.0, index), list.time_us.0)?;
         }
+        list.orders.iter().try_for_each(|view| self.restore_order_list(view))?;
         self.summary.lock().order_time = (get_generation(list.sequence.0), list.time_us.0);
         self.set_order_cursor(list.sequence.0);
         Ok(())
@@ -479,6 +506,7 @@ impl OrderStore {
             && summary.recovery_end.is_none_or(|end| time <= end)
             && self.database.find_record(key)?.is_none();
         let order_id = if is_order_id { key.1 } else { self.allocate_order_id(summary, key.0)? };
+        summary.native_count += 1;
         Ok(OrderRecord::new((key.0, order_id), key.1, time.1))
     }
 

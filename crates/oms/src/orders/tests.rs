@@ -295,6 +295,22 @@ fn only_an_order_from_before_the_start_keeps_an_id_that_is_a_past_time() {
 }
 
 #[test]
+fn a_snapshot_restores_the_list_of_an_adapter_whose_directory_was_lost() {
+    let past_id = crate::time::get_time_us() - 1_000_000_000;
+    for (first_id, is_list) in [(past_id, true), (7, false)] {
+        let store = &Fixture::new().store;
+        let oco_with = Some(Uint64(first_id + 1));
+        let stop = Order { oco_with, ..create_view(first_id, "untriggered", 0) };
+        let orders = vec![stop, create_view(first_id + 1, "resting", 0)];
+        let list = OrderList { account: ACCOUNT, sequence: Uint64(1), time_us: Uint64(1), orders };
+        store.apply_orders(&list, true).unwrap();
+        let records = store.list_open_records().unwrap().into_iter();
+        let order_ids = Vec::from_iter(records.map(|it| Some(it.order_list?.order_ids)));
+        assert_eq!(order_ids, [is_list.then_some([first_id, first_id + 1]); 2]);
+    }
+}
+
+#[test]
 fn an_order_from_while_no_adapter_ran_gets_a_new_order_id() {
     let directory = tempfile::tempdir().unwrap();
     let open_store = || OrderStore::open(directory.path(), "chain", ACCOUNT).unwrap();

@@ -9,13 +9,17 @@ use bexley_types::client_protocol::MAX_BLOCK_AGE_US;
 use super::fills::has_deleted_new_fills;
 use crate::{error::OrderResult, gateway::MAX_LIMIT, manager::OrderManager};
 
-/// Advances the store's order cursor to the gateway's present, unless the gateway is of a release
-/// without an order history.
-pub(super) async fn read_missed_orders(manager: &OrderManager, status: &Status) -> OrderResult<()> {
+/// Advances the store's order cursor to the gateway's present, and to `min_log_height` at least, unless
+/// the gateway is of a release without an order history.
+pub(super) async fn read_missed_orders(
+    manager: &OrderManager,
+    status: &Status,
+    min_log_height: u64,
+) -> OrderResult<()> {
     // No fill is counted meanwhile, because its order may be on a later page.
     let _reader = manager.fill_reader.lock().await;
-    let reader =
-        HistoryReader { manager, last_deleted_us: find_last_deleted_us(manager, status).await? };
+    let last_deleted_us = find_last_deleted_us(manager, status).await?;
+    let reader = HistoryReader { manager, last_deleted_us, min_log_height };
     match reader.read_orders().await {
         Err(error) if error.get_gateway_code() == Some(ErrorCode::NotFound) => Ok(()),
         result => result,
@@ -35,6 +39,7 @@ async fn find_last_deleted_us(manager: &OrderManager, status: &Status) -> OrderR
 struct HistoryReader<'a> {
     manager: &'a OrderManager,
     last_deleted_us: Option<u64>,
+    min_log_height: u64,
 }
 
 impl HistoryReader<'_> {
@@ -66,7 +71,8 @@ impl HistoryReader<'_> {
 
     async fn apply_page(&self, query: &str) -> OrderResult<OrderHistoryPage> {
         let OrderManager { account, gateway, orders, .. } = self.manager;
-        let path = format!("/accounts/{account}/order-history?limit={MAX_LIMIT}&{query}");
+        let query = format!("limit={MAX_LIMIT}&min_log_height={}&{query}", self.min_log_height);
+        let path = format!("/accounts/{account}/order-history?{query}");
         let mut page: OrderHistoryPage = gateway.get_json(&path).await?;
         page.orders.sort_by_key(|entry| entry.order_id);
         for entry in &page.orders {

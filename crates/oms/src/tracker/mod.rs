@@ -54,7 +54,7 @@ pub async fn follow_account(manager: SharedManager) {
 async fn follow_connection(manager: &OrderManager) -> OrderResult<Infallible> {
     let status = manager.gateway.get_status().await?;
     let is_resumed = manager.orders.get_order_cursor()?.is_some();
-    read_missed_orders(manager, &status).await?;
+    read_missed_orders(manager, &status, 0).await?;
     let mut stream = manager.gateway.open_stream().await?;
     // The replay has each missed change with its time, if the gateway retains them. The second
     // subscription's snapshot then marks its end.
@@ -70,7 +70,7 @@ async fn follow_connection(manager: &OrderManager) -> OrderResult<Infallible> {
     }
     let (snapshot_signal, fill_signal) = (Notify::new(), Notify::new());
     tokio::select! {
-        result = read_messages(manager, &mut stream, &snapshot_signal, &fill_signal) => result,
+        result = read_messages(manager, &status, &mut stream, &snapshot_signal, &fill_signal) => result,
         result = observe_switch(manager) => result,
         result = async {
             snapshot_signal.notified().await;
@@ -83,6 +83,7 @@ async fn follow_connection(manager: &OrderManager) -> OrderResult<Infallible> {
 
 async fn read_messages(
     manager: &OrderManager,
+    status: &Status,
     stream: &mut GatewayStream,
     snapshot_signal: &Notify,
     fill_signal: &Notify,
@@ -90,6 +91,8 @@ async fn read_messages(
     loop {
         match stream.receive_message().await?.1 {
             MessageBody::OrdersSnapshot(list) => {
+                // A snapshot moves the cursor, and omits the orders that have closed since it.
+                read_missed_orders(manager, status, list.sequence.0).await?;
                 manager.orders.apply_orders(&list, true)?;
                 mark_absent_orders(manager, &list)?;
                 snapshot_signal.notify_one();
