@@ -350,6 +350,26 @@ fn a_forced_closure_keeps_the_final_fills_of_a_gap() {
     }
 }
 
+/// A known issue: the index does not show which order with a `client_order_id` had a fill.
+#[test]
+#[should_panic(expected = "1 null forced_closure 0")]
+fn a_forced_closure_keeps_the_final_fills_of_a_gap_that_also_has_void_ones() {
+    let gateway = TestGateway::start();
+    miss_blocks(&gateway, || {
+        gateway.place_order(SELLER, Side::Sell, 100, 10);
+        gateway.place_order(BUYER, Side::Buy, 100, 4);
+        gateway.cluster.lock().commit_block(0, &[]);
+        gateway.place_order(BUYER, Side::Buy, 100, 2);
+        gateway.cluster.lock().is_publishing = true;
+        wait_until("the order is listed", || {
+            gateway.execute_actions(BUYER, [Action::CancelAll { market: None }]);
+            describe_orders(&read_history(&gateway, SELLER, "")) == ["1 resting null 6"]
+        });
+        gateway.cluster.lock().force_rotation();
+    });
+    wait_for_orders(&gateway, SELLER, &["1 null forced_closure 4"]);
+}
+
 #[test]
 fn a_new_history_lists_the_orders_that_rest_at_its_start() {
     let mut gateway = TestGateway::start();
