@@ -15,7 +15,11 @@ select_node matcher-1
 # include operations.md: --signal KILL
 wait_for_voting
 select_node validator-3
-# include operations.md: rm -rf "${DATA_DIRECTORY:?}"
+mkdir -p "$DATA_DIRECTORY"/{history,order-history-v1,stale}
+# include operations.md: -mindepth 1
+test -d "$DATA_DIRECTORY/history"
+test -d "$DATA_DIRECTORY/order-history-v1"
+test ! -e "$DATA_DIRECTORY/stale"
 wait_for_voting
 select_node matcher-3
 bexley cluster stop --node "$NODE"
