@@ -170,6 +170,29 @@ def test_orders_with_one_id_from_while_no_adapter_ran_stay_apart(cluster, adapte
     assert len({trade["orderId"] for trade in adapter.call_signed("GET", "myTrades").json()}) == 3
 
 
+@pytest.mark.parametrize("cluster", ["--reference-price-ticks 10000"], indirect=True)
+def test_lost_directory_denies_no_order_list(adapter):
+    def get_list():
+        return adapter.call_signed(
+            "GET", "orderList", f"orderListId={list_id}", symbol=False
+        ).json()
+
+    def lose_directory():
+        adapter.kill()
+        shutil.rmtree(adapter.state_directory)
+        adapter.restart()
+
+    terms = "aboveType=LIMIT_MAKER&abovePrice=10.2&belowType=STOP_LOSS&belowStopPrice=9.8"
+    created = adapter.call_signed("POST", "orderList/oco", f"side=SELL&quantity=1&{terms}").json()
+    list_id, limit_id = created["orderListId"], created["orders"][1]["orderId"]
+    lose_directory()
+    assert [order["orderId"] for order in get_list()["orders"]] == [list_id, limit_id]
+    assert adapter.call_signed("DELETE", "order", f"orderId={limit_id}").ok
+    wait_until(lambda: get_list()["listOrderStatus"] == "ALL_DONE")
+    lose_directory()
+    assert get_list()["code"] == -2026
+
+
 def test_snapshot_hides_no_order_that_closed_since_the_cursor(cluster, adapter):
     def remove_cursor(frame):
         """Closes an order, and makes the subscription start with a snapshot, as a late one does."""

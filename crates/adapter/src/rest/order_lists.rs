@@ -138,19 +138,36 @@ pub async fn get_list(
     let selector = take_list_selector(&mut parameters, "origClientOrderId")?;
     parameters.finish()?;
     let listings = state.manager.get_catalog().listings.values().cloned().collect();
-    let records = find_members(&state, listings, &selector)?;
+    let records = find_members(&state, Vec::clone(&listings), &selector)?;
     if records.iter().any(|record| record.is_open() && !record.is_accepted) {
         return Err(ApiError::new(Code::Timeout, "The list's execution status is not known yet."));
     } else if records.iter().any(|record| record.is_accepted) {
         return Ok(Json(format_list(&state, &records, unit, |_, _| None)));
     }
     Err(match selector {
+        ListSelector::Id(list_id) if is_recovered_stop(&state, listings, list_id)? => {
+            ApiError::new(
+                Code::OrderArchived,
+                "The list of this order, if it had one, was lost with the state directory. Query its orders.",
+            )
+        }
         ListSelector::Id(_) => ApiError::new(Code::NoSuchOrder, "Order list does not exist."),
         ListSelector::Name(_) => ApiError::new(
             Code::OrderArchived,
             "No open list has this name. Query a closed one by its orderListId, or query its orders.",
         ),
     })
+}
+
+/// The gateway shows a list only until its first order, a stop, fires or closes.
+fn is_recovered_stop(
+    state: &AdapterState,
+    listings: Vec<Arc<Listing>>,
+    order_id: u64,
+) -> ApiResult<bool> {
+    let selector = OrderSelector { listings, order_id: Some(order_id), name: None };
+    let record = selector.find_record(&state.manager)?;
+    Ok(record.is_some_and(|(it, _)| !it.is_own && it.native_id == it.key.1 && it.has_stop_price()))
 }
 
 pub async fn list_open_lists(
