@@ -104,7 +104,14 @@ fn a_member_that_stops_after_its_report_costs_one_failed_publication() {
                 && tip.timestamp >= tip.checkpoints.started_at.add_us(DELAY_US - SECOND_US)
         });
         simulation.retire_node(1);
-        assert!(simulation.measure_longest_gap_us(4 * DELAY_US) < 2 * SECOND_US);
+        let count_failed_views = |it: &Simulation| {
+            let tip = it.checkers.chains.get_tip(Tier::Settlement);
+            tip.view.0 - tip.height.0
+        };
+        let initial_count = count_failed_views(simulation);
+        simulation.advance_time(4 * DELAY_US);
+        // The stopped member may also have been the leader.
+        assert!(count_failed_views(simulation) - initial_count <= 2);
         assert!(!simulation.is_checkpoint_published(Tier::Settlement));
         simulation.wait_for_publication(Tier::Settlement);
         simulation.deploy_node(1);

@@ -142,6 +142,8 @@ fn a_row_pulls_a_delayed_batch_from_its_own_region() {
     run_regional_script(
         |_| {},
         |simulation| {
+            // The pacer can still be slow from the large first block.
+            simulation.wait_until(|it| it.measure_latency_ms(SECOND_US)[0] < MAX_CALM_MEDIAN_MS);
             let head = simulation.checkers.ledger.create_head();
             let regions = head.get_epoch_regions(Epoch(0)).unwrap();
             let topology = Topology::with_regions(simulation.checkers.get_validators(), regions);
