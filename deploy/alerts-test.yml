@@ -42,6 +42,17 @@ tests:
       - expr: count(ALERTS) or vector(0)
         eval_time: 20m
         exp_samples: [{ value: 0 }]
+  - name: one upgraded node does not advise the activation
+    interval: 10s
+    input_series:
+      - { series: 'up{job="bexley",instance="old"}', values: 1x120 }
+      - { series: 'up{job="bexley",instance="upgraded"}', values: 1x120 }
+      - { series: 'bexley_rules_version{instance="upgraded"}', values: 3x120 }
+      - { series: 'bexley_newest_rules_version{instance="upgraded"}', values: 5x120 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="BexleyOldRules"}) or vector(0)
+        eval_time: 20m
+        exp_samples: [{ value: 0 }]
   - name: every alert fires on its fault
     interval: 10s
     input_series:

@@ -104,7 +104,10 @@ groups:
           description: "If they are most of region_peers, this node's region is false; otherwise its log names them. Finality is slower until governance corrects the region. See 'Regions' in docs/validators.md."
 
       - alert: BexleyOldRules
-        expr: max(bexley_rules_version) < min(bexley_newest_rules_version)
+        # A node that is down, or runs a release before 0.4.0, exports no newest version.
+        expr: >-
+          max(bexley_rules_version) < min(bexley_newest_rules_version)
+          unless on () (up{job="bexley"} unless on (instance) bexley_newest_rules_version)
         for: 15m
         labels: { severity: warning }
         annotations:
