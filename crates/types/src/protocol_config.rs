@@ -51,6 +51,8 @@ define_protocol_config! {
     has_snapshot_sections: bool = false, 4 => true;
     /// An owner or issuer can sign an idempotency key, which the ledger executes once.
     has_idempotency_keys: bool = false, 4 => true;
+    /// A repetition that outlives its key's record, and whose signer cannot extend it, is `Unauthorized`.
+    authorizes_late_repetitions: bool = false, 5 => true;
     /// A deposit can name its account.
     has_account_deposits: bool = false, 4 => true;
     /// The ledger stores each unresolved withdrawal, and a refund must match it.

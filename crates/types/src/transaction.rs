@@ -262,10 +262,6 @@ impl Transaction {
     /// Refuses the invisible characters that `check_arguments` accepts. Blocks execute that function,
     /// so only admission can apply this one.
     pub fn check_text(&self) -> Result<(), ErrorCode> {
-        let is_invisible = |character: char| {
-            is_unprintable(character)
-                || matches!(u32::from(character), 0x13430..=0x1343f | 0x1bca0..=0x1bca3 | 0x1d173..=0x1d17a)
-        };
         match (self.get_owner_operation(), self.get_issuer_operation()) {
             (Some((_, OwnerOperation::Withdraw { destination, .. })), _)
                 if destination.contains(is_invisible) =>
@@ -403,6 +399,12 @@ fn is_unprintable(character: char) -> bool {
                 | 0x200b..=0x200f | 0x2028..=0x202e | 0x2060..=0x206f | 0x2800 | 0x3164
                 | 0xfe00..=0xfe0f | 0xfeff | 0xffa0 | 0xfff0..=0xfffb | 0xe0000..=0xe0fff
         )
+}
+
+/// Returns whether `character` is a control character, or is displayed as nothing.
+pub fn is_invisible(character: char) -> bool {
+    is_unprintable(character)
+        || matches!(u32::from(character), 0x13430..=0x1343f | 0x1bca0..=0x1bca3 | 0x1d173..=0x1d17a)
 }
 
 pub fn hash_transactions(transactions: &[ExecutedTransaction]) -> Digest {

@@ -9,13 +9,37 @@ use bexley_types::{
 };
 
 use super::transactions::Executor;
-use crate::{Ledger, idempotency::RecordId};
+use crate::{
+    Ledger,
+    idempotency::{RecordId, RetainedRecord},
+};
 
 fn get_record_id(command: &KeyedCommand) -> RecordId {
     (command.get_sender(), command.idempotency_key)
 }
 
 impl Ledger {
+    /// Fails if `transaction` repeats a key, is valid after that key's record ends, and has no signer
+    /// that can extend the record. It would execute if its signer were authorized by then.
+    pub(super) fn authorize_late_repetition(
+        &self,
+        transaction: &Transaction,
+    ) -> Result<(), TransactionError> {
+        let Some(command) = transaction.get_keyed_command() else { return Ok(()) };
+        match self.idempotency_keys.find_record(get_record_id(command), self.globals.clock) {
+            Some(retained) if self.outlives_record(command, retained) => {
+                self.authorize_sender(transaction).map(drop)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn outlives_record(&self, command: &KeyedCommand, retained: &RetainedRecord) -> bool {
+        let (clock, timestamp) = (self.globals.clock, self.globals.timestamp);
+        command.expires_at >= timestamp
+            && clock.add_us(command.expires_at.get_us_since(timestamp)) > retained.deadline
+    }
+
     /// `command` is that of `transaction`.
     pub(super) fn check_keyed_command(
         &self,
@@ -27,10 +51,10 @@ impl Ledger {
         let retention_us =
             match self.idempotency_keys.find_record(get_record_id(command), globals.clock) {
                 Some(retained) => {
-                    let lifetime_us = command.expires_at.get_us_since(globals.timestamp);
-                    let outlives_record = command.expires_at >= globals.timestamp
-                        && globals.clock.add_us(lifetime_us) > retained.deadline;
-                    if !outlives_record || authorization.is_err() {
+                    if globals.get_protocol_config().authorizes_late_repetitions {
+                        self.authorize_late_repetition(transaction)?;
+                    }
+                    if !self.outlives_record(command, retained) || authorization.is_err() {
                         return Err(retained.to_record().create_repetition_error(command));
                     }
                     command.check_validity(globals.timestamp)?;

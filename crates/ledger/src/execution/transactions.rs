@@ -102,6 +102,7 @@ impl Ledger {
     /// Applies the argument rules of the newest version, whichever is in force, and refuses to
     /// activate rules that this build lacks. A node calls it before it pools a transaction.
     pub fn check_admission(&self, transaction: &Transaction) -> Result<(), TransactionError> {
+        self.authorize_late_repetition(transaction)?;
         if self.check_transaction(transaction).is_err_and(|error| {
             matches!(error, TransactionError::SequenceUsed { .. })
                 || error.get_first_height().is_some()

@@ -238,6 +238,27 @@ fn a_repetition_that_would_outlive_the_record_extends_it() {
 }
 
 #[test]
+fn a_late_repetition_of_a_frozen_issuer_is_not_reported_as_executed() {
+    let repeated = AlreadyExecuted { height: BlockHeight(1) };
+    for (rules_version, expected) in
+        [(RulesVersion::V4, repeated.clone()), (RulesVersion::V5, Unauthorized)]
+    {
+        let mut config = TestConfig { rules_version, ..TestConfig::default() };
+        config.parameters.max_clock_step_us = MINUTE_US;
+        let mut chain = TestChain::new(create_crypto(), config);
+        let first = create_deposit(&chain, 1, BUYER);
+        run_keyed(&mut chain, &first).unwrap();
+        let freeze = GovernanceOperation::SetIssuer { asset: BASE, issuer_key: None };
+        run_proposal(&mut chain, freeze).unwrap();
+        assert_eq!(run_keyed(&mut chain, &first), Err(repeated.clone()));
+        chain.advance_clock(DEFAULT_KEY_RETENTION_US - SECOND_US);
+        let late = chain.genesis.sign_keyed_command(create_deposit(&chain, 1, BUYER));
+        assert_eq!(chain.ledger.check_admission(&late), Err(Unauthorized), "{rules_version}");
+        assert_eq!(chain.commit_transaction(late), Err(expected));
+    }
+}
+
+#[test]
 fn a_full_account_is_refused_and_loses_no_key() {
     let mut chain = create_chain();
     let create_long_lived = |chain: &TestChain, key| {
