@@ -1,12 +1,11 @@
 //! The handle to a whole cluster.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::sync::Arc;
 
 use bexley_types::{
-    BookGeneration, ChainId, Digest, GenesisHeader, LedgerTime, MatcherSet, RequestAck, SessionId,
+    BookGeneration, ChainId, GenesisHeader, LedgerTime, MatcherSet, RequestAck, SessionId,
     SignedRequest, Timestamp,
 };
-use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
@@ -23,8 +22,7 @@ pub struct Client {
     pub(crate) directory: Arc<Directory>,
     pub(crate) submissions: SubmissionQueue,
     pub(crate) session: Arc<SessionSigner>,
-    /// The transactions of this client's traders whose outcome no call has returned.
-    pub(crate) pending_digests: Arc<Mutex<BTreeSet<Digest>>>,
+    pub(crate) pending_digests: Arc<crate::transactions::PendingDigests>,
 }
 
 impl Client {

@@ -67,7 +67,19 @@ pub enum ClientError {
         "withdrawal {digest} at height {height} has this nonce or idempotency key, asset and amount, but its destination cannot be compared, because it has no commitment or its owner key was replaced; do not withdraw again before you have checked it"
     )]
     IncomparableWithdrawal { digest: Digest, height: BlockHeight },
-    #[error("the store holds a payment of another sender, kind, asset or amount")]
+    /// The call sent nothing.
+    #[error(
+        "a lookup has returned the success of the equal payment {}, so this call may repeat it or be a new one; it paid nothing. For a new payment, call forget_payment with that digest first, or use an idempotency key",
+        payment.digest
+    )]
+    AmbiguousPayment { payment: FinalPayment },
+    /// The call credited nothing.
+    #[error(
+        "the deposit_sequence was already used by the equal deposit {} at height {}, which has no reference, so it may be this payment or another; this call credited nothing. If it is another, use the next deposit_sequence. A reference or an idempotency key tells equal deposits apart",
+        payment.digest, payment.transaction.height
+    )]
+    AmbiguousDeposit { payment: FinalPayment },
+    #[error("the store holds another payment; give each payment its own store")]
     OtherPendingPayment,
     #[error(
         "the anchor is {age_days} days old, above the limit of {max_age_days}, so its validators may have retired; get a current one from the operators"

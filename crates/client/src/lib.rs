@@ -54,8 +54,8 @@ pub use error::*;
 pub use options::*;
 pub use order_lookup::OrderLookup;
 pub use payments::{
-    Payment, PaymentStore, PendingPayment, SequenceChoice, derive_idempotency_key,
-    get_replaced_owner_key,
+    Payment, PaymentStore, PendingPayment, SequenceChoice, check_idempotency_key,
+    derive_idempotency_key, get_replaced_owner_key,
 };
 pub use results::{FinalPayment, FinalTransaction, PaymentMismatch};
 pub use session_switch::SessionSwitch;

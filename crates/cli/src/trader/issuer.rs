@@ -41,10 +41,11 @@ struct IssuerOptions {
 pub struct DepositOptions {
     #[command(flatten)]
     funds: Funds,
-    /// The public key to credit [default: the owner of --account, or --key]
+    /// The public key to credit, instead of --account [default: that of --key]
     #[arg(long, value_name = "HEX", value_parser = parse_public_key)]
     owner: Option<Ed25519PublicKey>,
-    /// Set it so that the command credits once even from several machines [default: the asset's next]
+    /// Set it, with --reference, so that the command credits once even from several machines
+    /// [default: the asset's next]
     #[arg(long)]
     deposit_sequence: Option<u64>,
     #[command(flatten)]
@@ -145,6 +146,10 @@ impl DepositOptions {
         client: &Client,
     ) -> Result<TransactionReport> {
         let Self { funds: funds @ Funds { asset, amount }, owner, deposit_sequence, issuer } = self;
+        ensure!(
+            owner.is_none() || (options.account.is_none() && options.subaccount.is_none()),
+            "--owner excludes --account and --subaccount, because each names the recipient"
+        );
         let signer = load_issuer_key(issuer.issuer_key.as_ref(), &options.chain)?;
         let owner_key = match owner {
             Some(owner_key) => owner_key,
@@ -156,13 +161,9 @@ impl DepositOptions {
         if let Some(reference) = &issuer.reference {
             command["reference"] = json!(reference);
         }
-        ensure!(
-            owner.is_none() || options.subaccount.is_none(),
-            "set --owner or --subaccount, not both"
-        );
         let account = match options.subaccount {
             Some(_) => Some(options.find_account_id(client).await?),
-            None => options.account.filter(|_| owner.is_none()),
+            None => options.account,
         };
         // The owner key does not tell a sub-account's deposit from an equal one to its parent.
         if let Some(account) = account

@@ -80,7 +80,7 @@ pub struct Journal {
     file: File,
     command: Value,
     arguments: Option<Value>,
-    has_key: bool,
+    pub idempotency_key: Option<String>,
     /// The command names its nonce or `deposit_sequence`, so it cannot execute again at any age.
     pub has_fixed_sequence: bool,
 }
@@ -151,8 +151,8 @@ impl RepeatOptions {
         };
         let file = open_file().with_context(|| format!("cannot open {}", path.display()))?;
         let arguments = alias.map(|alias| alias.arguments);
-        let has_key = self.idempotency_key.is_some();
-        Ok(Journal { path, file, command, arguments, has_key, has_fixed_sequence: false })
+        let idempotency_key = self.idempotency_key.clone();
+        Ok(Journal { path, file, command, arguments, idempotency_key, has_fixed_sequence: false })
     }
 }
 
@@ -171,6 +171,7 @@ impl Journal {
         };
         let (age_s, is_recent) = (record.get_age_s(), record.is_in_repetition_window());
         let Record { command, arguments, stage, .. } = record;
+        let has_key = self.idempotency_key.is_some();
         ensure!(
             command == self.command
                 || (arguments.is_some() && arguments == self.arguments)
@@ -178,7 +179,7 @@ impl Journal {
             "--idempotency-key already names another command: {command}"
         );
         if let Stage::Executed { outcome, failure, .. } = &stage {
-            if !(is_recent || self.has_key || self.has_fixed_sequence) {
+            if !(is_recent || has_key || self.has_fixed_sequence) {
                 return Ok(Stage::Unsigned);
             }
             check_outcome(outcome)?;
@@ -187,7 +188,7 @@ impl Journal {
         match stage {
             Stage::Unsigned => {}
             Stage::Pending(_) => eprintln!("Resuming the same command from {age_s} s ago"),
-            Stage::Executed { .. } if self.has_key => {
+            Stage::Executed { .. } if has_key => {
                 eprintln!("The command with this --idempotency-key has already executed");
             }
             Stage::Executed { .. } if !is_recent && self.has_fixed_sequence => {

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use bexley_client::{Client, ClientError, ReceiptStatus, SubmitError, Trader};
+use bexley_client::{
+    Client, ClientError, ReceiptStatus, SubmitError, Trader, check_idempotency_key,
+};
 use bexley_types::{
     AccountId, Action, ActionEffect, Amount, AssetId, BlockHeight, Digest, LedgerTime, Receipt,
     ReceiptBody, ReceiptOutcome, RejectionReason, SECOND_US, SignedRequest,
@@ -54,6 +56,7 @@ pub async fn unlock_once(
         UnlockStage::Executed { height, .. } => return Ok(height),
         Stage::Pending(pending) => (pending, true),
         Stage::Unsigned => {
+            journal.idempotency_key.as_deref().map_or(Ok(()), check_idempotency_key)?;
             let pending = PendingUnlock {
                 signed: trader.sign_actions(vec![action]),
                 next_height: client.get_next_height(),

@@ -19,6 +19,7 @@ mod history_support;
 mod hosts;
 mod listings;
 mod operators;
+mod payment_cases;
 mod payments;
 mod processes;
 mod releases;

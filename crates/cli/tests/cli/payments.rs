@@ -165,6 +165,14 @@ fn repeats_a_deposit_after_the_owner_key_is_replaced() {
 }
 
 #[test]
+fn a_deposit_refuses_two_recipients() {
+    let test = start_with_account();
+    let deposit = "account deposit --asset 0 --amount 5 --account 1 --owner";
+    let owner_key = test.create_key("other.key");
+    test.assert_call_failure(&format!("{deposit} {owner_key}"), "--owner excludes --account");
+}
+
+#[test]
 fn signs_a_distinct_reference_for_each_deposit() {
     let test = start_with_account();
     let references = ["a", "b"].map(|key| {
@@ -439,7 +447,10 @@ fn distinguishes_deposits_of_one_sequence_by_their_reference() {
     let deposit = "account deposit --asset 0 --amount 5 --key alice.key --deposit-sequence 1";
     let first = test.call(deposit);
     fs::remove_dir_all(test.get_path(".local")).unwrap();
-    assert_eq!(test.call(deposit), first);
+    test.assert_call_failure(
+        deposit,
+        &format!("equal deposit {}", first["digest"].as_str().unwrap()),
+    );
     test.assert_call_failure(&format!("{deposit} --reference other"), "already used");
     wait_for_balance(&test, 1005, 0);
 }
@@ -532,7 +543,8 @@ fn repeats_a_deposit_to_an_account_for_its_replaced_owner_key() {
     fs::remove_dir_all(test.get_path(".local")).unwrap();
     test.assert_call_failure(&format!("{deposit} --owner {other_key}"), "already used");
     let old_key = load_signer(&test.get_path("alice.key")).unwrap().get_public_key();
-    assert_eq!(test.call(&format!("{deposit} --owner {old_key}")), first);
+    let expected = format!("equal deposit {}", first["digest"].as_str().unwrap());
+    test.assert_call_failure(&format!("{deposit} --owner {old_key}"), &expected);
 }
 
 #[test]
@@ -724,10 +736,10 @@ fn fails_each_run_of_a_deposit_that_credited_a_replaced_owner_key() {
         record["arguments"] = record["command"].clone();
         record["arguments"]["deposit"]["owner"] = json!({ "account": account });
         fs::remove_dir_all(test.get_path(".local")).unwrap();
-        // A run that cannot sign creates the journal file for that pending record.
+        // A run that cannot sign creates the journal file, whose content that pending record replaces.
         let deposit = format!("{deposit} --account {account}");
-        test.assert_call_failure(&format!("{deposit} --issuer-key new.key"), "not authorized");
-        edit_journals(&test, |records| records.push(record.clone()));
+        assert!(!test.is_call_successful(&format!("{deposit} --issuer-key new.key")));
+        edit_journals(&test, |records| *records = vec![record.clone()]);
 
         let credited_account = &result["effect"]["deposited"]["account"];
         let expected = format!("credited account {credited_account}, not --account {account}");

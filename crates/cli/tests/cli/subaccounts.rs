@@ -68,7 +68,7 @@ fn a_family_funds_its_strategies_trades_pays_and_changes_its_key() {
     test.call("audit --rematch");
 }
 
-/// Calls its function between a payment's failure and the unlock that follows.
+/// Calls its function between a payment's signing and its unlock.
 struct InterruptingStore<F>(Option<F>);
 
 impl<F: FnOnce()> PaymentStore for InterruptingStore<F> {
@@ -79,7 +79,7 @@ impl<F: FnOnce()> PaymentStore for InterruptingStore<F> {
     }
 
     fn save_pending(&mut self, pending: Option<&PendingPayment>) -> Result<(), ClientError> {
-        if let Some(interrupt) = self.0.take_if(|_| pending.is_none()) {
+        if let Some(interrupt) = self.0.take_if(|_| pending.is_some()) {
             interrupt();
         }
         Ok(())

@@ -1,9 +1,12 @@
 //! A lock's deadline is signed once, so it can be too early for the call that gets its outcome.
 
-use bexley_types::{KeyedOperation, OwnerCommand, OwnerOperation, TransactionError};
+use bexley_types::{KeyedOperation, OwnerCommand, OwnerOperation, SECOND_US, TransactionError};
 
 use super::{PaymentCall, PaymentMismatch};
 use crate::{ClientError, Trader, TransactionRecord, sign_owner_command};
+
+/// Bounds the time from reading the ledger clock to a lock's execution: two `operation_timeout`s.
+const MAX_LOCK_DELAY_US: u64 = 60 * SECOND_US;
 
 impl PaymentCall<'_> {
     /// Raises the deadline of the successful `record`, if it is a lock that ends too early. That
@@ -13,7 +16,6 @@ impl PaymentCall<'_> {
         record: &TransactionRecord,
     ) -> Result<Option<PaymentMismatch>, ClientError> {
         use OwnerOperation::{Lock, SetLockDeadline};
-        const TOLERANCE_US: u64 = Trader::LOCK_DEADLINE_TOLERANCE_US;
         let (Self { client, payment, .. }, executed) =
             (self, record.transaction.get_owner_operation());
         let KeyedOperation::Owner { account, operation: Lock { lock_deadline, .. } } =
@@ -24,9 +26,13 @@ impl PaymentCall<'_> {
         let Some((_, &Lock { lock_deadline: first_deadline, .. })) = executed else {
             return Ok(None);
         };
+        let tolerance_us = match first_deadline == lock_deadline {
+            true => MAX_LOCK_DELAY_US,
+            false => Trader::LOCK_DEADLINE_TOLERANCE_US,
+        };
         let lock_deadline =
             payment.lock_duration_us.map_or(lock_deadline, |us| record.ledger_clock.add_us(us));
-        let min_deadline = bexley_types::LedgerTime(lock_deadline.0.saturating_sub(TOLERANCE_US));
+        let min_deadline = bexley_types::LedgerTime(lock_deadline.0.saturating_sub(tolerance_us));
         if first_deadline.max(record.ledger_clock) >= min_deadline
             || client.has_lock_deadline(account, min_deadline).await?
             || client.get_account_settings(account).await?.has_automatic_lock
@@ -37,7 +43,7 @@ impl PaymentCall<'_> {
         if let Some(nonce) = record.transaction.get_sender_sequence().map(|nonce| nonce + 1)
             && !payment.has_chosen_sequence()
             && client
-                .has_lock_deadline(account, client.get_ledger_time().add_us(TOLERANCE_US))
+                .has_lock_deadline(account, client.get_ledger_time().add_us(MAX_LOCK_DELAY_US))
                 .await?
             && (self.read_account_credentials(account).await?).next_nonce == nonce
         {

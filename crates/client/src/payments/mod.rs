@@ -1,8 +1,9 @@
-//! Executes a payment once, however often its call is repeated (journal/payment-identity.md).
+//! Executes a payment once, however often its call is repeated (journal/payment-outcome-model.md).
 //!
 //! A payment is signed, stored and then sent. A repetition sends the stored bytes. The payment is
 //! signed anew only once verified blocks show that those bytes have not executed, and never can.
 
+mod keys;
 mod lock;
 mod shortfall;
 mod signing;
@@ -13,8 +14,8 @@ use bexley_types::{
     BlockHeight, Digest, ErrorCode, IdempotencyKey, IssuerOperation, KeyedOperation, SECOND_US,
     Transaction, TransactionEffect, TransactionError,
 };
+pub use keys::{check_idempotency_key, derive_idempotency_key};
 use serde::{Deserialize, Serialize};
-pub use signing::derive_idempotency_key;
 pub use terms::get_replaced_owner_key;
 
 use crate::{
@@ -48,7 +49,8 @@ pub enum SequenceChoice {
     /// rules version 4 take the next one.
     Any,
     Next,
-    /// The payment never expires, and an equal one with this sequence is the same payment.
+    /// The payment never expires, and an equal one with this sequence is the same payment. Equal
+    /// deposits also need a reference or an idempotency key, or the later one is an `AmbiguousDeposit`.
     Chosen(u64),
 }
 
@@ -72,6 +74,15 @@ pub struct PendingPayment {
     /// Earlier transactions with the same `deposit_sequence`, which name a replaced key.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub replaced: Vec<Transaction>,
+    /// The first ledger key of the caller's key, if `transaction` has no key.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub idempotency_key: Option<IdempotencyKey>,
+}
+
+impl PendingPayment {
+    pub fn new(transaction: Transaction, from_height: BlockHeight) -> Self {
+        Self { transaction, from_height, replaced: Vec::new(), idempotency_key: None }
+    }
 }
 
 /// Holds one payment's [`PendingPayment`] between calls.
@@ -135,34 +146,36 @@ impl PaymentCall<'_> {
         mut self,
         store: &mut S,
     ) -> Result<(FinalPayment, Option<u64>), S::Error> {
-        let (mut stored, mut signing_count, mut unlock_count) = (store.load_pending()?, 0, 0);
-        let mut failed_key = None;
+        let (mut stored, mut signing_count, mut shortfall_count) = (store.load_pending()?, 0, 0);
         loop {
-            let pending = self.prepare_pending(stored.take(), failed_key, store).await?;
+            let is_resumed = stored.is_some();
+            let pending = self.prepare_pending(stored.take(), store).await?;
             store.claim_transaction(pending.transaction.compute_digest())?;
-            let (error, may_sign_again) = match self.submit_pending(&pending).await {
-                Ok(Ok(record)) => match self.accept_record(&record, store).await? {
+            let is_unlocked = self.unlock_funds(&pending, signing_count > 0).await;
+            let error = match self.find_outcome(&pending).await? {
+                Ok(record) => match self.accept_record(&record, store).await? {
                     Ok(success) => return Ok((success, record.transaction.get_sender_sequence())),
-                    Err(error) => self.classify_failure(&pending, error),
+                    Err(error) => error,
                 },
-                Ok(Err(error)) | Err(error @ ClientError::TransactionFailed { .. }) => {
-                    self.classify_failure(&pending, error)
-                }
-                Err(error) => return Err(error.into()),
+                Err(error) => error,
             };
             store.save_pending(None)?;
             (signing_count, self.expected_credentials) = (signing_count + 1, None);
-            unlock_count += usize::from(!may_sign_again);
-            let may_continue = match (&error, pending.transaction.get_keyed_command()) {
-                _ if may_sign_again => true,
-                (ClientError::TransactionFailed { height: Some(height), error }, Some(command))
-                    if unlock_count <= shortfall::MAX_UNLOCK_COUNT =>
-                {
-                    failed_key = Some(command.idempotency_key);
-                    self.unlock_shortfall(command.idempotency_key, *height, error).await
+            let is_shortfall = matches!(
+                error,
+                ClientError::TransactionFailed {
+                    error: TransactionError::InsufficientFunds { .. },
+                    ..
                 }
-                _ => false,
-            };
+            );
+            shortfall_count += usize::from(is_shortfall);
+            // A failure leaves a key free, so a call does the same with and without a stored one.
+            let may_continue = (is_resumed && self.payment.idempotency_key.is_some())
+                || self.may_sign_again(&pending, &error)
+                || (is_shortfall
+                    && is_unlocked
+                    && shortfall_count <= shortfall::MAX_UNLOCK_COUNT
+                    && self.may_unlock().await);
             if signing_count == MAX_SIGNING_COUNT || !may_continue {
                 return Err(error.into());
             }
@@ -172,12 +185,11 @@ impl PaymentCall<'_> {
     async fn prepare_pending<S: PaymentStore>(
         &self,
         stored: Option<PendingPayment>,
-        failed_key: Option<IdempotencyKey>,
         store: &mut S,
     ) -> Result<PendingPayment, S::Error> {
         let pending = match stored {
-            None => self.sign_payment(failed_key).await?,
-            Some(pending) if !self.has_same_funds(&pending.transaction) => {
+            None => self.sign_payment().await?,
+            Some(pending) if !self.is_stored_in(&pending) => {
                 return Err(ClientError::OtherPendingPayment.into());
             }
             Some(pending) => match self.replace_keys(&pending).await {
@@ -189,10 +201,41 @@ impl PaymentCall<'_> {
         Ok(pending)
     }
 
+    /// Submits `pending`. Returns the payment's success, or the failure of `pending` if no attempt
+    /// has succeeded. The outer error leaves the outcome unknown.
+    async fn find_outcome(
+        &self,
+        pending: &PendingPayment,
+    ) -> Result<Result<TransactionRecord, ClientError>, ClientError> {
+        let error = match self.submit_pending(pending).await {
+            Ok(Ok(record)) => match record.to_result() {
+                Ok(_) => return Ok(Ok(record)),
+                Err(error) => error,
+            },
+            Ok(Err(error)) | Err(error @ ClientError::TransactionFailed { .. }) => error,
+            Err(error) => return Err(error),
+        };
+        let (Some(command), ClientError::TransactionFailed { height: Some(_), .. }) =
+            (pending.transaction.get_keyed_command(), &error)
+        else {
+            return Ok(Err(error));
+        };
+        let (digest, from_height) = (pending.transaction.compute_digest(), pending.from_height);
+        match self.find_later_success(command, from_height).await {
+            Ok(record) => Ok(record.ok_or(error)),
+            // The key has made another payment, or is exhausted. Its next signing reports that.
+            Err(ClientError::TransactionFailed { .. }) => Ok(Err(error)),
+            Err(error @ ClientError::IncomparableWithdrawal { .. }) => Err(error),
+            Err(_) => {
+                Err(ClientError::TransactionOutcomeUnknown { digest, from_height, refusal: None })
+            }
+        }
+    }
+
     /// Returns the record of this payment, or the failure of `pending` if no block holds one.
     async fn submit_pending(
         &self,
-        PendingPayment { transaction, from_height, replaced }: &PendingPayment,
+        PendingPayment { transaction, from_height, replaced, .. }: &PendingPayment,
     ) -> Result<Result<TransactionRecord, ClientError>, ClientError> {
         let mut result = self.client.decide_transaction(transaction, Some(*from_height)).await;
         // Another machine may have sent it at any height.
@@ -217,17 +260,13 @@ impl PaymentCall<'_> {
         Ok(Err(ClientError::TransactionFailed { height: Some(height), error }))
     }
 
-    /// The inner error is a failure that moved no funds for this payment.
+    /// `record` is a success. The inner error means that it is another payment's.
     async fn accept_record<S: PaymentStore>(
         &self,
         record: &TransactionRecord,
         store: &mut S,
     ) -> Result<Result<FinalPayment, ClientError>, S::Error> {
-        let (transaction, digest) = match record.to_result() {
-            Ok(transaction) => (transaction, record.transaction.compute_digest()),
-            Err(error) => return Ok(Err(error)),
-        };
-        let payment = FinalPayment { transaction, digest };
+        let payment @ FinalPayment { transaction, digest } = record.to_payment()?;
         let create_error = |mismatch| ClientError::PaymentMismatch { payment, mismatch };
         if let Some(mismatch) = self.payment.find_account_mismatch(transaction.effect) {
             return Err(create_error(mismatch).into());
@@ -254,16 +293,12 @@ impl PaymentCall<'_> {
         self.has_same_key(executed) || (self.payment.has_chosen_sequence() && has_reference)
     }
 
-    /// Also returns whether `error` concerns only the signed bytes, and not the payment.
-    fn classify_failure(
-        &self,
-        pending: &PendingPayment,
-        error: ClientError,
-    ) -> (ClientError, bool) {
+    /// Returns whether `error` concerns only the signed bytes, and not the payment.
+    fn may_sign_again(&self, pending: &PendingPayment, error: &ClientError) -> bool {
         use {ErrorCode::*, TransactionError::*};
         let ledger_time = self.client.directory.get_cached_ledger().timestamp;
         let command = pending.transaction.get_keyed_command();
-        let may_sign_again = match &error {
+        match error {
             _ if self.payment.has_chosen_sequence() && command.is_none() => false,
             ClientError::TransactionFailed { height: Some(_), error } => match error {
                 // The next signing tells a key's failed use from a conflict.
@@ -278,8 +313,7 @@ impl PaymentCall<'_> {
                 _ => false,
             },
             _ => false,
-        };
-        (error, may_sign_again)
+        }
     }
 }
 

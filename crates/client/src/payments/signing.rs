@@ -8,7 +8,12 @@ use bexley_types::{
 };
 
 use super::{
-    PAYMENT_LIFETIME_US, Payment, PaymentCall, PendingPayment, SequenceChoice, refuse_argument,
+    PAYMENT_LIFETIME_US, Payment, PaymentCall, PendingPayment, SequenceChoice,
+    keys::{
+        KeyState, check_idempotency_key, derive_idempotency_key, derive_idempotency_keys,
+        has_caller_key,
+    },
+    refuse_argument,
 };
 use crate::{
     AccountCredentials, Client, ClientError, DestinationSalt, SecretDestination, get_wall_time,
@@ -16,21 +21,8 @@ use crate::{
     transactions::refuse_transaction,
 };
 
-/// The failed payments that one caller's key can have within its retention.
-const MAX_KEY_FAILURE_COUNT: u32 = 64;
 /// The local clock counts only this far past the ledger's, so a fast one gets no refusal.
 const MAX_CLOCK_LEAD_US: u64 = 120 * SECOND_US;
-
-/// Returns the ledger's key for a caller's `text`, after `failure_count` failed payments with it.
-pub fn derive_idempotency_key(text: &str, failure_count: u32) -> IdempotencyKey {
-    let input = [&failure_count.to_le_bytes(), text.as_bytes()].concat();
-    let hash = blake3::derive_key("bexley idempotency key v1", &input);
-    IdempotencyKey(*hash.first_chunk().expect("a hash is longer"))
-}
-
-fn derive_idempotency_keys(text: &str) -> impl Iterator<Item = IdempotencyKey> {
-    (0..MAX_KEY_FAILURE_COUNT).map(|count| derive_idempotency_key(text, count))
-}
 
 /// A deposit without a `reference` gets one from `key`, which keeps equal deposits apart.
 pub(super) fn create_reference(
@@ -58,18 +50,10 @@ impl Client {
 }
 
 impl PaymentCall<'_> {
-    /// This call has already unlocked the shortfall of `failed_key`.
-    pub(super) async fn sign_payment(
-        &self,
-        failed_key: Option<IdempotencyKey>,
-    ) -> Result<PendingPayment, ClientError> {
+    /// Returns a new attempt, or the transaction with which the payment's key has succeeded.
+    pub(super) async fn sign_payment(&self) -> Result<PendingPayment, ClientError> {
         let Self { client, payment, .. } = self;
         let from_height = client.get_next_height();
-        let create_pending = |transaction, from_height| PendingPayment {
-            transaction,
-            from_height,
-            replaced: Vec::new(),
-        };
         if !payment.is_supported() {
             return Err(refuse_argument(
                 "the operation is no payment; use Trader::execute_operation",
@@ -79,71 +63,78 @@ impl PaymentCall<'_> {
         let needs_current_rules = payment.idempotency_key.is_some()
             || matches!(payment.operation, KeyedOperation::Issuer { .. });
         let config = client.read_protocol_config(needs_current_rules).await?;
+        let mut caller_key = None;
+        // No refusal precedes this, because it would report a paid key as failed.
+        if let Some(text) = payment.idempotency_key.as_ref().filter(|_| config.has_idempotency_keys)
+        {
+            match self.read_key_state(derive_idempotency_keys(text)).await? {
+                KeyState::Unused(key) => caller_key = Some(key),
+                KeyState::Succeeded(first) => {
+                    return Ok(PendingPayment::new(first.transaction, first.height));
+                }
+            }
+        }
+        payment.idempotency_key.as_deref().map_or(Ok(()), check_idempotency_key)?;
+        // A drawn key tells equal deposits with one sequence apart, and leaves their terms equal.
         let is_keyed = config.has_idempotency_keys
-            && (payment.idempotency_key.is_some() || !payment.has_chosen_sequence());
+            && (caller_key.is_some() || !payment.has_chosen_sequence() || self.lacks_reference());
         let next_sequence = self.read_next_sequence(is_keyed).await?;
         let sequence = match payment.sequence {
             SequenceChoice::Chosen(sequence) => sequence,
             _ => next_sequence,
         };
         let is_used = sequence < next_sequence;
-        let sign_without_key = async || {
-            Ok(create_pending(
-                self.sign_with_sequence(config, sequence, is_used).await?,
-                from_height,
-            ))
-        };
-        if !is_keyed {
-            return sign_without_key().await;
+        if is_used || !is_keyed {
+            let transaction = self.sign_with_sequence(config, sequence, is_used).await?;
+            let idempotency_key =
+                payment.idempotency_key.as_ref().map(|text| derive_idempotency_key(text, 0));
+            let pending =
+                PendingPayment { idempotency_key, ..PendingPayment::new(transaction, from_height) };
+            if is_used {
+                self.check_sequence_user(&pending).await?;
+            }
+            return Ok(pending);
         }
         let has_sequence =
             payment.sequence != SequenceChoice::Any || payment.operation.requires_sequence();
-        let sequence = has_sequence.then_some(sequence);
-        let Some(text) = &payment.idempotency_key else {
-            let key = IdempotencyKey(rand::random());
-            return Ok(create_pending(
-                self.sign_with_key(key, DEFAULT_KEY_RETENTION_US, sequence).await?,
-                from_height,
-            ));
+        let (key, retention_us) = match caller_key {
+            Some(key) => (key, CALLER_KEY_RETENTION_US),
+            None => (IdempotencyKey(rand::random()), DEFAULT_KEY_RETENTION_US),
         };
-        let mut last_failure = None;
-        for key in derive_idempotency_keys(text) {
-            let record = client.get_idempotency_record(payment.operation.get_sender(), key).await?;
-            if record.as_ref().is_some_and(|record| record.outcome.is_err()) {
-                last_failure = record.filter(|_| failed_key != Some(key)).map(|it| (key, it));
-                continue;
-            }
-            if record.is_none() && is_used {
-                // These bytes cannot execute, and find the transaction that has the sequence.
-                return sign_without_key().await;
-            }
-            if let (None, Some((key, failure))) = (&record, &last_failure) {
-                let failed = self.sign_with_key(*key, CALLER_KEY_RETENTION_US, sequence).await?;
-                self.complete_unlock(&failed, failure).await;
-            }
-            let transaction = self.sign_with_key(key, CALLER_KEY_RETENTION_US, sequence).await?;
-            let Some(height) = record.map(|record| record.height) else {
-                return Ok(create_pending(transaction, from_height));
-            };
-            let first = client.read_slot_user(&transaction, height).await?;
-            if !self.has_same_terms(&first).await? {
-                return Err(refuse_transaction(TransactionError::IdempotencyKeyConflict {
-                    height,
-                }));
-            }
-            return Ok(create_pending(first.transaction, height));
-        }
-        Err(refuse_argument(&format!(
-            "{MAX_KEY_FAILURE_COUNT} payments with this idempotency_key have failed within 24 hours"
-        )))
+        let transaction =
+            self.sign_with_key(key, retention_us, has_sequence.then_some(sequence)).await?;
+        Ok(PendingPayment::new(transaction, from_height))
     }
 
-    /// Returns whether `executed`, which has used a slot of this payment, has its idempotency key.
-    pub(super) fn has_same_key(&self, executed: &Transaction) -> bool {
-        executed.get_keyed_command().is_some_and(|command| match &self.payment.idempotency_key {
-            Some(text) => derive_idempotency_keys(text).any(|key| key == command.idempotency_key),
-            None => !self.payment.has_chosen_sequence(),
-        })
+    /// Returns whether the payment is a deposit without a reference.
+    fn lacks_reference(&self) -> bool {
+        use IssuerOperation::{Deposit, DepositToAccount};
+        matches!(
+            &self.payment.operation,
+            KeyedOperation::Issuer { operation: Deposit { .. } | DepositToAccount { .. }, reference, .. }
+                if reference.is_empty()
+        )
+    }
+
+    /// Fails if the equal transaction that has used the sequence of `probe` may be another payment.
+    /// `probe` is not stored yet, because a stored one counts as the caller's own.
+    async fn check_sequence_user(&self, probe: &PendingPayment) -> Result<(), ClientError> {
+        let has_two_names = self.payment.idempotency_key.is_some()
+            && matches!(self.payment.operation, KeyedOperation::Owner { .. });
+        if !(self.lacks_reference() || has_two_names) {
+            return Ok(());
+        }
+        let Ok(record) = self.submit_pending(probe).await? else { return Ok(()) };
+        match record.to_payment() {
+            Ok(_) if self.has_same_key(&record.transaction) => Ok(()),
+            Ok(payment) if self.lacks_reference() => Err(ClientError::AmbiguousDeposit { payment }),
+            Ok(_) if record.transaction.get_keyed_command().is_some_and(has_caller_key) => {
+                let expected = record.transaction.get_sender_sequence().map_or(0, |it| it + 1);
+                let error = TransactionError::SequenceUsed { expected };
+                Err(ClientError::TransactionFailed { height: Some(record.height), error })
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Fails unless the signer has the account's owner key.
@@ -359,11 +350,7 @@ impl PaymentCall<'_> {
         let is_equal = (transaction.get_signer(), transaction.get_issuer_operation())
             == (old.get_signer(), old.get_issuer_operation());
         let replaced = pending.replaced.iter().chain([old]).cloned().collect();
-        (!is_equal).then_some(PendingPayment {
-            transaction,
-            from_height: pending.from_height,
-            replaced,
-        })
+        (!is_equal).then_some(PendingPayment { transaction, replaced, ..*pending })
     }
 }
 

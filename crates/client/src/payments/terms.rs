@@ -5,7 +5,10 @@ use bexley_types::{
     LedgerTime, OwnerOperation, Transaction, TransactionEffect, client_protocol::AccountSelector,
 };
 
-use super::{PaymentCall, signing::create_reference};
+use super::{
+    PaymentCall, PendingPayment, SequenceChoice, derive_idempotency_key, keys::has_caller_key,
+    signing::create_reference,
+};
 use crate::{ClientError, DestinationSalt, SecretDestination, TransactionRecord};
 
 fn get_operation(transaction: &Transaction) -> Option<KeyedOperation> {
@@ -48,8 +51,56 @@ fn remove_details(mut operation: KeyedOperation) -> KeyedOperation {
 }
 
 impl PaymentCall<'_> {
+    /// Returns whether `pending` may be this payment's. A change of a key leaves some terms incomparable.
+    pub(super) fn is_stored_in(&self, pending: &PendingPayment) -> bool {
+        let (Self { payment, .. }, stored) = (self, &pending.transaction);
+        let has_sequence = match payment.sequence {
+            SequenceChoice::Chosen(sequence) => stored.get_sender_sequence() == Some(sequence),
+            _ => true,
+        };
+        let has_identity = match (&payment.idempotency_key, stored.get_keyed_command()) {
+            (Some(_), Some(_)) => self.has_same_key(stored),
+            (Some(text), None) => {
+                let key = derive_idempotency_key(text, 0);
+                has_sequence && pending.idempotency_key.is_none_or(|it| it == key)
+            }
+            (None, command) => {
+                let has_key =
+                    command.is_some_and(has_caller_key) || pending.idempotency_key.is_some();
+                has_sequence && (payment.has_chosen_sequence() || !has_key)
+            }
+        };
+        has_identity && self.has_same_funds(stored) && !self.has_other_details(stored)
+    }
+
+    /// Returns whether `stored`, which has the same funds, names another destination or reference.
+    fn has_other_details(&self, stored: &Transaction) -> bool {
+        use IssuerOperation::{Deposit, DepositToAccount};
+        let (operation, reference) = match &self.payment.operation {
+            KeyedOperation::Owner { operation, .. } => {
+                // `sign_with_sequence` removes a destination that must not be sent.
+                let is_probe = matches!(
+                    stored.get_owner_operation(),
+                    Some((_, OwnerOperation::Withdraw { destination, .. })) if destination.is_empty()
+                );
+                return !is_probe && self.compare_destinations(operation, stored) == Some(false);
+            }
+            KeyedOperation::Issuer { operation, reference, .. } => (*operation, reference),
+        };
+        stored.get_issuer_operation().is_some_and(|(_, stored_operation, stored_reference)| {
+            let is_comparable = !matches!(
+                (operation, stored_operation),
+                (Deposit { .. }, DepositToAccount { .. })
+                    | (DepositToAccount { .. }, Deposit { .. })
+            );
+            let is_drawn = reference.is_empty() && stored_reference.starts_with("auto-");
+            (is_comparable && operation != stored_operation)
+                || (reference != stored_reference && !is_drawn)
+        })
+    }
+
     /// Compares the sender, the kind, the asset and the amount, which no change of a key affects.
-    pub(super) fn has_same_funds(&self, transaction: &Transaction) -> bool {
+    fn has_same_funds(&self, transaction: &Transaction) -> bool {
         get_operation(transaction).map(remove_details)
             == Some(remove_details(self.payment.operation.clone()))
     }
@@ -64,7 +115,15 @@ impl PaymentCall<'_> {
             return Ok(false);
         }
         match &self.payment.operation {
-            KeyedOperation::Owner { operation, .. } => self.has_same_destination(operation, record),
+            KeyedOperation::Owner { operation, .. } => {
+                match self.compare_destinations(operation, &record.transaction) {
+                    None if record.outcome.is_ok() => Err(ClientError::IncomparableWithdrawal {
+                        digest: record.transaction.compute_digest(),
+                        height: record.height,
+                    }),
+                    is_same => Ok(is_same == Some(true)),
+                }
+            }
             KeyedOperation::Issuer { operation, reference, .. } => {
                 let key = record.transaction.get_keyed_command().map(|it| it.idempotency_key);
                 let key = key.filter(|_| self.has_same_key(&record.transaction));
@@ -80,24 +139,26 @@ impl PaymentCall<'_> {
         }
     }
 
-    fn has_same_destination(
+    /// Returns whether `transaction`, which has the same funds, has the destination of `requested`, or
+    /// `None` if the signer cannot tell.
+    fn compare_destinations(
         &self,
         requested: &OwnerOperation,
-        TransactionRecord { transaction, height, outcome, .. }: &TransactionRecord,
-    ) -> Result<bool, ClientError> {
+        transaction: &Transaction,
+    ) -> Option<bool> {
         use OwnerOperation::{Withdraw, WithdrawEncrypted};
-        let Some((account, executed)) = transaction.get_owner_operation() else { return Ok(false) };
+        let Some((account, executed)) = transaction.get_owner_operation() else {
+            return Some(false);
+        };
         let (Withdraw { asset, destination, .. }, WithdrawEncrypted { encrypted_destination, .. }) =
             (requested, executed)
         else {
-            return Ok(requested == executed || matches!(requested, OwnerOperation::Lock { .. }));
+            return Some(requested == executed || matches!(requested, OwnerOperation::Lock { .. }));
         };
         if transaction.get_signer().is_some_and(|(_, key)| *key != self.signer.get_public_key())
             || encrypted_destination.ciphertext.ends_with(&DetailDigest::ZERO.0)
         {
-            let digest = transaction.compute_digest();
-            let error = ClientError::IncomparableWithdrawal { digest, height: *height };
-            return if outcome.is_ok() { Err(error) } else { Ok(false) };
+            return None;
         }
         let salt = match transaction {
             Transaction::Keyed { command, .. } => DestinationSalt::Key(command.idempotency_key),
@@ -106,7 +167,7 @@ impl PaymentCall<'_> {
         let chain_id = self.client.get_chain_id();
         let secret =
             SecretDestination::new(self.signer, chain_id, (account, *asset), salt, destination);
-        Ok(secret.is_encrypted_in(encrypted_destination))
+        Some(secret.is_encrypted_in(encrypted_destination))
     }
 
     async fn has_same_recipient(

@@ -8,7 +8,8 @@ use bexley_types::{
 use tokio::time::timeout;
 
 use super::outcome::{
-    Decision, TransactionRecord, find_decision, find_next_decision, find_slot_user,
+    Decision, Slot, TransactionRecord, find_decision, find_next_decision, find_record,
+    find_slot_user, list_slots,
 };
 use crate::{Client, ClientError, error::match_response};
 
@@ -48,20 +49,43 @@ impl Client {
         transaction: &Transaction,
         height: BlockHeight,
     ) -> Result<TransactionRecord, ClientError> {
-        let find = |block: &_| find_slot_user(transaction, block);
-        let cached = self.directory.recent_blocks.get_block(height).and_then(|it| find(&it));
-        let mut record = match cached {
-            None => self.search_forward(height.0..height.0.saturating_add(1), &find).await?,
-            record => record,
-        };
-        if self.get_verifier().is_retired_height(height) {
-            record = self.search_retired_block(height, find).await;
-        }
+        let record = self.read_record(height, |block| find_slot_user(transaction, block)).await?;
         record.ok_or_else(|| ClientError::TransactionOutcomeUnknown {
             digest: transaction.compute_digest(),
             from_height: height,
             refusal: None,
         })
+    }
+
+    /// Returns the transaction of block `height` that used `idempotency_key`.
+    pub(crate) async fn read_key_user(
+        &self,
+        sender: Sender,
+        idempotency_key: IdempotencyKey,
+        height: BlockHeight,
+    ) -> Result<TransactionRecord, ClientError> {
+        let has_key = |transaction: &Transaction| {
+            list_slots(transaction).next() == Some(Slot::Key(sender, idempotency_key))
+        };
+        let record = self.read_record(height, |block| find_record(block, has_key)).await?;
+        let expected = "the block of an idempotency key's record";
+        record.ok_or(ClientError::UnexpectedResponse { expected })
+    }
+
+    async fn read_record(
+        &self,
+        height: BlockHeight,
+        find: impl Fn(&bexley_types::Block) -> Option<TransactionRecord>,
+    ) -> Result<Option<TransactionRecord>, ClientError> {
+        let cached = self.directory.recent_blocks.get_block(height).and_then(|it| find(&it));
+        let record = match cached {
+            None => self.search_forward(height.0..height.0.saturating_add(1), &find).await?,
+            record => record,
+        };
+        if self.get_verifier().is_retired_height(height) {
+            return Ok(self.search_retired_block(height, find).await);
+        }
+        Ok(record)
     }
 
     /// `command` is that of `transaction`. No block before `from_height`, if it is known, holds it.

@@ -19,7 +19,8 @@ const FIRST_WINDOW_LENGTH: u64 = 64;
 impl Client {
     /// Searches the blocks from `from_height` to the newest, or without it backward from the
     /// newest. After `None` the transaction can still execute, until it expires or its sequence is used.
-    /// A `Trader` still resends a found transaction if its call is repeated next.
+    /// Once this has returned a `Trader`'s pending payment as a success, an equal call is an
+    /// `AmbiguousPayment`.
     pub async fn find_transaction(
         &self,
         digest: Digest,
@@ -30,8 +31,8 @@ impl Client {
                 || transaction.compute_intent_digest() == Some(digest)
         };
         let record = self.find_matching_transaction(from_height, is_match).await?;
-        if let Some(record) = &record {
-            self.pending_digests.lock().remove(&record.transaction.compute_digest());
+        if let Some(Ok(success)) = record.as_ref().map(TransactionRecord::to_payment) {
+            self.pending_digests.record_success(success);
         }
         Ok(record)
     }
@@ -267,6 +268,25 @@ impl Client {
             Some(FinalTransaction { height: block.get_header().height, effect })
         };
         self.search_to_newest(None, &find).await
+    }
+
+    /// Searches from `from_height` to the newest block for a successful transaction.
+    pub(crate) async fn find_successful_record(
+        &self,
+        from_height: BlockHeight,
+        is_match: impl Fn(&Transaction) -> bool,
+    ) -> Result<Option<TransactionRecord>, ClientError> {
+        let find = |block: &Block| {
+            let mut successes = block.get_transactions().iter().filter(|it| it.outcome.is_ok());
+            let executed = successes.find(|it| is_match(&it.transaction))?;
+            Some((block.get_header().height, executed.transaction.clone()))
+        };
+        match self.search_to_newest(Some(from_height), &find).await? {
+            Some((height, transaction)) => {
+                self.read_slot_user(&transaction, height).await.map(Some)
+            }
+            None => Ok(None),
+        }
     }
 
     /// Searches from `height` to the newest block, and waits for no later one.

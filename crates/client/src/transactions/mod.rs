@@ -23,12 +23,14 @@ use bexley_types::{
 };
 pub(crate) use outcome::Decision;
 pub use outcome::{TransactionRecord, has_consumed_sequence, has_same_sequence};
-pub(crate) use pending_commands::PendingCommands;
+pub(crate) use pending_commands::{PendingCommands, PendingDigests};
 pub(crate) use recent_blocks::RecentBlocks;
 use submission::{Answer, SubmissionReport};
 pub(crate) use window::TransactionWindow;
 
-use crate::{Client, ClientError, FinalTransaction, sign_deposit, sign_issuer_command};
+use crate::{
+    Client, ClientError, FinalPayment, FinalTransaction, sign_deposit, sign_issuer_command,
+};
 
 impl Client {
     /// Signs `deposit` with a random `reference`, so that an equal deposit of another process that has
@@ -74,10 +76,10 @@ impl Client {
         transaction: &Transaction,
         from_height: Option<BlockHeight>,
     ) -> Result<FinalTransaction, ClientError> {
-        let decision = self.decide_transaction(transaction, from_height).await?;
+        let success = self.decide_transaction(transaction, from_height).await?.to_result()?;
         let digest = transaction.compute_digest();
-        self.pending_digests.lock().remove(&digest);
-        decision.to_result()
+        self.pending_digests.record_success(FinalPayment { transaction: success, digest });
+        Ok(success)
     }
 
     /// Submits `transaction`, which no block before `from_height` holds, and finds its outcome.

@@ -5,7 +5,7 @@ use bexley_types::{
     Transaction, TransactionError, TransactionOutcome,
 };
 
-use crate::{ClientError, FinalTransaction};
+use crate::{ClientError, FinalPayment, FinalTransaction};
 
 /// A transaction with its final outcome, from the verified block `height`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -17,6 +17,11 @@ pub struct TransactionRecord {
 }
 
 impl TransactionRecord {
+    pub(crate) fn to_payment(&self) -> Result<FinalPayment, ClientError> {
+        let digest = self.transaction.compute_digest();
+        Ok(FinalPayment { transaction: self.to_result()?, digest })
+    }
+
     pub(crate) fn to_result(&self) -> Result<FinalTransaction, ClientError> {
         create_result(self.height, self.outcome.clone())
     }

@@ -72,9 +72,8 @@ impl Client {
 
 impl Trader {
     pub const DEFAULT_KEY_LIFETIME: Duration = Duration::from_secs(90 * 86_400);
-    /// A repeated lock accepts a deadline that is this much earlier than its own. It bounds the time
-    /// from reading the ledger clock to a lock's execution, which spans two `operation_timeout`s.
-    pub const LOCK_DEADLINE_TOLERANCE_US: u64 = 60 * SECOND_US;
+    /// A repeated lock accepts a deadline that is this much earlier than its own.
+    pub const LOCK_DEADLINE_TOLERANCE_US: u64 = 10 * SECOND_US;
 
     /// Signs `operation` with the account's next nonce and an expiry. With `nonce`, it has no expiry,
     /// so that every process signs the same bytes. It sends nothing, so a caller can store the result.
@@ -175,6 +174,7 @@ impl Trader {
 
     /// Signs `operation` with the account's next nonce, and waits until it is final. If an earlier
     /// call with the same operation ended without an outcome, it resends that transaction instead.
+    /// If a lookup has returned that payment's success, it fails with `AmbiguousPayment`.
     /// One that sets state then executes again, if a later command may have overwritten it.
     /// A revocation returns once its key cannot trade.
     pub async fn execute_operation(
@@ -193,7 +193,7 @@ impl Trader {
     pub async fn forget_payment(&self, digest: Digest) {
         let PendingCommands(commands) = &mut *self.pending_commands.lock().await;
         commands.retain(|command| command.pending.transaction.compute_digest() != digest);
-        self.client.pending_digests.lock().remove(&digest);
+        self.client.pending_digests.remove_digest(digest);
     }
 
     /// With `awaits_matchers`, the operation stays pending until the matchers have seen it.
@@ -205,16 +205,13 @@ impl Trader {
         let (key, PendingCommands(commands)) =
             (remove_times(&operation), &mut *self.pending_commands.lock().await);
         let pending_digests = &*self.client.pending_digests;
-        // A caller that has seen an outcome and then starts another operation has ended its retries.
-        commands.retain(|command| {
-            command.operation == key
-                || pending_digests.lock().contains(&command.pending.transaction.compute_digest())
-        });
         let mut store =
             CommandStore { commands, pending_digests, operation: key, earlier_success: None };
         let payment = self.create_payment(operation.clone(), SequenceChoice::Next);
         let result = if !payment.is_supported() {
             self.execute_state_change(&operation, &mut store).await
+        } else if let Some(payment) = store.find_reported_success() {
+            return Err(ClientError::AmbiguousPayment { payment });
         } else {
             let result = self.create_call(&payment).execute_once(&mut store).await;
             self.record_nonce(result.as_ref().ok().and_then(|(_, nonce)| *nonce));
@@ -269,7 +266,7 @@ impl Trader {
         }
         let from_height = self.client.get_next_height();
         let transaction = self.sign_operation(operation.clone(), None).await?;
-        let pending = PendingPayment { transaction, from_height, replaced: Vec::new() };
+        let pending = PendingPayment::new(transaction, from_height);
         store.save_pending(Some(&pending))?;
         let result = submit(&pending).await;
         let keeps_owner =

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bexley_client::{
     ClientError, ClientOptions, FinalPayment, Payment, PaymentMismatch, PendingPayment,
-    SequenceChoice, Trader, sign_deposit, sign_keyed_command,
+    SequenceChoice, sign_deposit, sign_keyed_command,
 };
 use bexley_crypto::{CryptoProvider, NativeCrypto};
 use bexley_ledger::fixtures::derive_fixture_seed;
@@ -86,46 +86,128 @@ fn pass_time(cluster: &MockCluster, step_us: u64, step_count: u64) {
     });
 }
 
-/// Makes a transfer with an unknown outcome, and finds its success.
-async fn find_lost_transfer(version: RulesVersion) -> (MockCluster, Trader, bexley_types::Digest) {
-    let cluster = MockCluster::start_with_rules(version).await;
-    let client = cluster.connect().await;
-    let trader = create_trader(&cluster, client.clone());
-    cluster.set_fault(VALIDATORS, Fault::InventsRefusal);
-    let result = trader.execute_operation(create_transfer(5)).await;
-    let Err(ClientError::TransactionOutcomeUnknown { digest, from_height, .. }) = result else {
-        panic!("{result:?}")
+/// Runs the `keyless_cases` of the table that all clients share.
+#[tokio::test]
+async fn a_trader_tells_a_retry_from_a_new_payment_or_refuses() {
+    let table: serde_json::Value =
+        serde_json::from_str(include_str!("../../../../tests/payment-cases.json")).unwrap();
+    let run_case = async |version, case: &serde_json::Value| {
+        let cluster = MockCluster::start_with_rules(version).await;
+        let client = cluster.connect().await;
+        let (trader, mut unknown) = (create_trader(&cluster, client.clone()), None);
+        for step in case["steps"].as_array().unwrap() {
+            let Some(atoms) = step["transfer"].as_u64() else {
+                let (digest, from_height) = unknown.unwrap();
+                match step.as_str().unwrap() {
+                    "lookup" => drop(client.find_transaction(digest, Some(from_height)).await),
+                    _ => trader.forget_payment(digest).await,
+                }
+                continue;
+            };
+            let fault = match step["fault"].as_str() {
+                Some("lost_reply") => Fault::InventsRefusal,
+                Some(_) => Fault::RefusesTransactions,
+                None => Fault::None,
+            };
+            cluster.set_fault(VALIDATORS, fault);
+            let outcome = match trader.execute_operation(create_transfer(atoms)).await {
+                Ok(_) => "success",
+                Err(ClientError::AmbiguousPayment { .. }) => "ambiguous",
+                Err(ClientError::TransactionOutcomeUnknown { digest, from_height, .. }) => {
+                    unknown = Some((digest, from_height));
+                    "unknown"
+                }
+                Err(error) => panic!("{error}"),
+            };
+            cluster.set_fault(VALIDATORS, Fault::None);
+            assert_eq!(outcome, step["expected"], "{version} {} {step}", case["name"]);
+        }
+        assert_eq!(get_received_atoms(&cluster), case["paid"], "{version} {}", case["name"]);
     };
-    cluster.set_fault(VALIDATORS, Fault::None);
-    assert!(client.find_transaction(digest, Some(from_height)).await.unwrap().is_some());
-    (cluster, trader, digest)
+    let cases = table["keyless_cases"].as_array().unwrap().iter();
+    let runs = cases.flat_map(|case| VERSIONS.map(|version| run_case(version, case)));
+    futures_util::future::join_all(runs).await;
 }
 
 #[tokio::test]
-async fn a_retry_after_a_lookup_pays_once() {
+async fn a_store_refuses_another_payment_of_the_same_amount() {
+    use SequenceChoice::{Any, Chosen};
+    let create_named = |key: &str| Payment {
+        idempotency_key: Some(key.into()),
+        ..create_payment(create_transfer(5))
+    };
+    let create_withdrawal = |destination: &str| {
+        let (asset, amount, destination) = (AssetId(0), Amount(5), destination.into());
+        create_payment(OwnerOperation::Withdraw { asset, amount, destination })
+    };
+    let create_chosen =
+        |nonce| Payment { sequence: Chosen(nonce), ..create_payment(create_transfer(5)) };
+    let create_referenced = |reference: &str| {
+        let operation = IssuerOperation::DepositToAccount { account: RECIPIENT, amount: Amount(5) };
+        let (asset, reference) = (AssetId(0), reference.into());
+        Payment::new(KeyedOperation::Issuer { asset, operation, reference })
+    };
     for version in VERSIONS {
-        let (cluster, trader, _) = find_lost_transfer(version).await;
-        for expected_atoms in [5, 10] {
-            trader.execute_operation(create_transfer(5)).await.unwrap();
-            assert_eq!(get_received_atoms(&cluster), expected_atoms, "{version}");
+        for (first, other) in [
+            (create_named("invoice-1"), create_named("invoice-2")),
+            (create_named("invoice-1"), create_payment(create_transfer(5))),
+            (create_withdrawal("bank-1"), create_withdrawal("bank-2")),
+            (create_chosen(0), create_chosen(1)),
+            (create_referenced("wire-1"), create_referenced("wire-2")),
+            (create_deposit(RECIPIENT, Any, Some("a")), create_deposit(RECIPIENT, Any, Some("b"))),
+        ] {
+            let (cluster, mut store) = (MockCluster::start_with_rules(version).await, None);
+            let success = execute_payment(&cluster, &first, &mut store).await.unwrap();
+            let result = execute_payment(&cluster, &other, &mut store).await;
+            assert_eq!(result, Err(ClientError::OtherPendingPayment), "{version} {other:?}");
+            assert_eq!(execute_payment(&cluster, &first, &mut store).await, Ok(success));
         }
     }
 }
 
 #[tokio::test]
-async fn an_equal_payment_is_new_once_the_caller_has_ended_the_first() {
-    for version in VERSIONS {
-        let (cluster, trader, digest) = find_lost_transfer(version).await;
-        trader.forget_payment(digest).await;
-        trader.execute_operation(create_transfer(5)).await.unwrap();
-        assert_eq!(get_received_atoms(&cluster), 10);
-
-        let (cluster, trader, _) = find_lost_transfer(version).await;
-        for atoms in [1, 5] {
-            trader.execute_operation(create_transfer(atoms)).await.unwrap();
-        }
-        assert_eq!(get_received_atoms(&cluster), 11);
+async fn a_stored_failure_does_not_hide_a_later_success_of_its_key_at_any_age() {
+    for hour_count in [0, 30] {
+        let cluster = MockCluster::start().await;
+        let funds = cluster.read(|it| it.chain.get_account(AccountId(1)).balances[0].available.0);
+        let payment = create_named_transfer(funds + 1);
+        let mut store = fail_payment(&cluster, &payment, Fault::InventsRefusal).await;
+        let deposit = create_deposit(AccountId(1), SequenceChoice::Any, None);
+        execute_payment(&cluster, &deposit, &mut None).await.unwrap();
+        let first = execute_payment(&cluster, &payment, &mut None).await.unwrap();
+        pass_time(&cluster, HOUR_US, hour_count);
+        assert_eq!(execute_payment(&cluster, &payment, &mut store).await, Ok(first));
     }
+}
+
+#[tokio::test]
+async fn of_two_equal_deposits_that_signed_one_sequence_only_one_succeeds() {
+    let cluster = MockCluster::start().await;
+    let payment = create_deposit(RECIPIENT, SequenceChoice::Chosen(0), None);
+    let mut store = fail_payment(&cluster, &payment, Fault::RefusesTransactions).await;
+    let first = execute_payment(&cluster, &payment, &mut None).await.unwrap();
+    let result = execute_payment(&cluster, &payment, &mut store).await;
+    assert_eq!((result, store), (Err(ClientError::AmbiguousDeposit { payment: first }), None));
+}
+
+#[tokio::test]
+async fn a_chosen_nonce_does_not_join_the_payments_of_two_keys() {
+    let cluster = MockCluster::start().await;
+    let first = Payment { sequence: SequenceChoice::Chosen(0), ..create_named_transfer(5) };
+    execute_payment(&cluster, &first, &mut None).await.unwrap();
+    let other = Payment { idempotency_key: Some("other".into()), ..first };
+    let result = execute_payment(&cluster, &other, &mut None).await;
+    let Err(ClientError::TransactionFailed { error, .. }) = result else { panic!("{result:?}") };
+    assert_eq!(error, TransactionError::SequenceUsed { expected: 1 });
+}
+
+#[tokio::test]
+async fn a_paid_key_is_reported_to_a_replaced_owner_key() {
+    let (cluster, payment) = (MockCluster::start().await, create_named_transfer(5));
+    let first = execute_payment(&cluster, &payment, &mut None).await.unwrap();
+    let new_owner = NativeCrypto.create_ed25519_signer(&derive_fixture_seed("new", 0));
+    create_trader(&cluster, cluster.connect().await).replace_owner_key(&*new_owner).await.unwrap();
+    assert_eq!(execute_payment(&cluster, &payment, &mut None).await, Ok(first));
 }
 
 #[tokio::test]
@@ -448,7 +530,11 @@ async fn a_key_and_a_chosen_sequence_each_identify_the_payment() {
         for (sequence, key) in [(Chosen(0), key), (Chosen(1), key), (Any, key), (Chosen(0), None)] {
             let repetition = &create_payments(sequence, key)[index];
             let result = execute_payment(&cluster, repetition, &mut None).await;
-            assert_eq!(result, Ok(first), "{repetition:?}");
+            let expected = match (index, key) {
+                (1, None) => Err(ClientError::AmbiguousDeposit { payment: first }),
+                _ => Ok(first),
+            };
+            assert_eq!(result, expected, "{repetition:?}");
         }
         assert_eq!(get_received_atoms(&cluster), 5);
     }
