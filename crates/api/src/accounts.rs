@@ -149,7 +149,12 @@ json_types! {
             #[serde(default, skip_serializing_if = "Option::is_none")]
             replaced_filled_lots: Option<Uint64>,
         },
-        Cancelled { order_count: u32 },
+        Cancelled {
+            order_count: u32,
+            /// Present if a late cancel-all or fence left orders of later requests of its session open.
+            #[serde(default, skip_serializing_if = "Option::is_none")]
+            spared_count: Option<u32>,
+        },
         CancelScheduled,
         UnlockIssued { receipt_sequence: Uint64 },
         KeySuspended,
@@ -322,7 +327,12 @@ impl From<types::RequestAck> for RequestAck {
             Ok(ActionEffect::OrderWithOptions(effect)) => {
                 ActionResult::from_order(effect.order, Some(effect))
             }
-            Ok(ActionEffect::Cancelled { order_count }) => ActionResult::Cancelled { order_count },
+            Ok(ActionEffect::Cancelled { order_count }) => {
+                ActionResult::Cancelled { order_count, spared_count: None }
+            }
+            Ok(ActionEffect::CancelledOlder { order_count, spared_count }) => {
+                ActionResult::Cancelled { order_count, spared_count: Some(spared_count) }
+            }
             Ok(ActionEffect::CancelScheduled) => ActionResult::CancelScheduled,
             Ok(ActionEffect::UnlockIssued { receipt_sequence }) => {
                 ActionResult::UnlockIssued { receipt_sequence: Uint64(receipt_sequence) }

@@ -211,6 +211,13 @@ impl Ledger {
         }
     }
 
+    /// Yields the owner key and the trading keys of `account`, which exists.
+    pub fn iter_account_keys(&self, account: AccountId) -> impl Iterator<Item = Ed25519PublicKey> {
+        let table = self.accounts.get_keys();
+        let trading_keys = table.get_trading_keys(account).as_slice().iter();
+        table.get_owner_key(account).into_iter().chain(trading_keys.map(|key| key.public_key))
+    }
+
     /// Returns the accounts whose keys the `operation` of `account` can change.
     pub fn list_rekeyed_accounts(
         &self,

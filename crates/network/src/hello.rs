@@ -14,7 +14,8 @@ use crate::NetworkError;
 /// the previous version in this range, so that nodes can be upgraded one at a time.
 ///
 /// Version 3 adds client calls and request errors, and leaves the peer frames as they are.
-pub(crate) const WIRE_VERSIONS: RangeInclusive<u16> = 2..=3;
+/// Version 4 adds `ActionEffect::CancelledOlder`.
+pub(crate) const WIRE_VERSIONS: RangeInclusive<u16> = 2..=4;
 pub(crate) const MAX_HELLO_BYTES: usize = 256;
 /// Includes the TCP connection, TLS and the hello frames. A node answers late while it starts.
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);

@@ -26,15 +26,25 @@ pub enum Delivery {
 pub struct Session {
     session_id: SessionId,
     delivery: Delivery,
+    /// Whether an earlier process may have used `session_id`.
+    is_resumed: bool,
+    first_sequence: Option<u64>,
     last_sequence: u64,
     /// The account and sequence of each request with a place, amend or unlock, and no outcome.
     pending_orders: BTreeSet<(AccountId, u64)>,
 }
 
 impl Session {
-    /// `session_id` must not be 0.
+    /// `session_id` is new, and not 0.
     pub fn new(session_id: SessionId, delivery: Delivery) -> Self {
-        Self { session_id, delivery, last_sequence: 0, pending_orders: BTreeSet::new() }
+        let (is_resumed, first_sequence, last_sequence, pending_orders) = Default::default();
+        Self { session_id, delivery, is_resumed, first_sequence, last_sequence, pending_orders }
+    }
+
+    /// Continues the session of an earlier process, whose sequences can be up to 60 s ahead. Until
+    /// it has passed those, its cancels have `SessionHeader::RESUMING_FLOOR`.
+    pub fn resume(session_id: SessionId, delivery: Delivery) -> Self {
+        Self { is_resumed: true, ..Self::new(session_id, delivery) }
     }
 
     /// Adds the next header to `request`, whose `expires_at` counts from `now`, and returns it.
@@ -50,7 +60,10 @@ impl Session {
         self.last_sequence = sequence;
         request.expires_at = request.expires_at.max(Timestamp(sequence));
         let (account, has_order) = (request.account, !request.is_cancel_only());
+        let first_sequence = *self.first_sequence.get_or_insert(sequence);
+        let is_resuming = self.is_resumed && sequence <= first_sequence + MAX_REQUEST_LIFETIME_US;
         let floor = match self.delivery {
+            _ if is_resuming && !has_order => SessionHeader::RESUMING_FLOOR,
             Delivery::Ordered | Delivery::Presigned if has_order => sequence,
             Delivery::Presigned | Delivery::Shared => 0,
             Delivery::Ordered | Delivery::Concurrent => {
@@ -110,6 +123,15 @@ mod tests {
                 .map(|(account, action)| add_header(&mut session, account, action, 10));
             assert_eq!(headers, expected, "{delivery:?}");
         }
+    }
+
+    #[test]
+    fn a_resumed_sessions_cancels_spare_nothing_for_one_request_lifetime() {
+        let mut session = Session::resume(SessionId(1), Delivery::Ordered);
+        let floors = [(CANCEL, 10), (ORDER, 20), (CANCEL, 70), (CANCEL, 71)]
+            .map(|(action, now_s)| add_header(&mut session, 0, action, now_s * SECOND_US).1);
+        let resuming = SessionHeader::RESUMING_FLOOR;
+        assert_eq!(floors, [resuming, 20 * SECOND_US, resuming, 20 * SECOND_US]);
     }
 
     #[test]

@@ -58,6 +58,7 @@ pub enum HashDomain {
     MatcherSetList = 12,
     Intent = 20,
     Listings = 21,
+    Tombstone = 22,
 }
 
 pub fn hash_bytes(domain: HashDomain, bytes: &[u8]) -> Digest {

@@ -116,6 +116,10 @@ define_protocol_config! {
     allows_cancel_only_reductions: bool = false, 4 => true;
     /// A request can have a session header, and the actions that need one, and can suspend a key.
     has_sessions: bool = false, 4 => true;
+    /// Each key has its own sessions and its own limit of switches, which fire at its revocation.
+    binds_sessions_to_keys: bool = false, 5 => true;
+    /// A request with `RESUMING_FLOOR` spares no order, and a cancel-all reports those that it spares.
+    has_resuming_cancels: bool = false, 5 => true;
     /// A result outlives `result_retention_us` by the longest lifetime of a copy that is signed within it.
     retains_results_for_late_copies: bool = false, 4 => true;
     /// A resting order stores the position of the action that placed it.

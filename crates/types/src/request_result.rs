@@ -53,6 +53,24 @@ framed_enum! {
         /// `receipt_sequence` is in the market `MarketId::UNLOCK`.
         MoveIssued { receipt_sequence: u64 },
         OrderWithOptions(OptionsEffect),
+        /// A late cancel-all or fence that left orders of later requests of its session open. It
+        /// needs rules version 5.
+        CancelledOlder { order_count: u32, spared_count: u32 },
+    }
+}
+
+impl RequestAck {
+    /// Returns the ack for a client that cannot decode `CancelledOlder`, if that differs.
+    pub fn to_wire_version_3(&self) -> Option<Self> {
+        let convert_result = |result: &ActionResult| match *result {
+            Ok(ActionEffect::CancelledOlder { order_count, .. }) => {
+                Ok(ActionEffect::Cancelled { order_count })
+            }
+            result => result,
+        };
+        let results = self.results.iter().map(convert_result);
+        (!results.clone().eq(self.results.iter().copied()))
+            .then(|| Self { log_height: self.log_height, results: results.collect() })
     }
 }
 
@@ -116,7 +134,7 @@ framed_enum! {
         SessionRequired,
         #[error("the request has requires_switch, but its session's switch is not armed")]
         SwitchNotArmed,
-        #[error("the account has reached its limit of {limit} sessions with an armed switch")]
+        #[error("the limit of {limit} sessions with an armed switch is reached")]
         TooManyArmedSessions { limit: u32 },
         #[error("the account has reached its limit of {limit} suspended keys; revoke them")]
         TooManySuspendedKeys { limit: u32 },

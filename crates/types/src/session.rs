@@ -2,12 +2,12 @@
 
 use crate::{MAX_REQUEST_LIFETIME_US, Timestamp, identifiers::integer_types, wire_types};
 
-/// The most sessions of one account that can have an armed switch.
+/// The most sessions that can have an armed switch. From rules version 5, each key has this limit.
 pub const MAX_ARMED_SESSIONS_PER_ACCOUNT: u32 = 16;
 pub const MAX_SUSPENDED_KEYS_PER_ACCOUNT: u32 = 32;
 
 integer_types! {
-    /// Chosen by the client, and never 0. With the account, it identifies a session.
+    /// Chosen by the client, and never 0. With the account and the signing key, it identifies a session.
     SessionId(u64);
 }
 
@@ -32,6 +32,10 @@ wire_types! {
 }
 
 impl SessionHeader {
+    /// The `floor` of a process that continues a session whose earlier sequences it does not know.
+    /// From rules version 5, the request then spares no order. It supersedes none under any rules.
+    pub const RESUMING_FLOOR: u64 = 1;
+
     /// The bounds on `expires_at` let the engine forget a session 60 s after its highest sequence.
     #[inline]
     pub fn is_valid(&self, expires_at: Timestamp) -> bool {

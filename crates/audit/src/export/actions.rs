@@ -12,8 +12,8 @@ use bexley_ledger::Ledger;
 use bexley_matching::MatchingEngine;
 use bexley_types::{
     AccountId, Action, ActionEffect, ActionError, ActionResult, BlockHeight, BookGeneration,
-    ClientOrderId, LogPayload, MarketId, NewOrder, OrderOptions, Request, RequestResult,
-    SelfTradeMode, SessionId, TimeInForce,
+    ClientOrderId, Ed25519PublicKey, LogPayload, MarketId, NewOrder, OrderOptions, ProtocolConfig,
+    Request, RequestResult, SelfTradeMode, SessionHeader, SessionId, TimeInForce,
 };
 use bexley_workload::trace::{TraceRow, TraceWriter};
 
@@ -32,19 +32,24 @@ type OrderPrices = HashMap<(AccountId, ClientOrderId), u64>;
 /// Finds the requests that executed after a later one of their session, and so spared its orders.
 #[derive(Default)]
 pub struct LateRequests {
-    max_sequences: HashMap<(BookGeneration, AccountId, SessionId), u64>,
+    max_sequences: HashMap<(BookGeneration, AccountId, SessionId, Option<Ed25519PublicKey>), u64>,
     /// A trace cannot express which orders these spared.
     pub cancel_all_count: u64,
+    /// The rules of the block whose requests are recorded next. `None` stands for version 4.
+    pub config: Option<&'static ProtocolConfig>,
 }
 
 impl LateRequests {
     /// Returns whether `request` is late.
     fn record_request(&mut self, request: &Request) -> bool {
         let Some(header) = request.get_session() else { return false };
-        let key = (request.book_generation, request.account, header.session_id);
+        let signer = self.config.filter(|it| it.binds_sessions_to_keys).map(|_| request.public_key);
+        let is_resuming = header.floor == SessionHeader::RESUMING_FLOOR
+            && self.config.is_some_and(|it| it.has_resuming_cancels);
+        let key = (request.book_generation, request.account, header.session_id, signer);
         let max_sequence = self.max_sequences.entry(key).or_default();
         *max_sequence = header.sequence.max(*max_sequence);
-        let is_late = header.sequence < *max_sequence;
+        let is_late = header.sequence < *max_sequence && !is_resuming;
         let is_cancel_all =
             |action: &&Action| matches!(action, Action::CancelAll { .. } | Action::FenceAccount);
         if is_late {
@@ -100,6 +105,7 @@ pub fn export_actions(cluster: &Cluster, path: &Path) -> Result<u64> {
             (summary.matcher_committees.get(header.epoch.0 as usize)).with_context(|| {
                 format!("the settlement chain does not activate epoch {}", header.epoch)
             })?;
+        late_requests.config = Some(replay.get_engine().get_ledger().get_protocol_config());
         let prices = read_kept_prices(replay.get_engine(), &block.payloads);
         let (signature_result, result) =
             rayon::join(|| verify_signatures(&block, committee), || replay.execute_block(&block));

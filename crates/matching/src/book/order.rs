@@ -1,8 +1,8 @@
 //! An order's state, and the interface through which pre-trade risk limits matching.
 
 use bexley_types::{
-    AccountId, BlockHeight, BookGeneration, ClientOrderId, MarketId, NewOrder, OrderSession,
-    PriceRange, Side, TimeInForce, Timestamp,
+    AccountId, BlockHeight, BookGeneration, ClientOrderId, Ed25519PublicKey, MarketId, NewOrder,
+    OrderSession, PriceRange, Side, TimeInForce, Timestamp,
     client_protocol::{OrderStatus, OrderView, QueuedOrder},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -22,6 +22,9 @@ pub struct Order {
     /// Its `session_id` is 0 if no session placed the order. `SlotEntry` encodes it.
     #[borsh(skip)]
     pub(crate) session: OrderSession,
+    /// The key that `session` belongs to. `SlotEntry` encodes it.
+    #[borsh(skip)]
+    pub(crate) signer: SignerId,
     /// The height is 0 if the rules did not store it. `SlotEntry` encodes it.
     #[borsh(skip)]
     pub(crate) placement: Placement,
@@ -31,6 +34,33 @@ pub struct Order {
     /// Whether it is one of a one-cancels-other pair. A snapshot has their list.
     #[borsh(skip)]
     pub(crate) has_sibling: bool,
+}
+
+/// The first 8 bytes of a public key. A key with those of a given one takes 2^64 attempts to find.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+)]
+pub struct SignerId(pub(crate) u64);
+
+impl SignerId {
+    /// That of all state from before rules version 5, in which an account's keys share each session.
+    pub const UNBOUND: Self = Self(0);
+    pub const MAX: Self = Self(u64::MAX);
+
+    #[inline(always)]
+    pub fn new(public_key: &Ed25519PublicKey) -> Self {
+        Self(u64::from_le_bytes(*public_key.0.first_chunk().expect("a key has 32 bytes")).max(1))
+    }
 }
 
 /// The position of a `Place` action in its generation's order log. It is packed, so that it and the
@@ -57,6 +87,7 @@ impl Order {
             request_expires_at,
             priority: 0,
             session: OrderSession::default(),
+            signer: SignerId::UNBOUND,
             placement: Placement::default(),
             is_held: false,
             has_sibling: false,

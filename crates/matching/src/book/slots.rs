@@ -8,7 +8,7 @@ use std::io;
 use bexley_types::{BlockHeight, OrderSession, OverlayVector};
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{NO_SLOT, Order, OrderSlot, Placement};
+use super::{NO_SLOT, Order, OrderSlot, Placement, SignerId};
 
 /// The encoded length of a good-till-cancel order's entry from rules version 4 on.
 const RESTING_ENTRY_BYTES: u64 = 86;
@@ -27,6 +27,8 @@ enum StoredEntry {
     /// An order from before rules version 4, which has no session and no placement.
     LegacyResting(Order),
     Resting(Order, OrderSession, BlockHeight, u32),
+    /// An order whose session belongs to one key.
+    BoundResting(Order, OrderSession, BlockHeight, u32, SignerId),
 }
 
 impl BorshSerialize for SlotEntry {
@@ -34,6 +36,10 @@ impl BorshSerialize for SlotEntry {
         let stored = match *self {
             Self::Vacant { next_vacant_slot } => StoredEntry::Vacant(next_vacant_slot),
             Self::Resting(order) => match order.get_placement() {
+                Some(placement) if order.signer != SignerId::UNBOUND => {
+                    let Placement { log_height, index } = placement;
+                    StoredEntry::BoundResting(order, order.session, log_height, index, order.signer)
+                }
                 Some(Placement { log_height, index }) => {
                     StoredEntry::Resting(order, order.session, log_height, index)
                 }
@@ -54,6 +60,10 @@ impl BorshDeserialize for SlotEntry {
                 placement: Placement { log_height, index },
                 ..order
             }),
+            StoredEntry::BoundResting(order, session, log_height, index, signer) => {
+                let placement = Placement { log_height, index };
+                Self::Resting(Order { session, signer, placement, ..order })
+            }
         })
     }
 }

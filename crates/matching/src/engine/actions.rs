@@ -118,6 +118,7 @@ impl MatchingEngine {
         let stores_id = self.risk.ledger.get_protocol_config().stores_order_ids;
         Order {
             session: session.unwrap_or_default(),
+            signer: self.request_session.map(|session| session.key.2).unwrap_or_default(),
             placement: if stores_id { self.placement } else { Placement::default() },
             ..Order::new(account, terms, self.request_expires_at)
         }
@@ -206,9 +207,10 @@ impl MatchingEngine {
 
     fn cancel_all_orders(&mut self, account: AccountId, market: Option<MarketId>) -> ActionResult {
         market.map(|market| self.risk.find_market(market)).transpose()?;
-        let count = (self.cancel_older_orders((account, market)))
-            .unwrap_or_else(|| self.close_all_orders((account, market), CloseReason::UserCancel));
-        Ok(ActionEffect::Cancelled { order_count: count as u32 })
+        Ok(self.cancel_older_orders((account, market)).unwrap_or_else(|| {
+            let count = self.close_all_orders((account, market), CloseReason::UserCancel);
+            ActionEffect::Cancelled { order_count: count as u32 }
+        }))
     }
 
     /// Precedes the processing of the action's fills.

@@ -70,14 +70,17 @@ impl MatchingEngine {
     /// result passes. Only log time expires a request, a result or a key, because a block with an
     /// earlier timestamp than `now` may still become final.
     pub fn check_request(&self, request: &Request, now: Timestamp) -> Result<(), RequestError> {
-        let log_time = self.risk.get_log_time();
+        let (log_time, config) = (self.risk.get_log_time(), self.risk.ledger.get_protocol_config());
         match self.admit_request(request, now.max(log_time)) {
             Admission::Refused(error) => Err(error),
             // Only the log can end a superseded request for a client that has an unanswered attempt.
             Admission::New { .. }
                 if Some(now.max(log_time)) > self.get_backlog_time()
                     && !has_cancel(request)
-                    && !self.get_sequencer().sessions.is_request_superseded(request, log_time) =>
+                    && !self
+                        .get_sequencer()
+                        .sessions
+                        .is_request_superseded(request, (log_time, config)) =>
             {
                 Err(RequestError::SettlementBacklog)
             }
@@ -201,7 +204,11 @@ impl MatchingEngine {
         let log_height = self.log_height;
         self.close_all_due_orders(request.account);
         self.request_expires_at = request.expires_at;
-        self.request_session = RequestSession::new(request, position);
+        self.request_session =
+            RequestSession::new(request, position, self.risk.ledger.get_protocol_config());
+        if let Some(session) = &self.request_session {
+            self.risk.sessions.switches.bind_switch(session.key);
+        }
         let key = RequestKey { role: key_role, public_key: &request.public_key };
         let execute_action = |action: &Action| {
             self.risk.fill_capacity = self.post_trade.batcher.compute_fill_capacity();

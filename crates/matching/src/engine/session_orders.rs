@@ -1,11 +1,14 @@
 //! What sessions do to resting orders: a late cancel spares some, and a switch closes some.
 
 use bexley_types::{
-    AccountId, MarketId, OwnerOperation, SettlementBlock,
+    AccountId, ActionEffect, MarketId, OwnerOperation, SettlementBlock,
     client_protocol::{OrderPlacementView, SessionOrderView, SessionSwitchView, SessionsView},
 };
 
-use super::{MatchingEngine, sessions::SessionKey};
+use super::{
+    MatchingEngine,
+    sessions::{SessionKey, Sessions},
+};
 use crate::{
     CloseReason,
     book::{MatchEvent, MatchPolicy, OrderSlot, Placement, Sweep},
@@ -18,38 +21,43 @@ impl MatchingEngine {
     /// Returns whether a later request of the executing request's session placed the order.
     pub(super) fn is_newer_order(&self, slot: OrderSlot) -> bool {
         let order = self.books.get_order(slot);
-        self.request_session.is_some_and(|session| session.is_before(order.get_session()))
+        self.request_session.is_some_and(|session| session.is_before(order))
     }
 
-    /// Executes a late cancel-all that must spare an order, and returns the count of cancelled orders.
+    /// Executes a late cancel-all that must spare an order.
     /// After `None`, the caller cancels all: none is newer, or the block's budgets do not suffice.
     pub(super) fn cancel_older_orders(
         &mut self,
         (account, market): (AccountId, Option<MarketId>),
-    ) -> Option<usize> {
-        self.request_session.filter(|session| session.is_late)?;
+    ) -> Option<ActionEffect> {
+        self.request_session.filter(|session| session.is_late && !session.is_resuming)?;
         let rules_version = self.risk.ledger.get_rules_version();
         let scan_limit = self.risk.scan_budget.get_scan_limit(rules_version, account);
         let slots = self.books.iter_account_slots(account, market).take(scan_limit + 1);
-        let mut slots: Vec<_> = slots.collect();
-        let visit_count = slots.len();
+        let (newer_slots, slots): (Vec<_>, Vec<_>) = slots.partition(|it| self.is_newer_order(*it));
+        let visit_count = newer_slots.len() + slots.len();
         self.events.push(MatchEvent::ScanFailed { account, visit_count });
-        slots.retain(|slot| !self.is_newer_order(*slot));
         if visit_count > scan_limit
-            || slots.len() == visit_count
+            || newer_slots.is_empty()
             || slots.len() > self.risk.get_sweep_limit().removal_count
         {
             return None;
         }
         self.risk.record_sweep(Sweep { fill_count: 0, removal_count: slots.len() });
-        let mut cancelled_count = 0;
+        let mut order_count = 0;
         for slot in slots {
             let due_reason = self.find_close_reason(self.books.get_order(slot));
-            cancelled_count += usize::from(due_reason.is_none());
+            order_count += u32::from(due_reason.is_none());
             let reason = due_reason.unwrap_or(CloseReason::UserCancel);
             self.books.close_order(slot, reason, &mut self.events);
         }
-        Some(cancelled_count)
+        let is_open =
+            |slot: &&OrderSlot| self.find_close_reason(self.books.get_order(**slot)).is_none();
+        let spared_count = newer_slots.iter().filter(is_open).count() as u32;
+        Some(match spared_count > 0 && rules_version.get_config().has_resuming_cancels {
+            true => ActionEffect::CancelledOlder { order_count, spared_count },
+            false => ActionEffect::Cancelled { order_count },
+        })
     }
 
     /// Removes up to `budget` orders that the session's switch has closed, and returns the used
@@ -73,21 +81,21 @@ impl MatchingEngine {
     /// Yields the resting orders that the session's switch has closed.
     pub(super) fn iter_switched_slots(
         &self,
-        (account, session_id): SessionKey,
+        (account, session_id, _): SessionKey,
     ) -> impl Iterator<Item = OrderSlot> {
         let (switches, log_time) = (&self.risk.sessions.switches, self.risk.get_log_time());
         self.books.iter_account_slots(account, None).filter(move |slot| {
-            self.books.get_order(*slot).get_session().is_some_and(|session| {
-                session.session_id == session_id
-                    && switches.has_closed_order(account, session, log_time)
-            })
+            let order = self.books.get_order(*slot);
+            order.session.session_id == session_id && switches.has_closed_order(order, log_time)
         })
     }
 
-    /// Ends the suspensions of the keys that `settlement` has added again or revoked.
+    /// Ends the suspensions of the keys that `settlement` has added again or revoked, and the
+    /// switches of the revoked ones.
     pub(super) fn update_key_suspensions(&mut self, settlement: &SettlementBlock) {
         let log_time = self.risk.get_log_time();
-        let (ledger, suspensions) = (&self.risk.ledger, &mut self.risk.sessions.suspensions);
+        let (ledger, Sessions { switches, suspensions }) =
+            (&self.risk.ledger, &mut self.risk.sessions);
         if !ledger.get_protocol_config().has_sessions {
             return;
         }
@@ -102,6 +110,7 @@ impl MatchingEngine {
             }
             for account in ledger.list_rekeyed_accounts(account, operation) {
                 suspensions.remove_revoked_keys(ledger, account);
+                switches.expire_revoked_switches(ledger, account, log_time);
             }
         }
     }
@@ -122,7 +131,7 @@ impl MatchingEngine {
         });
         let switches = (sessions.switches.iter_triggers_of(account))
             .filter(|(_, trigger_at)| *trigger_at >= self.risk.get_log_time())
-            .map(|((_, session_id), trigger_at)| SessionSwitchView { session_id, trigger_at });
+            .map(|((_, session_id, _), trigger_at)| SessionSwitchView { session_id, trigger_at });
         let suspended_keys = sessions.suspensions.iter_keys_of(account).map(|((_, key), _)| key);
         (account.0 < self.risk.ledger.get_account_count()).then(|| SessionsView {
             orders,

@@ -19,7 +19,7 @@ use super::{
     post_trade::batcher::BatcherCursors,
     records::{decode_closed_order, decode_results},
     sequencer::Sequencer,
-    sessions::{SessionSequences, Sessions},
+    sessions::{SessionSequences, Sessions, is_bound_entry, select_unbound_entry},
 };
 use crate::{book::SlotCursor, collections::RetentionLog};
 
@@ -56,6 +56,9 @@ pub enum Section {
     OcoPairs = 22,
     DueTriggers = 23,
     Phases = 24,
+    BoundSessionMarks = 25,
+    BoundSessionTriggers = 26,
+    BoundFiredSwitches = 27,
 }
 
 impl Section {
@@ -132,6 +135,12 @@ impl MatchingEngine {
         let (legacy_orders, orders) = post_trade.closed_orders.read_log(|log| {
             (capture_records(log, log_time, decode_closed_order), log.capture_segments(log_time))
         });
+        let (triggers, fired) = (switches.capture_triggers(), switches.capture_fired());
+        let unbound_marks = marks.capture_marks(log_time, false).filter_map(select_unbound_entry);
+        let unbound_triggers = Vec::from_iter(
+            triggers.iter().filter_map(|(key, time)| select_unbound_entry((*key, *time))),
+        );
+        let unbound_fired = switches.capture_fired().into_iter().filter_map(select_unbound_entry);
         vec![
             (Section::Summary, encode_items([summary])),
             (Section::ReferencePrices, encode_items(reference_prices)),
@@ -145,10 +154,10 @@ impl MatchingEngine {
             (Section::HaltCancels, encode_items(risk.halt_cancels.clone())),
             (Section::LedgerAge, encode_items(self.ledger_age)),
             (Section::UnfilledSides, encode_items(risk.unfilled_sides.clone())),
-            (Section::SessionMarks, encode_items(marks.capture_marks(log_time))),
+            (Section::SessionMarks, encode_items(unbound_marks)),
             (Section::Tombstones, tombstones.records.capture_segments(log_time)),
-            (Section::SessionTriggers, encode_items(switches.capture_triggers())),
-            (Section::FiredSwitches, encode_items(switches.capture_fired())),
+            (Section::SessionTriggers, encode_items(unbound_triggers)),
+            (Section::FiredSwitches, encode_items(unbound_fired)),
             (Section::KeySuspensions, encode_items(suspensions.capture_suspensions())),
             (Section::KeyAdditions, suspensions.additions.capture_segments(log_time)),
             (Section::LedgerLease, encode_items(self.ledger_lease)),
@@ -158,6 +167,12 @@ impl MatchingEngine {
             (Section::OcoPairs, encode_items(self.books.held.capture_pairs())),
             (Section::DueTriggers, encode_items(self.books.held.capture_due_queues())),
             (Section::Phases, encode_items(risk.phases.capture_phases())),
+            (Section::BoundSessionMarks, encode_items(marks.capture_marks(log_time, true))),
+            (
+                Section::BoundSessionTriggers,
+                encode_items(triggers.into_iter().filter(is_bound_entry)),
+            ),
+            (Section::BoundFiredSwitches, encode_items(fired.into_iter().filter(is_bound_entry))),
         ]
     }
 }

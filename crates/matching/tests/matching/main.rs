@@ -24,6 +24,8 @@ mod reference_prices;
 mod reference_sessions;
 mod removals;
 mod requests;
+mod session_fault_model;
+mod session_keys;
 mod session_model;
 mod sessions;
 mod snapshots;

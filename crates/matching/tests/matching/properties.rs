@@ -195,7 +195,7 @@ fn engine_equals_reference_matcher() {
         .flat_map(|seed| Comparison::run_seed(seed, None).unwrap_or_else(|error| panic!("{error}")))
         .collect();
     // 6 effects, and 28 errors. The others need key limits, market limits, or many sessions or keys.
-    assert_eq!(results.len(), 6 + 28, "{results:?}");
+    assert_eq!(results.len(), 7 + 28, "{results:?}");
 }
 
 #[test]

@@ -174,7 +174,12 @@ impl RandomTraffic {
         SessionHeader {
             session_id: SessionId(self.rng.random_range(1..4)),
             sequence,
-            floor: self.choose_value(&[0, 0, sequence - 3 * SECOND_US, sequence]),
+            floor: self.choose_value(&[
+                0,
+                SessionHeader::RESUMING_FLOOR,
+                sequence - 3 * SECOND_US,
+                sequence,
+            ]),
             requires_switch: self.rng.random_bool(0.1),
         }
     }

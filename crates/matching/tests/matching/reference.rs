@@ -10,7 +10,7 @@ use crate::reference_auctions::ReferencePhase;
 use crate::reference_keys::ReferenceKeys;
 use crate::reference_options::{DueCauses, ReferenceHold};
 use crate::reference_prices::ReferencePrice;
-use crate::reference_sessions::ReferenceSessions;
+use crate::reference_sessions::{ReferenceSessions, bind_session_id};
 
 /// A deliberate deviation from the rules, which the comparison must detect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -151,6 +151,7 @@ impl Reference {
 
     pub fn apply_settlement(&mut self, block: &SettlementBlock) {
         self.ledger.apply_finalized_block(block).unwrap();
+        self.sessions.expire_revoked_switches(&self.ledger, self.log_time);
         for executed in block.block.get_transactions() {
             if self.mutation != Some(Mutation::SuspensionNeverEnds) {
                 self.keys.record_transaction(executed, self.log_time);
@@ -217,7 +218,10 @@ impl Reference {
     /// `Superseded` has the `floor` 0.
     pub fn execute_request(&mut self, request: &Request, is_backlogged: bool) -> ActionResult {
         let (account, action) = (request.account, request.actions[0]);
-        self.header = request.get_session().copied();
+        self.header = request.get_session().map(|header| SessionHeader {
+            session_id: bind_session_id(header.session_id, request.public_key),
+            ..*header
+        });
         self.is_owner_request = self.is_owner_key(account, request.public_key);
         if let Some(header) = self.header
             && self.sessions.record_action(account, header, action, self.log_time)
@@ -245,7 +249,9 @@ impl Reference {
     fn is_newer(&self, order: &ReferenceOrder) -> bool {
         self.mutation != Some(Mutation::LateCancelSparesNothing)
             && self.header.zip(order.header).is_some_and(|(own, other)| {
-                own.session_id == other.session_id && own.sequence < other.sequence
+                own.session_id == other.session_id
+                    && own.sequence < other.sequence
+                    && own.floor != SessionHeader::RESUMING_FLOOR
             })
     }
 
@@ -303,15 +309,20 @@ impl Reference {
             }
             Action::CancelAll { market } => {
                 self.find_market(market.unwrap_or_default())?;
-                let is_cancelled = |order: &ReferenceOrder| {
-                    order.account == account
-                        && market.is_none_or(|id| id == order.terms.market)
-                        && !self.is_newer(order)
+                let is_covered = |order: &ReferenceOrder| {
+                    order.account == account && market.is_none_or(|id| id == order.terms.market)
                 };
-                let (cancelled, kept): (Vec<_>, _) =
-                    self.orders.iter().cloned().partition(is_cancelled);
+                let (cancelled, kept): (Vec<_>, Vec<_>) = (self.orders.iter().cloned())
+                    .partition(|order| is_covered(order) && !self.is_newer(order));
+                let (order_count, spared_count) = (
+                    cancelled.len() as u32,
+                    kept.iter().filter(|it| is_covered(it)).count() as u32,
+                );
                 self.orders = kept;
-                Ok(ActionEffect::Cancelled { order_count: cancelled.len() as u32 })
+                Ok(match spared_count {
+                    0 => ActionEffect::Cancelled { order_count },
+                    _ => ActionEffect::CancelledOlder { order_count, spared_count },
+                })
             }
             Action::FenceAccount => {
                 self.header.ok_or(ActionError::SessionRequired)?;

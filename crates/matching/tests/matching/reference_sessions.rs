@@ -3,13 +3,19 @@
 
 use std::collections::BTreeMap;
 
-use bexley_types::*;
+use bexley_ledger::Ledger;
+use bexley_types::{client_protocol::AccountSelector, *};
 
 #[derive(Clone, Default)]
 pub struct ReferenceSessions {
     /// With the log time of each.
     history: Vec<(AccountId, SessionHeader, Action, Timestamp)>,
     pub triggers: BTreeMap<(AccountId, SessionId), Timestamp>,
+}
+
+/// Gives each key its own range of session IDs. The traffic's IDs are below 256.
+pub fn bind_session_id(session_id: SessionId, public_key: Ed25519PublicKey) -> SessionId {
+    SessionId(u64::from_le_bytes(*public_key.0.last_chunk().unwrap()) << 8 | session_id.0)
 }
 
 fn is_covering(cancel: Action, order: Action) -> bool {
@@ -58,6 +64,18 @@ impl ReferenceSessions {
                 }
             }
         })
+    }
+
+    pub fn expire_revoked_switches(&mut self, ledger: &Ledger, log_time: Timestamp) {
+        for ((account, session_id), trigger_at) in &mut self.triggers {
+            let view = ledger.get_account_view(AccountSelector::Id(*account)).unwrap();
+            let mut keys =
+                view.trading_keys.iter().map(|key| key.public_key).chain([view.owner_key]);
+            if !keys.any(|key| bind_session_id(SessionId(session_id.0 & 0xff), key) == *session_id)
+            {
+                *trigger_at = log_time.min(*trigger_at);
+            }
+        }
     }
 
     /// Returns the sessions whose switches fire.

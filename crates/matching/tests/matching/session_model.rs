@@ -152,6 +152,9 @@ impl Script {
                 } else {
                     require(!is_superseded, "a cancel is superseded")?;
                     expected_orders.retain(|id, placed| !step.covers_order(*id) || *placed > index);
+                    let has_spared = expected_orders.keys().any(|id| step.covers_order(*id));
+                    let is_plain_success = matches!(result, Ok(ActionEffect::Cancelled { .. }));
+                    require(!(has_spared && is_plain_success), "a cancel hides a spared order")?;
                 }
             }
         }

@@ -135,14 +135,15 @@ fn a_late_cancel_all_spares_newer_orders_within_the_blocks_budget() {
     exchange.submit_in_session(create_header(1, now + 2), create_bids(500..9_500));
     exchange.submit_in_session(create_header(2, now + 3), create_bids(9_500..9_510));
     let results = exchange.submit_in_session(create_header(1, now + 1), [CANCEL_ALL]);
-    assert_eq!(results, [Ok(ActionEffect::Cancelled { order_count: 510 })]);
+    assert_eq!(
+        results,
+        [Ok(ActionEffect::CancelledOlder { order_count: 510, spared_count: 9_000 })]
+    );
     assert_eq!(exchange.count_open_orders(), 9_000);
     // Two searches use up the budget, and the third cancel must still leave no older order.
     let results = exchange.submit_in_session(create_header(1, now + 1), [CANCEL_ALL; 3]);
-    assert_eq!(
-        results,
-        [0, 0, 9_000].map(|order_count| Ok(ActionEffect::Cancelled { order_count }))
-    );
+    let spared = ActionEffect::CancelledOlder { order_count: 0, spared_count: 9_000 };
+    assert_eq!(results, [spared, spared, ActionEffect::Cancelled { order_count: 9_000 }].map(Ok));
     assert_reverts_change_nothing(initial_engine, &exchange, 2);
 }
 

@@ -355,6 +355,21 @@ pub enum Response {
 }
 
 impl Response {
+    /// Returns what a connection of wire version 3 or 2 gets instead of an ack that it cannot decode.
+    pub fn to_wire_version_3(&self) -> Option<Self> {
+        Some(match self {
+            Self::Request(Ok(ack)) => Self::Request(Ok(ack.to_wire_version_3()?)),
+            Self::RequestAck { position, ack: Some(ack) } => {
+                Self::RequestAck { position: *position, ack: Some(ack.to_wire_version_3()?) }
+            }
+            Self::RequestStatus { position, status: RequestStatus::Executed(ack) } => {
+                let status = RequestStatus::Executed(ack.to_wire_version_3()?);
+                Self::RequestStatus { position: *position, status }
+            }
+            _ => return None,
+        })
+    }
+
     /// Returns what a connection of wire version 2 gets instead of an error that it cannot decode.
     pub fn to_wire_version_2(&self) -> Option<Self> {
         let Self::Request(Err(error)) = self else { return None };

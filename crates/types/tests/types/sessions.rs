@@ -54,3 +54,15 @@ fn a_header_is_valid_only_as_the_last_action_and_within_its_bounds() {
     let session_id = SessionId(0);
     assert!(!is_valid(&[Action::Session(SessionHeader { session_id, ..HEADER })], 100));
 }
+
+#[test]
+fn a_client_of_wire_version_3_gets_a_late_cancel_as_a_plain_one() {
+    let create_response = |effect| {
+        let ack = RequestAck { log_height: BlockHeight(1), results: vec![Ok(effect)] };
+        client_protocol::Response::Request(Ok(ack))
+    };
+    let plain = create_response(ActionEffect::Cancelled { order_count: 2 });
+    let late = create_response(ActionEffect::CancelledOlder { order_count: 2, spared_count: 1 });
+    assert_eq!(plain.to_wire_version_3(), None);
+    assert_eq!(late.to_wire_version_3(), Some(plain));
+}

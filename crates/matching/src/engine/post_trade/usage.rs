@@ -31,7 +31,10 @@ impl PayloadUsage {
     /// Placing an order pays for its removal, so a cancel that removes one is free.
     pub(crate) fn record_request(&mut self, request: &Request, results: &[ActionResult]) {
         let compute_work = |(action, result): (&Action, &ActionResult)| match result {
-            Ok(ActionEffect::Cancelled { order_count: 1.. }) => 0,
+            Ok(
+                ActionEffect::Cancelled { order_count: 1.. }
+                | ActionEffect::CancelledOlder { order_count: 1.., .. },
+            ) => 0,
             _ => action.estimate_work(),
         };
         let work = request.actions.iter().zip(results).map(compute_work).sum();

@@ -16,7 +16,7 @@ use crate::{
         post_trade,
         risk::{PreTradeRisk, check_market_limits, funds::list_receipt_debits},
         sequencer::Sequencer,
-        sessions::{SessionSequences, Sessions},
+        sessions::{SessionKey, SessionSequences, Sessions, restore_unbound_entry},
         snapshot::{Section, Summary},
         timers::AccountTimers,
     },
@@ -66,6 +66,15 @@ impl SectionBodies {
         Ok(items)
     }
 
+    fn take_session_entries<T: BorshDeserialize>(
+        &mut self,
+        unbound_section: Section,
+        bound_section: Section,
+    ) -> io::Result<impl Iterator<Item = (SessionKey, T)> + use<T>> {
+        let unbound = self.take_items(unbound_section)?.into_iter().map(restore_unbound_entry);
+        Ok(unbound.chain(self.take_items(bound_section)?))
+    }
+
     /// Adds the segments of `section` to `log`, which may have legacy records.
     fn restore_log(
         &mut self,
@@ -104,6 +113,9 @@ pub fn restore_engine(
         FiredSwitches,
         KeySuspensions,
         KeyAdditions,
+        BoundSessionMarks,
+        BoundSessionTriggers,
+        BoundFiredSwitches,
     ]);
     let ((engine, sessions), (results, closed_orders)) = run_both(
         || {
@@ -133,13 +145,19 @@ fn restore_sessions(
     has_sections: bool,
 ) -> io::Result<(Sessions, SessionSequences)> {
     let (mut sessions, mut sequences) = (Sessions::default(), SessionSequences::default());
-    sequences.restore_marks(&bodies.take_items(Section::SessionMarks)?);
+    sequences.restore_marks(
+        bodies.take_session_entries(Section::SessionMarks, Section::BoundSessionMarks)?,
+    );
     bodies.restore_log(Section::Tombstones, &mut sequences.tombstones.records, has_sections)?;
     bodies.restore_log(Section::KeyAdditions, &mut sessions.suspensions.additions, has_sections)?;
-    for (key, trigger_at) in bodies.take_items(Section::SessionTriggers)? {
+    for (key, trigger_at) in
+        bodies.take_session_entries(Section::SessionTriggers, Section::BoundSessionTriggers)?
+    {
         sessions.switches.set_trigger(key, Some(trigger_at));
     }
-    for (key, end_sequence) in bodies.take_items(Section::FiredSwitches)? {
+    for (key, end_sequence) in
+        bodies.take_session_entries(Section::FiredSwitches, Section::BoundFiredSwitches)?
+    {
         sessions.switches.set_fired(key, Some(end_sequence));
     }
     for (key, next_nonce) in bodies.take_items(Section::KeySuspensions)? {

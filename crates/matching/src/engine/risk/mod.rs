@@ -210,8 +210,7 @@ impl MatchPolicy for PreTradeRisk {
             return Some(CloseReason::Expired);
         }
         self.find_account_close_reason(order.account).or_else(|| {
-            let (switches, session) = (&self.sessions.switches, order.get_session()?);
-            (switches.has_closed_order(order.account, session, self.get_log_time()))
+            (self.sessions.switches.has_closed_order(order, self.get_log_time()))
                 .then_some(CloseReason::ScheduledCancel)
         })
     }

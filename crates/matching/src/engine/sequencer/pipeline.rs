@@ -78,6 +78,7 @@ impl Stage {
         let mut admissions = Vec::with_capacity(requests.len());
         let mut superseded_flags = Vec::with_capacity(requests.len());
         let (log_time, mut prefetched_count) = (self.context.log_time, 0);
+        let config = self.context.rules_version.get_config();
         for (index, SignedRequest { request, .. }) in requests.iter().enumerate() {
             if self.has_stale_suspensions || !self.claim_key(&requests[index]) {
                 break;
@@ -96,7 +97,8 @@ impl Stage {
                         sessions.fire_switch(switches, key, log_time);
                     }
                 }
-                *position = sessions.sequence_request(request, log_time, &mut superseded_flags);
+                *position =
+                    sessions.sequence_request(request, (log_time, config), &mut superseded_flags);
                 self.has_stale_suspensions =
                     request.actions.iter().any(|it| matches!(it, Action::SuspendKey { .. }));
                 if self.has_stale_suspensions {
@@ -140,7 +142,9 @@ impl Stage {
             prefetch_value(request.actions.as_ptr().cast::<[Action; 2]>());
             self.sequencer.prefetch_admission(&self.context, request);
         }
-        self.sequencer.sessions.prefetch_requests(requests);
+        self.sequencer
+            .sessions
+            .prefetch_requests(requests, self.context.rules_version.get_config());
     }
 
     fn record_group(&mut self, group: &RequestGroup) {

@@ -4,16 +4,21 @@
 //! a few others, so the table stays within a third above its most live entries.
 
 use bexley_types::{AccountId, OverlayVector, SessionId, Timestamp};
-use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{SessionKey, compute_retention_end};
-use crate::collections::{ShardedTable, UndoLog};
+use crate::{
+    book::SignerId,
+    collections::{ShardedTable, UndoLog},
+};
 
 const CHECKS_PER_NEW_ENTRY: usize = 4;
 /// No account has this ID.
-const VACANT_KEY: SessionKey = (AccountId(u32::MAX), SessionId(0));
+const VACANT_KEY: SessionKey = (AccountId(u32::MAX), SessionId(0), SignerId::UNBOUND);
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// The fields of `SessionMarks` after its key, as a snapshot has them.
+pub type MarkValues = (u64, u64, [u64; 2]);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct SessionMarks {
     pub key: SessionKey,
     pub floor: u64,
@@ -23,6 +28,16 @@ pub struct SessionMarks {
 }
 
 impl SessionMarks {
+    pub fn from_entry(
+        (key, (floor, max_sequence, schedule_sequences)): (SessionKey, MarkValues),
+    ) -> Self {
+        Self { key, floor, max_sequence, schedule_sequences }
+    }
+
+    fn to_entry(self) -> (SessionKey, MarkValues) {
+        (self.key, (self.floor, self.max_sequence, self.schedule_sequences))
+    }
+
     fn create_absent(key: SessionKey) -> Self {
         Self { key, ..Self::default() }
     }
@@ -152,15 +167,21 @@ impl MarkTable {
         }
     }
 
-    /// Yields the entries that are live at `now`, by key. The first item sorts them.
-    pub fn capture_marks(&self, now: Timestamp) -> impl Iterator<Item = SessionMarks> + use<> {
+    /// Yields the bound or the unbound entries that are live at `now`, by key. The first item sorts them.
+    pub fn capture_marks(
+        &self,
+        now: Timestamp,
+        is_bound: bool,
+    ) -> impl Iterator<Item = (SessionKey, MarkValues)> + use<> {
         let entries = self.entries.clone();
         let list_live_entries = move || {
-            let mut live = Vec::from_iter(entries.into_elements().filter(|it| it.is_live(now)));
+            let mut live = Vec::from_iter(entries.into_elements().filter(|marks| {
+                marks.is_live(now) && is_bound == (marks.key.2 != SignerId::UNBOUND)
+            }));
             live.sort_unstable_by_key(|marks| marks.key);
             live
         };
-        std::iter::once_with(list_live_entries).flatten()
+        std::iter::once_with(list_live_entries).flatten().map(SessionMarks::to_entry)
     }
 
     pub fn estimate_snapshot_bytes(&self) -> u64 {
@@ -177,7 +198,7 @@ mod tests {
     #[test]
     fn expired_entries_are_reused_and_live_ones_are_kept() {
         let mut table = MarkTable::default();
-        let get_key = |second: u64, account| (AccountId(account), SessionId(second));
+        let get_key = |second: u64, account| (AccountId(account), SessionId(second), SignerId::MAX);
         for second in 1..=600 {
             let now = Timestamp(second * SECOND_US);
             table.free_expired_entries(now);
@@ -187,7 +208,7 @@ mod tests {
                 let marks = table.get_marks(get_key(oldest, account), now);
                 assert_eq!(marks.max_sequence, oldest * SECOND_US);
             }
-            assert_eq!(table.capture_marks(now).count() as u64, 100 * second.min(61));
+            assert_eq!(table.capture_marks(now, true).count() as u64, 100 * second.min(61));
         }
         assert!(table.entries.len() <= 6_100 * 3 / 2, "{} entries", table.entries.len());
     }

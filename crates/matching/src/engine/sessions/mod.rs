@@ -11,21 +11,58 @@ mod tombstones;
 use std::collections::BTreeMap;
 
 use bexley_types::{
-    AccountId, Action, ClientOrderId, MAX_REQUEST_LIFETIME_US, MarketId, OrderSession, Request,
-    SessionHeader, SessionId, Timestamp,
+    AccountId, Action, ClientOrderId, MAX_REQUEST_LIFETIME_US, MarketId, OrderSession,
+    ProtocolConfig, Request, SessionHeader, SessionId, Timestamp,
 };
 
 use self::{
     key_suspensions::KeySuspensions,
-    marks::{MarkTable, SessionMarks},
+    marks::{MarkTable, MarkValues, SessionMarks},
     tombstones::{CancelTarget, Tombstones},
 };
 pub use self::{key_suspensions::SuspendedKeys, switches::Switches};
+use crate::book::{Order, SignerId};
 
-pub type SessionKey = (AccountId, SessionId);
+pub type SessionKey = (AccountId, SessionId, SignerId);
 
 /// No request has this `session_id`. Its `floor` is the account's fence.
 const FENCE_ID: SessionId = SessionId(0);
+
+#[inline(always)]
+fn get_session_key(
+    request: &Request,
+    header: &SessionHeader,
+    config: &ProtocolConfig,
+) -> SessionKey {
+    let is_bound = config.binds_sessions_to_keys;
+    let signer = if is_bound { SignerId::new(&request.public_key) } else { SignerId::UNBOUND };
+    (request.account, header.session_id, signer)
+}
+
+fn get_fence_key(account: AccountId) -> SessionKey {
+    (account, FENCE_ID, SignerId::UNBOUND)
+}
+
+fn to_unbound_key((account, session_id, _): SessionKey) -> SessionKey {
+    (account, session_id, SignerId::UNBOUND)
+}
+
+/// The snapshot sections of rules version 4 have no signer, so later ones hold the bound entries.
+pub type UnboundEntry<T> = ((AccountId, SessionId), T);
+
+pub fn select_unbound_entry<T>((key, value): (SessionKey, T)) -> Option<UnboundEntry<T>> {
+    (key.2 == SignerId::UNBOUND).then_some(((key.0, key.1), value))
+}
+
+pub fn is_bound_entry<T>((key, _): &(SessionKey, T)) -> bool {
+    key.2 != SignerId::UNBOUND
+}
+
+pub fn restore_unbound_entry<T>(
+    ((account, session_id), value): UnboundEntry<T>,
+) -> (SessionKey, T) {
+    ((account, session_id, SignerId::UNBOUND), value)
+}
 
 fn compute_retention_end(sequence: u64) -> Timestamp {
     Timestamp(sequence).add_us(MAX_REQUEST_LIFETIME_US)
@@ -37,6 +74,10 @@ fn list_covering_targets((id, market): (ClientOrderId, MarketId)) -> [CancelTarg
         CancelTarget::Orders(Some(market)),
         CancelTarget::Orders(None),
     ]
+}
+
+fn get_schedule_index(schedule: &Action) -> usize {
+    usize::from(matches!(schedule, Action::ScheduleSessionCancel { .. }))
 }
 
 /// Inserts or removes the entry, and returns its previous value.
@@ -62,6 +103,8 @@ pub struct RequestSession {
     pub floor: u64,
     /// Whether a request of the session with a higher sequence has executed.
     pub is_late: bool,
+    /// Whether the signer does not know which of the session's sequences precede its own.
+    pub is_resuming: bool,
 }
 
 impl RequestSession {
@@ -69,9 +112,13 @@ impl RequestSession {
     pub fn new(
         request: &Request,
         SessionPosition { floor, is_late }: SessionPosition,
+        config: &ProtocolConfig,
     ) -> Option<Self> {
         let header = *request.get_session()?;
-        Some(Self { key: (request.account, header.session_id), header, floor, is_late })
+        let is_resuming =
+            config.has_resuming_cancels && header.floor == SessionHeader::RESUMING_FLOOR;
+        let key = get_session_key(request, &header, config);
+        Some(Self { key, header, floor, is_late, is_resuming })
     }
 
     pub fn to_order_session(self) -> OrderSession {
@@ -79,8 +126,9 @@ impl RequestSession {
     }
 
     /// Returns whether a later request of this session placed the order.
-    pub fn is_before(&self, order: Option<OrderSession>) -> bool {
-        order.is_some_and(|order| {
+    pub fn is_before(&self, order: &Order) -> bool {
+        let is_comparable = order.signer == self.key.2 && !self.is_resuming;
+        order.get_session().filter(|_| is_comparable).is_some_and(|order| {
             order.session_id == self.header.session_id && order.sequence > self.header.sequence
         })
     }
@@ -113,15 +161,21 @@ pub struct SessionSequences {
     pub tombstones: Tombstones,
     /// No account's fence is higher, so most orders need no lookup. It is not consensus state.
     fence_bound: u64,
+    /// No unbound session has a higher sequence. It is not consensus state either.
+    unbound_sequence_bound: u64,
 }
 
 impl SessionSequences {
     /// Loads what `sequence_request` reads for a few dozen requests, one link of the chain at a time.
     #[inline(always)]
-    pub fn prefetch_requests<'a>(&self, requests: impl Iterator<Item = &'a Request> + Clone) {
+    pub fn prefetch_requests<'a>(
+        &self,
+        requests: impl Iterator<Item = &'a Request> + Clone,
+        config: &ProtocolConfig,
+    ) {
         let requests = requests.filter_map(|request| {
             let header = request.get_session()?;
-            Some(((request.account, header.session_id), header, request.get_actions()))
+            Some((get_session_key(request, header, config), header, request.get_actions()))
         });
         for (key, header, actions) in requests.clone() {
             self.marks.prefetch_index(key);
@@ -151,20 +205,28 @@ impl SessionSequences {
     pub fn sequence_request(
         &mut self,
         request: &Request,
-        log_time: Timestamp,
+        (log_time, config): (Timestamp, &ProtocolConfig),
         superseded_flags: &mut Vec<bool>,
     ) -> SessionPosition {
-        let Some(&header) = request.get_session() else { return SessionPosition::default() };
-        let key = (request.account, header.session_id);
+        let Some(session) = RequestSession::new(request, SessionPosition::default(), config) else {
+            return SessionPosition::default();
+        };
+        let RequestSession { key, header, .. } = session;
+        if key.2 == SignerId::UNBOUND {
+            self.unbound_sequence_bound = self.unbound_sequence_bound.max(header.sequence);
+        }
         let SessionMarks { floor, max_sequence, .. } =
             self.marks.update_marks(key, log_time, |marks| {
                 marks.floor = marks.floor.max(header.floor);
                 marks.max_sequence = marks.max_sequence.max(header.sequence);
             });
         let is_late = header.sequence < max_sequence;
-        let session = RequestSession { key, header, floor, is_late };
+        let session = RequestSession { floor, is_late, ..session };
         for action in request.get_actions() {
-            superseded_flags.push(self.sequence_action(&session, action, log_time));
+            superseded_flags.push(
+                self.sequence_action(&session, action, log_time)
+                    || self.is_superseded_before_binding(&session, action, log_time),
+            );
         }
         SessionPosition { floor, is_late }
     }
@@ -196,7 +258,7 @@ impl SessionSequences {
             }
             Action::ScheduleCancelAll { trigger_at }
             | Action::ScheduleSessionCancel { trigger_at } => {
-                let index = usize::from(matches!(action, Action::ScheduleSessionCancel { .. }));
+                let index = get_schedule_index(action);
                 // A schedule in the past fails, so it must not supersede an earlier one.
                 let is_valid = trigger_at.is_none_or(|time| time > log_time);
                 let marks = self.marks.update_marks(key, log_time, |marks| {
@@ -210,16 +272,44 @@ impl SessionSequences {
     }
 
     /// Returns whether the request holds only orders that are already superseded. It changes nothing.
-    pub fn is_request_superseded(&self, request: &Request, log_time: Timestamp) -> bool {
-        request.get_session().is_some_and(|&header| {
-            let key = (request.account, header.session_id);
-            let floor = self.marks.get_marks(key, log_time).floor;
-            let session = RequestSession { key, header, floor, is_late: true };
+    pub fn is_request_superseded(
+        &self,
+        request: &Request,
+        (log_time, config): (Timestamp, &ProtocolConfig),
+    ) -> bool {
+        RequestSession::new(request, SessionPosition::default(), config).is_some_and(|session| {
+            let floor = self.marks.get_marks(session.key, log_time).floor;
+            let session = RequestSession { floor, is_late: true, ..session };
             request
                 .get_actions()
                 .iter()
                 .all(|action| self.is_superseded(&session, action, log_time))
         })
+    }
+
+    /// Applies the session's state from before rules version 5 to a request that was in transit at
+    /// their activation.
+    #[inline]
+    fn is_superseded_before_binding(
+        &self,
+        session: &RequestSession,
+        action: &Action,
+        log_time: Timestamp,
+    ) -> bool {
+        let (key, sequence) = (to_unbound_key(session.key), session.header.sequence);
+        if key == session.key || sequence > self.unbound_sequence_bound {
+            return false;
+        }
+        let SessionMarks { floor, schedule_sequences, .. } = self.marks.get_marks(key, log_time);
+        match action {
+            Action::ScheduleCancelAll { .. } | Action::ScheduleSessionCancel { .. } => {
+                sequence < schedule_sequences[get_schedule_index(action)]
+            }
+            _ => {
+                let unbound = RequestSession { key, floor, is_late: true, ..*session };
+                self.is_superseded(&unbound, action, log_time)
+            }
+        }
     }
 
     /// Returns `false` for a cancel or a schedule.
@@ -256,7 +346,7 @@ impl SessionSequences {
         let is_covering = |target| sequence < self.tombstones.get_sequence(key, target, log_time);
         (session.is_late && targets.into_iter().any(is_covering))
             || (sequence < self.fence_bound
-                && sequence < self.marks.get_marks((key.0, FENCE_ID), log_time).floor)
+                && sequence < self.marks.get_marks(get_fence_key(key.0), log_time).floor)
     }
 
     fn add_tombstone(&mut self, session: &RequestSession, target: CancelTarget, now: Timestamp) {
@@ -270,7 +360,7 @@ impl SessionSequences {
 
     fn raise_fence(&mut self, account: AccountId, fence: u64, log_time: Timestamp) {
         self.fence_bound = self.fence_bound.max(fence);
-        self.marks.update_marks((account, FENCE_ID), log_time, |marks| {
+        self.marks.update_marks(get_fence_key(account), log_time, |marks| {
             marks.floor = marks.floor.max(fence);
             marks.max_sequence = marks.floor;
         });
@@ -287,14 +377,18 @@ impl SessionSequences {
     }
 
     /// Adds items of `MarkTable::capture_marks`.
-    pub fn restore_marks(&mut self, restored: &[SessionMarks]) {
+    pub fn restore_marks(&mut self, entries: impl Iterator<Item = (SessionKey, MarkValues)>) {
+        let restored = &Vec::from_iter(entries.map(SessionMarks::from_entry));
         let fences = restored.iter().filter(|marks| marks.key.1 == FENCE_ID);
         self.fence_bound = fences.fold(self.fence_bound, |bound, marks| bound.max(marks.floor));
+        let unbound = restored.iter().filter(|marks| marks.key.2 == SignerId::UNBOUND);
+        self.unbound_sequence_bound =
+            unbound.fold(self.unbound_sequence_bound, |bound, marks| bound.max(marks.max_sequence));
         self.marks.restore_marks(restored);
     }
 
     pub fn start_speculation(&mut self) {
-        let Self { marks, tombstones, fence_bound: _ } = self;
+        let Self { marks, tombstones, fence_bound: _, unbound_sequence_bound: _ } = self;
         marks.start_speculation();
         tombstones.records.start_speculation();
     }

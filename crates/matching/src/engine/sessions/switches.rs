@@ -8,12 +8,14 @@ use std::{
     ops::Range,
 };
 
-use bexley_types::{
-    AccountId, ActionError, MAX_ARMED_SESSIONS_PER_ACCOUNT, OrderSession, SessionId, Timestamp,
-};
+use bexley_ledger::Ledger;
+use bexley_types::{AccountId, ActionError, MAX_ARMED_SESSIONS_PER_ACCOUNT, SessionId, Timestamp};
 
-use super::SessionKey;
-use crate::collections::UndoLog;
+use super::{SessionKey, to_unbound_key};
+use crate::{
+    book::{Order, SignerId},
+    collections::UndoLog,
+};
 
 #[derive(Clone, Copy)]
 enum SwitchChange {
@@ -26,6 +28,8 @@ pub struct Switches {
     triggers: BTreeMap<SessionKey, Timestamp>,
     /// The entries of `triggers`.
     trigger_queue: BTreeSet<(Timestamp, SessionKey)>,
+    /// Of `triggers`.
+    unbound_trigger_count: usize,
     /// The sessions whose orders below this sequence await removal.
     fired: BTreeMap<SessionKey, u64>,
     undo_log: UndoLog<SwitchChange>,
@@ -40,7 +44,10 @@ impl Switches {
         &self,
         account: AccountId,
     ) -> impl Iterator<Item = (SessionKey, Timestamp)> {
-        let entries = self.triggers.range((account, SessionId(0))..=(account, SessionId(u64::MAX)));
+        let entries = self.triggers.range(
+            (account, SessionId(0), SignerId::UNBOUND)
+                ..=(account, SessionId(u64::MAX), SignerId::MAX),
+        );
         entries.map(|(key, trigger_at)| (*key, *trigger_at))
     }
 
@@ -50,7 +57,7 @@ impl Switches {
         times: Range<Timestamp>,
     ) -> impl Iterator<Item = AccountId> {
         let keys = (times.start, SessionKey::default())..(times.end, SessionKey::default());
-        self.trigger_queue.range(keys).map(|(_, (account, _))| *account)
+        self.trigger_queue.range(keys).map(|(_, (account, ..))| *account)
     }
 
     pub fn get_first_trigger(&self) -> Option<(Timestamp, SessionKey)> {
@@ -76,18 +83,45 @@ impl Switches {
         self.fired.keys().next().copied()
     }
 
-    /// Returns whether a switch has closed a resting order of `account`, or is due to.
+    /// Returns whether a switch has closed a resting order, or is due to. An unbound order is behind
+    /// the switch of every key's session with its ID, and precedes all of their requests.
     #[inline]
-    pub fn has_closed_order(
-        &self,
-        account: AccountId,
-        order: OrderSession,
-        now: Timestamp,
-    ) -> bool {
-        let key = (account, order.session_id);
-        self.fired.get(&key).is_some_and(|end_sequence| order.sequence < *end_sequence)
-            || (self.find_due_switch(now).is_some()
-                && self.triggers.get(&key).is_some_and(|trigger_at| *trigger_at < now))
+    pub fn has_closed_order(&self, order: &Order, now: Timestamp) -> bool {
+        let Some(session) = order.get_session() else { return false };
+        let has_due_switch = self.find_due_switch(now).is_some();
+        if self.fired.is_empty() && !has_due_switch {
+            return false;
+        }
+        let key = (order.account, session.session_id, order.signer);
+        let last_signer = if key.2 == SignerId::UNBOUND { SignerId::MAX } else { key.2 };
+        let keys = key..=(key.0, key.1, last_signer);
+        (self.fired.range(keys.clone()))
+            .any(|(fired_key, end_sequence)| *fired_key != key || session.sequence < *end_sequence)
+            || (has_due_switch
+                && self.triggers.range(keys).any(|(_, trigger_at)| *trigger_at < now))
+    }
+
+    /// Gives a switch from before rules version 5 to the first key that continues its session.
+    #[inline]
+    pub fn bind_switch(&mut self, key: SessionKey) {
+        let unbound_key = to_unbound_key(key);
+        if self.unbound_trigger_count > 0
+            && key != unbound_key
+            && let Some(&trigger_at) = self.triggers.get(&unbound_key)
+        {
+            self.set_trigger(unbound_key, None);
+            self.set_trigger(key, Some(trigger_at));
+        }
+    }
+
+    /// Makes the switches of the keys that `account` no longer has fire in the next block.
+    pub fn expire_revoked_switches(&mut self, ledger: &Ledger, account: AccountId, now: Timestamp) {
+        for (key, trigger_at) in self.iter_triggers_of(account).collect::<Vec<_>>() {
+            let mut signers = ledger.iter_account_keys(account).map(|it| SignerId::new(&it));
+            if key.2 != SignerId::UNBOUND && !signers.any(|signer| signer == key.2) {
+                self.set_trigger(key, Some(trigger_at.min(now)));
+            }
+        }
     }
 
     pub fn schedule_switch(
@@ -98,7 +132,8 @@ impl Switches {
         let limit = MAX_ARMED_SESSIONS_PER_ACCOUNT;
         if trigger_at.is_some()
             && !self.is_armed(key)
-            && self.iter_triggers_of(key.0).count() >= limit as usize
+            && self.iter_triggers_of(key.0).filter(|(armed, _)| armed.2 == key.2).count()
+                >= limit as usize
         {
             return Err(ActionError::TooManyArmedSessions { limit });
         }
@@ -114,6 +149,10 @@ impl Switches {
     pub fn set_trigger(&mut self, key: SessionKey, trigger_at: Option<Timestamp>) {
         let previous = super::replace_value(&mut self.triggers, key, trigger_at);
         self.undo_log.record_change(|| SwitchChange::Trigger(key, previous));
+        if key.2 == SignerId::UNBOUND {
+            self.unbound_trigger_count += usize::from(trigger_at.is_some());
+            self.unbound_trigger_count -= usize::from(previous.is_some());
+        }
         if let Some(time) = previous {
             self.trigger_queue.remove(&(time, key));
         }

@@ -1,10 +1,16 @@
 //! The sequence of each session's newest cancel of a target, for as long as an order that it covers
 //! could still arrive.
 
-use bexley_types::{BlockHeight, ClientOrderId, MAX_REQUEST_LIFETIME_US, MarketId, Timestamp};
+use bexley_types::{
+    BlockHeight, ClientOrderId, HashDomain, MAX_REQUEST_LIFETIME_US, MarketId, Timestamp,
+    hash_bytes,
+};
 
 use super::{SessionKey, compute_retention_end};
-use crate::collections::{RecordHeader, RetentionLog};
+use crate::{
+    book::SignerId,
+    collections::{RecordHeader, RetentionLog},
+};
 
 #[derive(Clone, Copy)]
 pub enum CancelTarget {
@@ -26,15 +32,21 @@ fn mix_bits(mut value: u64) -> u64 {
     value ^ (value >> 31)
 }
 
-/// This is a consensus rule. Two targets of one account collide with probability 2^-64. Only that
-/// account's keys can force a collision, and they can supersede its orders anyway.
-fn compute_record_id((_, session_id): SessionKey, target: CancelTarget) -> u64 {
+/// This is a consensus rule. Two targets of one account collide with probability 2^-64. A bound session's
+/// ID is a cryptographic hash, because another key could invert `mix_bits` to overwrite its records.
+fn compute_record_id((_, session_id, signer): SessionKey, target: CancelTarget) -> u64 {
     let (kind, market, order_id) = match target {
         CancelTarget::Order(id, market) => (1, market.0, id.0),
         CancelTarget::Orders(Some(market)) => (2, market.0, 0),
         CancelTarget::Orders(None) => (3, 0, 0),
     };
-    mix_bits(mix_bits(session_id.0) ^ (kind << 16 | u64::from(market))) ^ order_id
+    let scope = kind << 16 | u64::from(market);
+    if signer == SignerId::UNBOUND {
+        return mix_bits(mix_bits(session_id.0) ^ scope) ^ order_id;
+    }
+    let words = [signer.0, session_id.0, scope, order_id].map(u64::to_le_bytes);
+    let digest = hash_bytes(HashDomain::Tombstone, words.as_flattened());
+    u64::from_le_bytes(*digest.0.first_chunk().expect("a digest has 32 bytes"))
 }
 
 impl Tombstones {
