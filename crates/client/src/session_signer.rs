@@ -38,12 +38,13 @@ pub(crate) struct PendingSequence {
 
 impl SessionSigner {
     pub fn new(session_id: Option<SessionId>, is_shared: bool) -> Self {
+        let create_session = if session_id.is_some() { Session::resume } else { Session::new };
         // 53 bits, which every JSON parser reads exactly.
         let session_id = session_id.unwrap_or_else(|| SessionId(rand::random_range(1..1 << 53)));
         let delivery = if is_shared { Delivery::Shared } else { Delivery::Ordered };
         let create_shard = |_| Shard {
             switch_accounts: Mutex::default(),
-            session: Arc::new(Mutex::new(Session::new(session_id, delivery))),
+            session: Arc::new(Mutex::new(create_session(session_id, delivery))),
         };
         Self { session_id, shards: std::array::from_fn(create_shard) }
     }

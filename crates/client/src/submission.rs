@@ -265,7 +265,8 @@ async fn run_session(
             }
         }
         if is_step_due {
-            let (wall_time, log_time) = (get_wall_time(), directory.log_clock.get_time());
+            let log_time = directory.log_clock.get_time();
+            let wall_time = get_wall_time().min(log_time);
             session.start_submissions(Clocks { now: clock.get_time(), wall_time, log_time });
             if let Some(interval) = session.get_write_interval() {
                 is_coalescing = true;

@@ -84,8 +84,18 @@ impl Trader {
         actions: Vec<Action>,
         on_outcome: impl FnOnce(Result<RequestAck, SubmitError>) + Send + 'static,
     ) -> RequestIdentity {
+        self.enqueue_actions_at(self.client.get_log_time(), actions, on_outcome)
+    }
+
+    /// Like [`Self::enqueue_actions`], for processes that share a session and agree on its order.
+    /// The sequence is `now`, unless this client has signed that or a higher one.
+    pub fn enqueue_actions_at(
+        &self,
+        now: Timestamp,
+        actions: Vec<Action>,
+        on_outcome: impl FnOnce(Result<RequestAck, SubmitError>) + Send + 'static,
+    ) -> RequestIdentity {
         let account_session = self.client.session.lock_account(self.account);
-        let now = self.client.get_log_time();
         let mut request = self.create_request(actions, now);
         // Older rules reject these requests, which is safer than ignoring what they ask for.
         let has_session = self.client.has_sessions()
@@ -206,7 +216,8 @@ impl Trader {
         async { effect.await.map(drop) }
     }
 
-    /// Returns the number of cancelled orders. `None` selects every market.
+    /// Returns the number of cancelled orders. `None` selects every market. It returns
+    /// `OrdersSpared` if a fault has let an order of a later call execute first, which stays open.
     pub fn cancel_all_orders(
         &self,
         market: Option<MarketId>,
@@ -226,7 +237,14 @@ impl Trader {
     ) -> impl Future<Output = Result<u32, ClientError>> + use<> {
         let effect = self.submit_action(action);
         async {
-            match_response!(effect.await?, ActionEffect::Cancelled { order_count } => order_count)
+            match effect.await? {
+                ActionEffect::CancelledOlder { .. } => Err(ClientError::UnexpectedResponse {
+                    expected: "a cancel that spared no order",
+                }),
+                effect => {
+                    match_response!(effect, ActionEffect::Cancelled { order_count } => order_count)
+                }
+            }
         }
     }
 

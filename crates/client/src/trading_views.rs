@@ -4,8 +4,9 @@
 use std::time::Duration;
 
 use bexley_types::{
-    AccountId, BlockHeight, Ed25519PublicKey, LedgerTime, Tier, Timestamp, TradingKey,
-    client_protocol::{AccountSelector, LedgerView, Query, Response},
+    AccountId, BlockHeight, Ed25519PublicKey, LedgerTime, RulesVersion, Tier, Timestamp,
+    TradingKey,
+    client_protocol::{AccountSelector, LedgerView, Query, Response, SessionsView},
 };
 use tokio::time::sleep;
 
@@ -21,6 +22,11 @@ pub struct TradingPermissions {
 }
 
 impl Client {
+    /// Returns the version in the last ledger that the client has read. It is one node's claim.
+    pub fn get_cached_rules_version(&self) -> RulesVersion {
+        self.directory.get_cached_ledger().rules_version
+    }
+
     /// Like [`Self::get_agreed_ledger`], but asks the validators only if the matchers are silent or behind.
     pub async fn get_trading_ledger(&self) -> Result<LedgerView, ClientError> {
         let claimed = self.get_ledger().await?;
@@ -52,6 +58,15 @@ impl Client {
             Ok(self.directory.read_confirmed(tier, query, parse, |a, b| a == b).await?.remove(0))
         };
         self.read_matchers_first(read).await
+    }
+
+    /// Returns the newest of f + 1 matchers' claims, or an empty view for an unknown `account`.
+    pub async fn get_sessions(&self, account: AccountId) -> Result<SessionsView, ClientError> {
+        let query = Query::GetSessions { account, min_log_height: BlockHeight(0) };
+        let parse = |response| match_response!(response, Response::Sessions { position, sessions } => (position.log_height, sessions));
+        let answers = self.directory.read_confirmed(Tier::OrderLog, query, parse, |_, _| true);
+        let newest = answers.await?.into_iter().max_by_key(|(log_height, _)| *log_height);
+        Ok(newest.and_then(|(_, view)| view).map(|view| *view).unwrap_or_default())
     }
 
     /// Waits until f + 1 matchers report a log time of at least `min_time`.

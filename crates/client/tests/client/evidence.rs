@@ -213,15 +213,16 @@ async fn reports_an_order_as_missing_only_once_the_log_has_reached_the_call() {
 }
 
 #[tokio::test]
-async fn signs_by_the_logs_verified_time_if_both_chains_are_ahead() {
+async fn signs_by_the_logs_confirmed_time_if_both_chains_are_ahead() {
     let cluster = MockCluster::start().await;
     let (log_time, signer) = cluster.update(|state| {
         let ahead = get_wall_time().add_us(3_600 * SECOND_US);
         let elapsed_us = ahead.get_us_since(state.chain.header.timestamp);
         state.blocks.push(state.chain.commit_block(elapsed_us, &[], &[]).unwrap().into());
+        state.clock_lead_s = 3_600;
         (state.chain.header.timestamp, state.chain.genesis.create_owner(AccountId(1)))
     });
-    cluster.set_fault(MATCHERS.skip(1), Fault::ForgesTimestamps);
+    cluster.set_fault(MATCHERS.take(1), Fault::ForgesTimestamps);
     let trader = bexley_client::Trader::new(cluster.connect().await, AccountId(1), signer);
     let lifetime_us = trader.sign_actions(Vec::new()).request.expires_at.get_us_since(log_time);
     assert!((10 * SECOND_US..60 * SECOND_US).contains(&lifetime_us), "{lifetime_us}");

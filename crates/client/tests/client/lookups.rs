@@ -446,9 +446,9 @@ async fn reads_no_state_below_that_of_a_confirmed_read() {
 async fn follows_an_order_log_that_alone_is_ahead() {
     let cluster = MockCluster::start().await;
     let log_time = get_wall_time().add_us(3_600 * SECOND_US);
-    cluster.update(|state| state.log_timestamp = Some(log_time));
     cluster.set_fault(MATCHERS, Fault::RefusesRequests(RequestError::Expired { log_time }));
     let client = cluster.connect().await;
+    cluster.update(|state| state.clock_lead_s = 3_600);
     client.submit_request(create_request(0, 0)).await.unwrap_err();
     limit_time(async {
         while client.get_log_time() < log_time {

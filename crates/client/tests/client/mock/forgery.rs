@@ -22,6 +22,9 @@ pub fn forge_response(state: &ClusterState, fault: Fault, response: &mut Respons
         (Fault::ForgesTimestamps, Response::FinalHeader(tip)) => {
             tip.header.timestamp = Timestamp::MAX;
         }
+        (Fault::ForgesTimestamps, Response::Status(status)) => {
+            status.log_position.iter_mut().for_each(|it| it.log_time = Timestamp::MAX);
+        }
         (Fault::Stale | Fault::HaltsAtFirstBlock, Response::Status(status)) => {
             status.is_ready = false
         }

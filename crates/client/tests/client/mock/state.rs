@@ -142,8 +142,6 @@ pub struct ClusterState {
     /// Every node's answer to `GetOrderBook`.
     pub book: Option<OrderBookView>,
     pub handovers: Vec<Arc<bexley_types::ValidatorHandover>>,
-    /// Replaces the timestamp of the order log's final header.
-    pub log_timestamp: Option<Timestamp>,
 }
 
 pub fn extract_batch(batch: &ReceiptBatch, market: Option<MarketId>) -> BatchExtract {
@@ -201,7 +199,6 @@ impl ClusterState {
             order_effect: None,
             book: None,
             handovers: Vec::new(),
-            log_timestamp: None,
         }
     }
 
@@ -285,8 +282,7 @@ impl ClusterState {
     fn create_order_log_header(&self) -> FinalHeader {
         let epoch = self.chain.header.as_settlement().unwrap().matcher_epoch;
         let anchor = BlockHeader::create_order_log_anchor(&self.chain.header, epoch);
-        let timestamp = self.log_timestamp.unwrap_or(anchor.timestamp);
-        let header = BlockHeader { height: ACK_LOG_HEIGHT, timestamp, ..anchor };
+        let header = BlockHeader { height: ACK_LOG_HEIGHT, ..anchor };
         let vote = Vote::Finalize(Block::from_header(header.clone()).get_reference());
         let matchers = &self.chain.matchers[&epoch];
         let message =
