@@ -1,9 +1,12 @@
 //! Call auctions and circuit breakers; see `journal/auctions.md`.
 
-use crate::{ErrorCode, SECOND_US, Side, Timestamp, compute_band_edge, wire_types};
+use crate::{
+    ErrorCode, MarketLimits, ProtocolConfig, SECOND_US, Side, Timestamp, compute_band_edge,
+    wire_types,
+};
 
 pub const MAX_AUCTION_DURATION_US: u64 = 3_600 * SECOND_US;
-/// An auction widens each price band to this, and moves a reference price by at most as much.
+/// No auction widens a price band beyond this, or moves a reference price by more.
 pub const AUCTION_BAND_PPM: u32 = 1_000_000;
 
 wire_types! {
@@ -62,6 +65,26 @@ impl AuctionRules {
             .then_some(())
             .ok_or(ErrorCode::InvalidAuctionRules)
     }
+}
+
+/// Returns how far an auction may move a reference price: as far as it would drift in the whole seconds
+/// of the auction's duration.
+pub fn compute_auction_move_ppm(
+    config: &ProtocolConfig,
+    limits: &MarketLimits,
+    rules: Option<AuctionRules>,
+) -> u32 {
+    if !config.limits_auctions_to_drift {
+        return AUCTION_BAND_PPM;
+    }
+    let second_count = rules.map_or(0, |rules| rules.duration_us / SECOND_US);
+    let drift_ppm = second_count.saturating_mul(limits.drift_ppm_per_second.into());
+    drift_ppm.min(AUCTION_BAND_PPM.into()) as u32
+}
+
+/// Returns the band in an auction whose `compute_auction_move_ppm` is `move_ppm`.
+pub fn widen_band(band_ppm: u32, move_ppm: u32) -> u32 {
+    band_ppm.saturating_add(move_ppm).min(AUCTION_BAND_PPM).max(band_ppm)
 }
 
 impl PriceRange {

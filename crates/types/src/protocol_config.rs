@@ -125,6 +125,39 @@ define_protocol_config! {
     /// A resting order stores the position of the action that placed it.
     stores_order_ids: bool = false, 4 => true;
 
+    // Limits on work, stops and auctions
+
+    /// An auction's price search and fills are complete within one block, and it takes orders until then.
+    uncrosses_in_one_block: bool = false, 5 => true;
+    /// Each fill counts toward stops at its own price, however many wait, and pays for that work.
+    counts_every_fill: bool = false, 5 => true;
+    /// A fill can count toward any stop that it reaches, instead of one of the first 16.
+    searches_all_stops: bool = false, 5 => true;
+    /// The next block continues the turn, and the stop's sweep, that a limit on work has interrupted.
+    resumes_interrupted_stops: bool = false, 5 => true;
+    /// Fills also count toward stops in an auction or a cancel-only market, where those wait as triggered.
+    triggers_stops_without_trading: bool = false, 5 => true;
+    /// No order that awaits removal hides a best price, pulls a band or starts a check of stops.
+    skips_all_closed_orders: bool = false, 5 => true;
+    /// An action frees the funds, IDs and room of orders that a halt, an expiry or a switch has closed.
+    frees_all_closed_orders: bool = false, 5 => true;
+    /// A late cancel-all never cancels a newer order of its session.
+    spares_all_newer_orders: bool = false, 5 => true;
+    /// A breaker has windows whether or not its market stores an order.
+    starts_windows_in_empty_markets: bool = false, 5 => true;
+    /// An auction's time does not run while settlement is behind.
+    pauses_auctions_in_backlog: bool = false, 5 => true;
+    /// A reference price does not drift while settlement is behind or its market is not open.
+    pauses_reference_prices: bool = false, 5 => true;
+    /// The triggered stops of owner keys and those of trading keys retry independently.
+    retries_stops_by_band: bool = false, 5 => true;
+    /// The stop that trips a breaker remains a stop in that auction, so its fills fire no other.
+    tracks_auction_stops: bool = false, 5 => true;
+    /// A stop cancels the resting order of another member of its family, instead of its own remainder.
+    protects_stops_from_family: bool = false, 5 => true;
+    /// An auction widens a band, and moves a reference price, only by the drift of its duration.
+    limits_auctions_to_drift: bool = false, 5 => true;
+
     // Receipt batches
 
     /// A receipt batch closes before its body exceeds this size. One matcher sends a batch to each
