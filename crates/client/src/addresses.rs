@@ -9,11 +9,19 @@ use bexley_types::{
 };
 
 use crate::{
+    Client, NodeConnection,
     anchor::Anchor,
     blocking::run_blocking,
     channel::NodeEndpoint,
     directory::{Directory, NodeGroup},
 };
+
+impl Client {
+    /// Opens a new connection to one node, at the address that it has announced, if any.
+    pub fn open_connection(&self, endpoint: NodeEndpoint) -> NodeConnection {
+        self.directory.open_connection(endpoint)
+    }
+}
 
 impl Directory {
     pub fn get_anchor(&self) -> Anchor {

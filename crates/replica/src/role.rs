@@ -211,6 +211,9 @@ impl Replica for RoleReplica {
                     Query::GetStatus => {
                         Ok(Some(Response::Status(Box::new(self.role.get_status()))))
                     }
+                    Query::GetNewestRulesVersion => {
+                        Ok(Some(Response::NewestRulesVersion(RulesVersion::NEWEST)))
+                    }
                     Query::GetAddresses => {
                         Ok(Some(Response::Addresses(self.addresses.list_records())))
                     }

@@ -59,19 +59,23 @@ framed_enum! {
     }
 }
 
-impl RequestAck {
-    /// Returns the ack for a client that cannot decode `CancelledOlder`, if that differs.
-    pub fn to_wire_version_3(&self) -> Option<Self> {
-        let convert_result = |result: &ActionResult| match *result {
-            Ok(ActionEffect::CancelledOlder { order_count, .. }) => {
-                Ok(ActionEffect::Cancelled { order_count })
-            }
-            result => result,
-        };
-        let results = self.results.iter().map(convert_result);
-        (!results.clone().eq(self.results.iter().copied()))
-            .then(|| Self { log_height: self.log_height, results: results.collect() })
-    }
+pub(crate) fn convert_result_to_wire_version_3(result: ActionResult) -> ActionResult {
+    result.map(|effect| match effect {
+        ActionEffect::CancelledOlder { order_count, .. } => ActionEffect::Cancelled { order_count },
+        effect => effect,
+    })
+}
+
+/// The other new effects and errors need an action or a session header that such a client lacks.
+pub(crate) fn convert_result_to_wire_version_2(result: ActionResult) -> ActionResult {
+    convert_result_to_wire_version_3(result).map_err(|error| match error {
+        ActionError::MarketInAuction { market, .. } => ActionError::MarketNotOpen { market },
+        // `OrderNotResting` would deny an open order.
+        ActionError::OrderNotAmendable { .. } => {
+            ActionError::InvalidQuantity { max_quantity_lots: 0 }
+        }
+        error => error,
+    })
 }
 
 impl ActionEffect {

@@ -6,14 +6,14 @@ use anyhow::{Context, Result, bail, ensure};
 use bexley_client::{Client, TransactionRecord, Verifier, get_wall_time};
 use bexley_cluster::{
     keys::load_signer,
-    operator::{ProposalFile, check_replacements},
+    operator::{ProposalFile, RulesSupportOptions, check_replacements},
 };
 use bexley_terminal::{
     files::{create_versioned_file, read_versioned_files},
     output::Output,
 };
 use bexley_types::{
-    GovernanceProposal, SECOND_US, Timestamp, Transaction,
+    GovernanceOperation, GovernanceProposal, SECOND_US, Timestamp, Transaction,
     client_protocol::{LedgerView, MAX_BLOCK_AGE_US},
 };
 use clap::{Args, Subcommand, value_parser};
@@ -89,6 +89,8 @@ enum GovernanceAction {
         /// The files from `sign`
         #[arg(long, value_name = "FILE", num_args = 1.., required = true)]
         approvals: Vec<PathBuf>,
+        #[command(flatten)]
+        support: RulesSupportOptions,
     },
     /// As the guardian: make markets cancel-only for a limited time, and wait until they match no order
     Pause(PauseOptions),
@@ -230,7 +232,7 @@ impl GovernanceCommand {
                 create_versioned_file(&path, &approval)?;
                 file
             }
-            GovernanceAction::Submit { proposal, approvals } => {
+            GovernanceAction::Submit { proposal, approvals, support } => {
                 let file = ProposalFile::read(&proposal, &genesis)?;
                 let approvals = file.verify_approvals(&read_versioned_files(&approvals)?)?;
                 let client = self.chain.connect_client().await?;
@@ -245,6 +247,9 @@ impl GovernanceCommand {
                 file.check_against_ledger(&ledger)?;
                 file.check_validator_change(&ledger, &client.get_verifier().get_validators())?;
                 let transaction = file.create_transaction(&ledger, approvals)?;
+                if let GovernanceOperation::ActivateRules(activation) = file.proposal.operation {
+                    support.check_committees(&client, &ledger, activation.version).await?;
+                }
                 let result = client.submit_transaction(transaction).await?;
                 // A later proposal may have undone it, so a repetition is no success.
                 ensure!(

@@ -87,7 +87,7 @@ fn upgrade_ignores_one_false_ledger_or_status() {
             position.settlement_height.0 = 0;
         }
     });
-    assert_eq!(test.call("admin upgrade")["previous_rules_version"], 4);
+    assert_eq!(test.call("admin upgrade")["previous_rules_version"], RulesVersion::NEWEST.0);
 }
 
 #[test]

@@ -2,7 +2,13 @@
 
 use std::fs;
 
+use bexley_types::{
+    RulesVersion,
+    client_protocol::{CallError, Response},
+};
+
 use crate::{
+    forging_proxy::ProxiedCluster,
     history_support::get_data_path,
     support::{TestCluster, wait_until},
 };
@@ -23,10 +29,10 @@ fn upgrades_from_version_1_and_keeps_the_book() {
     let bounded = format!("{listing} --decimals 10 --max-supply 200000000 --output bounded.json");
     test.assert_call_failure(&bounded, "needs rules version 2");
 
-    for previous_version in [1, 4] {
+    for previous_version in [1, RulesVersion::NEWEST.0] {
         let report = test.call("admin upgrade");
         assert_eq!(report["previous_rules_version"], previous_version);
-        assert_eq!(test.call("cluster status")["rules_version"], 4);
+        assert_eq!(test.call("cluster status")["rules_version"], RulesVersion::NEWEST.0);
     }
     assert!(!get_expiry("new.json").is_null());
     test.call(&bounded);
@@ -40,7 +46,7 @@ fn upgrades_from_version_1_and_keeps_the_book() {
 #[test]
 fn starts_with_the_newest_rules_and_refuses_unsafe_listings() {
     let test = TestCluster::start("");
-    assert_eq!(test.call("cluster status")["rules_version"], 4);
+    assert_eq!(test.call("cluster status")["rules_version"], RulesVersion::NEWEST.0);
     let issuer_key = test.create_key("issuer.key");
     let asset = format!("list-asset --symbol ETH --issuer-key {issuer_key} --decimals 18");
     let market = "list-market --base-asset 1 --quote-asset 0 --base-atoms-per-lot 1 --maker-ppm 1 \
@@ -69,5 +75,45 @@ fn older_binaries_refuse_the_data_only_after_the_activation() {
     test.buy_and_prove();
     assert!(has_format_version(1));
     test.call("admin upgrade");
-    wait_until("each chain_id has format version 4", || has_format_version(4));
+    wait_until("each chain_id has the newest format version", || {
+        has_format_version(RulesVersion::NEWEST.0)
+    });
+}
+
+fn answer_like_release_0_4_0(response: &mut Response) {
+    if let Response::NewestRulesVersion(_) = response {
+        *response = Response::Error(CallError::Malformed { reason: "unknown variant".into() });
+    }
+}
+
+#[test]
+fn activates_rules_only_once_both_committees_have_them() {
+    let cluster = ProxiedCluster::start("--rules-version 4");
+    let test = &cluster.test;
+    test.call("governance propose activate-rules --output upgrade.json");
+    for index in 0..2 {
+        let key_option = format!("--key net/keys/governance-{index}.key");
+        test.call(&format!("governance sign upgrade.json {key_option} --output {index}.json"));
+    }
+    let commands = ["admin upgrade", "governance submit upgrade.json --approvals 0.json 1.json"];
+    let set_outdated_node = |name: &str| {
+        cluster.set_forgery(answer_like_release_0_4_0);
+        cluster.set_faulty_node(test.cluster.find_node(name).unwrap().get_endpoint().node_key);
+    };
+    for (name, expected_text) in
+        [("validator-1", "3 of 4 validators confirm"), ("matcher-1", "3 of 4 matchers confirm")]
+    {
+        set_outdated_node(name);
+        commands.iter().for_each(|command| test.assert_call_failure(command, expected_text));
+    }
+    test.call("cluster stop --node matcher-2");
+    let commands = commands.map(|command| format!("{command} --allow-outdated-members"));
+    commands.iter().for_each(|command| test.assert_call_failure(command, "A quorum is 3"));
+    assert_eq!(test.call("cluster status")["rules_version"], 4);
+
+    test.start_nodes(Some("matcher-2"));
+    test.call(&commands[1]);
+    wait_until("the rules are in force", || {
+        test.call("cluster status")["rules_version"] == RulesVersion::NEWEST.0
+    });
 }

@@ -9,6 +9,7 @@ mod node_keys;
 mod parameters;
 mod proposal;
 mod rotation;
+mod rules_support;
 mod upgrade;
 mod validator_rotation;
 
@@ -22,6 +23,7 @@ pub use rotation::{
     RotationOptions, RotationReport, create_matcher_set, execute_governance, rotate_matchers,
     wait_for_epoch,
 };
+pub use rules_support::RulesSupportOptions;
 pub use upgrade::{UpgradeOptions, UpgradeReport, upgrade_rules};
 pub use validator_rotation::{
     ValidatorRotationOptions, ValidatorRotationReport, rotate_validators,

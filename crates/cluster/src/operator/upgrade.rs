@@ -13,7 +13,7 @@ use bexley_types::{
 use clap::Parser;
 use serde::Serialize;
 
-use super::{POLL_INTERVAL, execute_governance};
+use super::{POLL_INTERVAL, RulesSupportOptions, execute_governance};
 use crate::{Cluster, query_statuses};
 
 /// After this time, up to f matchers that are still behind count as faulty.
@@ -27,6 +27,8 @@ pub struct UpgradeOptions {
     /// Fail if the new rules are not in force after this time
     #[arg(long, default_value_t = 120)]
     pub timeout_s: u64,
+    #[command(flatten)]
+    pub support: RulesSupportOptions,
 }
 
 impl Default for UpgradeOptions {
@@ -45,8 +47,9 @@ pub struct UpgradeReport {
 /// under the newest rules, apart from f faulty matchers. It can be repeated.
 pub async fn upgrade_rules(cluster: &Cluster, options: &UpgradeOptions) -> Result<UpgradeReport> {
     let client = cluster.connect_client().await?;
-    let (version, previous_rules_version) =
-        (RulesVersion::NEWEST, client.get_governance_ledger().await?.rules_version);
+    let ledger = client.get_governance_ledger().await?;
+    let (version, previous_rules_version) = (RulesVersion::NEWEST, ledger.rules_version);
+    options.support.check_committees(&client, &ledger, version).await?;
     let mut min_height = BlockHeight(0);
     if previous_rules_version < version {
         let activation = RulesActivation { version, height: options.height.unwrap_or_default() };

@@ -59,8 +59,11 @@ impl Outbox {
     }
 
     pub fn push_response(&self, call_id: u64, response: &Response) {
-        let substitute = (response.to_wire_version_2().filter(|_| self.wire_version == 2))
-            .or_else(|| (self.wire_version <= 3).then(|| response.to_wire_version_3()).flatten());
+        let substitute = match self.wire_version {
+            2 => response.to_wire_version_2(),
+            3 => response.to_wire_version_3(),
+            _ => None,
+        };
         self.push_encoded(call_id, encode_value(substitute.as_ref().unwrap_or(response)).into());
     }
 

@@ -224,6 +224,7 @@ fn reads_current_state(query: &Query) -> bool {
             | Query::GetFinalHeader { .. }
             | Query::GetStoredHeights { .. }
             | Query::GetLastLedger
+            | Query::GetNewestRulesVersion
     )
 }
 

@@ -259,6 +259,7 @@ fn estimate_cost(query: &Query) -> usize {
         | Query::GetStoredHeights { .. }
         | Query::GetOpenOrders { .. }
         | Query::GetLastLedger
+        | Query::GetNewestRulesVersion
         | Query::GetAccountSettings { .. } => 2,
         Query::SubmitTransaction(transaction) => 1 + count_kibibytes(transaction),
         Query::SubmitBatch(batch) => 16 + count_kibibytes(batch),

@@ -14,12 +14,14 @@ pub use pages::*;
 pub use views::*;
 
 use crate::{
-    AccountId, AuctionStatusView, AuctionView, BalanceProof, BlockExtract, BlockHeight,
-    BlockTransactions, CertifiedBatch, CertifiedExtract, ClientOrderId, Ed25519PublicKey, Epoch,
-    FinalHeader, IdempotencyKey, IdempotencyRecord, MarketId, MarketStatus, OrderLogBlock, Request,
-    RequestAck, RequestError, RequestIdentity, RequestResult, RequestStatus, Sender,
-    SettlementBlock, SignedAddressRecord, SignedRequest, Tier, Timestamp, Transaction,
-    TransactionOutcome, ValidatorHandover, wire_types,
+    AccountId, ActionResult, AuctionStatusView, AuctionView, BalanceProof, BlockExtract,
+    BlockHeight, BlockTransactions, CertifiedBatch, CertifiedExtract, ClientOrderId,
+    Ed25519PublicKey, Epoch, FinalHeader, IdempotencyKey, IdempotencyRecord, MarketId,
+    MarketStatus, OrderLogBlock, Request, RequestAck, RequestError, RequestIdentity, RequestResult,
+    RequestStatus, RulesVersion, Sender, SettlementBlock, SignedAddressRecord, SignedRequest, Tier,
+    Timestamp, Transaction, TransactionOutcome, ValidatorHandover,
+    request_result::{convert_result_to_wire_version_2, convert_result_to_wire_version_3},
+    wire_types,
 };
 
 /// The limit on `predecessor_ids` in `Query::SubmitRequestAfter`.
@@ -183,6 +185,8 @@ pub enum Query {
     GetOpenOrders {
         first_account: AccountId,
     },
+    /// Answered with `NewestRulesVersion`. Release 0.4.0 answers `Malformed`.
+    GetNewestRulesVersion,
 }
 
 /// As the last of a request's `predecessor_ids`, this says that an earlier attempt has no answer and
@@ -351,28 +355,42 @@ pub enum Response {
         status: Option<Box<AuctionStatusView>>,
     },
     BlockTransactions(Arc<BlockTransactions>),
+    /// The newest rules that the node's binary can execute.
+    NewestRulesVersion(RulesVersion),
     OpenOrders(OpenOrdersPage),
 }
 
 impl Response {
-    /// Returns what a connection of wire version 3 or 2 gets instead of an ack that it cannot decode.
-    pub fn to_wire_version_3(&self) -> Option<Self> {
+    /// Returns the response with `convert_result` applied to its ack, if that changes it.
+    fn convert_ack(&self, convert_result: fn(ActionResult) -> ActionResult) -> Option<Self> {
+        let convert = |RequestAck { log_height, results }: &RequestAck| {
+            let converted = results.iter().copied().map(convert_result);
+            (!converted.clone().eq(results.iter().copied()))
+                .then(|| RequestAck { log_height: *log_height, results: converted.collect() })
+        };
         Some(match self {
-            Self::Request(Ok(ack)) => Self::Request(Ok(ack.to_wire_version_3()?)),
+            Self::Request(Ok(ack)) => Self::Request(Ok(convert(ack)?)),
             Self::RequestAck { position, ack: Some(ack) } => {
-                Self::RequestAck { position: *position, ack: Some(ack.to_wire_version_3()?) }
+                Self::RequestAck { position: *position, ack: Some(convert(ack)?) }
             }
             Self::RequestStatus { position, status: RequestStatus::Executed(ack) } => {
-                let status = RequestStatus::Executed(ack.to_wire_version_3()?);
+                let status = RequestStatus::Executed(convert(ack)?);
                 Self::RequestStatus { position: *position, status }
             }
             _ => return None,
         })
     }
 
-    /// Returns what a connection of wire version 2 gets instead of an error that it cannot decode.
+    /// Returns what a connection of wire version 3 gets instead of an ack that it cannot decode.
+    pub fn to_wire_version_3(&self) -> Option<Self> {
+        self.convert_ack(convert_result_to_wire_version_3)
+    }
+
+    /// Returns what a connection of wire version 2 gets instead of an error or an ack that it cannot decode.
     pub fn to_wire_version_2(&self) -> Option<Self> {
-        let Self::Request(Err(error)) = self else { return None };
+        let Self::Request(Err(error)) = self else {
+            return self.convert_ack(convert_result_to_wire_version_2);
+        };
         match error {
             RequestError::LedgerStale => Some(Self::Error(CallError::Overloaded)),
             RequestError::ExpiryUndecided => {

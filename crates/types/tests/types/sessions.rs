@@ -66,3 +66,23 @@ fn a_client_of_wire_version_3_gets_a_late_cancel_as_a_plain_one() {
     assert_eq!(plain.to_wire_version_3(), None);
     assert_eq!(late.to_wire_version_3(), Some(plain));
 }
+
+#[test]
+fn an_ack_for_wire_version_2_has_only_its_errors() {
+    use {ActionError::*, client_protocol::Response};
+    let (market, client_order_id) = (MarketId(1), ClientOrderId(2));
+    let create_response = |errors: &[ActionError]| {
+        let results = errors.iter().copied().map(Err).collect();
+        Response::Request(Ok(RequestAck { log_height: BlockHeight(3), results }))
+    };
+    let auction_error = MarketInAuction { market, ends_at: Timestamp(4) };
+    let response =
+        create_response(&[auction_error, OrderNotAmendable { client_order_id }, TimeInPast]);
+    let expected = create_response(&[
+        MarketNotOpen { market },
+        InvalidQuantity { max_quantity_lots: 0 },
+        TimeInPast,
+    ]);
+    assert_eq!(response.to_wire_version_2().as_ref(), Some(&expected));
+    assert_eq!((response.to_wire_version_3(), expected.to_wire_version_2()), (None, None));
+}
