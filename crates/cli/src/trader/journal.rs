@@ -5,8 +5,8 @@
 
 use std::{
     fs::File,
-    io::{ErrorKind, Read, Write},
-    os::unix::fs::{OpenOptionsExt, symlink},
+    io::{ErrorKind, Read},
+    os::unix::fs::{FileExt, OpenOptionsExt, symlink},
     path::{Path, PathBuf},
 };
 
@@ -21,6 +21,8 @@ use serde_json::{Value, json};
 /// An identical command counts as a repetition for this long after it has executed. It is below a
 /// day, so that a daily job needs no key.
 const REPETITION_WINDOW_HOURS: u64 = 12;
+/// The most by which an `Executed` line is longer than its `Pending` line.
+const OUTCOME_BYTES: usize = 1_024;
 
 #[derive(Args, Default)]
 pub struct RepeatOptions {
@@ -143,8 +145,13 @@ impl RepeatOptions {
         }
         let path = directory.join(file_name);
         let open_file = || {
-            let file =
-                File::options().read(true).append(true).create(true).mode(0o600).open(&path)?;
+            let file = File::options()
+                .read(true)
+                .write(true)
+                .create(true)
+                .truncate(false)
+                .mode(0o600)
+                .open(&path)?;
             file.lock()?;
             directory.ancestors().take(4).try_for_each(|path| File::open(path)?.sync_all())?;
             std::io::Result::Ok(file)
@@ -222,12 +229,42 @@ impl Journal {
         self.path.with_file_name(format!("{digest}.claim"))
     }
 
-    /// Returns once `stage` is durable.
+    /// Returns once `stage` is durable. A `Pending` line is followed by spaces, which its outcome
+    /// overwrites, so a full disk stops a command before it sends anything.
     pub fn write_stage<S: Serialize, O: Serialize>(&mut self, stage: Stage<S, O>) -> Result<()> {
+        let is_pending = matches!(stage, Stage::Pending(_));
         let (command, arguments) = (self.command.clone(), self.arguments.clone());
         let record = Record { command, arguments, recorded_at: get_wall_time(), stage };
         let line = format!("\n{}", serde_json::to_string(&record)?);
-        (self.file.write_all(line.as_bytes()).and_then(|()| self.file.sync_all()))
-            .with_context(|| format!("cannot write {}", self.path.display()))
+        let write_line = || {
+            let offset = std::fs::read(&self.path)?.trim_ascii_end().len() as u64;
+            if is_pending {
+                self.file.write_all_at(&vec![b' '; 2 * line.len() + OUTCOME_BYTES], offset)?;
+            }
+            self.file.write_all_at(line.as_bytes(), offset)?;
+            if !is_pending {
+                self.file.set_len(offset + line.len() as u64)?;
+            }
+            self.file.sync_all()
+        };
+        write_line().with_context(|| format!("cannot write {}", self.path.display()))
+    }
+
+    /// If the record stays `Pending`, the next equal command reports this outcome, at any age. So a
+    /// command without a key or a sequence, whose next one may be a new payment, fails instead.
+    pub fn write_execution<O: Serialize>(
+        &mut self,
+        height: BlockHeight,
+        outcome: O,
+        failure: Option<String>,
+    ) -> Result<()> {
+        match self.write_stage(Stage::<(), _>::Executed { height, outcome, failure }) {
+            Err(error) if self.idempotency_key.is_none() && !self.has_fixed_sequence => Err(error
+                .context(format!(
+                    "the funds moved at height {height}, but that is not recorded; repeat the same \
+                     command once the file is writable, which moves nothing"
+                ))),
+            _ => Ok(()),
+        }
     }
 }

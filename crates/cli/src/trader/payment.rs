@@ -54,11 +54,9 @@ impl PaymentStore for JournalStore {
 }
 
 impl JournalStore {
-    /// If this write fails, a repetition still finds the pending transaction's outcome.
-    fn record_execution(&mut self, success: FinalPayment, failure: Option<String>) {
+    fn record_execution(&mut self, success: FinalPayment, failure: Option<String>) -> Result<()> {
         let FinalPayment { transaction: FinalTransaction { height, effect }, digest } = success;
-        let stage = TransactionStage::Executed { height, outcome: (effect, digest), failure };
-        self.journal.write_stage(stage).ok();
+        self.journal.write_execution(height, (effect, digest), failure)
     }
 
     /// Returns the command's error. Every repetition of a mismatched payment fails too.
@@ -73,7 +71,8 @@ impl JournalStore {
                     return Ok(Error::msg(message)
                         .context("the nonce or deposit_sequence was already used"));
                 }
-                self.record_execution(success, Some(message.clone()));
+                // A repetition of the pending transaction finds the mismatch again.
+                self.record_execution(success, Some(message.clone())).ok();
                 return Ok(Error::msg(message));
             }
             (ClientError::TransactionFailed { error: cause, height }, _) => match cause {
@@ -145,7 +144,7 @@ pub async fn execute_payment(
                     "An earlier command has this deposit_sequence and reference; they pay once"
                 );
             }
-            store.record_execution(success, None);
+            store.record_execution(success, None)?;
             Ok(TransactionReport { transaction, digest })
         }
         Err(error) => Err(store.record_error(payment, error)?),

@@ -95,8 +95,7 @@ pub async fn unlock_once(
         ),
         Ok(ReceiptStatus::Settled) => {
             let height = pending.next_height;
-            // If this write fails, a repetition still finds the receipt of the pending request.
-            journal.write_stage(UnlockStage::Executed { height, outcome: (), failure: None }).ok();
+            journal.write_execution(height, (), None)?;
             Ok(height)
         }
         Ok(status) => {

@@ -1,6 +1,9 @@
 //! Commands that move funds are safe to repeat, and their defaults lose nothing.
 
-use std::{fs, process::Stdio};
+use std::{
+    fs,
+    process::{Command, Stdio},
+};
 
 use bexley_client::{ClientOptions, ReceiptStatus, Trader, get_wall_time, sign_request};
 use bexley_cluster::keys::load_signer;
@@ -162,6 +165,37 @@ fn repeats_a_deposit_after_the_owner_key_is_replaced() {
     test.assert_call_failure(&deposit, "the same command executed at height");
     assert_eq!(test.call(&named_deposit), first);
     assert_eq!(test.call(&format!("{named_deposit} --issuer-key new.key")), first);
+}
+
+#[test]
+fn a_success_is_reported_only_once_it_is_recorded() {
+    let test = start_with_account();
+    fs::remove_dir_all(test.get_path(".local")).unwrap();
+    let deposit = "account deposit --asset 0 --amount 5 --key alice.key";
+    let first = test.call(deposit);
+    edit_journals(&test, |records| records.truncate(1));
+    let run_with_size_limit = |byte_count: u64| {
+        let command = test.create_command(&format!("{deposit} --directory net"));
+        let script = format!("trap '' XFSZ; exec prlimit --fsize={byte_count} \"$@\"");
+        let output = (Command::new("sh").args(["-c", &script, "sh"]).arg(command.get_program()))
+            .args(command.get_args())
+            .current_dir(test.get_path(""))
+            .env("XDG_DATA_HOME", test.get_path(".local/share"))
+            .output()
+            .unwrap();
+        assert!(!output.status.success(), "{output:?}");
+        String::from_utf8(output.stderr).unwrap()
+    };
+    let pending_bytes = fs::metadata(&list_journals(&test)[0]).unwrap().len();
+    let message = run_with_size_limit(pending_bytes + 10);
+    assert!(message.contains("but that is not recorded"), "{message}");
+    assert_eq!(test.call(deposit), first);
+
+    // The file has space for a new payment, but not for its outcome.
+    fs::remove_dir_all(test.get_path(".local")).unwrap();
+    let message = run_with_size_limit(pending_bytes + 100);
+    assert!(message.contains("cannot write") && !message.contains("moved"), "{message}");
+    wait_for_balance(&test, 1005, 0);
 }
 
 #[test]
