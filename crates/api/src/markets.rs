@@ -189,16 +189,17 @@ impl Market {
 }
 
 impl PriceBands {
+    /// `auction_move_ppm` is 0 outside an auction.
     pub fn new(
         market: u16,
         sequence: u64,
         reference_ticks: Option<u64>,
         limits: Option<&MarketLimits>,
-        has_auction: bool,
+        auction_move_ppm: u32,
     ) -> Self {
         let create_band = |band_ppm: Option<u32>| {
             let (reference_ticks, band_ppm) = reference_ticks.zip(band_ppm)?;
-            let band_ppm = band_ppm.max(if has_auction { types::AUCTION_BAND_PPM } else { 0 });
+            let band_ppm = types::widen_band(band_ppm, auction_move_ppm);
             let get_edge = |side| Uint64(types::compute_band_edge(reference_ticks, band_ppm, side));
             Some(PriceBand {
                 min_sell_price_ticks: get_edge(types::Side::Sell),

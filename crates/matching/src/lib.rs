@@ -14,6 +14,6 @@ mod parallel;
 
 pub use engine::{
     AdmissionRule, EngineRestorer, LogBlockResult, MatchingEngine, PayloadResults, PayloadUsage,
-    RestoreError,
+    RestoreError, WorkLimits,
 };
 pub use feed_events::{BookEvent, CloseReason, OrderEvent, OrderEventKind, OrderId, QueueEvent};

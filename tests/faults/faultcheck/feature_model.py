@@ -103,8 +103,10 @@ class FeatureModel(MatchingModel):
 
     def fire_cancel_triggers(self) -> None:
         super().fire_cancel_triggers()
-        is_behind = self.settlement_height in self.states and self.is_settlement_behind()
+        is_known = self.settlement_height in self.states
+        is_behind = is_known and self.is_settlement_behind()
         for market in self.markets.values():
+            market.rules_version = self.get_ledger_state()["rules_version"] if is_known else 0
             market.start_block(self.log_time, is_settlement_behind=is_behind)
 
     def apply_block(self, block: Struct) -> None:

@@ -20,7 +20,7 @@ from .history import get_time_us
 from .protocol import SECOND_US
 from .workload import BASE_ATOMS_PER_LOT, QUOTE_ATOMS_PER_TICK_LOT, Workload
 
-# The manual does not say when a breaker's next window starts, so only an auction starts one here.
+# The model of rules version 4 ends a breaker's window only with an auction.
 AUCTION_RULES = {
     "duration_us": 1_500_000,
     "breaker": {"move_ppm": 20_000, "window_us": 3600 * SECOND_US},

@@ -12,6 +12,7 @@ from .protocol import SECOND_US, Fill
 
 PPM = 1_000_000
 STOP_SEARCH_COUNT = 16
+FIRST_RULES_VERSION_WITH_EXACT_STOPS = 5
 DIRECTIONS = ("Above", "Below")
 LISTING_RULES = {
     "duration_us": 60 * SECOND_US,
@@ -31,6 +32,7 @@ class FeatureOrder(Order):
     state: str = "Resting"
     trigger: Struct | None = None
     counted_lots: int = 0
+    is_auction_stop: bool = False
     partner: "FeatureOrder | None" = None
     max_value: int | None = None  # In ticks times lots.
 
@@ -70,22 +72,29 @@ class MarketModel(BookModel[FeatureOrder]):
         self.log_time = self.reference_ticks = 0
         self.auction_ends_at: int | None = None
         self.tripping_ticks: int | None = None
-        self.window_ticks = 0
+        self.rules_version = 0
+        # The prices around which the breaker's window lies. Version 4's model never ends one.
+        self.window_centers: list[int] = [0]
+        self.window_ends_at = 0
         self.pulling_sides: set[bool] = set()
-        self.is_retry_due = False
+        self.retrying_sides: list[bool] = []
         self.checked_directions: list[str] = []
         # (price_ticks, lots) by direction. An entry without lots only restarts counts.
         self.uncounted_volumes: dict[str, list[tuple[int, int]]] = defaultdict(list)
+
+    def has_old_rules(self) -> bool:
+        return self.rules_version < FIRST_RULES_VERSION_WITH_EXACT_STOPS
 
     def apply_change(self, name: str, value: object) -> None:
         """Apply one of `ControlModel.changes`."""
         if name == "stated_price_ticks":
             assert isinstance(value, int)
-            self.reference_ticks = self.window_ticks = value
+            self.reference_ticks, self.window_centers, self.window_ends_at = value, [value], 0
         elif name == "status":
             self.set_status(str(value))
         else:
             setattr(self, name, value)
+            self.window_ends_at *= name != "rules"
             if self.auction_ends_at:
                 ends_at = self.log_time + self.rules["duration_us"]
                 self.auction_ends_at = min(self.auction_ends_at, ends_at)
@@ -100,7 +109,9 @@ class MarketModel(BookModel[FeatureOrder]):
     def start_auction(self, tripping_ticks: int | None) -> None:
         if self.rules["duration_us"]:
             self.auction_ends_at = self.log_time + self.rules["duration_us"]
-            self.tripping_ticks = tripping_ticks
+            self.tripping_ticks, self.window_ends_at = tripping_ticks, 0
+            for order in self.orders:
+                order.is_auction_stop = False
             self.counts["auction by a breaker" if tripping_ticks else "auction at an opening"] += 1
 
     def is_in_auction(self) -> bool:
@@ -116,10 +127,16 @@ class MarketModel(BookModel[FeatureOrder]):
     def get_best_price(self, *, is_sell: bool) -> int | None:
         return next((order.price_ticks for order in self.list_side(is_sell=is_sell)), None)
 
+    def compute_auction_drift_ppm(self) -> int:
+        second_count = self.rules["duration_us"] // SECOND_US
+        drift_ppm = second_count * self.limits["drift_ppm_per_second"]
+        return PPM if self.has_old_rules() else int(min(drift_ppm, PPM))
+
     def get_band_edge(self, band_ppm: int | None, *, is_sell: bool) -> int:
         if band_ppm is None:
             return 0 if is_sell else 2**64
-        band_ppm = max(band_ppm, PPM) if self.auction_ends_at else band_ppm
+        if self.auction_ends_at:
+            band_ppm = max(band_ppm, min(band_ppm + self.compute_auction_drift_ppm(), PPM))
         return get_price_range(self.reference_ticks, band_ppm)[0 if is_sell else -1]
 
     def limit_price(self, order: FeatureOrder) -> int:
@@ -129,7 +146,14 @@ class MarketModel(BookModel[FeatureOrder]):
     def get_breaker_range(self) -> range:
         if not (breaker := self.rules["breaker"]):
             return range(2**64)
-        return get_price_range(self.window_ticks, breaker["move_ppm"])
+        has_window = self.has_old_rules() or self.log_time < self.window_ends_at
+        centers = self.window_centers if has_window else [self.reference_ticks]
+        low, high = (get_price_range(pick(centers), breaker["move_ppm"]) for pick in (min, max))
+        return range(low.start, high.stop)
+
+    def start_window(self, centers: list[int]) -> None:
+        if breaker := self.rules["breaker"]:
+            self.window_centers, self.window_ends_at = centers, self.log_time + breaker["window_us"]
 
     def is_fillable(self, taker: FeatureOrder) -> bool:
         liquidity_lots = 0
@@ -142,7 +166,9 @@ class MarketModel(BookModel[FeatureOrder]):
         return liquidity_lots >= taker.quantity_lots
 
     def prevent_self_trade(self, maker: FeatureOrder, taker: FeatureOrder) -> None:
-        mode = taker.self_trade_mode if maker.account == taker.account else "CancelTaker"
+        is_stop = taker.trigger and (taker.is_auction_stop or not self.auction_ends_at)
+        family_mode = "CancelMaker" if is_stop and not self.has_old_rules() else "CancelTaker"
+        mode = taker.self_trade_mode if maker.account == taker.account else family_mode
         maker.quantity_lots *= mode == "CancelTaker"
         taker.quantity_lots *= mode == "CancelMaker"
         self.counts["self-trade" if maker.account == taker.account else "family self-trade"] += 1
@@ -190,11 +216,14 @@ class MarketModel(BookModel[FeatureOrder]):
 
     def enter_order(self, order: FeatureOrder) -> None:
         """Match order if the market trades, and then rest or drop its remainder."""
-        if self.is_trading():
-            self.match_order(order)
+        was_trading = self.is_trading()
         is_limited = self.limit_price(order) != order.price_ticks
+        if was_trading:
+            self.match_order(order)
+        has_tripped = was_trading and not self.is_trading()
+        order.is_auction_stop = bool(order.trigger) and has_tripped and not self.has_old_rules()
         is_interrupted = order.time_in_force == "Ioc" and not self.is_trading()
-        must_wait = order.trigger and (is_limited or is_interrupted)
+        must_wait = order.trigger and (is_limited or is_interrupted or not was_trading)
         order.state = "Triggered" if must_wait else "Resting"
         if order.time_in_force == "Ioc" and order.quantity_lots and not must_wait:
             self.pull_reference(order)
@@ -218,7 +247,7 @@ class MarketModel(BookModel[FeatureOrder]):
         return sorted(stops, key=FeatureOrder.get_trigger_rank)
 
     def list_reached_stops(self, direction: str, price_ticks: int) -> list[FeatureOrder]:
-        stops = self.list_stops(direction)[:STOP_SEARCH_COUNT]
+        stops = self.list_stops(direction)[: STOP_SEARCH_COUNT if self.has_old_rules() else None]
         return [stop for stop in stops if is_reached(stop.trigger or {}, price_ticks)]
 
     def queue_volume(self, direction: str, price_ticks: int, lots: int) -> None:
@@ -263,34 +292,47 @@ class MarketModel(BookModel[FeatureOrder]):
             is_reached(trigger, price) for price, lots in volumes if lots
         )
 
+    def find_retrying_stop(self, *, is_sell: bool) -> FeatureOrder | None:
+        """Return the first triggered stop that can try again. A band admits one that can trade."""
+        stops = [
+            row
+            for row in self.orders
+            if row.state == "Triggered" and row.is_sell == is_sell
+            if (limit_ticks := self.limit_price(row)) == row.price_ticks
+            or self.list_crossing_orders(replace(row, price_ticks=limit_ticks))
+        ]
+        return min(stops, key=lambda row: row.price_ticks * (-1 if is_sell else 1), default=None)
+
     def fire_stops(self) -> None:
         """The queues take turns. A stop that rests can move the quotes to the next trigger."""
-        waiting = [row for row in self.orders if row.state == "Triggered" and self.is_retry_due]
         queues: list[tuple[str, Callable[[], FeatureOrder | None]]] = []
-        for is_sell in (False, True):
-            stops = [row for row in waiting if row.is_sell == is_sell]
-            stops.sort(key=lambda row: (row.trigger or {})["price_ticks"], reverse=is_sell)
-            queues.append(("a retry", partial(next, filter(self.is_open, stops), None)))
+        for is_sell in self.retrying_sides:
+            queues.append(("a retry", partial(self.find_retrying_stop, is_sell=is_sell)))
         for direction in DIRECTIONS:
             queues.append(("volume", partial(next, self.iterate_completed_stops(direction), None)))
         for direction in self.checked_directions:
             queues.append(("the reference price", partial(self.find_quoted_stop, direction)))
-        while queues and self.is_trading():
+        while queues:
             cause, take_stop = queue = queues.pop(0)
-            if stop := take_stop():
+            is_active = self.is_trading() or (cause == "volume" and not self.has_old_rules())
+            if is_active and (stop := take_stop()):
                 self.counts[f"stop fired by {cause}"] += 1
                 self.cancel_partner(stop)
                 self.orders.remove(stop)
                 self.enter_order(stop)
                 queues.append(queue)
 
-    def is_open(self, order: FeatureOrder) -> bool:
-        return order in self.orders
+    def schedule_retries(self) -> None:
+        sides = {row.is_sell for row in self.orders if row.state == "Triggered"}
+        self.retrying_sides = sorted(sides.union(self.retrying_sides))
 
     def find_drift_target(self) -> int:
         bid, ask = self.get_best_price(is_sell=False), self.get_best_price(is_sell=True)
         sides = self.pulling_sides | {
-            row.is_sell for row in self.orders if row.state == "Triggered"
+            row.is_sell
+            for row in self.orders
+            if row.state == "Triggered"
+            if self.has_old_rules() or self.limit_price(row) != row.price_ticks
         }
         targets = []
         for is_sell in sides:
@@ -302,10 +344,14 @@ class MarketModel(BookModel[FeatureOrder]):
         is_pulled = len(targets) == 1 and price_ticks == self.reference_ticks
         return targets[0] if is_pulled else price_ticks
 
-    def drift_reference(self) -> None:
+    def drift_reference(self, *, is_settlement_behind: bool) -> None:
         """A step out of the breaker's range trips it in the next second."""
+        if not self.has_old_rules() and self.log_time >= self.window_ends_at:
+            self.start_window([self.reference_ticks])
         if self.reference_ticks not in self.get_breaker_range():
             self.start_auction(self.reference_ticks)
+            return
+        if not self.has_old_rules() and (is_settlement_behind or not self.is_trading()):
             return
         price_ticks = self.reference_ticks
         prices = get_price_range(price_ticks, self.limits["drift_ppm_per_second"])
@@ -326,7 +372,8 @@ class MarketModel(BookModel[FeatureOrder]):
         self.orders = [order for order in self.orders if order.quantity_lots]
         return pairs
 
-    def end_auction(self) -> None:
+    def end_auction(self) -> int:
+        """Return the auction's price."""
         old_count, pairs = len(self.fills), self.pair_crossed_orders()
         price_ticks = (not pairs and self.tripping_ticks) or self.reference_ticks
         bid, ask = self.get_best_price(is_sell=False), self.get_best_price(is_sell=True)
@@ -335,12 +382,28 @@ class MarketModel(BookModel[FeatureOrder]):
             price_ticks = clamp_price(
                 price_ticks, *sorted(row.price_ticks for row in pairs[-1][:2])
             )
-        for index in range(old_count, len(self.fills)):
+        for index, (maker, taker, _) in enumerate(pairs, old_count):
             self.fills[index] = self.fills[index]._replace(price_ticks=price_ticks)
-            self.queue_fill(self.fills[index])
+            if not any(row.is_auction_stop and row.trigger for row in (maker, taker)):
+                self.queue_fill(self.fills[index])
             self.counts["auction fill"] += 1
-        self.reference_ticks, self.auction_ends_at = price_ticks, None
-        self.window_ticks = price_ticks
+        self.auction_ends_at = None
+        self.follow_auction_price(price_ticks)
+        return price_ticks
+
+    def follow_auction_price(self, price_ticks: int) -> None:
+        if self.has_old_rules():
+            self.reference_ticks, self.window_centers = price_ticks, [price_ticks]
+            return
+        ranges = (
+            get_price_range(self.reference_ticks, distance_ppm)
+            for distance_ppm in (self.compute_auction_drift_ppm(), PPM)
+        )
+        centers = [clamp_price(price_ticks, prices[0], prices[-1]) for prices in ranges]
+        self.reference_ticks = centers[0]
+        if centers[0] != centers[1]:
+            self.start_window(centers)
+        self.schedule_retries()
 
     def create_auction_view(self) -> Struct | None:
         """End a copy of the auction, to find its indicative price and volume."""
@@ -348,33 +411,37 @@ class MarketModel(BookModel[FeatureOrder]):
             return None
         market = MarketModel(Counter())
         market.orders, market.reference_ticks = deepcopy(self.orders), self.reference_ticks
-        market.end_auction()
+        market.rules_version, market.auction_ends_at = self.rules_version, self.auction_ends_at
+        clearing_ticks = market.end_auction()
         volume_lots = sum(fill.quantity_lots for fill in market.fills)
-        price_ticks = market.reference_ticks if volume_lots else None
+        price_ticks = clearing_ticks if volume_lots else None
         return {
             "ends_at": self.auction_ends_at,
             "price_ticks": price_ticks,
             "volume_lots": volume_lots,
         }
 
-    def start_second(self) -> None:
+    def start_second(self, *, is_settlement_behind: bool) -> None:
         if self.is_trading() or not self.rules["duration_us"]:
-            self.drift_reference()
+            self.drift_reference(is_settlement_behind=is_settlement_behind)
         self.pulling_sides.clear()
-        self.is_retry_due = True
+        self.schedule_retries()
         self.checked_directions = [
             key for key in DIRECTIONS if self.list_reached_stops(key, self.reference_ticks)
         ]
-        for direction in DIRECTIONS:
+        for direction in DIRECTIONS if self.is_trading() or self.has_old_rules() else ():
             if quote_ticks := self.get_best_price(is_sell=direction == "Above"):
                 self.queue_volume(direction, quote_ticks, 0)
 
     def start_block(self, log_time: int, *, is_settlement_behind: bool) -> None:
         is_new_second = log_time // SECOND_US > self.log_time // SECOND_US
+        if self.auction_ends_at and not self.has_old_rules():
+            max_counted_us = 0 if is_settlement_behind else SECOND_US
+            self.auction_ends_at += max(0, log_time - self.log_time - max_counted_us)
         self.log_time = log_time
         self.orders = [row for row in self.orders if (row.expires_at or log_time) >= log_time]
         if is_new_second:
-            self.start_second()
+            self.start_second(is_settlement_behind=is_settlement_behind)
         is_due = self.is_in_auction() and log_time >= (self.auction_ends_at or 0)
         if is_due and not is_settlement_behind:
             self.end_auction()
@@ -384,7 +451,7 @@ class MarketModel(BookModel[FeatureOrder]):
             self.fire_stops()
         if not is_settlement_behind or self.status != "Open":
             self.uncounted_volumes.clear()
-            self.checked_directions, self.is_retry_due = [], False
+            self.checked_directions, self.retrying_sides = [], []
 
     def compute_reserved(self, account: int, *, is_sell: bool) -> int:
         """Return lots for the sells, and ticks times lots for the buys."""

@@ -132,7 +132,16 @@ pub async fn get_price_bands(
     let ledger = state.get_ledger().await?;
     let limits = ledger.market_limits.get(usize::from(market));
     let has_auction = state.feeds.market_statuses.lock().auctions.contains_key(&MarketId(market));
-    Ok(Json(PriceBands::new(market, height.0, price_ticks, limits, has_auction)))
+    let mut auction_move_ppm = 0;
+    if let Some(limits) = limits.filter(|_| has_auction) {
+        let query =
+            NodeQuery::GetAuctionStatus { market: MarketId(market), min_log_height: height };
+        let status =
+            query_follower!(state, query, Response::AuctionStatus { status, .. } => status);
+        let (config, rules) = (ledger.rules_version.get_config(), status.and_then(|it| it.rules));
+        auction_move_ppm = bexley_types::compute_auction_move_ppm(config, limits, rules);
+    }
+    Ok(Json(PriceBands::new(market, height.0, price_ticks, limits, auction_move_ppm)))
 }
 
 #[derive(Deserialize, IntoParams)]

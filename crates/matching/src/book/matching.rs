@@ -4,7 +4,9 @@ use std::cell::Cell;
 
 use bexley_types::{ActionError, Fill, OrderEffect, SelfTradeMode, TimeInForce};
 
-use super::{MatchEvent, MatchPolicy, Order, OrderBooks, OrderSlot, Sweep, levels::Level};
+use super::{
+    MatchEvent, MatchPolicy, Order, OrderBooks, OrderSlot, Sweep, TradedVolume, levels::Level,
+};
 use crate::CloseReason;
 
 /// Counts the levels and orders that one check visits.
@@ -20,19 +22,24 @@ impl Scan {
     }
 }
 
-/// Returns how self-trade prevention separates the two orders, or `None` if they may trade. No account
-/// may cancel the orders of another in its family.
+/// Returns how self-trade prevention separates the two orders, or `None` if they may trade. Only a stop
+/// may cancel the order of another account in its family.
 #[inline(always)]
 pub(super) fn find_self_trade_mode(
     maker: &Order,
     taker: &Order,
     policy: &impl MatchPolicy,
 ) -> Option<SelfTradeMode> {
-    let is_own = maker.account == taker.account;
-    (policy.is_same_family(maker.account, taker.account)).then_some(if is_own {
-        taker.terms.self_trade_mode
-    } else {
-        SelfTradeMode::CancelTaker
+    policy.is_same_family(maker.account, taker.account).then(|| {
+        if maker.account == taker.account {
+            taker.terms.self_trade_mode
+        } else if policy.get_protocol_config().protects_stops_from_family
+            && (taker.is_held || policy.is_auction_stop(taker))
+        {
+            SelfTradeMode::CancelMaker
+        } else {
+            SelfTradeMode::CancelTaker
+        }
     })
 }
 
@@ -208,6 +215,10 @@ impl OrderBooks {
                         self.cancel_sibling(slot, policy, events);
                     }
                     let lots = self.fill_order(slot, taker, price_ticks, max_lots, events);
+                    if !self.held.is_empty() && !taker.is_held {
+                        let volume = TradedVolume { price_ticks, lots };
+                        self.record_traded_volume(taker.terms.market, volume, policy);
+                    }
                     max_tick_lots = max_tick_lots.map(|tick_lots| tick_lots - lots * price_ticks);
                     effect.filled_lots += lots;
                     sweep.fill_count += 1;
@@ -254,9 +265,6 @@ impl OrderBooks {
             quantity_lots,
         };
         let level_lots = self.store_fill(maker_slot, maker);
-        if !self.held.is_empty() && !taker.is_held {
-            self.record_traded_volume(maker.terms.market, &fill);
-        }
         events.push(MatchEvent::Filled { order: maker, fill, level_lots });
         quantity_lots
     }

@@ -15,6 +15,7 @@ mod order;
 mod prefetch;
 mod restore;
 mod slots;
+mod traded_volumes;
 mod uncross;
 mod undo;
 
@@ -29,13 +30,14 @@ pub(crate) use deferred_cancels::StatusKey;
 use deferred_cancels::{DeferredCancel, DeferredCancelKey};
 pub use events::MatchEvent;
 use held_orders::TriggerBounds;
-pub(crate) use held_orders::{FiringCause, HeldOrders, Hold, TradedVolume};
+pub(crate) use held_orders::{FiringCause, HeldOrders, Hold, InterruptedTurn};
 use levels::PriceLevels;
 pub(crate) use options::CheckedOptions;
 pub use order::{MatchPolicy, Order, Sweep};
 pub(crate) use order::{Placement, SignerId};
 pub(crate) use prefetch::{BookPrefetcher, OrderUse};
 pub(crate) use slots::{OrderSlots, SlotCursor, SlotEntry};
+pub(crate) use traded_volumes::{TradedVolume, TradedVolumes};
 pub(crate) use uncross::Clearing;
 use undo::BookChange;
 
@@ -206,6 +208,18 @@ impl OrderBooks {
     #[inline]
     pub(crate) fn find_best_price(&self, market: MarketId, side: Side) -> Option<u64> {
         self.levels.find_best_price(market, side)
+    }
+
+    /// Removes the first order of `side` if it is closed, and returns whether it was.
+    pub(crate) fn remove_closed_best_order(
+        &mut self,
+        (market, side): (MarketId, Side),
+        policy: &impl MatchPolicy,
+        events: &mut Vec<MatchEvent>,
+    ) -> bool {
+        let Some(slot) = self.iter_slots(market, side).next() else { return false };
+        let reason = self.find_close_reason(self.get_order(slot), policy);
+        reason.inspect(|reason| self.close_order(slot, *reason, events)).is_some()
     }
 
     /// It includes held orders.

@@ -4,12 +4,12 @@
 //! are ordered so that an account's claims never exceed what they are before or after the action.
 
 use bexley_types::{
-    ActionError, Fill, MarketId, OrderEffect, TriggerDirection, client_protocol::OrderStatus,
+    ActionError, MarketId, OrderEffect, TriggerDirection, client_protocol::OrderStatus,
 };
 
 use super::{
-    BookChange, MatchEvent, MatchPolicy, Order, OrderBooks, OrderSlot,
-    held_orders::{HeldOrders, Hold, TradedVolume},
+    BookChange, MatchEvent, MatchPolicy, Order, OrderBooks, OrderSlot, TradedVolume,
+    held_orders::{HeldOrders, Hold},
     slots::OrderSlots,
 };
 use crate::CloseReason;
@@ -22,6 +22,15 @@ pub struct CheckedOptions {
     pub replaced: Option<OrderSlot>,
     /// The limit on the sum of `price_ticks * quantity_lots` over the fills.
     pub max_tick_lots: Option<u64>,
+}
+
+/// What `fire_order` did.
+pub struct Firing {
+    pub fill_count: usize,
+    /// Whether the remainder is held because the sweep has reached its limit.
+    pub is_interrupted: bool,
+    /// The priority of the remainder, if it stays open.
+    pub priority: u64,
 }
 
 impl OrderBooks {
@@ -61,27 +70,34 @@ impl OrderBooks {
         Ok(effect)
     }
 
-    /// Matches a held order up to `limit_ticks`, and returns its fill count. If that is short of the
-    /// order's price, or if an `ioc` trips the breaker, the remainder stays held.
+    /// Matches a held order up to `limit_ticks`, or not at all without it. If that is short of the order's
+    /// price, or if an `ioc` trips the breaker, the remainder stays held.
     pub(crate) fn fire_order(
         &mut self,
         slot: OrderSlot,
-        limit_ticks: u64,
+        limit_ticks: Option<u64>,
         policy: &mut impl MatchPolicy,
         events: &mut Vec<MatchEvent>,
-    ) -> usize {
+    ) -> Firing {
         self.cancel_sibling(slot, policy, events);
         let hold = Hold { trigger: None, ..self.held.get_hold(self.get_order(slot)) };
         let (mut order, level_lots) = self.remove_order(slot);
         events.push(MatchEvent::Detached { order, level_lots });
-        let price_ticks = std::mem::replace(&mut order.terms.price_ticks, limit_ticks);
-        let mut effect = OrderEffect::default();
-        let reason = self.match_order(&mut order, None, &mut effect, policy, events);
+        let (price_ticks, mut effect) = (order.terms.price_ticks, OrderEffect::default());
+        let reason = limit_ticks.and_then(|limit_ticks| {
+            order.terms.price_ticks = limit_ticks;
+            self.match_order(&mut order, None, &mut effect, policy, events)
+        });
         order.terms.price_ticks = price_ticks;
+        let is_interrupted = reason == Some(CloseReason::SweepLimit)
+            && policy.get_protocol_config().resumes_interrupted_stops;
+        let priority = self.slots.get_next_priority();
         let unheld = Order { is_held: false, ..order };
         let awaits_auction =
             !unheld.can_rest() && policy.find_fill_prices(order.terms.market).is_none();
-        if reason.is_none() && (limit_ticks != price_ticks || awaits_auction) {
+        if is_interrupted
+            || (reason.is_none() && (limit_ticks != Some(price_ticks) || awaits_auction))
+        {
             self.hold_order(order, hold, events);
         } else {
             // A closed order keeps the flag, so that its record is not that of a repeated `ioc`.
@@ -90,7 +106,7 @@ impl OrderBooks {
                 reason => self.finish_order(order, reason, true, events),
             };
         }
-        effect.fill_count as usize
+        Firing { fill_count: effect.fill_count as usize, is_interrupted, priority }
     }
 
     /// Returns the held quantity.
@@ -117,14 +133,18 @@ impl OrderBooks {
 
     /// Queues a fill for the triggers that it reaches, and for those whose counts it restarts.
     #[inline(never)]
-    pub(super) fn record_traded_volume(&mut self, market: MarketId, fill: &Fill) {
-        let price_ticks = fill.price_ticks;
+    pub(super) fn record_traded_volume(
+        &mut self,
+        market: MarketId,
+        volume: TradedVolume,
+        policy: &impl MatchPolicy,
+    ) {
+        let config = policy.get_protocol_config();
         for queue in TriggerDirection::ALL.map(|direction| (market, direction)) {
-            if self.reaches_trigger(queue, price_ticks) {
-                let lots = fill.quantity_lots;
-                self.held.add_traded_volume(queue, TradedVolume { price_ticks, lots });
+            if self.reaches_trigger(queue, volume.price_ticks) {
+                self.held.add_traded_volume(queue, volume, config);
             } else if self.held.is_counting(queue) {
-                self.held.add_traded_volume(queue, TradedVolume { price_ticks, lots: 0 });
+                self.held.add_traded_volume(queue, TradedVolume { lots: 0, ..volume }, config);
             }
         }
     }

@@ -2,7 +2,7 @@
 
 use bexley_types::{
     AccountId, BlockHeight, BookGeneration, ClientOrderId, Ed25519PublicKey, MarketId, NewOrder,
-    OrderSession, PriceRange, Side, TimeInForce, Timestamp,
+    OrderSession, PriceRange, ProtocolConfig, RulesVersion, Side, TimeInForce, Timestamp,
     client_protocol::{OrderStatus, OrderView, QueuedOrder},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -162,6 +162,15 @@ impl Sweep {
 
 /// Limits matching. The defaults allow everything.
 pub trait MatchPolicy {
+    fn get_protocol_config(&self) -> &'static ProtocolConfig {
+        RulesVersion::NEWEST.get_config()
+    }
+
+    /// Returns whether a resting order is the stop that started its market's auction.
+    fn is_auction_stop(&self, _order: &Order) -> bool {
+        false
+    }
+
     /// Returns why a resting order must no longer match.
     fn find_close_reason(&self, _order: &Order) -> Option<CloseReason> {
         None

@@ -6,11 +6,13 @@
 use bexley_types::{MarketId, PriceRange, SelfTradeMode, Side};
 
 use super::{
-    MatchEvent, MatchPolicy, Order, OrderBooks, OrderSlot, matching::find_self_trade_mode,
+    MatchEvent, MatchPolicy, Order, OrderBooks, OrderSlot, TradedVolume,
+    matching::find_self_trade_mode,
 };
 use crate::CloseReason;
 
-/// A search ends here, with a price at which the orders so far can trade. It is a consensus rule.
+/// Without `uncrosses_in_one_block`, a search ends here, with a price at which the orders so far can
+/// trade. It is a consensus rule.
 const MAX_SEARCH_LENGTH: usize = 1 << 19;
 
 #[derive(Clone, Copy, Default)]
@@ -43,7 +45,8 @@ impl OrderBooks {
         let mut sides = [Side::Buy, Side::Sell].map(|side| self.iter_slots(market, side));
         let (mut clearing, mut heads) = (Clearing::default(), [None::<Order>; 2]);
         let mut is_consumed = [true; 2];
-        while clearing.visit_count < MAX_SEARCH_LENGTH {
+        let is_unlimited = policy.get_protocol_config().uncrosses_in_one_block;
+        while is_unlimited || clearing.visit_count < MAX_SEARCH_LENGTH {
             for index in (0..2).filter(|index| is_consumed[*index]) {
                 heads[index] = sides[index].next().map(|slot| *self.get_order(slot));
                 clearing.visit_count += 1;
@@ -106,6 +109,7 @@ impl OrderBooks {
         else {
             return false;
         };
+        let has_stop = orders.iter().any(|order| policy.is_auction_stop(order));
         let [bid, ask] = slots;
         let slots = if orders[0].priority < orders[1].priority { [bid, ask] } else { [ask, bid] };
         for slot in slots {
@@ -113,17 +117,20 @@ impl OrderBooks {
                 self.cancel_sibling(slot, policy, events);
             }
         }
-        self.fill_resting_orders(slots, price_ticks, events);
+        let lots = self.fill_resting_orders(slots, price_ticks, events);
+        if !self.held.is_empty() && !has_stop {
+            self.record_traded_volume(market, TradedVolume { price_ticks, lots }, policy);
+        }
         true
     }
 
-    /// `slots` are the maker's and the taker's.
+    /// `slots` are the maker's and the taker's. Returns the filled quantity.
     fn fill_resting_orders(
         &mut self,
         slots: [OrderSlot; 2],
         price_ticks: u64,
         events: &mut Vec<MatchEvent>,
-    ) {
+    ) -> u64 {
         let [maker, mut taker] = slots.map(|slot| *self.get_order(slot));
         let quantity_lots = maker.remaining_lots.min(taker.remaining_lots);
         // `Filled` takes the maker's debit from its reservation, and adds the taker's.
@@ -135,5 +142,6 @@ impl OrderBooks {
         self.fill_order(slots[0], &mut taker, price_ticks, quantity_lots, events);
         let level_lots = self.store_fill(slots[1], taker);
         events.push(MatchEvent::TakerFilled { order: taker, level_lots });
+        quantity_lots
     }
 }

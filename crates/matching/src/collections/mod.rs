@@ -2,6 +2,7 @@
 
 mod arena;
 mod forest;
+mod minimum_tree;
 mod retention_log;
 mod segmented_vector;
 mod sharded_table;
@@ -9,6 +10,7 @@ mod undo_log;
 
 pub use arena::Arena;
 pub use forest::{Forest, SearchStep, Tree};
+pub use minimum_tree::MinimumTree;
 pub use retention_log::{RecordHeader, RecordKey, RetentionLog};
 pub use segmented_vector::SegmentedVector;
 pub use sharded_table::ShardedTable;

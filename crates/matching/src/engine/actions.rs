@@ -207,8 +207,8 @@ impl MatchingEngine {
 
     fn cancel_all_orders(&mut self, account: AccountId, market: Option<MarketId>) -> ActionResult {
         market.map(|market| self.risk.find_market(market)).transpose()?;
-        Ok(self.cancel_older_orders((account, market)).unwrap_or_else(|| {
-            let count = self.close_all_orders((account, market), CloseReason::UserCancel);
+        Ok(self.cancel_older_orders((account, market))?.unwrap_or_else(|| {
+            let count = self.cancel_open_orders((account, market));
             ActionEffect::Cancelled { order_count: count as u32 }
         }))
     }
@@ -227,10 +227,14 @@ impl MatchingEngine {
         (account, id): (AccountId, ClientOrderId),
     ) -> Option<OrderSlot> {
         let slot = self.books.find_slot(account, id)?;
-        let Some(reason) = self.books.find_close_reason(self.books.get_order(slot), &self.risk)
-        else {
-            return Some(slot);
+        let order = self.books.get_order(slot);
+        let includes_halts = !self.halted_markets.is_empty()
+            && self.risk.ledger.get_protocol_config().frees_all_closed_orders;
+        let reason = match includes_halts {
+            true => self.find_close_reason(order),
+            false => self.books.find_close_reason(order, &self.risk),
         };
+        let Some(reason) = reason else { return Some(slot) };
         self.books.close_order(slot, reason, &mut self.events);
         None
     }

@@ -1,7 +1,7 @@
 //! Starts and ends call auctions. See `journal/auctions.md`.
 //!
-//! An auction ends at the start of a block, so no request falls between its price and its fills. If
-//! those span several blocks, the market takes no order meanwhile.
+//! An auction ends at the start of a block, so no request falls between its price and its fills.
+//! Before rules version 5 those can span several blocks, in which the market takes no order.
 
 use std::{collections::BTreeMap, sync::Mutex};
 
@@ -16,10 +16,10 @@ use super::{
 };
 use crate::book::{Clearing, MatchPolicy};
 
-/// A fill or a removal costs 1. It is a consensus rule, like the next.
-const MAX_UNCROSS_WORK_PER_BLOCK: usize = 32_768;
-/// The search for a price visits this many orders for the same cost.
+/// The search for a price visits this many orders for the cost of a fill. It is a consensus rule.
 const VISITS_PER_WORK_UNIT: usize = 8;
+/// The rest of a longer interval between two blocks is a stall of the log. It is a consensus rule.
+const MAX_COUNTED_INTERVAL_US: u64 = SECOND_US;
 /// It takes about as long as a read of a deep book.
 const MAX_REPEATED_SEARCH_LENGTH: usize = 4_096;
 
@@ -131,7 +131,9 @@ impl MatchingEngine {
         if !self.uses_auctions() {
             return;
         }
-        for market in self.iter_markets().filter(|market| self.books.has_orders(*market)) {
+        let includes_empty = self.risk.ledger.get_protocol_config().starts_windows_in_empty_markets;
+        for market in self.iter_markets().filter(|it| includes_empty || self.books.has_orders(*it))
+        {
             let phase = self.risk.compute_phase(market);
             match (phase, self.risk.get_reference_price(market)) {
                 (Phase::Limited { prices, .. }, Some(ticks)) if !prices.contains(ticks) => {
@@ -142,20 +144,45 @@ impl MatchingEngine {
         }
     }
 
+    /// Starts a block, `elapsed_us` after the previous one. The auctions' time is that in which orders
+    /// could enter.
+    pub(super) fn pause_auctions(&mut self, elapsed_us: u64, refuses_orders: bool) {
+        if self.has_pausing_auction() {
+            let max_counted_us = if refuses_orders { 0 } else { MAX_COUNTED_INTERVAL_US };
+            self.risk.phases.paused_us += elapsed_us.saturating_sub(max_counted_us);
+        }
+    }
+
+    fn has_pausing_auction(&self) -> bool {
+        self.risk.phases.get_first_deadline().is_some()
+            && self.risk.ledger.get_protocol_config().pauses_auctions_in_backlog
+    }
+
+    /// Returns when a block would end an auction, or is needed to show that the log has not stalled.
+    pub(super) fn get_auction_due_time(&self) -> Option<Timestamp> {
+        let block_time = self.risk.get_log_time().add_us(MAX_COUNTED_INTERVAL_US / 2);
+        let is_needed = self.has_pausing_auction() && Some(block_time) <= self.get_backlog_time();
+        self.get_uncross_time().into_iter().chain(is_needed.then_some(block_time)).min()
+    }
+
     /// Like any order, an uncross waits while settlement is behind.
     #[inline]
-    pub(super) fn get_uncross_time(&self) -> Option<Timestamp> {
+    fn get_uncross_time(&self) -> Option<Timestamp> {
         let (ends_at, _) = self.risk.phases.get_first_deadline()?;
         (Some(ends_at.max(self.risk.get_log_time())) <= self.get_backlog_time()).then_some(ends_at)
     }
 
     pub(super) fn end_due_auctions(&mut self) {
-        let mut budget = MAX_UNCROSS_WORK_PER_BLOCK;
+        let mut budget = self.risk.work_limits.max_uncross_work;
+        let is_atomic = self.risk.ledger.get_protocol_config().uncrosses_in_one_block;
         while budget > 0
             && self.get_uncross_time().is_some_and(|time| time <= self.risk.get_log_time())
         {
             let (_, market) = self.risk.phases.get_first_deadline().expect("an auction is due");
             budget = budget.saturating_sub(self.advance_uncross(market));
+            while is_atomic && self.risk.phases.find_auction(market).is_some() {
+                budget = budget.saturating_sub(self.advance_uncross(market));
+            }
         }
     }
 
@@ -188,27 +215,55 @@ impl MatchingEngine {
         )
     }
 
-    /// Without a fill, the new reference price is the breach's or the old one, within the quotes.
+    /// Without a fill, the auction's price is the breach's or the reference price, within the quotes.
     fn finish_auction(&mut self, market: MarketId, auction: Auction) {
-        let find_best_price = |side| self.risk.find_best_price(&self.books, market, side);
-        let quotes = PriceRange {
-            min_ticks: find_best_price(Side::Buy).unwrap_or(0),
-            max_ticks: find_best_price(Side::Sell).unwrap_or(u64::MAX),
+        let find_unfilled_price = || {
+            let find_best_price = |side| self.risk.find_best_price(&self.books, market, side);
+            let quotes = PriceRange {
+                min_ticks: find_best_price(Side::Buy).unwrap_or(0),
+                max_ticks: find_best_price(Side::Sell).unwrap_or(u64::MAX),
+            };
+            let price_ticks = auction.breach_ticks.or(self.risk.get_reference_price(market))?;
+            Some(quotes.clamp_price(price_ticks))
         };
-        let unfilled_ticks = auction.breach_ticks.or(self.risk.get_reference_price(market));
-        if let Some(price_ticks) =
-            auction.price_ticks.or(unfilled_ticks.map(|it| quotes.clamp_price(it)))
-        {
-            let reachable = (self.risk.get_firm_price(market))
-                .map_or(PriceRange::ALL, |ticks| PriceRange::around(ticks, AUCTION_BAND_PPM));
-            self.risk.reference_prices.set_firm_price(market, reachable.clamp_price(price_ticks));
-        }
+        let price_ticks = auction.price_ticks.or_else(find_unfilled_price);
         self.risk.phases.set_phase(market, Phase::Continuous);
+        price_ticks.inspect(|price_ticks| self.follow_auction_price(market, *price_ticks));
+        if self.risk.ledger.get_protocol_config().triggers_stops_without_trading {
+            self.schedule_retries(market);
+        }
+    }
+
+    /// If the reference price may not reach `price_ticks`, the breaker's next window spans both.
+    fn follow_auction_price(&mut self, market: MarketId, price_ticks: u64) {
+        let risk = &mut self.risk;
+        let previous_ticks = risk.get_firm_price(market);
+        let limit_move = |move_ppm| match previous_ticks {
+            Some(ticks) if move_ppm == 0 => ticks,
+            Some(ticks) => PriceRange::around(ticks, move_ppm).clamp_price(price_ticks),
+            None => price_ticks,
+        };
+        let [reference_ticks, breaker_ticks] =
+            [risk.compute_auction_move_ppm(market), AUCTION_BAND_PPM].map(limit_move);
+        risk.reference_prices.set_firm_price(market, reference_ticks);
+        if breaker_ticks != reference_ticks
+            && let Some(breaker) = risk.ledger.get_auction_rules(market).and_then(|it| it.breaker)
+        {
+            let [first, second] =
+                [reference_ticks, breaker_ticks].map(|it| PriceRange::around(it, breaker.move_ppm));
+            let prices = PriceRange {
+                min_ticks: first.min_ticks.min(second.min_ticks),
+                max_ticks: first.max_ticks.max(second.max_ticks),
+            };
+            let until = risk.get_log_time().add_us(breaker.window_us);
+            risk.phases.set_phase(market, Phase::Limited { prices, until });
+        }
     }
 
     /// Anyone can ask for it, so a long search runs only once in each second of log time.
     fn find_auction_view(&self, market: MarketId) -> Option<AuctionView> {
-        let Auction { ends_at, price_ticks, .. } = self.risk.phases.find_auction(market)?;
+        let auction @ Auction { ends_at, price_ticks, .. } =
+            self.risk.phases.find_auction(market)?;
         let mut searches = self.long_searches.0.lock().expect("a search does not panic");
         let key = (self.risk.get_log_time().0 / SECOND_US, market, ends_at);
         *searches = searches.split_off(&(key.0, MarketId(0), Timestamp(0)));
@@ -220,6 +275,7 @@ impl MatchingEngine {
             searches.insert(key, clearing);
         }
         let price_ticks = price_ticks.or(self.select_price(market, clearing));
+        let ends_at = self.risk.phases.get_end_time(auction);
         Some(AuctionView { ends_at, price_ticks, volume_lots: clearing.volume_lots })
     }
 

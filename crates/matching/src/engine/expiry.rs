@@ -9,9 +9,6 @@ use bexley_types::{AccountId, LedgerTime, MarketId, Timestamp};
 use super::{MatchingEngine, risk::PreTradeRisk, sessions::SessionKey};
 use crate::CloseReason;
 
-/// One to two milliseconds of work. It is a consensus rule: every node must use the same value.
-pub const MAX_EXPIRIES_PER_BLOCK: usize = 2_048;
-
 enum DueWork {
     Account(AccountId),
     Order(crate::book::OrderSlot),
@@ -23,7 +20,7 @@ enum DueWork {
 
 impl MatchingEngine {
     /// Returns the earliest log time at which an empty block would close the open batch, close or
-    /// fire an order, or end an auction. It may be in the past.
+    /// fire an order, or advance an auction. It may be in the past.
     pub fn get_next_due_time(&self) -> Option<Timestamp> {
         let expiry = self.books.get_first_expiry().map(|(time, _)| time.add_us(1));
         let trigger = self.risk.timers.get_first_trigger().map(|(time, _)| time.add_us(1));
@@ -31,7 +28,7 @@ impl MatchingEngine {
             self.risk.sessions.switches.get_first_trigger().map(|(time, _)| time.add_us(1));
         let backlog =
             (self.has_deferred_work() || self.has_due_triggers()).then(|| self.risk.get_log_time());
-        [self.get_batch_close_time(), expiry, trigger, switch, backlog, self.get_uncross_time()]
+        [self.get_batch_close_time(), expiry, trigger, switch, backlog, self.get_auction_due_time()]
             .into_iter()
             .flatten()
             .min()

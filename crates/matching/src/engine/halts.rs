@@ -12,7 +12,10 @@ use bexley_types::{
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::MatchingEngine;
-use crate::{CloseReason, book::Order};
+use crate::{
+    CloseReason,
+    book::{Order, OrderBooks},
+};
 
 pub type HaltCancels = BTreeMap<MarketId, HaltCancel>;
 
@@ -27,6 +30,11 @@ impl HaltCancel {
     pub fn contains_order(&self, order: &Order) -> bool {
         order.priority < self.first_open_priority
     }
+}
+
+fn defer_halted_orders(books: &mut OrderBooks, scope: (AccountId, Option<MarketId>)) {
+    books.retain_closed_statuses(scope, OrderStatus::Cancelled);
+    books.mark_orders_closed(scope, OrderStatus::Cancelled, Timestamp(0));
 }
 
 impl MatchingEngine {
@@ -101,8 +109,28 @@ impl MatchingEngine {
             let scope = (account, Some(market));
             let newest_slot = books.iter_account_slots(account, Some(market)).next();
             if newest_slot.is_some_and(|slot| cancel.contains_order(books.get_order(slot))) {
-                books.retain_closed_statuses(scope, OrderStatus::Cancelled);
-                books.mark_orders_closed(scope, OrderStatus::Cancelled, Timestamp(0));
+                defer_halted_orders(books, scope);
+            }
+        }
+    }
+
+    /// Like `adopt_halted_orders`, for the markets that are still halted.
+    pub(super) fn adopt_orders_of_halted_markets(&mut self, account: AccountId) {
+        if self.halted_markets.is_empty()
+            || !self.risk.ledger.get_protocol_config().frees_all_closed_orders
+        {
+            return;
+        }
+        let markets =
+            match (self.books.count_account_orders(account) as usize) < self.halted_markets.len() {
+                true => self.books.iter_account_markets(account).collect(),
+                false => self.halted_markets.clone(),
+            };
+        for market in markets {
+            if self.risk.get_market(market).status == MarketStatus::Halted
+                && self.books.has_open_orders(account, Some(market))
+            {
+                defer_halted_orders(&mut self.books, (account, Some(market)));
             }
         }
     }

@@ -34,6 +34,7 @@ mod stream_reads;
 mod timers;
 mod triggers;
 mod unlocks;
+mod work_limits;
 
 use bexley_ledger::{BlockError, Ledger};
 use bexley_types::{
@@ -51,6 +52,7 @@ use risk::PreTradeRisk;
 use sequencer::{Sequencer, SequencerContext};
 use sessions::RequestSession;
 use speculation::Savepoint;
+pub use work_limits::WorkLimits;
 
 use crate::{
     BookEvent,
@@ -192,20 +194,25 @@ impl MatchingEngine {
         self.close_overdue_batch(log_time);
         self.risk.template.log_time = log_time;
         self.post_trade.closed_orders.start_block(final_time, log_time);
+        let is_backlogged = Some(log_time) > self.get_backlog_time();
+        self.pause_auctions(log_time.get_us_since(final_time), is_backlogged);
         if is_first_block {
             self.schedule_closure_cancels();
             self.refresh_auctions(0);
         }
         if final_time.0 / SECOND_US != log_time.0 / SECOND_US {
-            let has_closed_orders = self.has_deferred_work();
             self.advance_breakers();
-            self.record_triggered_sides();
-            self.risk.advance_reference_prices(&self.books, has_closed_orders);
+            if is_backlogged && self.risk.ledger.get_protocol_config().pauses_reference_prices {
+                self.risk.unfilled_sides.clear();
+            } else {
+                self.record_triggered_sides();
+                self.risk.advance_reference_prices(&self.books, self.has_deferred_work());
+            }
             self.schedule_trigger_checks();
         }
         self.placement = Placement { log_height: header.height, index: 0 };
 
-        self.expiry_budget = expiry::MAX_EXPIRIES_PER_BLOCK;
+        self.expiry_budget = self.risk.work_limits.max_expiry_count;
         self.close_due_orders();
         self.report_elapsed_timers(final_time..log_time);
         self.end_due_auctions();

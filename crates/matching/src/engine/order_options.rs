@@ -81,7 +81,7 @@ impl MatchingEngine {
     /// Lowers `quantity_lots` to what `max_quote_atoms` can trade at the lowest possible price, so that
     /// the limits on quantities apply to that. Returns `max_quote_atoms` in ticks times lots.
     fn limit_quantity(
-        &self,
+        &mut self,
         terms: &mut NewOrder,
         max_quote_atoms: Amount,
     ) -> Result<u64, ActionError> {
@@ -89,7 +89,7 @@ impl MatchingEngine {
         self.risk.check_terms(market, price_ticks, 1)?;
         let atoms_per_tick_lot = self.risk.get_market(market).quote_atoms_per_tick_lot;
         let max_tick_lots = max_quote_atoms.0 / atoms_per_tick_lot;
-        let best_ticks = self.risk.find_best_price(&self.books, market, side.get_opposite());
+        let best_ticks = self.search_best_price(market, side.get_opposite())?;
         let first_ticks = match side {
             Side::Buy => best_ticks.map_or(price_ticks, |ticks| ticks.min(price_ticks)),
             Side::Sell => best_ticks.map_or(price_ticks, |ticks| ticks.max(price_ticks)),

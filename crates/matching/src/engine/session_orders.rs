@@ -1,7 +1,7 @@
 //! What sessions do to resting orders: a late cancel spares some, and a switch closes some.
 
 use bexley_types::{
-    AccountId, ActionEffect, MarketId, OwnerOperation, SettlementBlock,
+    AccountId, ActionEffect, ActionError, MarketId, OwnerOperation, SettlementBlock,
     client_protocol::{OrderPlacementView, SessionOrderView, SessionSwitchView, SessionsView},
 };
 
@@ -25,23 +25,34 @@ impl MatchingEngine {
     }
 
     /// Executes a late cancel-all that must spare an order.
-    /// After `None`, the caller cancels all: none is newer, or the block's budgets do not suffice.
+    /// After `None`, the caller cancels all: none is newer, or before rules version 5, the block's budgets
+    /// do not suffice.
     pub(super) fn cancel_older_orders(
         &mut self,
         (account, market): (AccountId, Option<MarketId>),
-    ) -> Option<ActionEffect> {
-        self.request_session.filter(|session| session.is_late && !session.is_resuming)?;
-        let rules_version = self.risk.ledger.get_rules_version();
-        let scan_limit = self.risk.scan_budget.get_scan_limit(rules_version, account);
+    ) -> Result<Option<ActionEffect>, ActionError> {
+        if !self.request_session.is_some_and(|session| session.is_late && !session.is_resuming) {
+            return Ok(None);
+        }
+        let (budget, rules_version) =
+            (&self.risk.scan_budget, self.risk.ledger.get_rules_version());
+        let is_exact = rules_version.get_config().spares_all_newer_orders;
+        let scan_limit = match is_exact && budget.has_account_budget(account) {
+            true => self.books.count_account_orders(account) as usize,
+            false => budget.get_scan_limit(rules_version, account),
+        };
         let slots = self.books.iter_account_slots(account, market).take(scan_limit + 1);
         let (newer_slots, slots): (Vec<_>, Vec<_>) = slots.partition(|it| self.is_newer_order(*it));
         let visit_count = newer_slots.len() + slots.len();
         self.events.push(MatchEvent::ScanFailed { account, visit_count });
+        if is_exact && visit_count > scan_limit {
+            return Err(ActionError::ScanLimitExceeded);
+        }
         if visit_count > scan_limit
             || newer_slots.is_empty()
-            || slots.len() > self.risk.get_sweep_limit().removal_count
+            || (!is_exact && slots.len() > self.risk.get_sweep_limit().removal_count)
         {
-            return None;
+            return Ok(None);
         }
         self.risk.record_sweep(Sweep { fill_count: 0, removal_count: slots.len() });
         let mut order_count = 0;
@@ -54,10 +65,10 @@ impl MatchingEngine {
         let is_open =
             |slot: &&OrderSlot| self.find_close_reason(self.books.get_order(**slot)).is_none();
         let spared_count = newer_slots.iter().filter(is_open).count() as u32;
-        Some(match spared_count > 0 && rules_version.get_config().has_resuming_cancels {
+        Ok(Some(match spared_count > 0 && rules_version.get_config().has_resuming_cancels {
             true => ActionEffect::CancelledOlder { order_count, spared_count },
             false => ActionEffect::Cancelled { order_count },
-        })
+        }))
     }
 
     /// Removes up to `budget` orders that the session's switch has closed, and returns the used

@@ -59,6 +59,9 @@ pub enum Section {
     BoundSessionMarks = 25,
     BoundSessionTriggers = 26,
     BoundFiredSwitches = 27,
+    InterruptedTurns = 32,
+    AuctionStops = 33,
+    AuctionPause = 34,
 }
 
 impl Section {
@@ -173,6 +176,9 @@ impl MatchingEngine {
                 encode_items(triggers.into_iter().filter(is_bound_entry)),
             ),
             (Section::BoundFiredSwitches, encode_items(fired.into_iter().filter(is_bound_entry))),
+            (Section::InterruptedTurns, encode_items(self.books.held.interrupted_turns.clone())),
+            (Section::AuctionStops, encode_items(risk.phases.capture_auction_stops())),
+            (Section::AuctionPause, encode_items(Some(risk.phases.paused_us).filter(|it| *it > 0))),
         ]
     }
 }

@@ -71,6 +71,8 @@ impl MatchingEngine {
             template,
             // Only settlement changes it.
             ledger: _,
+            // No block changes it.
+            work_limits: _,
             // Each action or block resets these.
             fill_capacity: _,
             scan_budget: _,

@@ -5,30 +5,62 @@ use bexley_types::{client_protocol::OrderStatus, *};
 
 use crate::{
     harness::*,
-    order_options::{create_exchange, create_stop, get_filled_lots, to_ioc},
+    order_options::{
+        create_exchange, create_exchange_with_rules, create_stop, get_filled_lots, to_ioc,
+    },
 };
 
-const DURATION_US: u64 = 5 * SECOND_US;
+pub const DURATION_US: u64 = 5 * SECOND_US;
 
-/// The reference price is 100, and the breaker permits 91 to 110.
-fn create_protected_exchange() -> Exchange {
-    let mut exchange = create_exchange();
+/// At the reference price 100, the breaker permits 91 to 110.
+pub fn protect_markets(exchange: &mut Exchange) {
     let breaker = Some(Breaker { move_ppm: 100_000, window_us: 60 * SECOND_US });
     let rules = Some(AuctionRules { duration_us: DURATION_US, breaker });
     exchange.commit_proposal(GovernanceOperation::SetAuctionRules { market: None, rules });
+}
+
+fn create_protected_exchange(rules_version: RulesVersion) -> Exchange {
+    let mut exchange = create_exchange_with_rules(rules_version);
+    protect_markets(&mut exchange);
     exchange
 }
 
-fn set_status(exchange: &mut Exchange, status: MarketStatus) {
+pub fn set_status(exchange: &mut Exchange, status: MarketStatus) {
     exchange.commit_proposal(GovernanceOperation::SetMarketStatus { market: MARKET, status });
 }
 
-fn create_auction() -> Exchange {
-    let mut exchange = create_protected_exchange();
-    [MarketStatus::CancelOnly, MarketStatus::Open]
-        .into_iter()
-        .for_each(|it| set_status(&mut exchange, it));
+pub fn start_auction(exchange: &mut Exchange) {
+    protect_markets(exchange);
+    set_status(exchange, MarketStatus::CancelOnly);
+    set_status(exchange, MarketStatus::Open);
+}
+
+/// Executes the blocks that the engine asks for before the auction's end, and returns the remaining time.
+pub fn approach_auction_end(exchange: &mut Exchange) -> u64 {
+    loop {
+        let auction = exchange.engine.get_auction_status(MARKET).unwrap().auction.unwrap();
+        let due_time = exchange.engine.get_next_due_time().unwrap();
+        let elapsed_us = due_time.get_us_since(exchange.get_log_time());
+        if due_time >= auction.ends_at {
+            return elapsed_us;
+        }
+        exchange.execute_block(elapsed_us, Vec::new());
+    }
+}
+
+pub fn end_auction(exchange: &mut Exchange) {
+    let elapsed_us = approach_auction_end(exchange);
+    exchange.execute_block(elapsed_us, Vec::new());
+}
+
+fn create_auction_with_rules(rules_version: RulesVersion) -> Exchange {
+    let mut exchange = create_exchange_with_rules(rules_version);
+    start_auction(&mut exchange);
     exchange
+}
+
+fn create_auction() -> Exchange {
+    create_auction_with_rules(RulesVersion::NEWEST)
 }
 
 fn find_auction(exchange: &Exchange, market: MarketId) -> Option<(Option<u64>, u64)> {
@@ -36,12 +68,12 @@ fn find_auction(exchange: &Exchange, market: MarketId) -> Option<(Option<u64>, u
     Some((auction.price_ticks, auction.volume_lots))
 }
 
-fn get_reference_price(exchange: &Exchange) -> Option<u64> {
+pub fn get_reference_price(exchange: &Exchange) -> Option<u64> {
     exchange.engine.get_order_book(MARKET, 0).unwrap().reference_price_ticks
 }
 
 /// Returns the price and the quantity of each fill of the last block.
-fn list_fills(exchange: &Exchange) -> Vec<(u64, u64)> {
+pub fn list_fills(exchange: &Exchange) -> Vec<(u64, u64)> {
     let fills = exchange.get_last_result().events.iter().filter_map(|event| match event {
         BookEvent::Filled { fill, .. } => Some((fill.price_ticks, fill.quantity_lots)),
         _ => None,
@@ -62,12 +94,11 @@ fn auction_trades_the_most_volume_at_one_price() {
     assert!(matches!(refusal, Err(ActionError::MarketInAuction { .. })), "{refusal:?}");
     exchange.restart_engine();
     assert_eq!(find_auction(&exchange, MARKET), Some((Some(104), 6)));
-    let ends_at = exchange.engine.get_next_due_time().unwrap();
-    exchange.execute_block(ends_at.get_us_since(exchange.get_log_time()), Vec::new());
+    end_auction(&mut exchange);
     assert_eq!(list_fills(&exchange), [(104, 3), (104, 1), (104, 2)]);
     assert_eq!(
         (find_auction(&exchange, MARKET), get_reference_price(&exchange)),
-        (None, Some(104))
+        (None, Some(102))
     );
     assert_eq!(exchange.get_claims(ALICE, QUOTE), (2 * 104 + 9 * 98, 6 * 104));
 }
@@ -84,7 +115,7 @@ fn pause_suspends_an_auction_and_its_end_starts_one() {
     exchange.restart_engine();
     exchange.advance_settlement(SECOND_US + 1, &[], 0);
     assert_eq!(find_auction(&exchange, MARKET), Some((Some(101), 3)));
-    exchange.execute_block(DURATION_US, Vec::new());
+    end_auction(&mut exchange);
     assert_eq!(list_fills(&exchange), [(101, 3)]);
 }
 
@@ -125,18 +156,20 @@ fn orders_that_cannot_trade_do_not_set_the_price() {
     exchange.submit_actions(AccountId(0), (0..9_000).map(|id| create_bid(id, 800, 1)));
     exchange.enter_order(ALICE, create_bid(1, 101, 5));
     exchange.enter_order(BOB, create_ask(1, 50, 5));
-    exchange.submit_action(AccountId(0), Action::CancelAll { market: None }).unwrap();
-    exchange.execute_block(DURATION_US, Vec::new());
+    let elapsed_us = approach_auction_end(&mut exchange);
+    let cancel = exchange.create_request(AccountId(0), vec![Action::CancelAll { market: None }]);
+    exchange.execute_block(0, vec![create_payload(vec![cancel])]);
+    exchange.execute_block(elapsed_us, Vec::new());
     assert_eq!(list_fills(&exchange), [(100, 5)]);
 }
 
 #[test]
-fn large_uncross_spans_blocks_at_one_price_and_takes_only_cancels() {
+fn large_uncross_of_rules_version_4_spans_blocks_and_takes_only_cancels() {
     const ORDER_COUNT: u64 = 40_000;
-    let mut exchange = create_auction();
+    let mut exchange = create_auction_with_rules(RulesVersion::V4);
     exchange.submit_actions(ALICE, (0..ORDER_COUNT).map(|id| create_bid(id, 104 + id % 3, 1)));
     exchange.enter_order(BOB, create_ask(1, 103, ORDER_COUNT));
-    exchange.execute_block(DURATION_US, Vec::new());
+    end_auction(&mut exchange);
     let mut fills = list_fills(&exchange);
     assert!(fills.len() < 32_768);
     exchange.restart_engine();
@@ -144,7 +177,7 @@ fn large_uncross_spans_blocks_at_one_price_and_takes_only_cancels() {
     fills.extend(list_fills(&exchange));
     assert!(fills == vec![(103, 1); ORDER_COUNT as usize]);
 
-    let mut exchange = create_auction();
+    let mut exchange = create_auction_with_rules(RulesVersion::V4);
     exchange.submit_actions(ALICE, (0..ORDER_COUNT).map(|id| create_bid(id, 104, 1)));
     exchange.enter_order(BOB, create_ask(1, 103, ORDER_COUNT));
     let actions = vec![create_ask(2, 1, 1).to_action(), create_cancel(1)];
@@ -158,7 +191,10 @@ fn large_uncross_spans_blocks_at_one_price_and_takes_only_cancels() {
 
 #[test]
 fn crash_trips_the_breaker_and_stops_fire_after_its_auction() {
-    let mut exchange = create_protected_exchange();
+    let mut exchange = create_protected_exchange(RulesVersion::NEWEST);
+    // The reference price can then halve within an auction.
+    let limits = MarketLimits { drift_ppm_per_second: 200_000, ..MarketLimits::DEFAULT };
+    exchange.commit_proposal(GovernanceOperation::SetMarketLimits { market: MARKET, limits });
     let public_key = exchange.chain.genesis.issuer.get_public_key();
     exchange
         .commit_command(ALICE, OwnerOperation::AddTradingKey(TradingKey::new(public_key, None)));
@@ -179,32 +215,32 @@ fn crash_trips_the_breaker_and_stops_fire_after_its_auction() {
     let error = ActionError::OutsidePriceBand { edge_ticks: 50 };
     assert_eq!(submit_with_key(&mut exchange, create_ask(2, 49, 1).to_action()), Err(error));
     submit_with_key(&mut exchange, create_ask(2, 72, 1).to_action()).unwrap();
-    exchange.execute_block(DURATION_US, Vec::new());
+    end_auction(&mut exchange);
     assert_eq!(list_fills(&exchange), [(70, 45), (70, 10)]);
     assert_eq!(exchange.get_order_status(ALICE, 1), Some(OrderStatus::Filled));
 }
 
 #[test]
 fn market_stop_that_trips_the_breaker_waits_for_the_auction() {
-    let mut exchange = create_protected_exchange();
-    exchange
-        .submit_action(
-            ALICE,
-            create_stop(TriggerDirection::Below, 95, to_ioc(create_ask(1, 1, 10))),
-        )
-        .unwrap();
-    exchange.submit_actions(BOB, [create_bid(1, 92, 14), create_bid(2, 20, 500)]);
-    exchange.enter_order(CAROL, create_ask(1, 92, 10));
-    // Each auction moves the reference price by at most a factor of two.
-    for expected_ticks in [50, 25, 20] {
-        assert_eq!(
-            (get_filled_lots(&exchange, ALICE, 1), find_auction(&exchange, MARKET)),
-            (4, Some((None, 0)))
-        );
-        exchange.execute_block(DURATION_US, Vec::new());
-        assert_eq!(get_reference_price(&exchange), Some(expected_ticks));
+    // An auction moves the breaker by at most a factor of two from the reference price.
+    for (rules_version, bid_ticks, reference_prices) in
+        [(RulesVersion::V4, 20, [50, 25, 20]), (RulesVersion::V5, 44, [98, 96, 94])]
+    {
+        let mut exchange = create_protected_exchange(rules_version);
+        let stop = create_stop(TriggerDirection::Below, 95, to_ioc(create_ask(1, 1, 10)));
+        exchange.submit_action(ALICE, stop).unwrap();
+        exchange.submit_actions(BOB, [create_bid(1, 92, 14), create_bid(2, bid_ticks, 500)]);
+        exchange.enter_order(CAROL, create_ask(1, 92, 10));
+        for expected_ticks in reference_prices {
+            assert_eq!(
+                (get_filled_lots(&exchange, ALICE, 1), find_auction(&exchange, MARKET)),
+                (4, Some((None, 0)))
+            );
+            end_auction(&mut exchange);
+            assert_eq!(get_reference_price(&exchange), Some(expected_ticks));
+        }
+        assert_eq!(get_filled_lots(&exchange, ALICE, 1), 10);
     }
-    assert_eq!(get_filled_lots(&exchange, ALICE, 1), 10);
 }
 
 #[test]

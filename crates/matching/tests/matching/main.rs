@@ -30,5 +30,7 @@ mod session_model;
 mod sessions;
 mod snapshots;
 mod speculation;
+mod stop_prices;
 mod subaccounts;
 mod work;
+mod work_limits;

@@ -7,8 +7,14 @@ use crate::{harness::*, order_events::list_closes};
 
 /// The reference price is 100.
 pub fn create_exchange() -> Exchange {
-    let mut exchange =
-        Exchange::with_config(|config| config.parameters.max_open_orders_per_account = 100_000);
+    create_exchange_with_rules(RulesVersion::NEWEST)
+}
+
+pub fn create_exchange_with_rules(rules_version: RulesVersion) -> Exchange {
+    let mut exchange = Exchange::with_config(|config| {
+        config.rules_version = rules_version;
+        config.parameters.max_open_orders_per_account = 1_000_000;
+    });
     exchange.commit_proposal(GovernanceOperation::SetReferencePrice {
         market: MARKET,
         price_ticks: 100,
@@ -204,7 +210,8 @@ fn many_stops_fire_within_a_budget_and_do_not_delay_another_market() {
         CAROL,
         markets.map(|(market, count)| NewOrder { market, ..create_ask(1, 90, count) }),
     );
-    assert_eq!(exchange.get_last_result().fill_count, 2 + 512);
+    // The two fills add to the budget what two stops need.
+    assert_eq!(exchange.get_last_result().fill_count, 2 + 512 + 2);
     assert_eq!(exchange.get_order_status(ALICE, 1), Some(OrderStatus::Filled));
     while exchange.engine.get_next_due_time().is_some() {
         exchange.restart_engine();

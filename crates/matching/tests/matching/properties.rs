@@ -5,8 +5,11 @@ use std::{
     fmt::Debug,
 };
 
-use bexley_matching::BookEvent;
-use bexley_types::{client_protocol::PriceLevelView, *};
+use bexley_matching::{BookEvent, WorkLimits, book::Sweep};
+use bexley_types::{
+    client_protocol::{OrderStatus, PriceLevelView},
+    *,
+};
 
 use crate::{harness::*, random_traffic::*, reference::*};
 
@@ -25,9 +28,26 @@ struct Comparison {
     feed_levels: BTreeMap<(MarketId, Side, u64), u64>,
     /// The variant names of the action results.
     observed_results: BTreeSet<String>,
+    /// The blocks whose events `feed_levels` has.
+    feed_block_count: usize,
+    has_small_limits: bool,
 }
 
 impl Comparison {
+    fn new(traffic: RandomTraffic, mutation: Option<Mutation>) -> Self {
+        let reference = Reference::new(traffic.exchange.chain.ledger.clone(), mutation);
+        let (feed_levels, observed_results, feed_block_count, has_small_limits) =
+            Default::default();
+        Self {
+            traffic,
+            reference,
+            feed_levels,
+            observed_results,
+            feed_block_count,
+            has_small_limits,
+        }
+    }
+
     fn run_seed(seed: u64, mutation: Option<Mutation>) -> Result<BTreeSet<String>, String> {
         let result = Self::run_traffic(RandomTraffic::new(seed), BLOCK_COUNT, mutation);
         result.map_err(|error| format!("seed {seed}, {error}"))
@@ -38,9 +58,7 @@ impl Comparison {
         block_count: usize,
         mutation: Option<Mutation>,
     ) -> Result<BTreeSet<String>, String> {
-        let reference = Reference::new(traffic.exchange.chain.ledger.clone(), mutation);
-        let (feed_levels, observed_results) = Default::default();
-        let mut comparison = Self { traffic, reference, feed_levels, observed_results };
+        let mut comparison = Self::new(traffic, mutation);
         for index in 0..block_count {
             comparison.traffic.execute_block();
             (comparison.compare_results())
@@ -52,9 +70,79 @@ impl Comparison {
         Ok(comparison.observed_results)
     }
 
+    /// The engine restarts before each block, which has the limits of one unit, apart from `edit_limits`.
+    fn execute_limited_block(
+        &mut self,
+        elapsed_us: u64,
+        payloads: Vec<LogPayload>,
+        edit_limits: impl FnOnce(&mut WorkLimits),
+    ) {
+        let mut limits = WorkLimits {
+            free_sweep_count: 1,
+            max_block_sweep: Sweep::default(),
+            max_expiry_count: 0,
+            max_deferred_removal_count: 1,
+            max_uncross_work: 1,
+            max_firing_work: 1,
+            firing_work_per_fill: 0,
+        };
+        edit_limits(&mut limits);
+        let exchange = &mut self.traffic.exchange;
+        if exchange.engine.has_due_triggers() && exchange.history.len().is_multiple_of(3) {
+            exchange.restart_engine();
+        }
+        exchange.engine.set_work_limits(limits);
+        exchange.execute_block(elapsed_us, payloads);
+    }
+
+    /// Executes empty blocks, which remove no closed order by themselves, until every due stop has fired.
+    fn finish_firing(&mut self) -> Result<(), String> {
+        while self.traffic.exchange.engine.has_due_triggers() {
+            let max_work = 1 + self.traffic.exchange.history.len() % 3;
+            self.execute_limited_block(0, Vec::new(), |limits| limits.max_firing_work = max_work);
+            self.observed_results.insert("DelayedFiring".to_owned());
+        }
+        self.compare_books()?;
+        self.compare_accounts()
+    }
+
+    /// Splits the next block into its step of time, its requests and its settlement. Auctions and stops,
+    /// which the reference executes at once, finish in between. Closed orders stay across many blocks.
+    fn compare_limited_blocks(&mut self) -> Result<(), String> {
+        let (elapsed_us, payloads) = self.traffic.create_block();
+        let (settlement, requests) = payloads.into_iter().partition(LogPayload::is_settlement);
+        let exchange = &mut self.traffic.exchange;
+        let expires_at = exchange.get_log_time().add_us(elapsed_us);
+        let probes = [BOB, ALICE]
+            .map(|it| Request { expires_at, ..exchange.create_request(it, vec![BACKLOG_PROBE]) });
+        self.execute_limited_block(elapsed_us, vec![create_payload(probes.into())], |it| {
+            it.max_firing_work = 0
+        });
+        self.compare_results()?;
+        (1..MARKET_COUNT)
+            .for_each(|_| self.execute_limited_block(0, Vec::new(), |it| it.max_firing_work = 0));
+        self.finish_firing()?;
+        // The reference cannot refuse the remainder of a request's sweep, which spans no blocks.
+        self.execute_limited_block(0, requests, |limits| {
+            (limits.max_block_sweep, limits.max_firing_work) =
+                (WorkLimits::default().max_block_sweep, 0);
+        });
+        self.compare_results()?;
+        self.finish_firing()?;
+        let max_expiry_count = self.traffic.exchange.history.len() % 2;
+        self.execute_limited_block(0, settlement, |limits| {
+            limits.max_expiry_count = max_expiry_count
+        });
+        self.compare_results()?;
+        self.compare_books()?;
+        self.compare_accounts()
+    }
+
     fn compare_results(&mut self) -> Result<(), String> {
         let (block, payloads, result) = self.traffic.exchange.history.last().unwrap();
-        self.reference.advance_time(block.get_header().timestamp);
+        let mut acks = result.list_results().into_iter().flatten().flatten();
+        let is_backlogged = acks.any(|ack| ack.results[0] == Err(ActionError::SettlementBacklog));
+        self.reference.advance_time(block.get_header().timestamp, is_backlogged);
         let mut steps: Vec<_> = payloads.iter().zip(result.list_results()).collect();
         steps.sort_by_key(|(payload, _)| payload.is_settlement());
         let mut acks = BTreeMap::new();
@@ -86,8 +174,14 @@ impl Comparison {
                 if is_probe && request.account == BOB {
                     self.reference.end_auctions();
                 }
+                // A fill that has reached only a closed stop also refuses new ones in its block.
+                let refusal = actual.ok().and_then(Result::err).filter(|error| {
+                    is_backlogged
+                        || (self.has_small_limits
+                            && matches!(error, ActionError::TriggerAlreadyReached { .. }))
+                });
                 let expected = (self.reference.check_key(request))
-                    .map(|()| self.reference.execute_request(request, is_backlogged));
+                    .map(|()| self.reference.execute_request(request, refusal));
                 compare_values(&format!("{request:?}"), &actual, &expected)?;
                 if is_probe && request.account == ALICE {
                     self.reference.fire_orders();
@@ -104,7 +198,9 @@ impl Comparison {
 
     fn compare_books(&mut self) -> Result<(), String> {
         let exchange = &self.traffic.exchange;
-        for event in &exchange.get_last_result().events {
+        let first_index = std::mem::replace(&mut self.feed_block_count, exchange.history.len());
+        for event in exchange.history[first_index..].iter().flat_map(|(.., result)| &result.events)
+        {
             if let BookEvent::LevelChanged { market, side, price_ticks, quantity_lots, .. } = *event
             {
                 self.feed_levels.insert((market, side, price_ticks), quantity_lots);
@@ -134,26 +230,41 @@ impl Comparison {
         compare_values("feed", &self.feed_levels, &expected_feed)
     }
 
-    fn compare_accounts(&self) -> Result<(), String> {
+    /// An order that awaits removal keeps its reservation and its pair, and its account's timer stays.
+    fn compare_accounts(&mut self) -> Result<(), String> {
+        let (engine, log_time) = (&self.traffic.exchange.engine, self.reference.log_time);
+        let is_pending =
+            self.has_small_limits && engine.get_next_due_time().is_some_and(|it| it <= log_time);
+        let mask_pair = |status| match status {
+            OrderStatus::Untriggered { trigger, .. } if is_pending => {
+                OrderStatus::Untriggered { trigger, oco_with: None }
+            }
+            status => status,
+        };
         for account in (0..ACCOUNT_COUNT).map(AccountId) {
-            let view = self.traffic.exchange.engine.get_trading_account(account).unwrap();
+            let view = engine.get_trading_account(account).unwrap();
             for funds in &view.funds {
                 let expected = self.reference.compute_claims(account, funds.asset);
-                compare_values("claims", (funds.reserved.0, funds.pending.0), expected)?;
+                let mut reserved_atoms = funds.reserved.0;
+                if is_pending && reserved_atoms > expected.0 {
+                    reserved_atoms = expected.0;
+                    self.observed_results.insert("DelayedRemoval".to_owned());
+                }
+                compare_values("claims", (reserved_atoms, funds.pending.0), expected)?;
             }
             let actual: BTreeMap<_, _> = (view.open_orders.iter())
-                .map(|view| (view.order.client_order_id, (view.resting_lots, view.status)))
+                .map(|view| {
+                    (view.order.client_order_id, (view.resting_lots, mask_pair(view.status)))
+                })
                 .collect();
             let expected = (self.reference.orders.iter().filter(|order| order.account == account))
                 .map(|order| {
-                    (
-                        order.terms.client_order_id,
-                        (order.terms.quantity_lots, self.reference.get_status(order)),
-                    )
+                    let status = mask_pair(self.reference.get_status(order));
+                    (order.terms.client_order_id, (order.terms.quantity_lots, status))
                 });
             compare_values("open orders", actual, expected.collect())?;
-            let expected = self.reference.triggers.get(&account).copied();
-            compare_values("trigger", view.cancel_all_trigger_at, expected)?;
+            let actual = view.cancel_all_trigger_at.filter(|time| !is_pending || *time >= log_time);
+            compare_values("trigger", actual, self.reference.triggers.get(&account).copied())?;
         }
         Ok(())
     }
@@ -208,6 +319,24 @@ fn engine_equals_reference_matcher_with_families_and_automatic_locks() {
         assert!(results.contains(name), "{results:?}");
     }
     assert!(seeds.any(|seed| Comparison::run_seed(seed, Some(Mutation::FamilyTrades)).is_err()));
+}
+
+#[test]
+fn engine_with_limits_of_a_few_units_equals_reference_matcher() {
+    let mut results = BTreeSet::new();
+    for seed in (0..40).chain(FIRST_FAMILY_SEED..FIRST_FAMILY_SEED + 20) {
+        let mut comparison = Comparison::new(RandomTraffic::new(seed), None);
+        comparison.traffic.execute_block();
+        comparison.compare_results().unwrap();
+        comparison.has_small_limits = true;
+        for index in 0..BLOCK_COUNT {
+            assert_eq!(comparison.compare_limited_blocks(), Ok(()), "seed {seed}, block {index}");
+        }
+        comparison.traffic.exchange.engine.set_work_limits(WorkLimits::default());
+        assert_eq!(comparison.compare_receipts(), Ok(()), "seed {seed}");
+        results.extend(comparison.observed_results);
+    }
+    assert!(results.contains("DelayedFiring") && results.contains("DelayedRemoval"), "{results:?}");
 }
 
 #[test]

@@ -95,11 +95,16 @@ impl RandomTraffic {
         }
     }
 
-    /// Executes one block of single-action requests, often after a settlement block.
     pub fn execute_block(&mut self) {
         if self.has_families && self.exchange.history.is_empty() {
             return self.create_family();
         }
+        let (elapsed_us, payloads) = self.create_block();
+        self.exchange.execute_block(elapsed_us, payloads);
+    }
+
+    /// Returns the time until the next block, and its single-action requests, often after a settlement block.
+    pub fn create_block(&mut self) -> (u64, Vec<LogPayload>) {
         let mut payloads = Vec::new();
         let mut elapsed_us = self.rng.random_range(0..4) * BLOCK_INTERVAL_US / 2;
         if self.rng.random_bool(0.4) {
@@ -157,7 +162,7 @@ impl RandomTraffic {
             requests.insert(index, Request { expires_at: log_time, ..probe });
         }
         payloads.push(create_payload(requests));
-        self.exchange.execute_block(elapsed_us, payloads);
+        (elapsed_us, payloads)
     }
 
     fn create_family(&mut self) {

@@ -51,6 +51,8 @@ pub struct ReferenceOrder {
     pub pair_id: u64,
     /// What remains of its `max_quote_atoms`.
     pub quote_atoms: Option<u64>,
+    /// Whether it is the stop that started its market's latest auction.
+    pub is_auction_stop: bool,
 }
 
 #[derive(Clone)]
@@ -109,18 +111,16 @@ impl Reference {
         }
     }
 
-    pub fn advance_time(&mut self, log_time: Timestamp) {
+    pub fn advance_time(&mut self, log_time: Timestamp, is_backlogged: bool) {
         let is_new_second = log_time.0 / SECOND_US != self.log_time.0 / SECOND_US;
-        self.log_time = log_time;
-        let held = self.orders.iter().filter(|order| is_new_second && order.hold.is_some());
-        let held: Vec<_> = held.cloned().collect();
-        for market in (0..self.prices.len() as u16).map(MarketId).filter(|_| is_new_second) {
-            if self.orders.iter().any(|order| order.terms.market == market) {
-                self.advance_breaker(market);
-            }
+        let elapsed_us = log_time.0 - self.log_time.0;
+        let counted_us = if is_backlogged { 0 } else { elapsed_us.min(SECOND_US) };
+        for phase in &mut self.phases {
+            phase.auction_end = phase.auction_end.map(|it| it.add_us(elapsed_us - counted_us));
         }
-        for order in held.iter().filter(|order| order.hold.unwrap().trigger.is_none()) {
-            self.prices[usize::from(order.terms.market.0)].unfilled_sides.push(order.terms.side);
+        self.log_time = log_time;
+        for market in (0..self.prices.len() as u16).map(MarketId).filter(|_| is_new_second) {
+            self.advance_breaker(market);
         }
         self.orders.retain(|order| match order.terms.time_in_force {
             TimeInForce::GoodTillTime { expires_at } => log_time <= expires_at,
@@ -136,16 +136,20 @@ impl Reference {
                     || !(is_own || self.mutation == Some(Mutation::SwitchCancelsAll))
             });
         }
+        if is_new_second {
+            self.record_pulls();
+        }
         for index in (0..self.prices.len()).filter(|_| is_new_second) {
             let market = MarketId(index as u16);
             let best_prices = [Side::Buy, Side::Sell]
                 .map(|side| Some(self.list_levels(market, side).first()?.price_ticks));
-            let best_prices = if self.is_continuous(market) { best_prices } else { [None; 2] };
+            let best_prices =
+                if self.is_trading(market) && !is_backlogged { best_prices } else { [None; 2] };
             let limits = self.ledger.get_market_limits(market).unwrap();
             self.prices[index].advance_second(best_prices, limits, log_time);
         }
         if is_new_second {
-            self.schedule_checks(&held);
+            self.schedule_checks();
         }
     }
 
@@ -215,8 +219,12 @@ impl Reference {
     }
 
     /// Executes a request of one action. It works on a copy, so that an error changes no order.
-    /// `Superseded` has the `floor` 0.
-    pub fn execute_request(&mut self, request: &Request, is_backlogged: bool) -> ActionResult {
+    /// `Superseded` has the `floor` 0. `refusal` is the engine's, for a limit that the reference lacks.
+    pub fn execute_request(
+        &mut self,
+        request: &Request,
+        refusal: Option<ActionError>,
+    ) -> ActionResult {
         let (account, action) = (request.account, request.actions[0]);
         self.header = request.get_session().map(|header| SessionHeader {
             session_id: bind_session_id(header.session_id, request.public_key),
@@ -229,9 +237,7 @@ impl Reference {
         {
             return Err(ActionError::Superseded { floor: 0 });
         }
-        if is_backlogged {
-            return Err(ActionError::SettlementBacklog);
-        }
+        refusal.map_or(Ok(()), Err)?;
         if matches!(
             action,
             Action::Unlock { .. } | Action::MoveLocked { .. } | Action::SuspendKey { .. }
@@ -411,6 +417,7 @@ impl Reference {
             hold: None,
             pair_id: self.order_count,
             quote_atoms: None,
+            is_auction_stop: false,
             account,
             terms,
             filled_lots: 0,
@@ -433,7 +440,7 @@ impl Reference {
         if !keeps_priority {
             self.check_terms(order.terms.market, price_ticks, quantity_lots, false)?;
             self.check_auction(&order.terms)?;
-            return self.match_order(order);
+            return self.match_order(ReferenceOrder { is_auction_stop: false, ..order });
         }
         self.check_funds(order.account, self.compute_payment(&order.terms))?;
         self.orders.insert(index, order);
@@ -490,7 +497,10 @@ impl Reference {
                 continue;
             }
             match taker.terms.self_trade_mode {
-                _ if self.orders[index].account != taker.account => is_cancelled = true,
+                _ if self.orders[index].account != taker.account => match taker.hold {
+                    Some(_) => _ = self.orders.remove(index),
+                    None => is_cancelled = true,
+                },
                 SelfTradeMode::CancelMaker => _ = self.orders.remove(index),
                 SelfTradeMode::CancelTaker => is_cancelled = true,
                 SelfTradeMode::CancelBoth => (_, is_cancelled) = (self.orders.remove(index), true),
@@ -585,7 +595,11 @@ impl Reference {
         self.orders[index].filled_lots += quantity_lots;
         self.orders.retain(|order| order.terms.quantity_lots > 0);
         self.cancel_sibling(&maker);
-        if taker.hold.is_none() || self.mutation == Some(Mutation::StopsCascade) {
+        let has_auction_stop = (maker.is_auction_stop || taker.is_auction_stop)
+            && !self.is_continuous(taker.terms.market);
+        if (taker.hold.is_none() && !has_auction_stop)
+            || self.mutation == Some(Mutation::StopsCascade)
+        {
             self.record_fill(taker.terms.market, (price_ticks, quantity_lots));
         }
     }

@@ -6,8 +6,8 @@ use crate::reference::{Mutation, Reference};
 
 #[derive(Clone, Copy, Default, PartialEq)]
 pub struct ReferencePhase {
-    /// The breaker's center and the end of its window.
-    pub window: Option<(u64, Timestamp)>,
+    /// The breaker's lowest and highest center, and the end of its window.
+    pub window: Option<([u64; 2], Timestamp)>,
     pub auction_end: Option<Timestamp>,
     breach_ticks: Option<u64>,
     awaits_reopening: bool,
@@ -27,15 +27,25 @@ impl Reference {
         phase.auction_end.is_none() && !phase.awaits_reopening
     }
 
+    pub fn is_trading(&self, market: MarketId) -> bool {
+        self.is_continuous(market) && self.check_terms(market, 1, 1, false).is_ok()
+    }
+
     /// Returns the lowest and the highest price that the breaker permits.
     pub fn find_breaker_prices(&self, market: MarketId) -> Option<[u64; 2]> {
         let move_ppm = self.ledger.get_auction_rules(market)?.breaker?.move_ppm;
         let window = self.phases[usize::from(market.0)].window.filter(|it| it.1 > self.log_time);
-        let center_ticks = window.map(|it| it.0).or(self.get_price(market))?;
-        Some([Side::Sell, Side::Buy].map(|side| compute_band_edge(center_ticks, move_ppm, side)))
+        let [low, high] = window.map(|it| it.0).or(self.get_price(market).map(|it| [it; 2]))?;
+        Some(
+            [(low, Side::Sell), (high, Side::Buy)]
+                .map(|(ticks, side)| compute_band_edge(ticks, move_ppm, side)),
+        )
     }
 
     pub fn start_auction(&mut self, market: MarketId, breach_ticks: Option<u64>) {
+        for order in self.orders.iter_mut().filter(|order| order.terms.market == market) {
+            order.is_auction_stop = false;
+        }
         let duration_us = self.ledger.get_auction_rules(market).map_or(0, |it| it.duration_us);
         let auction_end = Some(self.log_time.add_us(duration_us));
         *self.get_phase(market) =
@@ -48,7 +58,7 @@ impl Reference {
         (phase.window, phase.auction_end) = (None, phase.auction_end.map(|it| it.min(latest_end)));
     }
 
-    /// Precedes each second's step of the reference price of a market with an order.
+    /// Precedes each second's step of the reference price.
     pub fn advance_breaker(&mut self, market: MarketId) {
         let Some([min_ticks, max_ticks]) =
             self.find_breaker_prices(market).filter(|_| self.is_continuous(market))
@@ -58,8 +68,9 @@ impl Reference {
         let window_us = self.ledger.get_auction_rules(market).unwrap().breaker.unwrap().window_us;
         let (price_ticks, log_time) = (self.get_price(market).unwrap(), self.log_time);
         let window = &mut self.get_phase(market).window;
-        *window =
-            window.filter(|it| it.1 > log_time).or(Some((price_ticks, log_time.add_us(window_us))));
+        *window = window
+            .filter(|it| it.1 > log_time)
+            .or(Some(([price_ticks; 2], log_time.add_us(window_us))));
         if price_ticks < min_ticks || price_ticks > max_ticks {
             self.start_auction(market, None);
         }
@@ -82,7 +93,7 @@ impl Reference {
     pub fn check_auction(&self, terms: &NewOrder) -> Result<(), ActionError> {
         let is_immediate = matches!(terms.time_in_force, TimeInForce::Ioc | TimeInForce::Fok);
         match self.phases[usize::from(terms.market.0)].auction_end {
-            Some(ends_at) if is_immediate || ends_at <= self.log_time => {
+            Some(ends_at) if is_immediate => {
                 Err(ActionError::MarketInAuction { market: terms.market, ends_at })
             }
             _ => Ok(()),
@@ -106,6 +117,8 @@ impl Reference {
             if self.has_same_owner(maker.account, taker.account) {
                 let mode = if maker.account == taker.account {
                     taker.terms.self_trade_mode
+                } else if taker.is_auction_stop {
+                    SelfTradeMode::CancelMaker
                 } else {
                     SelfTradeMode::CancelTaker
                 };
@@ -172,11 +185,32 @@ impl Reference {
                 .map(|side| Some(self.list_levels(market, side).first()?.price_ticks));
             let unfilled_ticks = (phase.breach_ticks.or(self.get_price(market)))
                 .map(|ticks| ticks.clamp(bid.unwrap_or(0), ask.unwrap_or(u64::MAX)));
-            // Its prices are never a factor of two apart.
-            if let Some(price_ticks) = price_ticks.or(unfilled_ticks) {
-                self.prices[usize::from(market.0)].set_stated_price(price_ticks);
-            }
             *self.get_phase(market) = ReferencePhase::default();
+            price_ticks.or(unfilled_ticks).inspect(|ticks| self.follow_price(market, *ticks));
+            self.schedule_retries(market);
+        }
+    }
+
+    /// Its prices are never a factor of two apart.
+    fn follow_price(&mut self, market: MarketId, price_ticks: u64) {
+        let (rules, index) = (self.ledger.get_auction_rules(market), usize::from(market.0));
+        let drift_ppm = self.ledger.get_market_limits(market).unwrap().drift_ppm_per_second;
+        let move_ppm = drift_ppm * rules.map_or(0, |it| it.duration_us / SECOND_US) as u32;
+        let reference_ticks = match self.prices[index].get_firm_price(self.log_time) {
+            None => price_ticks,
+            Some(ticks) if move_ppm == 0 => ticks,
+            Some(ticks) => {
+                let [min, max] =
+                    [Side::Sell, Side::Buy].map(|it| compute_band_edge(ticks, move_ppm, it));
+                price_ticks.clamp(min, max)
+            }
+        };
+        self.prices[index].set_stated_price(reference_ticks);
+        if let Some(breaker) =
+            rules.and_then(|it| it.breaker).filter(|_| reference_ticks != price_ticks)
+        {
+            let centers = [reference_ticks.min(price_ticks), reference_ticks.max(price_ticks)];
+            self.phases[index].window = Some((centers, self.log_time.add_us(breaker.window_us)));
         }
     }
 }

@@ -1,5 +1,5 @@
 //! The reference matcher's stop orders, pairs, replacements and orders for a quote amount. It has no
-//! budget, which random traffic never reaches.
+//! limit on work.
 
 use std::collections::BTreeMap;
 
@@ -35,6 +35,10 @@ fn is_reached(trigger: Trigger, price_ticks: u64) -> bool {
 impl ReferenceOrder {
     fn get_trigger(&self) -> Option<Trigger> {
         self.hold?.trigger
+    }
+
+    fn is_triggered(&self) -> bool {
+        self.hold.is_some_and(|hold| hold.trigger.is_none())
     }
 }
 
@@ -145,7 +149,9 @@ impl Reference {
             .filter(|_| quotes.iter().flatten().all(|ticks| is_reached(trigger, *ticks)));
         let fills = self.due_causes.get(&(market, Cause::Fills(trigger.direction)));
         let prices = fills.into_iter().flatten().filter(|fill| fill.1 > 0).map(|fill| fill.0);
-        match prices.chain(reference).find(|ticks| is_reached(trigger, *ticks)) {
+        let furthest_ticks = (prices.filter(|ticks| is_reached(trigger, *ticks)))
+            .max_by_key(|ticks| ticks.abs_diff(trigger.price_ticks));
+        match furthest_ticks.or(reference.filter(|ticks| is_reached(trigger, *ticks))) {
             Some(price_ticks) => Err(ActionError::TriggerAlreadyReached { price_ticks }),
             None => Ok(()),
         }
@@ -205,13 +211,32 @@ impl Reference {
         (0..self.orders.len()).filter(|index| is_recovered(&self.orders[*index])).collect()
     }
 
-    /// Follows the step of the reference prices. `held` are the held orders before this block.
-    pub fn schedule_checks(&mut self, held: &[ReferenceOrder]) {
+    /// Precedes the step of the reference prices.
+    pub fn record_pulls(&mut self) {
+        for order in self.orders.clone().iter().filter(|it| it.is_triggered()) {
+            if self.limit_to_band(order) != order.terms {
+                self.prices[usize::from(order.terms.market.0)]
+                    .unfilled_sides
+                    .push(order.terms.side);
+            }
+        }
+    }
+
+    pub fn schedule_retries(&mut self, market: MarketId) {
+        for order in self.orders.iter().filter(|it| it.is_triggered() && it.terms.market == market)
+        {
+            self.due_causes.insert((market, Cause::Band(order.terms.side)), Vec::new());
+        }
+    }
+
+    /// Follows the step of the reference prices.
+    pub fn schedule_checks(&mut self) {
         for market in (0..self.prices.len() as u16).map(MarketId) {
             for (direction, side) in
                 [(TriggerDirection::Above, Side::Sell), (TriggerDirection::Below, Side::Buy)]
             {
                 if let Some(price_ticks) = self.find_best_price(market, side)
+                    && self.is_trading(market)
                     && (self.due_causes.contains_key(&(market, Cause::Fills(direction)))
                         || !self.list_recovered(market, direction, price_ticks).is_empty())
                 {
@@ -219,7 +244,7 @@ impl Reference {
                 }
             }
         }
-        for order in held {
+        for order in self.orders.iter().filter(|order| order.hold.is_some()) {
             let NewOrder { market, side, .. } = order.terms;
             let reference = self.prices[usize::from(market.0)].price_ticks;
             let cause = match order.get_trigger() {
@@ -245,16 +270,19 @@ impl Reference {
     }
 
     fn find_due_order(&mut self, key @ (market, cause): (MarketId, Cause)) -> Option<usize> {
-        self.check_terms(market, 1, 1, false).ok().filter(|()| self.is_continuous(market))?;
         match cause {
+            Cause::Band(_) | Cause::Quotes(_) if !self.is_trading(market) => None,
             Cause::Band(side) => {
                 let sign = if side == Side::Buy { 1 } else { -1 };
-                let (index, order) = (self.orders.iter().enumerate())
-                    .filter(|(_, it)| it.hold.is_some() && it.get_trigger().is_none())
+                let is_due = |order: &ReferenceOrder| {
+                    let limited = self.limit_to_band(order);
+                    limited == order.terms || self.find_maker(&limited).is_some()
+                };
+                (self.orders.iter().enumerate())
                     .filter(|(_, it)| (it.terms.market, it.terms.side) == (market, side))
-                    .min_by_key(|(_, it)| sign * it.terms.price_ticks as i64)?;
-                let limited = self.limit_to_band(order);
-                (limited == order.terms || self.find_maker(&limited).is_some()).then_some(index)
+                    .filter(|(_, it)| it.is_triggered() && is_due(it))
+                    .min_by_key(|(_, it)| sign * it.terms.price_ticks as i64)
+                    .map(|(index, _)| index)
             }
             Cause::Fills(direction) => loop {
                 let (price_ticks, lots) = *self.due_causes[&key].first()?;
@@ -267,8 +295,7 @@ impl Reference {
                     let order = &self.orders[index];
                     order.terms.quantity_lots - order.hold.unwrap().traded_lots
                 };
-                let candidates =
-                    self.list_reached(market, direction, price_ticks).into_iter().take(16);
+                let candidates = self.list_reached(market, direction, price_ticks).into_iter();
                 let nearest =
                     candidates.min_by_key(|it| count_missing_lots(*it).saturating_sub(lots));
                 let missing_lots = nearest.map(count_missing_lots);
@@ -319,7 +346,11 @@ impl Reference {
     fn fire_order(&mut self, index: usize) {
         let mut order = self.orders.remove(index);
         self.cancel_sibling(&order);
-        let price_ticks = order.terms.price_ticks;
+        let NewOrder { market, price_ticks, .. } = order.terms;
+        if !self.is_trading(market) {
+            order.hold.as_mut().unwrap().trigger = None;
+            return self.orders.push(order);
+        }
         order.terms = self.limit_to_band(&order);
         let (effect, is_open) = self.sweep_book(&mut order).unwrap();
         let awaits_auction = order.terms.time_in_force == TimeInForce::Ioc
@@ -329,7 +360,8 @@ impl Reference {
             order.hold.as_mut().unwrap().trigger = None;
             self.orders.push(order);
         } else if is_open {
-            self.keep_remainder(ReferenceOrder { hold: None, ..order }, effect);
+            let is_auction_stop = !self.is_continuous(market);
+            self.keep_remainder(ReferenceOrder { hold: None, is_auction_stop, ..order }, effect);
         }
     }
 }

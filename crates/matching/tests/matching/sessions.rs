@@ -128,7 +128,7 @@ fn a_fence_from_a_fast_clock_stops_no_later_order_of_another_session() {
 }
 
 #[test]
-fn a_late_cancel_all_spares_newer_orders_within_the_blocks_budget() {
+fn a_late_cancel_all_never_cancels_a_newer_order() {
     let mut exchange = Exchange::new();
     let (initial_engine, now) = (exchange.engine.clone(), exchange.get_log_time().0);
     exchange.submit_in_session(create_header(1, now), create_bids(0..500));
@@ -140,10 +140,19 @@ fn a_late_cancel_all_spares_newer_orders_within_the_blocks_budget() {
         [Ok(ActionEffect::CancelledOlder { order_count: 510, spared_count: 9_000 })]
     );
     assert_eq!(exchange.count_open_orders(), 9_000);
-    // Two searches use up the budget, and the third cancel must still leave no older order.
+    // Two searches use up the budget, so the third is refused.
     let results = exchange.submit_in_session(create_header(1, now + 1), [CANCEL_ALL; 3]);
     let spared = ActionEffect::CancelledOlder { order_count: 0, spared_count: 9_000 };
-    assert_eq!(results, [spared, spared, ActionEffect::Cancelled { order_count: 9_000 }].map(Ok));
+    assert_eq!(results, [Ok(spared), Ok(spared), Err(ActionError::ScanLimitExceeded)]);
+    // Another account's searches refuse nothing.
+    let fok = set_time_in_force(TimeInForce::Fok, create_ask(1, 1, 9_001)).to_action();
+    exchange.enter_order(BOB, create_bid(2, 1, 1));
+    let searches = exchange.create_request(BOB, vec![fok; 3]);
+    let cancel = exchange.sign_in_session(create_header(1, now + 1), &[CANCEL_ALL]);
+    assert_eq!(
+        exchange.submit_requests(vec![searches, cancel])[1].as_ref().unwrap().results,
+        [Ok(spared)]
+    );
     assert_reverts_change_nothing(initial_engine, &exchange, 2);
 }
 

@@ -8,7 +8,10 @@ use borsh::BorshDeserialize;
 
 use super::{RestoreError, create_error};
 use crate::{
-    book::{FiringCause, HeldOrders, MatchPolicy, OrderSlots, SlotEntry, StatusKey, TradedVolume},
+    book::{
+        FiringCause, HeldOrders, InterruptedTurn, MatchPolicy, OrderSlots, SlotEntry, StatusKey,
+        TradedVolume,
+    },
     collections::RetentionLog,
     engine::{
         MatchingEngine,
@@ -277,7 +280,18 @@ impl MatchingEngine {
             bodies.take_items::<(_, FiringCause, Vec<TradedVolume>)>(Section::DueTriggers)?
         {
             risk.find_market(market).map_err(create_error)?;
-            books.held.due_queues.insert((market, cause), volumes.into());
+            let queue = books.held.due_queues.entry((market, cause)).or_default();
+            volumes.into_iter().for_each(|volume| queue.push_volume(volume));
+        }
+        for (market, turn) in
+            bodies.take_items::<(_, InterruptedTurn)>(Section::InterruptedTurns)?
+        {
+            if !books.held.due_queues.contains_key(&(market, turn.cause)) {
+                return Err(create_error(format!(
+                    "the interrupted turn of market {market} has no queue"
+                )));
+            }
+            books.held.interrupted_turns.insert(market, turn);
         }
         books
             .earlier_statuses
@@ -289,6 +303,14 @@ impl MatchingEngine {
             risk.find_market(market).map_err(create_error)?;
             risk.phases.set_phase(market, phase);
         }
+        for (market, priority) in bodies.take_items(Section::AuctionStops)? {
+            if !risk.phases.set_auction_stop(market, priority) {
+                return Err(create_error(format!(
+                    "market {market} has an auction's stop, but no auction"
+                )));
+            }
+        }
+        risk.phases.paused_us = bodies.take_items(Section::AuctionPause)?.pop().unwrap_or(0);
         let mut markets = (0..risk.ledger.get_markets().len() as u16).map(MarketId);
         if let Some(market) =
             markets.find(|it| books.is_crossed(*it) && risk.find_fill_prices(*it).is_some())

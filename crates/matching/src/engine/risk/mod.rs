@@ -10,8 +10,8 @@ mod scan_budget;
 
 use bexley_ledger::Ledger;
 use bexley_types::{
-    AccountId, BatchHeader, LedgerTime, Market, MarketId, NewOrder, PriceRange, Timestamp,
-    prefetch_value,
+    AccountId, BatchHeader, LedgerTime, Market, MarketId, NewOrder, PriceRange, ProtocolConfig,
+    Timestamp, prefetch_value,
 };
 pub use checks::check_market_limits;
 use funds::{BalanceKey, Funds, compute_payment, get_paid_asset};
@@ -19,7 +19,9 @@ use order_limits::{ReferencePrices, UnfilledSides};
 use phases::Phases;
 use scan_budget::ScanBudget;
 
-use super::{halts::HaltCancels, removals::SweepBudget, sessions::Sessions, timers::Timers};
+use super::{
+    WorkLimits, halts::HaltCancels, removals::SweepBudget, sessions::Sessions, timers::Timers,
+};
 use crate::{
     CloseReason,
     book::{HeldOrders, MatchEvent, MatchPolicy, Order, OrderSlot, OrderSlots, Sweep},
@@ -37,6 +39,7 @@ pub struct PreTradeRisk {
     pub unfilled_sides: UnfilledSides,
     pub halt_cancels: HaltCancels,
     pub phases: Phases,
+    pub work_limits: WorkLimits,
     /// How many fills settlement has capacity for, at the start of the executing action. It is the
     /// only input that this stage takes from post-trade processing.
     pub fill_capacity: usize,
@@ -58,6 +61,7 @@ impl PreTradeRisk {
             unfilled_sides: UnfilledSides::new(),
             halt_cancels: HaltCancels::default(),
             phases: Phases::default(),
+            work_limits: WorkLimits::default(),
             fill_capacity: 0,
             scan_budget: ScanBudget::default(),
             sweep_budget: SweepBudget::default(),
@@ -202,6 +206,15 @@ impl PreTradeRisk {
 }
 
 impl MatchPolicy for PreTradeRisk {
+    fn get_protocol_config(&self) -> &'static ProtocolConfig {
+        self.ledger.get_protocol_config()
+    }
+
+    fn is_auction_stop(&self, order: &Order) -> bool {
+        (self.phases.find_auction(order.terms.market))
+            .is_some_and(|auction| auction.stop_priority == Some(order.priority))
+    }
+
     fn find_close_reason(&self, order: &Order) -> Option<CloseReason> {
         if self.halt_cancels.get(&order.terms.market).is_some_and(|it| it.contains_order(order)) {
             return Some(CloseReason::Halted);
@@ -227,7 +240,11 @@ impl MatchPolicy for PreTradeRisk {
     }
 
     fn get_sweep_limit(&self) -> Sweep {
-        self.sweep_budget.get_sweep_limit(self.ledger.get_rules_version(), self.fill_capacity)
+        self.sweep_budget.get_sweep_limit(
+            self.ledger.get_rules_version(),
+            &self.work_limits,
+            self.fill_capacity,
+        )
     }
 
     #[inline]
@@ -243,6 +260,6 @@ impl MatchPolicy for PreTradeRisk {
     }
 
     fn record_sweep(&mut self, sweep: Sweep) {
-        self.sweep_budget.record_sweep(sweep);
+        self.sweep_budget.record_sweep(sweep, &self.work_limits);
     }
 }

@@ -9,9 +9,9 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use bexley_ledger::KeyRole;
 use bexley_types::{
-    AUCTION_BAND_PPM, ActionError, Ed25519PublicKey, ExecutedTransaction, GovernanceOperation,
-    MarketId, MarketLimits, MarketStatus, NewOrder, SECOND_US, Side, Timestamp, Transaction,
-    compute_band_edge,
+    ActionError, Ed25519PublicKey, ExecutedTransaction, GovernanceOperation, MarketId,
+    MarketLimits, MarketStatus, NewOrder, SECOND_US, Side, Timestamp, Transaction,
+    compute_band_edge, widen_band,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -27,8 +27,8 @@ pub struct RequestKey<'a> {
 
 /// Anyone can make a market's first fill, so close quotes replace its price for this long.
 const PROVISIONAL_DURATION_US: u64 = 60 * SECOND_US;
-/// A side that starts with this many closed orders has no best price until they are removed. It is a
-/// consensus rule.
+/// Without `skips_all_closed_orders`, a side that starts with this many closed orders has no best price
+/// until they are removed. It is a consensus rule.
 const MAX_PRICE_SCAN_COUNT: usize = 256;
 const PREFETCH_MARKET_COUNT: usize = 32;
 
@@ -169,8 +169,9 @@ impl PreTradeRisk {
         if let Some(band_ppm) = band_ppm.filter(|_| !order.is_held)
             && let Some(reference_ticks) = self.get_reference_price(market)
         {
-            let min_band_ppm = self.phases.find_auction(market).map_or(0, |_| AUCTION_BAND_PPM);
-            let edge_ticks = compute_band_edge(reference_ticks, band_ppm.max(min_band_ppm), side);
+            let band_ppm = (self.phases.find_auction(market))
+                .map_or(band_ppm, |_| widen_band(band_ppm, self.compute_auction_move_ppm(market)));
+            let edge_ticks = compute_band_edge(reference_ticks, band_ppm, side);
             if is_past_price(side, price_ticks, edge_ticks) {
                 return Err(ActionError::OutsidePriceBand { edge_ticks });
             }
@@ -190,15 +191,28 @@ impl PreTradeRisk {
             .unwrap_or(price_ticks)
     }
 
-    /// From rules version 3, it ignores the orders that await removal.
+    /// From rules version 3, it ignores the orders that await removal. It visits each of those in front,
+    /// so a caller that runs more than once a second removes them first.
     pub fn find_best_price(&self, books: &OrderBooks, market: MarketId, side: Side) -> Option<u64> {
-        let counts_closed_orders = !self.ledger.get_protocol_config().isolates_closed_orders;
-        let is_halted = self.get_market(market).status == MarketStatus::Halted;
-        let is_open = |order| !is_halted && books.find_close_reason(order, self).is_none();
-        (books.iter_slots(market, side).take(MAX_PRICE_SCAN_COUNT))
+        let config = self.ledger.get_protocol_config();
+        if !config.isolates_closed_orders {
+            return books.find_best_price(market, side);
+        }
+        if self.get_market(market).status == MarketStatus::Halted {
+            return None;
+        }
+        let max_count =
+            if config.skips_all_closed_orders { usize::MAX } else { MAX_PRICE_SCAN_COUNT };
+        (books.iter_slots(market, side).take(max_count))
             .map(|slot| books.get_order(slot))
-            .find(|order| counts_closed_orders || is_open(order))
+            .find(|order| books.find_close_reason(order, self).is_none())
             .map(|order| order.terms.price_ticks)
+    }
+
+    /// Returns whether `market` is open, and in no auction.
+    pub fn is_trading(&self, market: MarketId) -> bool {
+        self.get_market(market).status == MarketStatus::Open
+            && self.phases.find_auction(market).is_none()
     }
 
     /// Takes one step in each market with an order, unless an auction may have crossed it. Without `has_closed_orders`, every resting order
@@ -206,10 +220,12 @@ impl PreTradeRisk {
     pub fn advance_reference_prices(&mut self, books: &OrderBooks, has_closed_orders: bool) {
         let unfilled_sides = std::mem::take(&mut self.unfilled_sides);
         let markets = (0..self.ledger.get_markets().len() as u16).map(MarketId);
+        let needs_trading = self.ledger.get_protocol_config().pauses_reference_prices;
         let markets: Vec<_> = markets
             .filter(|it| {
                 books.has_orders(*it) && self.phases.get_phase(*it).get_fill_prices().is_some()
             })
+            .filter(|it| !needs_trading || self.is_trading(*it))
             .collect();
         for (index, &market) in markets.iter().enumerate() {
             if has_closed_orders && index.is_multiple_of(PREFETCH_MARKET_COUNT) {

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use bexley_types::{ActionError, MarketId, PriceRange, TimeInForce, Timestamp};
+use bexley_types::{
+    ActionError, MarketId, PriceRange, TimeInForce, Timestamp, compute_auction_move_ppm,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use imbl::OrdSet;
 
@@ -26,11 +28,15 @@ pub enum Phase {
 
 #[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Auction {
+    /// In the time of `Phases::to_auction_time`.
     pub ends_at: Timestamp,
     /// The price that tripped the breaker.
     pub breach_ticks: Option<u64>,
     /// The clearing price, while the fills span several blocks.
     pub price_ticks: Option<u64>,
+    /// The priority of the stop that tripped the breaker. A snapshot has their list.
+    #[borsh(skip)]
+    pub stop_priority: Option<u64>,
 }
 
 /// A savepoint clones it in constant time.
@@ -40,6 +46,8 @@ pub struct Phases {
     phases: Arc<Vec<Phase>>,
     /// The `ends_at` of each auction.
     deadlines: OrdSet<(Timestamp, MarketId)>,
+    /// The log time in which auctions have stood still. One sum delays any number of them.
+    pub paused_us: u64,
 }
 
 impl Phase {
@@ -83,13 +91,38 @@ impl Phases {
         phases[index] = phase;
     }
 
+    fn to_auction_time(&self, log_time: Timestamp) -> Timestamp {
+        Timestamp(log_time.0.saturating_sub(self.paused_us))
+    }
+
+    /// Returns the log time at which `auction` ends, unless it stands still meanwhile.
+    pub fn get_end_time(&self, auction: Auction) -> Timestamp {
+        auction.ends_at.add_us(self.paused_us)
+    }
+
+    /// It is a log time, as are those of `iter_deadlines`.
     #[inline]
     pub fn get_first_deadline(&self) -> Option<(Timestamp, MarketId)> {
-        self.deadlines.get_min().copied()
+        self.deadlines.get_min().map(|(time, market)| (time.add_us(self.paused_us), *market))
     }
 
     pub fn iter_deadlines(&self) -> impl Iterator<Item = (Timestamp, MarketId)> {
-        self.deadlines.iter().copied()
+        self.deadlines.iter().map(|(time, market)| (time.add_us(self.paused_us), *market))
+    }
+
+    /// Returns `false`, and changes nothing, if `market` is in no auction.
+    pub fn set_auction_stop(&mut self, market: MarketId, priority: u64) -> bool {
+        let Some(auction) = self.find_auction(market) else { return false };
+        self.set_phase(
+            market,
+            Phase::Auction(Auction { stop_priority: Some(priority), ..auction }),
+        );
+        true
+    }
+
+    pub fn capture_auction_stops(&self) -> Vec<(MarketId, u64)> {
+        let find_stop = |(_, market)| Some((market, self.find_auction(market)?.stop_priority?));
+        self.iter_deadlines().filter_map(find_stop).collect()
     }
 
     pub fn capture_phases(&self) -> impl Iterator<Item = (MarketId, Phase)> + use<> {
@@ -115,18 +148,31 @@ impl PreTradeRisk {
         }
     }
 
-    /// A market that has lost its rules uncrosses in the next block.
+    /// A market that has lost its rules uncrosses in the next block. Returns an `Auction::ends_at`.
     pub fn compute_auction_end(&self, market: MarketId) -> Timestamp {
         let duration_us =
             self.ledger.get_auction_rules(market).map_or(0, |rules| rules.duration_us);
-        self.get_log_time().add_us(duration_us)
+        self.phases.to_auction_time(self.get_log_time()).add_us(duration_us)
+    }
+
+    /// Returns how far an auction of `market` may move its reference price.
+    pub fn compute_auction_move_ppm(&self, market: MarketId) -> u32 {
+        let (config, rules) =
+            (self.ledger.get_protocol_config(), self.ledger.get_auction_rules(market));
+        (self.ledger.get_market_limits(market))
+            .map_or(0, |limits| compute_auction_move_ppm(config, limits, rules))
     }
 
     pub fn start_auction(&mut self, market: MarketId, breach_ticks: Option<u64>) {
         let ends_at = self.compute_auction_end(market);
         self.phases.set_phase(
             market,
-            Phase::Auction(Auction { ends_at, breach_ticks, price_ticks: None }),
+            Phase::Auction(Auction {
+                ends_at,
+                breach_ticks,
+                price_ticks: None,
+                stop_priority: None,
+            }),
         );
     }
 
@@ -134,9 +180,13 @@ impl PreTradeRisk {
     #[inline]
     pub fn check_auction(&self, order: &Order) -> Result<(), ActionError> {
         let market = order.terms.market;
-        let Some(Auction { ends_at, .. }) = self.phases.find_auction(market) else { return Ok(()) };
+        let Some(auction) = self.phases.find_auction(market) else { return Ok(()) };
+        let ends_at = self.phases.get_end_time(auction);
+        let is_collecting = self.get_log_time() < ends_at
+            || (self.ledger.get_protocol_config().uncrosses_in_one_block
+                && auction.price_ticks.is_none());
         let is_immediate = matches!(order.terms.time_in_force, TimeInForce::Ioc | TimeInForce::Fok);
-        match order.is_held || (!is_immediate && self.get_log_time() < ends_at) {
+        match order.is_held || (!is_immediate && is_collecting) {
             true => Ok(()),
             false => Err(ActionError::MarketInAuction { market, ends_at }),
         }

@@ -25,14 +25,20 @@ impl ScanBudget {
     pub fn get_scan_limit(&self, rules_version: RulesVersion, account: AccountId) -> usize {
         let visit_count = self.visits_by_account.get(&account).copied().unwrap_or(0);
         if !rules_version.get_config().shares_scan_budget {
-            let has_budget = visit_count < MAX_FAILED_VISITS_PER_BLOCK;
-            return if has_budget { usize::MAX } else { SHORT_SCAN_LENGTH };
+            return if self.has_account_budget(account) { usize::MAX } else { SHORT_SCAN_LENGTH };
         }
         match (self.total_visit_count, visit_count) {
             (..MAX_FAILED_VISITS_PER_BLOCK, _) => MAX_FAILED_VISITS_PER_BLOCK,
             (_, 0) => MEDIUM_SCAN_LENGTH,
             _ => SHORT_SCAN_LENGTH,
         }
+    }
+
+    /// Returns whether `account` may start a search of its own orders. No other account can prevent that.
+    pub fn has_account_budget(&self, account: AccountId) -> bool {
+        self.visits_by_account
+            .get(&account)
+            .is_none_or(|count| *count < MAX_FAILED_VISITS_PER_BLOCK)
     }
 
     pub fn record_failed_scan(&mut self, account: AccountId, visit_count: usize) {
