@@ -2,15 +2,15 @@
 
 use std::sync::Arc;
 
-use bexley_consensus::count_failed_views;
+use bexley_consensus::{VoteRecord, count_failed_views};
 use bexley_types::{
-    Block, BlockHeader, BlockHeight, FinalizedBlock, MonotonicTime, Payload, Tier,
+    Block, BlockHeader, BlockHeight, FinalityProof, FinalizedBlock, MonotonicTime, Payload, Tier,
     client_protocol::Response,
 };
 
 use super::{
     Application, Chain, CommitSource, CompleteBlock, State, backlog::estimate_transit_us,
-    state::Lifecycle, sync::MAX_READY_LAG_US,
+    state::Lifecycle, sync::MAX_READY_LAG_US, voter::Voter,
 };
 use crate::{
     ProvenBlock,
@@ -90,6 +90,9 @@ impl<A: Application> Chain<A> {
             let is_voter = self.voter.is_voting()
                 && self.voter.get_committee().is_some_and(|it| it.get_epoch() == header.epoch);
             let is_trusted = is_in_vote_log || is_voter;
+            if is_trusted {
+                Self::log_proof(context, &finalized.proof);
+            }
             self.resumes_replay =
                 !self.history.append_block(context, application, &finalized, is_trusted);
             context.increment_counter(A::METRIC_NAMES.blocks, 1);
@@ -119,6 +122,7 @@ impl<A: Application> Chain<A> {
         let lag_us = self.synchronizer.compute_block_age_us(context, &self.state);
         if source == CommitSource::Network
             && self.state.lifecycle == Lifecycle::CatchingUp
+            && !self.backlog.is_restored(header.height)
             && self.backlog.get_final_height().0 <= header.height.0 + 1
             && lag_us <= MAX_READY_LAG_US + context.environment.config.clock_tolerance_us
         {
@@ -127,6 +131,27 @@ impl<A: Application> Chain<A> {
         let events = self.voter.handle_commit(context, &finalized);
         self.backlog.record_commit(finalized);
         self.handle_voter_events(context, application, events);
+    }
+
+    /// The next vote's sync covers these records, seconds before the block log's. They let the node commit
+    /// its logged blocks after a power loss.
+    fn log_proof(context: &mut Context<'_>, proof: &FinalityProof) {
+        let epoch = proof.certificate.epoch;
+        // The commit of the child logs the next header.
+        if let Some(child) = proof.descendants.first() {
+            Voter::<A>::append_record(context, epoch, VoteRecord::Header(child.clone().into()));
+        }
+        Voter::<A>::append_record(
+            context,
+            epoch,
+            VoteRecord::Certificate(proof.certificate.clone()),
+        );
+    }
+
+    /// Removes the blocks that the committed one has passed from the backlog.
+    pub(super) fn discard_passed_blocks(&mut self, context: &mut Context<'_>) {
+        self.stranded.add_blocks(context, &self.state, &self.backlog);
+        self.backlog.discard_stale_blocks(self.state.get_header());
     }
 
     /// Replaces the state, and replays whatever stored blocks follow `header`.
@@ -142,11 +167,11 @@ impl<A: Application> Chain<A> {
         self.run_commands(context, application, [], CommitSource::Replay);
         self.history.store_deferred_blocks(context, application);
         self.history.discard_deferred_blocks();
-        self.backlog.discard_stale_blocks(&header);
         self.synchronizer.restart_from_committed_block();
         self.state.committed = Block::from_header(header.clone());
         (self.state.committed_at, self.state.tip) = (context.now, None);
         self.state.lifecycle = Lifecycle::CatchingUp;
+        self.discard_passed_blocks(context);
         let install = Command::Install(Box::new((header, state)));
         self.run_commands(context, application, [install], CommitSource::Replay);
         self.capture_due_checkpoint(context, application, CommitSource::Replay);

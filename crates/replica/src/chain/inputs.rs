@@ -1,6 +1,7 @@
 //! Passes a chain's messages, completions and polls to its components, and acts on their events.
 
-use bexley_types::{FinalizedBlock, MonotonicTime, NodeKey, Vote};
+use bexley_consensus::VoteRecord;
+use bexley_types::{FinalizedBlock, MonotonicTime, NodeKey, Tier, Vote};
 
 use super::{
     Application, Chain, ChainCompletion,
@@ -27,6 +28,16 @@ impl<A: Application> Chain<A> {
         }
         let Self { state, backlog, voter, synchronizer, history, server, .. } = self;
         match message {
+            ChainMessage::Consensus { epoch, message }
+                if A::TIER == Tier::OrderLog && epoch < state.get_header().epoch =>
+            {
+                if let Some(committee) = application.get_committee(epoch)
+                    && committee.find_member(&sender).is_some()
+                    && server.admit_requests(context, &sender, 1)
+                {
+                    self.stranded.handle_message(context, state, &committee, sender, message);
+                }
+            }
             ChainMessage::Consensus { epoch, message } => {
                 let events = voter.handle_message(context, state, sender, epoch, message);
                 self.handle_voter_events(context, application, events);
@@ -180,6 +191,9 @@ impl<A: Application> Chain<A> {
                     self.checkpoints.reconsider_snapshots();
                 }
             }
+            ChainCompletion::StrandedBlocksStored(keys) => {
+                self.stranded.handle_stored_blocks(context, &keys);
+            }
             ChainCompletion::SnapshotsDeleted => {}
         }
     }
@@ -193,6 +207,7 @@ impl<A: Application> Chain<A> {
         if self.synchronizer.discard_untrusted_tip(application) {
             self.backlog.reset_final_height(self.get_height());
         }
+        self.stranded.poll(context, application, &self.history);
         self.history.poll_repair(context, &self.state, application);
         self.synchronizer.poll_continuation(context, &self.state, |height| {
             self.backlog.has_final_block(application, height)
@@ -296,6 +311,9 @@ impl<A: Application> Chain<A> {
                         received_at,
                         arrived_at,
                     });
+                }
+                VoterEvent::FinalizeVoteLogged(vote) => {
+                    self.backlog.add_record(epoch, &VoteRecord::Vote(vote));
                 }
                 VoterEvent::Finalized(certificate) => {
                     // A root has formed it, and requested no check.

@@ -6,6 +6,7 @@
 //! Invariants:
 //! - A block is committed only with a verified finality proof, on top of its parent.
 //! - A block and its payloads enter the vote log before this node's vote for it.
+//! - The vote log keeps a final block, and what proves it, until the block log or a snapshot covers it.
 //! - Nothing that a peer sends is trusted beyond what a certificate covers.
 
 mod application;
@@ -22,6 +23,7 @@ mod response_limit;
 mod server;
 mod stall_log;
 mod state;
+mod stranded;
 mod sync;
 #[cfg(test)]
 mod tests;
@@ -34,7 +36,7 @@ use bexley_consensus::Topology;
 use bexley_crypto::Committee;
 use bexley_types::{
     ArchiveNode, Block, BlockHeader, BlockHeight, BookGeneration, Digest, Epoch, FinalHeader,
-    MonotonicTime, NodeKey, RegionName, VoteCertificate,
+    FinalizedBlock, MonotonicTime, NodeKey, RegionName, VoteCertificate,
     client_protocol::{CallError, ChainStatus, EpochStart, Response},
 };
 pub(crate) use checkpoints::{SnapshotLoader, apply_checkpoint_suspension};
@@ -49,6 +51,7 @@ use self::{
     replay::Startup,
     server::Server,
     state::{ChainState, Lifecycle},
+    stranded::{BlockKey, StrandedBlocks},
     sync::{SpoolJob, Synchronizer, VerifiedBlocks},
     voter::Voter,
 };
@@ -76,6 +79,7 @@ pub(crate) enum ChainCompletion<A: Application> {
     SnapshotsReloaded(Box<Reload<A>>),
     BlocksRead(BlocksRead),
     BlocksInserted(BlocksInserted),
+    StrandedBlocksStored(Vec<BlockKey>),
     BlocksRelisted {
         has_new_blocks: bool,
     },
@@ -105,6 +109,7 @@ pub(crate) struct Chain<A: Application> {
     synchronizer: Synchronizer<A>,
     checkpoints: Checkpoints,
     history: History<A>,
+    stranded: StrandedBlocks<A>,
     server: Server<A>,
     /// The height of the last block that the executor has reported as finalized.
     executed_height: BlockHeight,
@@ -141,6 +146,7 @@ impl<A: Application> Chain<A> {
             synchronizer: Synchronizer::new(),
             checkpoints: Checkpoints::load(context, A::TIER, &config),
             history: History::new(),
+            stranded: StrandedBlocks::new(),
             server: Server::new(),
             executed_height: snapshot_height,
             resumes_replay: false,
@@ -174,6 +180,10 @@ impl<A: Application> Chain<A> {
         for complete in logged_blocks.filter_map(|pooled| pooled.get_logged_block()) {
             Voter::<A>::append_block(context, complete);
         }
+        for (epoch, record) in self.backlog.get_finality_records().iter_records() {
+            Voter::<A>::append_record(context, epoch, record);
+        }
+        self.stranded.reappend_records(context);
     }
 
     pub fn get_committed(&self) -> &Block {
@@ -332,6 +342,42 @@ impl<A: Application> Chain<A> {
     /// `certificate` is verified, and comes from outside consensus.
     pub fn record_finalization(&mut self, certificate: bexley_types::VoteCertificate) {
         self.backlog.record_finalization(&self.state, certificate);
+    }
+
+    /// Takes a final block whose proof this node has verified before. Those up to `final_height` follow.
+    pub fn add_verified_block(
+        &mut self,
+        context: &Context<'_>,
+        application: &A,
+        FinalizedBlock { block, proof, payloads }: &FinalizedBlock<A::Payload>,
+        final_height: BlockHeight,
+    ) {
+        let verified =
+            (ProvenBlock { block: block.clone(), proof: proof.clone() }, payloads.clone());
+        if self.backlog.add_final_block(
+            &self.state,
+            application,
+            context.environment.node_key,
+            &verified,
+        ) {
+            self.backlog.record_final_height(final_height);
+        }
+    }
+
+    pub fn read_block(
+        context: &Context<'_>,
+        height: BlockHeight,
+    ) -> Option<FinalizedBlock<A::Payload>> {
+        History::<A>::read_block(context, height)
+    }
+
+    pub fn read_header(context: &Context<'_>, height: BlockHeight) -> Option<BlockHeader> {
+        History::<A>::read_header(context, height)
+    }
+
+    /// See `Synchronizer::compute_block_age_us`.
+    pub fn compute_block_age_us(&self, context: &Context<'_>) -> u64 {
+        self.synchronizer.compute_block_age_us(context, &self.state)
     }
 
     pub fn get_voting_committee(&self) -> Option<&Arc<Committee>> {

@@ -50,6 +50,8 @@ impl<A: Application> Chain<A> {
         let height = self.get_height();
         tracing::info!(tier = ?A::TIER, %snapshot_height, %height, "replayed the stored blocks");
         records.into_iter().for_each(|record| self.restore_record(record));
+        self.discard_passed_blocks(context);
+        self.backlog.finish_restoration();
     }
 
     pub(super) fn replay_stored_blocks(&mut self, context: &mut Context<'_>, application: &mut A) {
@@ -128,12 +130,13 @@ impl<A: Application> Chain<A> {
 
     fn restore_record(&mut self, record: ChainRecord<A::Payload>) {
         match record {
-            ChainRecord::Consensus { epoch, record } => self.voter.restore_record(epoch, record),
+            ChainRecord::Consensus { epoch, record } => {
+                self.backlog.add_record(epoch, &record);
+                self.voter.restore_record(epoch, record);
+            }
             ChainRecord::FirstEpoch(epoch) => self.voter.restore_first_epoch(epoch),
             ChainRecord::Block { block, payloads } => {
-                if block.get_header().height > self.get_height() {
-                    self.backlog.add_logged_block(block, &payloads);
-                }
+                self.backlog.add_logged_block(block, &payloads)
             }
         }
     }

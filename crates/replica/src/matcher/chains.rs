@@ -3,11 +3,14 @@
 use std::{panic::resume_unwind, sync::Arc};
 
 use bexley_matching::MatchingEngine;
-use bexley_types::{BlockHeader, Epoch, LogPayload, NodeKey, ReceiptBatch, SettlementBlock};
+use bexley_types::{
+    BlockHeader, Epoch, LogPayload, MonotonicTime, NodeKey, ReceiptBatch, SettlementBlock,
+};
 use tracing::{Dispatch, dispatcher};
 
 use super::{
     application::OrderLogApplication,
+    embedded_blocks::EmbeddedBlockReader,
     freshness::{LedgerFreshness, SETTLEMENT_HALT_US, StallRecovery},
 };
 use crate::{
@@ -30,6 +33,7 @@ pub(super) struct Chains {
     /// The application of `order_log`.
     pub order_log_application: OrderLogApplication,
     stall_recovery: StallRecovery,
+    embedded_blocks: EmbeddedBlockReader,
 }
 
 impl Chains {
@@ -78,6 +82,7 @@ impl Chains {
             order_log,
             order_log_application,
             stall_recovery,
+            embedded_blocks: EmbeddedBlockReader::default(),
         })
     }
 
@@ -104,6 +109,7 @@ impl Chains {
             order_log,
             order_log_application,
             stall_recovery,
+            ..
         } = self;
         let executed = settlement_application.get_view().finalized_block.get_header();
         // A log that is ahead of the clocks does not show how long a stall has lasted.
@@ -119,6 +125,20 @@ impl Chains {
         let freshness = estimate
             .unwrap_or_else(|| LedgerFreshness::from_known_blocks(context, settlement, executed));
         order_log_application.set_ledger_freshness(freshness);
+    }
+
+    pub fn refill_settlement(&mut self, context: &mut Context<'_>) {
+        let Self { settlement, settlement_application, order_log, embedded_blocks, .. } = self;
+        embedded_blocks.poll(context, order_log, settlement, settlement_application);
+    }
+
+    /// Returns whether the validators have just finalized a block, which arrived after `min_time`.
+    pub fn has_settlement_advanced(&self, context: &Context<'_>, min_time: MonotonicTime) -> bool {
+        let (settlement, tolerance_us) =
+            (&self.settlement, context.environment.config.clock_tolerance_us);
+        settlement.get_committed_at() > min_time
+            && context.now.get_us_since(settlement.get_committed_at()) <= SETTLEMENT_HALT_US
+            && settlement.compute_block_age_us(context) <= SETTLEMENT_HALT_US + tolerance_us
     }
 
     /// A node that starts while the validators are down gets no recent settlement block. Its ledger is

@@ -1,7 +1,8 @@
 //! The handover from the active matcher set to the scheduled one.
 //!
 //! 1. Scheduled members that have caught up, and hold every block that the archives have not
-//!    confirmed, say so. With a quorum of them, the old set ends its log.
+//!    confirmed, say so. With a quorum of them, the old set ends its log, once another settlement
+//!    block is final. An ended log takes no cancel, and only the validators can start the next.
 //! 2. Scheduled members that durably hold the final state and every certificate say so.
 //! 3. With a quorum of them, the old members that hold the same sign the seal and submit it to the
 //!    ledger. Either set can then deliver the backlog.
@@ -49,6 +50,8 @@ type Reports = BTreeMap<NodeKey, (Digest, MonotonicTime)>;
 #[derive(Default)]
 pub(super) struct Handover {
     caught_up: Reports,
+    /// Since when only a settlement block has been missing for the end of the log.
+    prepared_at: Option<MonotonicTime>,
     ready_for_seal: Reports,
     seal_shares: BTreeMap<NodeKey, (Digest, BlsShare)>,
     /// The members that sent an invalid seal share. Each costs one search for it, in its epoch.
@@ -127,9 +130,11 @@ impl Handover {
                 MatcherMessage::CaughtUp { schedule_digest },
             );
         }
-        inputs.chains.order_log_application.get_view().unresolved_batch_count
+        let is_prepared = inputs.chains.order_log_application.get_view().unresolved_batch_count
             <= context.environment.config.max_seal_batch_count
-            && has_quorum(context.now, &self.caught_up, inputs.schedule, &inputs.schedule_digest)
+            && has_quorum(context.now, &self.caught_up, inputs.schedule, &inputs.schedule_digest);
+        self.prepared_at = is_prepared.then(|| self.prepared_at.unwrap_or(context.now));
+        self.prepared_at.is_some_and(|time| inputs.chains.has_settlement_advanced(context, time))
     }
 
     fn broadcast_message(

@@ -10,6 +10,7 @@ mod certifier;
 mod chains;
 mod disk_pressure;
 mod dissemination;
+mod embedded_blocks;
 mod freshness;
 mod handover;
 mod ingress;
@@ -141,6 +142,7 @@ impl Matcher {
         settlement.poll(context, settlement_application);
         self.handle_ledger_events(context);
         self.chains.fetch_missing_settlement(context);
+        self.chains.refill_settlement(context);
         self.chains.detect_settlement_halt(context);
         self.membership.poll(context, &mut self.chains, self.certifier.is_all_certified());
     }

@@ -1,10 +1,12 @@
 //! The blocks above the committed one: proposals, finality proofs, and the pulls of what they lack.
 
 mod fetch;
+mod finality;
 mod pool;
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use bexley_consensus::VoteRecord;
 use bexley_types::{
     Block, BlockHeader, BlockHeight, Digest, Epoch, FinalityProof, FinalizedBlock, MonotonicTime,
     NodeKey, Payload, SECOND_US, Tier, Vote, VoteCertificate,
@@ -13,12 +15,14 @@ use bexley_types::{
 use self::fetch::Fetcher;
 pub(super) use self::{
     fetch::{estimate_transit_us, has_bounded_overhead},
+    finality::{Finality, FinalityRecords},
     pool::{BlockPool, BranchError},
 };
 use super::{Application, Branch, CompleteBlock, state::ChainState, voter::Voter};
 use crate::{ProvenBlock, context::Context};
 
-/// Proofs further than this above the committed height are dropped; catch-up fetches them again.
+/// Proofs further than this above the committed height are dropped, unless commits stall without a
+/// nearer one. Catch-up fetches them again.
 const MAX_PROOF_DISTANCE: u64 = 512;
 /// A gap of more blocks than this is filled by catch-up rather than one parent at a time.
 const MAX_PARENT_FETCH_DISTANCE: u64 = 16;
@@ -31,6 +35,10 @@ fn can_follow(committed: &BlockHeader, epoch: Epoch) -> bool {
     epoch > committed.epoch || (epoch == committed.epoch && !committed.ends_epoch())
 }
 
+fn is_stalled(now: MonotonicTime, state: &ChainState) -> bool {
+    now.get_us_since(state.committed_at) >= CATCH_UP_STALL_US
+}
+
 fn is_distant(state: &ChainState, height: BlockHeight) -> bool {
     height.0.saturating_sub(state.get_height().0) > MAX_PROOF_DISTANCE
 }
@@ -41,9 +49,10 @@ pub(super) struct Backlog<A: Application> {
     proofs: BTreeMap<BlockHeight, (Digest, FinalityProof)>,
     /// The greatest height that is known to be final, with or without a proof here.
     final_height: BlockHeight,
-    /// The last one that was beyond `MAX_PROOF_DISTANCE`. Consensus reports it only once, and no peer
-    /// may have committed its block.
-    distant_finalization: Option<(BlockHeight, VoteCertificate)>,
+    /// Of the blocks above the committed one. No peer may have committed those.
+    finality: FinalityRecords,
+    /// The highest block that the vote log proved final at the start.
+    restored_height: BlockHeight,
     fetcher: Fetcher,
 }
 
@@ -53,13 +62,34 @@ impl<A: Application> Backlog<A> {
             pool: BlockPool::new(),
             proofs: BTreeMap::new(),
             final_height: BlockHeight(0),
-            distant_finalization: None,
+            finality: FinalityRecords::default(),
+            restored_height: BlockHeight(0),
             fetcher: Fetcher::default(),
         }
     }
 
     pub fn get_pool(&self) -> &BlockPool<A::Payload> {
         &self.pool
+    }
+
+    pub fn get_finality_records(&self) -> &FinalityRecords {
+        &self.finality
+    }
+
+    /// Takes a consensus record that this node has logged, now or before its start.
+    pub fn add_record(&mut self, epoch: Epoch, record: &VoteRecord) {
+        self.finality.add_record(epoch, record);
+    }
+
+    /// Follows the last record from before the start.
+    pub fn finish_restoration(&mut self) {
+        self.restored_height = self.finality.get_final_height();
+        self.pool.proven_height = self.restored_height;
+    }
+
+    /// Returns whether the block at `height` was final before the start, by the vote log alone.
+    pub fn is_restored(&self, height: BlockHeight) -> bool {
+        height <= self.restored_height
     }
 
     pub fn get_final_height(&self) -> BlockHeight {
@@ -166,8 +196,8 @@ impl<A: Application> Backlog<A> {
 
     pub fn record_finalization(&mut self, state: &ChainState, certificate: VoteCertificate) {
         if let Vote::Finalize(block) = certificate.vote {
-            self.distant_finalization =
-                is_distant(state, block.height).then(|| (block.height, certificate.clone()));
+            self.finality.record_reported(&certificate);
+            self.pool.proven_height = self.finality.get_final_height();
             let proof = FinalityProof { descendants: Vec::new(), certificate };
             // A matcher whose execution lags would otherwise evict these blocks, and download them again.
             if self.record_proof(state, block.height, block.digest, proof)
@@ -203,17 +233,36 @@ impl<A: Application> Backlog<A> {
         if is_distant(state, height) {
             return false;
         }
-        // The empty descendants of an epoch's last block share heights with the next epoch.
-        let known = self.proofs.get(&height);
-        if known.is_none_or(|(_, known_proof)| known_proof.certificate.epoch < epoch) {
+        if self.lacks_proof(height, epoch) {
             self.proofs.insert(height, (digest, proof));
         }
         true
     }
 
+    /// The empty descendants of an epoch's last block share heights with the next epoch.
+    fn lacks_proof(&self, height: BlockHeight, epoch: Epoch) -> bool {
+        self.proofs.get(&height).is_none_or(|(_, known)| known.certificate.epoch < epoch)
+    }
+
+    /// Adds the lowest proof of `finality`.
+    fn add_next_finalization(&mut self, now: MonotonicTime, state: &ChainState) {
+        if let Some((block, certificate)) = self.finality.find_next_certificate(state.get_header())
+            && self.lacks_proof(block.height, certificate.epoch)
+            && (!is_distant(state, block.height)
+                || (self.proofs.is_empty() && is_stalled(now, state)))
+        {
+            let proof = FinalityProof { descendants: Vec::new(), certificate: certificate.clone() };
+            self.proofs.insert(block.height, (block.digest, proof));
+            self.record_final_height(block.height);
+        }
+    }
+
     /// Drops the blocks and proofs that cannot descend from `committed`.
     pub fn discard_stale_blocks(&mut self, committed: &BlockHeader) {
         self.pool.discard_stale_blocks(committed);
+        self.finality.retain_records(|epoch, height| {
+            height > committed.height && can_follow(committed, epoch)
+        });
         self.proofs.retain(|height, (_, proof)| {
             *height > committed.height && can_follow(committed, proof.certificate.epoch)
         });
@@ -231,17 +280,12 @@ impl<A: Application> Backlog<A> {
         state: &ChainState,
         application: &A,
     ) -> Option<CompleteBlock<A::Payload>> {
-        if let Some((_, certificate)) =
-            self.distant_finalization.take_if(|(height, _)| !is_distant(state, *height))
-        {
-            self.record_finalization(state, certificate);
-        }
+        self.add_next_finalization(now, state);
         let next_height = state.get_height().next();
         loop {
             let (&height, (digest, proof)) = self.proofs.first_key_value()?;
             let Some(pooled) = self.pool.get_block_mut(digest) else {
-                let is_stalled = now.get_us_since(state.committed_at) >= CATCH_UP_STALL_US;
-                if is_stalled || height.0 - next_height.0 <= MAX_PARENT_FETCH_DISTANCE {
+                if is_stalled(now, state) || height.0 - next_height.0 <= MAX_PARENT_FETCH_DISTANCE {
                     self.fetcher.require_block(*digest);
                 }
                 return None;

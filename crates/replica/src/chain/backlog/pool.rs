@@ -9,7 +9,7 @@ use bexley_types::{Block, BlockHeader, BlockHeight, Digest, FinalizedBlock, Node
 
 use crate::chain::{Branch, CompleteBlock};
 
-/// The limit on proposals that are neither in the vote log nor known to be final.
+/// The limit on proposals that are not in the vote log, and not known to be notarized or final.
 const MAX_EVICTABLE_BLOCK_COUNT: usize = 32;
 /// Committed blocks stay in memory, up to these limits, for peers that lack one payload.
 const MAX_RECENT_BLOCK_COUNT: usize = 64;
@@ -27,6 +27,8 @@ pub(in crate::chain) struct PooledBlock<P> {
     /// may hold a final block's only copies, and a payload can fail its check until a node catches up.
     logged_payloads: Option<Vec<P>>,
     pub is_final: bool,
+    /// Whether a vote or a proposal of this node has needed it as an ancestor.
+    is_ancestor: bool,
 }
 
 impl<P: Payload> PooledBlock<P> {
@@ -71,6 +73,9 @@ pub(in crate::chain) struct BlockPool<P> {
     /// hundreds of blocks, so no operation on a payload visits them all.
     slots: BTreeSet<(Digest, Digest)>,
     recent: VecDeque<(Arc<FinalizedBlock<P>>, usize)>,
+    /// The height of the highest finalization that this node holds. A lagging node obtains the blocks
+    /// up to it in commit order, and so need not keep them. It must hold all later ancestors to vote.
+    pub proven_height: BlockHeight,
 }
 
 fn iter_slots(block: &Block) -> impl Iterator<Item = (Digest, Digest)> {
@@ -88,7 +93,12 @@ fn iter_block_digests(
 
 impl<P: Payload> BlockPool<P> {
     pub fn new() -> Self {
-        Self { blocks: BTreeMap::new(), slots: BTreeSet::new(), recent: VecDeque::new() }
+        Self {
+            blocks: BTreeMap::new(),
+            slots: BTreeSet::new(),
+            recent: VecDeque::new(),
+            proven_height: BlockHeight(0),
+        }
     }
 
     pub fn get_block(&self, digest: &Digest) -> Option<&PooledBlock<P>> {
@@ -121,6 +131,7 @@ impl<P: Payload> BlockPool<P> {
             holder: None,
             logged_payloads: None,
             is_final: false,
+            is_ancestor: false,
         });
         let payloads: BTreeMap<_, _> =
             payloads.iter().map(|payload| (payload.get_digest(), payload)).collect();
@@ -138,10 +149,11 @@ impl<P: Payload> BlockPool<P> {
     }
 
     fn evict_oldest_proposal(&mut self) {
-        let evictable = self
-            .blocks
-            .values()
-            .filter(|pooled| pooled.logged_payloads.is_none() && !pooled.is_final);
+        let evictable = self.blocks.values().filter(|pooled| {
+            let is_required =
+                pooled.is_ancestor && pooled.block.get_header().height > self.proven_height;
+            !(pooled.is_logged() || pooled.is_final || is_required)
+        });
         if evictable.clone().count() >= MAX_EVICTABLE_BLOCK_COUNT {
             let oldest = evictable
                 .map(|pooled| &pooled.block)
@@ -187,16 +199,16 @@ impl<P: Payload> BlockPool<P> {
         pooled.chain(recent).find(|payload| payload.get_digest() == *digest).cloned()
     }
 
-    /// Returns the blocks after `committed`, up to `parent_digest`.
+    /// Returns the blocks after `committed`, up to `parent_digest`, which consensus has accepted as a parent.
     pub fn collect_branch(
-        &self,
+        &mut self,
         committed: &Block,
         parent_digest: Digest,
     ) -> Result<Branch<P>, BranchError> {
         let mut ancestors = Vec::new();
         let mut digest = parent_digest;
         while digest != committed.get_digest() {
-            let Some(pooled) = self.blocks.get(&digest) else {
+            let Some(pooled) = self.blocks.get_mut(&digest) else {
                 let is_committed = self.find_block(&digest).is_some();
                 return Err(if is_committed {
                     BranchError::Stale
@@ -207,6 +219,7 @@ impl<P: Payload> BlockPool<P> {
             if pooled.block.get_header().height <= committed.get_header().height {
                 return Err(BranchError::Stale);
             }
+            pooled.is_ancestor = true;
             ancestors.push(pooled.get_complete_block().ok_or(BranchError::Incomplete(digest))?);
             digest = pooled.block.get_header().parent_digest;
         }

@@ -14,9 +14,10 @@ pub(super) mod tests;
 use std::{marker::PhantomData, ops::Range};
 
 use bexley_types::{
-    BlockHeader, BlockHeight, FinalizedBlock, NodeKey, client_protocol::EpochStart, decode_value,
-    encode_large_value,
+    Block, BlockHeader, BlockHeight, FinalizedBlock, NodeKey, client_protocol::EpochStart,
+    decode_value, encode_large_value,
 };
+use borsh::BorshDeserialize;
 use rangemap::RangeSet;
 
 pub(crate) use self::retention::Holders;
@@ -76,6 +77,13 @@ impl<A: Application> History<A> {
         self.pruner.is_blocked()
     }
 
+    /// Returns whether only a descendant could show that the final block `header` is in the chain, because
+    /// retired keys may have signed it.
+    pub fn is_excluded_by_ledger(&self, header: &BlockHeader) -> bool {
+        let epochs = &self.repairer.epochs;
+        !epochs.is_within_epoch(header) || epochs.is_trusted_alone(header) == Some(false)
+    }
+
     pub fn list_held_heights(&self, context: &Context<'_>) -> RangeSet<BlockHeight> {
         self.scrubber.list_held_heights(context)
     }
@@ -96,6 +104,12 @@ impl<A: Application> History<A> {
     pub fn read_proven_block(context: &Context<'_>, header: &BlockHeader) -> Option<ProvenBlock> {
         let FinalizedBlock { block, proof, .. } = Self::read_block(context, header.height)?;
         (block.get_header() == header).then_some(ProvenBlock { block, proof })
+    }
+
+    /// Does not decode the block's payloads.
+    pub fn read_header(context: &Context<'_>, height: BlockHeight) -> Option<BlockHeader> {
+        let bytes = context.environment.store.read_block(A::TIER, height)?;
+        Some(Block::deserialize(&mut &bytes[..]).ok()?.get_header().clone())
     }
 
     pub fn read_block(

@@ -12,7 +12,7 @@ use bexley_consensus::{ConsensusConfig, Input, Message, Topology, VoteRecord};
 use bexley_crypto::Committee;
 use bexley_types::{
     Block, BlockHeader, BlockReference, Digest, Epoch, FinalizedBlock, MemberIndex, MonotonicTime,
-    NodeKey, RegionName, View, VoteCertificate,
+    NodeKey, RegionName, View, Vote, VoteCertificate,
 };
 use rand::Rng;
 
@@ -37,6 +37,7 @@ pub(super) enum VoterEvent {
         block: Block,
         arrived_at: MonotonicTime,
     },
+    FinalizeVoteLogged(Vote),
     Finalized(VoteCertificate),
 }
 
@@ -329,6 +330,10 @@ impl<A: Application> Voter<A> {
         is_valid: bool,
     ) -> Vec<VoterEvent> {
         self.handle_input(context, Some(Input::BlockVerified { block, is_valid }))
+    }
+
+    pub fn append_record(context: &mut Context<'_>, epoch: Epoch, record: VoteRecord) {
+        context.append_record(&A::wrap_record(ChainRecord::Consensus { epoch, record }));
     }
 
     pub fn append_block(context: &mut Context<'_>, complete: CompleteBlock<A::Payload>) {

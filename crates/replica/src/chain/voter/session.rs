@@ -208,7 +208,8 @@ impl Session {
                 });
                 context.environment.disk_latency.record_request(context.now, end);
                 context.outputs.push(crate::Output::SyncVoteLog);
-                None
+                vote.filter(|vote| matches!(vote, Vote::Finalize(_)))
+                    .map(VoterEvent::FinalizeVoteLogged)
             }
             Output::VerifyCertificate { certificate, is_urgent } => {
                 let committee = self.committee.clone();
