@@ -21,6 +21,8 @@ enum Goal {
     Resolution,
     /// Every honest node has caught up and votes where it is a member. Archives hold every block.
     Nodes,
+    /// After another power loss, the matchers serve clients while the validators stay down.
+    MatchersAlone,
 }
 
 #[derive(Default)]
@@ -75,8 +77,13 @@ impl Simulation {
             }
             Goal::Nodes => match self.scenario.second_round.take() {
                 Some(round) => self.schedule_second_round(round),
+                None if self.scenario.ends_with_validator_outage => {
+                    self.convergence.goal = Goal::MatchersAlone;
+                    self.start_validator_outage();
+                }
                 None => self.convergence.is_complete = true,
             },
+            Goal::MatchersAlone => self.convergence.is_complete = true,
         }
     }
 
@@ -115,6 +122,9 @@ impl Simulation {
                 }
                 self.checkers.check_early_claims(true)?;
                 None
+            }
+            Goal::MatchersAlone => {
+                self.find_unavailable_matcher().map(|node| format!("node {node} is not serving"))
             }
         };
         Ok(condition.map(|condition| (Promise::Liveness, condition)))

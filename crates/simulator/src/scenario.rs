@@ -121,6 +121,8 @@ pub(crate) struct Scenario {
     pub archive_changes: Vec<Tier>,
     /// `None` once it has begun.
     pub second_round: Option<SecondRound>,
+    /// Whether the matchers must also serve after a last power loss, without the validators.
+    pub ends_with_validator_outage: bool,
     pub has_session_clients: bool,
     /// Whether the clients use automatic locks, sub-accounts and the guardian.
     pub has_families: bool,
@@ -153,6 +155,7 @@ impl Scenario {
             validator_rotation_count: 0,
             archive_changes: Vec::new(),
             second_round: None,
+            ends_with_validator_outage: false,
             has_session_clients: options.session_clients,
             has_families: options.seed % 4 == 1 && !options.no_faults,
             session_faults: SessionFaults::default(),
@@ -230,6 +233,10 @@ impl Scenario {
                 duration_us: scenario.healing_at_us,
             });
         }
+        if options.seed % 5 == 2 {
+            scenario.faults.push(Fault::StaggeredPowerLoss);
+        }
+        scenario.ends_with_validator_outage = options.seed % 5 == 3;
         scenario
     }
 

@@ -42,6 +42,15 @@ pub(crate) enum Event {
     RefreshLinks(Option<NodeId>),
     InjectFault,
     CrashNodes(Vec<NodeId>),
+    PauseNodes {
+        nodes: Vec<NodeId>,
+        until_us: u64,
+    },
+    InterruptPower {
+        nodes: Vec<NodeId>,
+        until_us: u64,
+    },
+    StartLongOutage(Vec<NodeId>),
     EraseValidatorDisk,
     HealFaults,
     StartSecondRound {
@@ -168,6 +177,9 @@ impl Simulation {
             Event::RefreshLinks(None) => (0..self.nodes.len()).for_each(|n| self.refresh_links(n)),
             Event::InjectFault => self.inject_fault(),
             Event::CrashNodes(nodes) => self.crash_nodes(&nodes),
+            Event::PauseNodes { nodes, until_us } => self.pause_nodes(&nodes, until_us),
+            Event::InterruptPower { nodes, until_us } => self.interrupt_power(&nodes, until_us),
+            Event::StartLongOutage(nodes) => self.start_long_outage(&nodes),
             Event::EraseValidatorDisk => self.erase_disk_at_handover(),
             Event::HealFaults => self.heal_faults(),
             Event::StartSecondRound { interval_us, slow_node } => {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bexley_types::{
     Block, BlockHeader, BlockHeight, Digest, FinalizedBlock, LogPayload, OrderLogBlock, Payload,
-    SnapshotId, Tier, Timestamp, decode_value, merkle::MerkleTree,
+    SnapshotId, Tier, Timestamp, VoteCertificate, decode_value, merkle::MerkleTree,
 };
 use bytes::Bytes;
 
@@ -32,6 +32,8 @@ struct FinalBlock {
     block: Block,
     /// The encodings that passed the checks. They differ in their proofs.
     encodings: Vec<Bytes>,
+    /// That of the first encoding. An anchor has none.
+    certificate: Option<VoteCertificate>,
 }
 
 pub(crate) struct ChainChecker {
@@ -60,8 +62,8 @@ impl ChainChecker {
 
     pub fn add_anchor(&mut self, anchor: BlockHeader) {
         let key = (anchor.get_tier(), anchor.height);
-        self.blocks
-            .insert(key, FinalBlock { block: Block::from_header(anchor), encodings: Vec::new() });
+        let block = Block::from_header(anchor);
+        self.blocks.insert(key, FinalBlock { block, encodings: Vec::new(), certificate: None });
     }
 
     pub fn record_honest_clock(&mut self, skew_us: i64) {
@@ -76,6 +78,10 @@ impl ChainChecker {
 
     pub fn find_block(&self, tier: Tier, height: BlockHeight) -> Option<&Block> {
         self.blocks.get(&(tier, height)).map(|known| &known.block)
+    }
+
+    pub fn find_certificate(&self, tier: Tier, height: BlockHeight) -> Option<&VoteCertificate> {
+        self.blocks.get(&(tier, height))?.certificate.as_ref()
     }
 
     pub fn has_block(&self, tier: Tier, height: BlockHeight) -> bool {
@@ -168,7 +174,11 @@ impl ChainChecker {
         if is_new {
             self.check_new_header(header, wall_time)?;
         }
-        let create_entry = || FinalBlock { block: finalized.block.clone(), encodings: Vec::new() };
+        let create_entry = || FinalBlock {
+            block: finalized.block.clone(),
+            encodings: Vec::new(),
+            certificate: Some(finalized.proof.certificate.clone()),
+        };
         self.blocks
             .entry((tier, height))
             .or_insert_with(create_entry)

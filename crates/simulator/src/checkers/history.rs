@@ -1,8 +1,8 @@
 //! Archives hold every block, and nothing is pruned before the first archive durably holds it.
 //! While governance replaces the archives, any honest archive suffices.
 //!
-//! The exceptions are a closed generation's blocks whose every honest copy is destroyed, and their
-//! ancestors in a sealed epoch, which an archive must refuse because nothing links them to the seal.
+//! The exceptions are a closed generation's blocks whose every honest copy is destroyed, along with the
+//! disk of one of their signers, and their ancestors in a sealed epoch, which an archive must refuse because nothing links them to the seal.
 
 use std::ops::Range;
 
@@ -140,6 +140,21 @@ impl Simulation {
         tier == Tier::OrderLog
             && self.is_in_closed_generation(height)
             && self.list_block_holders(tier, height).is_empty()
+            && self.list_intact_signers(height).is_none()
+    }
+
+    /// Returns the signers of the first proof of an order log block, if all are honest and have their
+    /// disks. Their vote logs then hold the block and its proof, even if no block log does.
+    pub fn list_intact_signers(&self, height: BlockHeight) -> Option<Vec<NodeId>> {
+        let certificate = self.checkers.chains.find_certificate(Tier::OrderLog, height)?;
+        let committee = self.checkers.get_committee(Tier::OrderLog, certificate.epoch);
+        let signers = certificate.signature.get_signers().iter().map(|member| {
+            let node = self.nodes_by_key[&committee.get_node_key(member)][0];
+            let is_lost =
+                self.operator.is_destroyed(node) || self.checkers.votes.has_lost_votes(node);
+            (!is_lost && !self.nodes[node].is_byzantine).then_some(node)
+        });
+        signers.collect()
     }
 
     fn is_handed_over(&self, epoch: Epoch) -> bool {

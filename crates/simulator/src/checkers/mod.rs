@@ -164,7 +164,6 @@ impl Checkers {
         wall_time: Timestamp,
         coverage: &mut Coverage,
     ) -> CheckResult<Bytes> {
-        self.chains.check_progress(node, tier, height)?;
         if let Some(known) = self.chains.find_equal_bytes(tier, height, &bytes) {
             return Ok(known);
         }
@@ -183,21 +182,6 @@ impl Checkers {
             }
         }
         Ok(bytes)
-    }
-
-    /// A node fetches such a block from a peer's store, so it equals an encoding that was checked.
-    pub fn check_inserted_block(
-        &self,
-        node: NodeId,
-        (tier, height): (Tier, BlockHeight),
-        bytes: &Bytes,
-    ) -> CheckResult {
-        require!(
-            self.chains.find_equal_bytes(tier, height, bytes).is_some(),
-            Finality,
-            "node {node} inserts {tier:?} block {height}, which no node has committed"
-        );
-        Ok(())
     }
 
     fn check_settlement_block(

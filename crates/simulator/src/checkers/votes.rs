@@ -25,6 +25,7 @@ use crate::{
 pub(crate) enum RecordSummary {
     Vote(Epoch, Vote),
     Block(Digest),
+    Finalization,
     LogPrecedesEnd(Epoch),
     Gap(Epoch),
     Floor(Epoch, View),
@@ -53,6 +54,11 @@ impl RecordSummary {
             ChainRecord::Consensus { epoch, record: VoteRecord::Gap } => Self::Gap(epoch),
             ChainRecord::Consensus { epoch, record: VoteRecord::Floor(view) } => {
                 Self::Floor(epoch, view)
+            }
+            ChainRecord::Consensus { record: VoteRecord::Certificate(certificate), .. }
+                if matches!(certificate.vote, Vote::Finalize(_)) =>
+            {
+                Self::Finalization
             }
             ChainRecord::Block { block, .. } => Self::Block(block.get_digest()),
             _ => Self::Other,
@@ -160,6 +166,10 @@ impl VoteChecker {
 
     pub fn record_start(&mut self, node: NodeId, now_us: u64) {
         self.voters.entry(node).or_default().started_at_us = now_us;
+    }
+
+    pub fn has_lost_votes(&self, node: NodeId) -> bool {
+        self.voters.get(&node).is_some_and(|voter| voter.lost_view.is_some())
     }
 
     pub fn record_disk_loss(&mut self, node: NodeId, is_rollback: bool) {

@@ -94,6 +94,11 @@ impl DiskContents {
         self.unread_blocks[tier as usize] = self.blocks[tier as usize].split_off(&first_height);
     }
 
+    #[cfg(test)]
+    pub fn delete_finalizations(&mut self) {
+        self.records.retain(|record| record.summary != RecordSummary::Finalization);
+    }
+
     pub fn relist_unread_data(&mut self) {
         self.damaged_durable_blocks.clear();
         self.unlisted_blocks.clear();

@@ -228,7 +228,15 @@ impl Simulation {
             self.checkers.chains.check_snapshot(node, id, manifest)?;
         }
         for (tier, height, bytes) in std::mem::take(&mut disk.lock_contents().new_insertions) {
-            self.checkers.check_inserted_block(node, (tier, height), &bytes)?;
+            // A block from a vote log may have a new proof, or be final only now.
+            let wall_time = self.get_wall_time();
+            self.checkers.check_block(
+                node,
+                (tier, height),
+                bytes,
+                wall_time,
+                &mut self.coverage,
+            )?;
         }
         Ok(Input::JobCompleted(result))
     }

@@ -56,6 +56,7 @@ impl Simulation {
             }
             Output::AppendVoteRecord(bytes) => self.append_record(node, bytes.into()),
             Output::SyncVoteLog => self.request_vote_log_sync(node, None),
+            Output::CompactVoteLog { .. } if self.conditions.skips_compactions => {}
             Output::CompactVoteLog { record_count } => {
                 self.request_vote_log_sync(node, Some(record_count));
             }
@@ -159,6 +160,7 @@ impl Simulation {
     ) -> CheckResult {
         let (wall_time, is_new) =
             (self.get_wall_time(), !self.checkers.chains.has_block(tier, height));
+        self.checkers.chains.check_progress(node, tier, height)?;
         let bytes = self.checkers.check_block(
             node,
             (tier, height),

@@ -4,6 +4,7 @@
 
 mod archive_outage;
 mod disks;
+mod power_loss;
 mod second_round;
 
 use std::collections::BTreeSet;
@@ -54,6 +55,8 @@ pub(crate) enum Fault {
     FastFollowerClock,
     /// Each vote log sync of some or all matchers takes up to 3.5 s.
     SlowOrderLogSyncs,
+    /// A committee loses power member by member, and only a bare quorum returns before the last goal.
+    StaggeredPowerLoss,
 }
 
 impl Fault {
@@ -140,7 +143,9 @@ pub(crate) struct Conditions {
     /// An index into `HANDOVER_STEPS`.
     crashing_handover_step: Option<usize>,
     crashes_at_proposal: bool,
-    /// They do not start until `end_archive_outage`, or until a quorum needs them.
+    /// No vote log is compacted, so no compaction syncs the block logs.
+    pub skips_compactions: bool,
+    /// Archives or members that do not start until `end_archive_outage`, or until a quorum needs them.
     pub stopped_archives: BTreeSet<NodeId>,
     round_start_us: u64,
 }
@@ -210,6 +215,7 @@ impl Simulation {
             Fault::ReadErrors => return Some(self.inject_read_errors(until_us)),
             Fault::HistoryStoreOutage => return Some(self.stop_history_stores(until_us)),
             Fault::ArchiveOutage => return Some(self.stop_archives()),
+            Fault::StaggeredPowerLoss => return Some(self.stagger_power_loss()),
             Fault::Pause => {
                 let targets = self.choose_target_nodes();
                 self.pause_nodes(&targets, until_us);

@@ -7,6 +7,7 @@ mod history;
 mod lease;
 mod near_leaders;
 mod outages;
+mod power_loss;
 mod regions;
 mod rotation;
 mod stale_ledger;
@@ -137,10 +138,7 @@ impl Simulation {
     /// Stops `node`, and drops every write that it has not synced.
     fn cut_power(&mut self, node: NodeId) {
         self.retire_node(node);
-        // Each call drops all unsynced writes of a log with probability 1/2.
-        for _ in 0..32 {
-            self.nodes[node].disk.lock_contents().drop_unsynced_writes(&mut self.random);
-        }
+        self.drop_all_unsynced_writes(node);
     }
 
     fn destroy_nodes(&mut self, nodes: &[NodeId]) {

@@ -32,6 +32,7 @@ enum Step {
     AbandonSchedule,
     /// Stops more than `f` active members permanently.
     DestroyQuorum,
+    InterruptMatcherPower,
     CloseEpoch,
     WaitForProposal,
     WaitForActivation,
@@ -95,8 +96,9 @@ impl Operator {
             steps.push_back(WaitUntil {
                 time_us: random.draw_integer(0..scenario.healing_at_us * 3 / 4),
             });
-            let preparations: [(u32, &[Step]); 5] = [
-                (12, &[]),
+            let preparations: [(u32, &[Step]); 6] = [
+                (10, &[]),
+                (2, &[InterruptMatcherPower, CloseEpoch, WaitForProposal]),
                 (2, &[ScheduleSet { is_deployed: false }, WaitForProposal, AbandonSchedule]),
                 (2, &[ScheduleSet { is_deployed: true }, WaitForProposal, AbandonSchedule]),
                 (2, &[DestroyQuorum, CloseEpoch, WaitForProposal]),
@@ -240,6 +242,9 @@ impl Simulation {
             return;
         };
         let holders = self.list_block_holders(tier, height);
+        if holders.is_empty() {
+            return self.deploy_members(&self.list_intact_signers(height).unwrap_or_default());
+        }
         let is_known = |holder: &&NodeId| {
             let mut sets = self.checkers.ledger.get_epochs().iter().map(|view| &view.matcher_set);
             self.is_archive(**holder)
@@ -300,6 +305,7 @@ impl Simulation {
                 self.retire_inactive_nodes();
             }
             Step::DestroyQuorum => self.destroy_quorum(),
+            Step::InterruptMatcherPower => self.interrupt_matcher_power(),
             Step::CloseEpoch => self.propose_closure(),
             Step::WaitForProposal => return self.submit_proposal(),
             Step::WaitForActivation if self.is_backlog_lost() => self.close_lost_backlog(),
