@@ -46,6 +46,10 @@ pub enum ClientError {
     Submit(#[from] SubmitError),
     #[error("the action was rejected: {0}")]
     Action(#[from] ActionError),
+    #[error(
+        "the cancel arrived after later requests of its session: it cancelled {order_count} orders, and spared {spared_count} newer ones"
+    )]
+    OrdersSpared { order_count: u32, spared_count: u32 },
     /// `height` is that of the verified block, or `None` if this client refused to send it.
     #[error("the transaction failed: {error}")]
     TransactionFailed { height: Option<BlockHeight>, error: TransactionError },

@@ -238,9 +238,9 @@ impl Trader {
         let effect = self.submit_action(action);
         async {
             match effect.await? {
-                ActionEffect::CancelledOlder { .. } => Err(ClientError::UnexpectedResponse {
-                    expected: "a cancel that spared no order",
-                }),
+                ActionEffect::CancelledOlder { order_count, spared_count } => {
+                    Err(ClientError::OrdersSpared { order_count, spared_count })
+                }
                 effect => {
                     match_response!(effect, ActionEffect::Cancelled { order_count } => order_count)
                 }

@@ -26,7 +26,7 @@ const GENERATION_POLL_INTERVAL: Duration = Duration::from_millis(20);
 pub struct OrderCommand {
     #[command(subcommand)]
     action: OrderAction,
-    /// The session that owns the orders and the switch, for the commands of one machine [default: this machine's]
+    /// The session that owns the orders and the switch, for the commands of one machine and one key [default: this machine's]
     #[arg(long, global = true, env = "BEXLEY_SESSION_ID", hide_env_values = true)]
     session_id: Option<NonZeroU64>,
     #[command(flatten)]
@@ -279,7 +279,6 @@ impl OrderCommand {
             session_id.is_none() || client.has_sessions(),
             "--session-id needs rules version 4, which the network has not activated"
         );
-        client.read_log_time().await;
         Ok(client)
     }
 }

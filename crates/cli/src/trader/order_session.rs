@@ -1,43 +1,110 @@
 //! How an `order` command executes its action.
 
 use std::{
+    fs::{self, File},
     hash::{DefaultHasher, Hash, Hasher},
+    io::{Read, Write, stderr},
+    os::unix::fs::FileExt,
     time::Duration,
 };
 
 use anyhow::{Context, Result, bail};
-use bexley_client::{Client, ClientError, SubmitError, Trader, get_wall_time};
-use bexley_types::{Action, ActionEffect, RequestStatus, SessionId};
-use rustix::{
-    system::uname,
-    time::{ClockId, clock_gettime},
+use bexley_client::{Client, ClientError, SubmitError, Trader};
+use bexley_types::{
+    Action, ActionEffect, ActionError, ActionResult, MAX_REQUEST_LIFETIME_US, RequestAck,
+    RequestIdentity, RequestStatus, SessionId, Timestamp,
 };
+use rustix::system::uname;
 use tokio::{sync::oneshot, time::timeout};
 
 /// Limits the lookup of a request without an ack, since the matchers are then likely down.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The commands of one machine share a session, so that a cancel covers the order of an earlier command
-/// that was killed. A step of the clock starts a new one, since a cancel spares its session's later orders.
+/// that was killed.
 pub fn compute_machine_session_id() -> SessionId {
-    const RESOLUTION_US: u64 = 10_000;
-    let uptime = Duration::try_from(clock_gettime(ClockId::Monotonic)).unwrap_or_default();
-    let boot_time_us = get_wall_time().0.saturating_sub(uptime.as_micros() as u64);
     let mut hasher = DefaultHasher::new();
-    (uname().nodename(), boot_time_us / RESOLUTION_US).hash(&mut hasher);
+    uname().nodename().hash(&mut hasher);
     // 53 bits, which every JSON parser reads exactly.
     SessionId(hasher.finish() >> 11 | 1)
 }
 
-/// Without an ack, it asks the matchers whether the request executed.
+/// Returns a sequence above those of this user's earlier commands, whatever the clock did meanwhile.
+fn reserve_sequence(client: &Client, now: Timestamp) -> Result<Timestamp> {
+    let directory =
+        dirs::data_local_dir().context("set HOME or XDG_DATA_HOME")?.join("bexley/sequences");
+    fs::create_dir_all(&directory)?;
+    let path = directory.join(client.get_chain_id().to_string());
+    let mut file =
+        File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+    file.lock()?;
+    let mut bytes = Vec::new();
+    file.read_to_end(&mut bytes)?;
+    let previous = Timestamp(bytes.try_into().map_or(0, u64::from_le_bytes));
+    // A request with a higher sequence would be refused.
+    let is_usable = previous < now.add_us(MAX_REQUEST_LIFETIME_US / 2);
+    let sequence = if is_usable { now.max(previous.add_us(1)) } else { now };
+    file.write_all_at(&sequence.0.to_le_bytes(), 0)?;
+    Ok(sequence)
+}
+
 pub async fn execute_action(
     client: &Client,
     trader: &Trader,
     action: Action,
 ) -> Result<ActionEffect> {
+    let now = client.get_log_time();
+    // A full or read-only disk must not prevent a cancel.
+    let sequence = reserve_sequence(client, now).unwrap_or_else(|error| {
+        _ = writeln!(stderr(), "warning: cannot store the command's sequence: {error:#}");
+        now
+    });
     let (sender, outcome) = oneshot::channel();
-    let request = trader.enqueue_actions(vec![action], |outcome| drop(sender.send(outcome)));
-    let ack = match outcome.await? {
+    let request =
+        trader.enqueue_actions_at(sequence, vec![action], |outcome| drop(sender.send(outcome)));
+    let mut result = resolve_outcome(client, request, outcome.await?).await?;
+    if client.has_sessions() && !client.get_cached_rules_version().get_config().has_resuming_cancels
+    {
+        result = cancel_spared_orders(client, trader, action, result).await?;
+    }
+    Ok(result.map_err(ClientError::Action)?)
+}
+
+/// Under rules version 4 a cancel spares the orders that any key has placed in its session with a
+/// higher sequence. A request without a session spares none. Returns the result of both.
+async fn cancel_spared_orders(
+    client: &Client,
+    trader: &Trader,
+    action: Action,
+    result: ActionResult,
+) -> Result<ActionResult> {
+    let (cancel, first_count) = match (action, result) {
+        (Action::Cancel { .. }, Err(ActionError::OrderNotResting { .. })) => (action, 0),
+        (Action::CancelAll { .. }, Ok(ActionEffect::Cancelled { order_count })) => {
+            (action, order_count)
+        }
+        (Action::FenceAccount, Ok(ActionEffect::Cancelled { order_count })) => {
+            (Action::CancelAll { market: None }, order_count)
+        }
+        _ => return Ok(result),
+    };
+    let signed = trader.sign_actions(vec![cancel]);
+    let request = signed.request.get_identity();
+    Ok(match resolve_outcome(client, request, client.submit_request(signed).await).await? {
+        Ok(ActionEffect::Cancelled { order_count }) => {
+            Ok(ActionEffect::Cancelled { order_count: first_count + order_count })
+        }
+        result => result,
+    })
+}
+
+/// Without an ack, it asks the matchers whether the request executed.
+async fn resolve_outcome(
+    client: &Client,
+    request: RequestIdentity,
+    outcome: Result<RequestAck, SubmitError>,
+) -> Result<ActionResult> {
+    let ack = match outcome {
         Err(SubmitError::Timeout) => {
             match timeout(STATUS_TIMEOUT, client.get_request_status(request)).await {
                 Ok(Ok(RequestStatus::Executed(ack))) => ack,
@@ -49,5 +116,5 @@ pub async fn execute_action(
         }
         outcome => outcome?,
     };
-    Ok(ack.results.first().context("the ack has no result")?.map_err(ClientError::Action)?)
+    ack.results.first().copied().context("the ack has no result")
 }
