@@ -9,7 +9,9 @@ from adapter_support import Adapter
 from cluster_support import run_cluster
 from harness import wait_until
 
-from bexley import ScheduleCancelAll, Side
+from bexley import Client, Gtc, Place, ScheduleCancelAll, SelfTradeMode, Side, Trader, UnixTime
+from bexley.actions import Request, SessionHeader, SignedRequest
+from bexley.signing import SigningDomain
 
 
 def list_bid_prices(adapter):
@@ -138,6 +140,7 @@ def test_matchers_refuse_an_order_without_the_switch(cluster, adapter):
     place_bid(adapter, 9)
     [switch] = cluster.client.get_json(f"/accounts/{adapter.market}/sessions")["switches"]
     selector = f"--account {adapter.market} --session-id {switch['session_id']}"
+    selector += f" --key {adapter.key_file}"
     cluster.run_command(f"order schedule-session-cancel {selector} --after-s 0")
     query = "side=BUY&type=LIMIT&timeInForce=GTC&quantity=1&price=10"
     assert adapter.call_signed("POST", "order", query).json().get("code") == -1008
@@ -166,6 +169,46 @@ def test_session_outlives_its_state_directory(cluster, adapter):
     assert list_bid_prices(adapter) == [10]
     adapter.kill()
     wait_for_bids(adapter, [])
+
+
+def list_session_ids(cluster, adapter):
+    orders = cluster.client.get_json(f"/accounts/{adapter.market}/sessions")["orders"]
+    return [order["session_id"] for order in orders]
+
+
+def test_second_adapter_with_the_same_key_host_and_path_has_its_own_switch(cluster, adapter):
+    """The first adapter's directory must leave the path, so a client renews its switch instead."""
+    place_bid(adapter, 10)
+    [session_id] = list_session_ids(cluster, adapter)
+    adapter.kill()
+    shutil.rmtree(adapter.state_directory)
+    client = Client(cluster.gateway_url, cluster.genesis, session_id=int(session_id))
+    with Trader(client, adapter.market, adapter.key).start_cancel_on_disconnect(timeout_s=20):
+        adapter.restart()
+        place_bid(adapter, 9)
+        assert len(set(list_session_ids(cluster, adapter))) == 2
+
+
+@pytest.mark.parametrize("path", ["order", "openOrders"])
+def test_cancels_supersede_a_stop_in_transit(cluster, adapter, path):
+    query = "side=BUY&type=STOP_LOSS_LIMIT&timeInForce=GTC&quantity=1&price=12&stopPrice=11"
+    assert adapter.call_signed("POST", "order", f"{query}&newClientOrderId=stop").ok
+    [stop] = wait_until(
+        lambda: cluster.client.get_json(f"/accounts/{adapter.market}/sessions")["orders"]
+    )
+    assert adapter.call_signed("DELETE", path, "origClientOrderId=stop" * (path == "order")).ok
+
+    sequence = int(stop["sequence"]) + 1
+    terms = (adapter.market, Side.BUY, Gtc(), SelfTradeMode.CANCEL_MAKER, 1000, 1000)
+    actions = [
+        Place(int(stop["client_order_id"]), *terms),
+        SessionHeader(int(stop["session_id"]), sequence, 0, False),
+    ]
+    key, expires_at = adapter.key, UnixTime(sequence + 60_000_000)
+    request = Request(0, adapter.market, key.public_key, 1, expires_at, actions)
+    signature = key.sign_value(SigningDomain.REQUEST, cluster.client.chain_id, request)
+    [result] = cluster.client.submit_request(SignedRequest(request, signature)).results
+    assert result.reason == "superseded"
 
 
 @pytest.mark.parametrize("has_old_order", [True, False])

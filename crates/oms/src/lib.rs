@@ -18,6 +18,7 @@ mod lock;
 mod manager;
 pub mod orders;
 mod sequencer;
+mod session_id;
 mod start;
 mod submitter;
 pub mod time;

@@ -16,7 +16,8 @@ use crate::{
     lock::maintain_lock,
     manager::{OrderManager, SharedManager},
     orders::{OrderStore, Recovery, StoreError, prune_repeatedly, sync_repeatedly},
-    submitter::{Submitter, derive_session_id},
+    session_id::{AdapterSession, derive_prefix, select_session},
+    submitter::Submitter,
     tracker::follow_account,
 };
 
@@ -77,20 +78,22 @@ impl OrderManager {
         let convert_error = |error| options.convert_store_error(error);
         let orders = OrderStore::open(&options.get_database_path(), &chain_id, keys.account.0)
             .map_err(convert_error)?;
-        let new_session_id = derive_session_id(public_key, &options.state_directory);
-        let session_id = orders.load_session_id(new_session_id).await.map_err(convert_error)?;
+        let session = match orders.find_session_id().map_err(convert_error)? {
+            Some(session_id) => AdapterSession { session_id, is_resumed: true },
+            None => {
+                let scope = (keys.account, derive_prefix(public_key, &options.state_directory));
+                let session = select_session(&client, scope, options.cancel_timeout).await;
+                orders.store_session_id(session.session_id).await;
+                session
+            }
+        };
         let gateway = GatewayClient::new(&options.gateway_urls)?;
         let permissions = client.get_trading_permissions(keys.account).await?;
         Ok(Arc::new(Self {
             switch: CancelSwitch::load(&orders, options.cancel_timeout).map_err(convert_error)?,
             is_owner_key: permissions.is_some_and(|it| it.owner_key == public_key),
             gateway,
-            submitter: Submitter::new(
-                client.clone(),
-                keys.account,
-                keys.signer.clone(),
-                session_id,
-            ),
+            submitter: Submitter::new(client.clone(), keys.account, keys.signer.clone(), session),
             sequencer: Default::default(),
             fill_reader: Default::default(),
             run_cache: Default::default(),

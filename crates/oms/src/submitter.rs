@@ -1,13 +1,8 @@
 //! Signs the adapter's requests, and queues them for the matchers.
 
-use std::{
-    fs,
-    os::unix::ffi::OsStrExt,
-    path::Path,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering::Relaxed},
 };
 
 use bexley_client::{Client, ClientError, Delivery, Session, SubmitError, sign_request};
@@ -17,8 +12,9 @@ use bexley_types::{
     RequestError, SessionId, Timestamp,
 };
 use parking_lot::Mutex;
-use sha2::{Digest, Sha256};
 use tokio::sync::oneshot;
+
+use crate::session_id::{AdapterSession, derive_stop_session_id};
 
 /// What a request states besides its actions.
 #[derive(Clone, Copy)]
@@ -28,6 +24,9 @@ pub struct Envelope {
     pub has_session: bool,
     /// It applies only with `has_session`.
     pub requires_switch: bool,
+    /// Selects the session of the stops and the order lists, which has no switch. It applies only
+    /// with `has_session`.
+    pub outlives_switch: bool,
 }
 
 pub struct Submitter {
@@ -37,21 +36,10 @@ pub struct Submitter {
     pub session_id: SessionId,
     /// Held from a request's sequence until it is queued, so that both have the same order.
     queue_lock: Mutex<()>,
-    session: Arc<Mutex<Session>>,
+    /// By `Envelope::outlives_switch`.
+    sessions: [Arc<Mutex<Session>>; 2],
     /// The order log height that includes every reported ack and fill. Reads wait for it.
     min_log_height: Arc<AtomicU64>,
-}
-
-/// Returns the session of a new state directory. One that replaces a lost directory gets the same
-/// session, and so keeps its orders. Two running adapters differ in their host or their directory.
-pub fn derive_session_id(public_key: Ed25519PublicKey, state_directory: &Path) -> SessionId {
-    let host_name = fs::read("/proc/sys/kernel/hostname").unwrap_or_default();
-    let path = fs::canonicalize(state_directory).unwrap_or_else(|_| state_directory.into());
-    let hasher = Sha256::new().chain_update(public_key.to_string()).chain_update(host_name);
-    let digest = hasher.chain_update(path.as_os_str().as_bytes()).finalize();
-    let bytes = digest.first_chunk().expect("a digest has 32 bytes");
-    // 53 bits, which every JSON parser reads exactly.
-    SessionId((u64::from_le_bytes(*bytes) >> 11).max(1))
 }
 
 impl Submitter {
@@ -59,11 +47,13 @@ impl Submitter {
         client: Client,
         account: AccountId,
         signer: Arc<dyn Ed25519Signer>,
-        session_id: SessionId,
+        AdapterSession { session_id, is_resumed }: AdapterSession,
     ) -> Self {
-        let session = Arc::new(Session::new(session_id, Delivery::Ordered).into());
+        let create_session = if is_resumed { Session::resume } else { Session::new };
+        let sessions = [session_id, derive_stop_session_id(session_id)]
+            .map(|session_id| Arc::new(create_session(session_id, Delivery::Ordered).into()));
         let (queue_lock, min_log_height) = Default::default();
-        Self { client, account, signer, session_id, queue_lock, session, min_log_height }
+        Self { client, account, signer, session_id, queue_lock, sessions, min_log_height }
     }
 
     pub fn get_public_key(&self) -> Ed25519PublicKey {
@@ -85,6 +75,7 @@ impl Submitter {
             expires_at_us,
             has_session: self.client.has_sessions(),
             requires_switch: false,
+            outlives_switch: false,
         }
     }
 
@@ -124,14 +115,15 @@ impl Submitter {
     fn enqueue_request(
         &self,
         actions: Vec<Action>,
-        Envelope { book_generation, expires_at_us, has_session, requires_switch }: Envelope,
+        Envelope { book_generation, expires_at_us, has_session, requires_switch, outlives_switch }: Envelope,
     ) -> Result<oneshot::Receiver<Result<RequestAck, SubmitError>>, SubmitError> {
         let (account, expires_at) = (self.account, Timestamp(expires_at_us));
         let (public_key, request_id) = (self.get_public_key(), rand::random());
         let mut request =
             Request { book_generation, account, public_key, request_id, expires_at, actions };
         let _guard = self.queue_lock.lock();
-        let (session, now) = (self.session.clone(), self.client.get_log_time());
+        let (session, now) =
+            (self.sessions[usize::from(outlives_switch)].clone(), self.client.get_log_time());
         let header =
             has_session.then(|| session.lock().add_header(&mut request, requires_switch, now));
         let finish_request =

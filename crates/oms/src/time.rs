@@ -12,7 +12,7 @@ pub fn get_time_us() -> u64 {
 /// Converts this machine's `time_us`. A log that is ahead of `now_us` advances at half speed.
 pub(crate) fn convert_to_log_time(time_us: u64, now_us: u64, log_now_us: u64) -> u64 {
     if log_now_us <= now_us {
-        return time_us;
+        return time_us.saturating_sub(now_us - log_now_us);
     }
     time_us.max((time_us.saturating_add(2 * log_now_us) - now_us) / 2)
 }
@@ -20,6 +20,11 @@ pub(crate) fn convert_to_log_time(time_us: u64, now_us: u64, log_now_us: u64) ->
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn deadline_keeps_its_distance_on_a_fast_clock() {
+        assert_eq!(convert_to_log_time(505, 500, 100), 105);
+    }
 
     #[test]
     fn deadline_follows_a_log_that_is_ahead() {

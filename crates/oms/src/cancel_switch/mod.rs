@@ -17,7 +17,7 @@ use std::{convert::Infallible, time::Duration};
 use bexley_api::Status;
 use bexley_types::{Action, ActionError, ClientOrderId, MAX_ACTIONS_PER_REQUEST, MarketId};
 use futures_util::future::try_join_all;
-use schedule::{Observation, Renewal, RenewalInput, Schedule, Target};
+use schedule::{Observation, Renewal, RenewalInput, Schedule, Target, compute_renewal_interval_us};
 pub use state::CancelSwitch;
 use state::SCHEDULE_KEY;
 use symbols::update_ending_countdowns;
@@ -38,6 +38,13 @@ const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// For the end of a countdown, for which orders wait.
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const POLLS_PER_TIMEOUT: u32 = 8;
+
+/// Returns the longest time between two renewals of a running adapter that has a gateway.
+pub fn compute_max_renewal_interval(timeout: Duration) -> Duration {
+    let poll_interval = MAX_POLL_INTERVAL.min(timeout / POLLS_PER_TIMEOUT);
+    let interval_us = compute_renewal_interval_us(timeout.as_micros() as u64);
+    Duration::from_micros(interval_us) + poll_interval + 2 * CHECK_INTERVAL
+}
 
 pub async fn maintain_switch(manager: SharedManager) {
     loop {
@@ -218,7 +225,11 @@ fn submit_trigger(
     let (index, actions) = schedule.start_request(target, trigger_us);
     manager.orders.set_metadata(SCHEDULE_KEY, schedule);
     let Target { book_generation, has_session, .. } = target;
-    let envelope = Envelope { book_generation, expires_at_us, has_session, requires_switch: false };
+    let envelope = Envelope {
+        book_generation,
+        has_session,
+        ..manager.submitter.create_envelope(expires_at_us)
+    };
     let (outcome, manager) = (manager.submitter.submit_actions(actions, envelope), manager.clone());
     async move {
         let result = async {

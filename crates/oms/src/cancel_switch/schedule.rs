@@ -6,6 +6,12 @@ use bexley_types::{Action, BookGeneration, Timestamp};
 use serde::{Deserialize, Serialize};
 
 const RENEWALS_PER_TIMEOUT: u64 = 4;
+/// An adapter that replaces a lost one waits this long to see whether that one still runs.
+const MAX_RENEWAL_INTERVAL_US: u64 = 7_500_000;
+
+pub fn compute_renewal_interval_us(timeout_us: u64) -> u64 {
+    MAX_RENEWAL_INTERVAL_US.min(timeout_us / RENEWALS_PER_TIMEOUT)
+}
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Schedule {
@@ -160,7 +166,7 @@ impl Schedule {
         let is_due = match (input.deadline_us, self.adapter_deadline_us) {
             (Some(new_us), Some(old_us)) => {
                 old_us <= input.now_us
-                    || new_us.abs_diff(old_us) >= input.timeout_us / RENEWALS_PER_TIMEOUT
+                    || new_us.abs_diff(old_us) >= compute_renewal_interval_us(input.timeout_us)
             }
             (new_us, old_us) => new_us != old_us,
         };

@@ -157,14 +157,13 @@ impl OrderStore {
         })
     }
 
-    /// Returns the stored session. The first call stores `new_session_id`.
-    pub async fn load_session_id(&self, new_session_id: SessionId) -> StoreResult<SessionId> {
-        if let Some(session_id) = self.find_metadata(SESSION_ID_KEY)? {
-            return Ok(SessionId(session_id));
-        }
-        self.set_metadata(SESSION_ID_KEY, &new_session_id.0);
+    pub fn find_session_id(&self) -> StoreResult<Option<SessionId>> {
+        Ok(self.find_metadata(SESSION_ID_KEY)?.map(SessionId))
+    }
+
+    pub async fn store_session_id(&self, session_id: SessionId) {
+        self.set_metadata(SESSION_ID_KEY, &session_id.0);
         self.sync_to_disk().await;
-        Ok(new_session_id)
     }
 
     pub fn get_fill_cursor(&self) -> Option<FillCursor> {

@@ -13,6 +13,7 @@ use crate::{
     manager::{OrderManager, SharedManager},
     orders::{BookState, OrderKey, OrderRecord, OrderType},
     sequencer::Slot,
+    submitter::Envelope,
 };
 
 pub struct CancelRequest {
@@ -127,15 +128,17 @@ fn submit_cancel(
     requires_no_fill: bool,
     expires_at_us: u64,
 ) -> impl Future<Output = OrderResult<OrderKey>> + use<> {
-    let (key, envelope) = (target.key, manager.submitter.create_envelope(expires_at_us));
+    let (key, mut envelope) = (target.key, manager.submitter.create_envelope(expires_at_us));
+    // Only a cancel in the order's own session supersedes it in transit.
+    envelope.outlives_switch = target.is_own && !target.has_session;
     let outcome = manager
         .submitter
         .submit_actions(iter_cancels(target, requires_no_fill).collect(), envelope);
     async move { Ok(select_result(&outcome.await, 0).map(|_| key)?) }
 }
 
-/// A market order would delay the cancel by a read of the book. A stop's request has no session, which
-/// the cancel of an unanswered order needs.
+/// A market order would delay the cancel by a read of the book. A stop's request has another session
+/// than the cancel of an unanswered quote needs.
 fn is_replaceable(manager: &OrderManager, target: &OrderRecord, order: &OrderRequest) -> bool {
     manager.get_catalog().has_order_options()
         && target.is_accepted
@@ -188,7 +191,14 @@ pub async fn cancel_market_orders(
     let mut submit_cancel = || {
         keys.extend(list_sent_quotes(manager, market)?);
         let action = Action::CancelAll { market: Some(MarketId(market)) };
-        outcomes.push(manager.submit_action(action, expires_at_us));
+        let envelope = manager.submitter.create_envelope(expires_at_us);
+        // Each session's cancel supersedes only its own orders in transit.
+        let stop_envelope = Envelope { outlives_switch: true, ..envelope };
+        let envelopes =
+            std::iter::once(envelope).chain(envelope.has_session.then_some(stop_envelope));
+        outcomes.push(
+            envelopes.map(|it| manager.submitter.submit_action(action, it)).collect::<Vec<_>>(),
+        );
         OrderResult::Ok(())
     };
     // The resting orders do not wait for a delayed call. The second request covers that call's order.
@@ -199,13 +209,16 @@ pub async fn cancel_market_orders(
     submit_cancel()?;
     drop(slot);
     let (mut has_cancelled, mut last_error) = (false, None);
-    for outcome in outcomes {
-        let outcome = outcome.await.map_err(OrderError::from);
-        has_cancelled |= match &outcome {
-            Ok((_, effect)) => *effect != ActionEffect::Cancelled { order_count: 0 },
-            Err(error) => error.is_ambiguous(),
-        };
-        last_error = outcome.err();
+    for session_outcomes in outcomes {
+        last_error = None;
+        for outcome in session_outcomes {
+            let outcome = outcome.await.map_err(OrderError::from);
+            has_cancelled |= match &outcome {
+                Ok((_, effect)) => *effect != ActionEffect::Cancelled { order_count: 0 },
+                Err(error) => error.is_ambiguous(),
+            };
+            last_error = outcome.err().or(last_error);
+        }
     }
     if let Some(error) = last_error {
         // A refusal would deny what the first request may have executed.

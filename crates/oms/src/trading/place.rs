@@ -103,7 +103,7 @@ impl OrderRequest {
         Ok((record, envelope, permit))
     }
 
-    /// A stop or an order of a list must outlive the adapter, so it is outside the session and its switch.
+    /// A stop or an order of a list must outlive the adapter, so it is in the session without a switch.
     pub(super) async fn store_order(
         &self,
         manager: &SharedManager,
@@ -129,13 +129,13 @@ impl OrderRequest {
             timeout(lifetime, resolve).await.map_err(|_| OrderError::Expired)??;
         }
         let mut envelope = manager.submitter.create_envelope(expires_at_us);
-        envelope.has_session &= terms.stop_price_ticks.is_none() && list.is_none();
+        envelope.outlives_switch = terms.stop_price_ticks.is_some() || list.is_some();
         let placement = Placement {
             market: self.listing.id,
             terms,
             expires_at_us,
             book_generation: envelope.book_generation,
-            has_session: envelope.has_session,
+            has_session: envelope.has_session && !envelope.outlives_switch,
             replaced_key,
             list,
         };
