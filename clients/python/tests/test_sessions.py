@@ -5,13 +5,14 @@ import json
 import multiprocessing
 import pickle
 import queue
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 
 import pytest
 from cluster_support import run_cluster
 from harness import ACCOUNT_SEED, TIMEOUT_S, wait_until
-from mock_gateway import ACK, run_mock_gateway, run_mock_stream
+from mock_gateway import ACK, create_error, run_mock_gateway, run_mock_stream
 
 import bexley
 from bexley import ActionError, CancelAll, Client, GatewayError, Side, SigningKey, Trader
@@ -236,6 +237,10 @@ def gateway(vector_genesis):
 
 def submit_cancel(gateway, trader):
     trader.submit_action(CancelAll())
+    return get_last_request(gateway)
+
+
+def get_last_request(gateway):
     body = gateway.list_calls("/requests")[-1]
     return decode_borsh(SignedRequest, bytes.fromhex(body["borsh"])).request
 
@@ -262,6 +267,62 @@ def test_header_stays_valid_after_the_clock_is_set_back(gateway, monkeypatch, st
     header = request.get_session()
     assert header.floor <= header.sequence <= request.expires_at <= header.sequence + 60_000_000
     assert (header.sequence > first.sequence) == (step_s < 60)
+
+
+def test_order_that_waits_for_a_status_keeps_a_lower_sequence_than_a_later_cancel(
+    gateway, monkeypatch
+):
+    client, is_waiting, has_cancelled = gateway.client, threading.Event(), threading.Event()
+    trader, select_generation = (
+        Trader(client, 0, SigningKey.generate()),
+        client.select_book_generation,
+    )
+
+    def delay_order(account, actions):
+        if isinstance(actions[0], bexley.Place):
+            is_waiting.set()
+            assert has_cancelled.wait(TIMEOUT_S)
+        return select_generation(account, actions)
+
+    monkeypatch.setattr(client, "select_book_generation", delay_order)
+    with ThreadPoolExecutor() as executor:
+        order = executor.submit(trader.submit_action, create_order(0, 1))
+        assert is_waiting.wait(TIMEOUT_S)
+        cancel_header = submit_cancel(gateway, trader).get_session()
+        has_cancelled.set()
+        order.result()
+    order_header = get_last_request(gateway).get_session()
+    assert cancel_header.floor == order_header.sequence < cancel_header.sequence
+
+
+def test_order_has_a_session_while_the_gateway_cannot_read_the_rules(gateway):
+    gateway.routes["/rules"] = create_error("unavailable")
+    trader = Trader(gateway.client, 0, SigningKey.generate())
+    assert not submit_cancel(gateway, trader).get_session()
+    for action in [create_order(0, 1), CancelAll(), bexley.FenceAccount()]:
+        trader.submit_action(action)
+        assert get_last_request(gateway).get_session()
+    gateway.set_answers("/requests", create_error("request_rejected", "unsupported_action"), ACK)
+    with pytest.raises(GatewayError):
+        trader.submit_action(create_order(0, 2))
+    assert not submit_cancel(gateway, trader).get_session()
+
+
+def test_log_time_ignores_a_fast_local_clock(gateway, monkeypatch):
+    get_time = bexley.UnixTime.now
+    trader = Trader(gateway.client, 0, SigningKey.generate())
+    gateway.routes["/status"] = gateway.create_status()
+    monkeypatch.setattr(bexley.UnixTime, "now", lambda: get_time() + 3_600_000_000)
+    assert gateway.client.get_log_time() < get_time() + 1_800_000_000
+    assert submit_cancel(gateway, trader).get_session().sequence < get_time() + 1_800_000_000
+
+
+def test_fixed_session_cancels_an_order_of_a_process_whose_clock_was_fast(cluster, market):
+    client, trader = create_trader(cluster, market, session_id=77)
+    client.session._last_sequence = int(client.get_log_time()) + 20_000_000
+    trader.submit_action(create_order(market, 1))
+    _, restarted_trader = create_trader(cluster, market, session_id=77)
+    assert restarted_trader.submit_action(CancelAll()).order_count == 1
 
 
 @pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")

@@ -18,6 +18,8 @@ export const SESSION_RULES_VERSION = 4;
 /** The first in which an owner's command expires. */
 const DEFAULT_MIN_RULES_VERSION = 2;
 const MAX_STATUS_AGE_MS = 10_000;
+/** A larger change of the local time against the monotonic one is a correction, or a suspension. */
+const MAX_CLOCK_DRIFT_US = 1_000_000n;
 /** A smaller lead over the local clock leaves a request most of its lifetime. */
 const MAX_UNPROVEN_LEAD_US = 2_000_000n;
 
@@ -33,6 +35,8 @@ export interface ClientOptions extends Omit<VerifierOptions, "fetchHandovers"> {
 }
 
 const getLocalTime = () => BigInt(Date.now()) * 1000n;
+/** It counts from an arbitrary time, and no correction of the device's clock moves it. */
+const getMonotonicTime = () => BigInt(Math.round(performance.now() * 1000));
 const isOld = (readAtMs: number) => Math.abs(Date.now() - readAtMs) > MAX_STATUS_AGE_MS;
 export const getMax = (left: bigint, right: bigint) => (left > right ? left : right);
 export const getMin = (left: bigint, right: bigint) => (left < right ? left : right);
@@ -46,10 +50,17 @@ export class Chain {
   minLogHeight = 0n;
   /** The highest that a gateway has reported, since none is ever undone. */
   rulesVersion: number;
+  /** Until a gateway has reported the version, or the matchers have refused a session header. */
+  isRulesVersionUnknown = true;
   /** That of the selected gateway's last status. */
   bookGeneration = 0;
-  /** Each chain's time minus the local time. */
-  #clockOffsets: Record<Tier, bigint> = { settlement: 0n, order_log: 0n };
+  /** The local time minus the monotonic time, at the last status. */
+  #localOffset = getLocalTime() - getMonotonicTime();
+  /** Each chain's time minus the monotonic time. */
+  #clockOffsets: Record<Tier, bigint> = {
+    settlement: this.#localOffset,
+    order_log: this.#localOffset,
+  };
   /** The same for the last proven times. */
   #proof = { settlement: 0n, order_log: 0n, readAtMs: 0 };
   #provenHeight = 0n;
@@ -69,7 +80,14 @@ export class Chain {
 
   /** Returns the time from which to compute an expiry on that chain. */
   getTime(tier: Tier): bigint {
-    return getLocalTime() + this.#clockOffsets[tier];
+    // The monotonic clock stops while the device is suspended.
+    if (this.#hasClockStepped() && this.#statusReadAtMs) void this.refreshStatus({});
+    return getMonotonicTime() + this.#clockOffsets[tier];
+  }
+
+  #hasClockStepped() {
+    const drift = getLocalTime() - getMonotonicTime() - this.#localOffset;
+    return getMax(drift, -drift) > MAX_CLOCK_DRIFT_US;
   }
 
   /** Starts `timeoutMs` after the check of the genesis keys, which is local and can take longer. */
@@ -95,11 +113,13 @@ export class Chain {
     if (this.rulesVersion >= SESSION_RULES_VERSION) return;
     const { rules_version } = await this.gateways.read("rules", Rules, options);
     this.rulesVersion = Math.max(this.rulesVersion, rules_version);
+    this.isRulesVersionUnknown = false;
   }
 
-  /** Reads the status unless the last one is recent. Concurrent callers continue in their order. */
+  /** Reads the status unless the last one is recent. */
   async refreshOldStatus(options: CallOptions) {
-    if (this.#refresh || isOld(this.#statusReadAtMs)) await this.refreshStatus(options);
+    if (this.#refresh || isOld(this.#statusReadAtMs) || this.#hasClockStepped())
+      await this.refreshStatus(options);
   }
 
   /** After a failure it keeps the last values, which may still serve for a cancel. */
@@ -123,7 +143,7 @@ export class Chain {
   /** A device's clock is often wrong, so the gateway's applies. A later time needs a proof, or a
    * false gateway could obtain requests that are valid much later. */
   async #adoptClocks(status: Status, options: CallOptions) {
-    const localTime = getLocalTime();
+    const [localTime, monotonicTime] = [getLocalTime(), getMonotonicTime()];
     const claimed = {
       settlement: getMax(status.server_time_us, status.settlement_time_us),
       order_log: getMax(status.server_time_us, status.log_time_us),
@@ -133,11 +153,12 @@ export class Chain {
       this.#proof = { settlement: 0n, order_log: 0n, readAtMs: 0 };
       await this.#proveClocks(options).catch(ignoreBexleyError);
     }
+    this.#localOffset = localTime - monotonicTime;
     for (const tier of ["settlement", "order_log"] as const) {
-      const provenLead = getMax(0n, getMax(this.#proof[tier], this.#proof.settlement));
+      const provenOffset = getMax(this.#proof[tier], this.#proof.settlement);
       this.#clockOffsets[tier] = getMin(
-        claimed[tier] - localTime,
-        provenLead + MAX_UNPROVEN_LEAD_US,
+        claimed[tier] - monotonicTime,
+        getMax(this.#localOffset, provenOffset) + MAX_UNPROVEN_LEAD_US,
       );
     }
   }
@@ -150,12 +171,12 @@ export class Chain {
 
   async #proveClocks(options: CallOptions) {
     const { borsh } = await this.gateways.callOnce("time/proof", Encoded, options);
-    const localTime = getLocalTime();
+    const monotonicTime = getMonotonicTime();
     const { settlement, order_log, height } = await this.verifier.verifyTimeProof(borsh);
     this.#provenHeight = getMax(this.#provenHeight, height);
     this.#proof = {
-      settlement: settlement - localTime,
-      order_log: order_log - localTime,
+      settlement: settlement - monotonicTime,
+      order_log: order_log - monotonicTime,
       readAtMs: Date.now(),
     };
   }

@@ -75,6 +75,7 @@ export async function relayRequest(
       if (signal?.aborted) throw new OutcomeUnknownError(signed, signal.reason as Error);
       if (!(error instanceof GatewayError)) throw error;
       if (hasCode(error, ...REFUSAL_CODES)) refusal ??= error;
+      if (error.reason === "unsupported_action") chain.isRulesVersionUnknown = false;
       if (hasCode(error, ...STATUS_CHANGE_CODES)) {
         await chain.refreshStatus(options);
         checkGeneration();

@@ -19,6 +19,7 @@ import { waitForMatchers } from "./transactions.js";
 
 const MAX_ACTION_COUNT = 256;
 const OPTION_NAMES = ["trigger", "oco_with", "replaces", "max_quote_atoms"];
+const SESSION_ACTION_TYPES = ["fence_account", "schedule_session_cancel"];
 const REQUEST_LIFETIME_US = 10_000_000n;
 
 type Place = Extract<Action, { type: "place" | "place_with_options" }>;
@@ -106,16 +107,17 @@ export class Trader {
       throw new CodecError("a place action has no options; use createPlaceAction");
     const chain = this.#chain;
     options = chain.gateways.addDeadline(options);
-    await chain.refreshOldStatus(options);
-    options.signal?.throwIfAborted();
-    const now = chain.getTime("order_log");
-    const hasSessions = chain.rulesVersion >= SESSION_RULES_VERSION;
-    if (this.requiresSwitch && !hasSessions && hasOrder(actions))
-      throw new BexleyError(`requiresSwitch needs rules version ${SESSION_RULES_VERSION}`);
-    const header = hasSessions
-      ? this.#session.startRequest(now, hasOrder(actions), this.requiresSwitch)
-      : undefined;
+    const position = this.#session.reservePosition(hasOrder(actions));
     try {
+      await chain.refreshOldStatus(options);
+      options.signal?.throwIfAborted();
+      const now = chain.getTime("order_log");
+      const hasSession = this.#needsSession(actions);
+      if (this.requiresSwitch && !hasSession && position.hasOrder)
+        throw new BexleyError(`requiresSwitch needs rules version ${SESSION_RULES_VERSION}`);
+      const header = hasSession
+        ? this.#session.createHeader(position, now, this.requiresSwitch)
+        : undefined;
       const request = {
         book_generation: chain.bookGeneration,
         account: this.account,
@@ -129,8 +131,19 @@ export class Trader {
       const signed = encodeHex(SignedRequest, { request, signature });
       return await relayRequest(chain, request, signed, options);
     } finally {
-      if (header) this.#session.finishRequest(header);
+      this.#session.finishRequest(position);
     }
+  }
+
+  /** While the rules are unknown, an order fails rather than go without a session. A cancel that
+   * follows no order needs none, and must also work under older rules. */
+  #needsSession(actions: Action[]) {
+    if (this.#chain.rulesVersion >= SESSION_RULES_VERSION) return true;
+    const hasSessionAction = actions.some(({ type }) => SESSION_ACTION_TYPES.includes(type));
+    return (
+      this.#chain.isRulesVersionUnknown &&
+      (hasSessionAction || hasOrder(actions) || this.#session.hasOrderOrSequence)
+    );
   }
 
   /** Returns whether the unlock or the move `action`, which got `ack`, has settled. The answer is the

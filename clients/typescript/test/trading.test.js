@@ -178,6 +178,19 @@ describe("requests", { concurrency: true }, () => {
     assert.deepEqual(await client.listOrders(trader.account), []);
   });
 
+  test("an order has a session while the gateway cannot read the rules", async (context) => {
+    const proxy = await startProxy(context, cluster.url);
+    proxy.addRule(/rules/, () => ({ status: 503, json: { code: "unavailable", message: "" } }));
+    const trader = await cluster.createFundedTrader(cluster.createClient({ urls: [proxy.url] }));
+    let actionTypes;
+    proxy.addRule(RELAY, (forward, body) => {
+      actionTypes = parseRequest(body).actions.map(({ type }) => type);
+      return forward();
+    });
+    await trader.placeOrder(BID);
+    assert.deepEqual(actionTypes, ["place", "session"]);
+  });
+
   test("concurrent orders do not supersede each other", async (context) => {
     const { proxy, client, trader } = await connectThroughProxy(context);
     const placeOthersFirst = (forward) =>
@@ -217,4 +230,24 @@ test("trades with a local clock that is an hour slow or fast", async (context) =
     const trader = await cluster.createFundedTrader(cluster.createClient());
     assert.equal((await trader.placeOrder(BID)).resting_lots, 1n);
   }
+});
+
+test("an order that waits for a status does not outlive a later cancel", async (context) => {
+  const client = cluster.createClient();
+  const trader = await cluster.createFundedTrader(client);
+  const { now } = Date;
+  context.mock.method(Date, "now", () => now() + 11_000);
+  // A deadline below that of the status read makes the order's wait end after the cancel's.
+  const order = trader.placeOrder(BID, { timeoutMs: 5_999 }).catch((error) => error);
+  await trader.submitAction({ type: "cancel_all", market: null });
+  await order;
+  assert.deepEqual(await client.listOrders(trader.account), []);
+});
+
+test("getTime does not follow a step of the local clock", async (context) => {
+  const client = cluster.createClient();
+  await client.getStatus();
+  const [before, { now }] = [client.getTime(), Date];
+  context.mock.method(Date, "now", () => now() + 3_600_000);
+  assert.ok(client.getTime() - before < 1_800_000_000n);
 });

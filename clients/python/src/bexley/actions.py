@@ -1,5 +1,6 @@
 """Trading requests and their actions."""
 
+from collections.abc import Iterable
 from dataclasses import dataclass
 from enum import IntEnum
 from typing import TYPE_CHECKING, Any, ClassVar
@@ -261,8 +262,7 @@ class Request:
 
     def has_order(self) -> bool:
         """Returns whether it places, amends or unlocks. Any other counts as a cancel."""
-        order_actions = (Place, Amend, AmendTotal, CancelUnfilled, Unlock)
-        return any(isinstance(it, order_actions) for it in self.actions)
+        return has_order(self.actions)
 
     def list_client_order_ids(self) -> list[int]:
         order_actions = (Place, Amend, AmendTotal, Cancel, CancelUnfilled)
@@ -282,3 +282,8 @@ class SignedRequest:
     def __reduce__(self) -> tuple[Any, ...]:
         """A copy or a pickle holds no key, and is sent as it is."""
         return SignedRequest, (self.request, self.signature)
+
+
+def has_order(actions: Iterable[object]) -> bool:
+    """Returns whether a session's floor can supersede one of `actions`."""
+    return any(isinstance(it, (Place, Amend, AmendTotal, CancelUnfilled, Unlock)) for it in actions)

@@ -10,7 +10,7 @@ from typing import Any, TypeVar
 
 from . import views
 from .anchor import AnchorFile
-from .chain_clock import ChainClock, is_ahead
+from .chain_clock import ChainClock, ClaimedTime, is_ahead
 from .codec import decode_json
 from .errors import (
     BexleyError,
@@ -57,6 +57,7 @@ class BaseClient:
         self._genesis, self._verifier = genesis, Verifier(genesis)
         self._handover_lock = threading.Lock()
         self._clock = ChainClock()
+        self._claimed_time: ClaimedTime | None = None
         self._book_generation = 0
         self._is_refresh_due = False
         self._refresh_lock = threading.Lock()
@@ -88,7 +89,7 @@ class BaseClient:
 
     def get_log_time(self) -> UnixTime:
         """Returns the time from which to compute an expiry: the local one, unless the order log
-        is ahead of that."""
+        is ahead of that, or over 2 s behind."""
         self._refresh_if_due()
         return self._clock.get_log_time()
 
@@ -131,6 +132,7 @@ class BaseClient:
             self._max_lease_us = max(self._max_lease_us, rules.ledger_lease_us or 0)
         if rules.rules_version >= FIRST_RULES_VERSION_WITH_SESSIONS:
             self.session.is_active = True
+        self.session.is_rules_version_unknown = False
 
     def wait_for_matchers(self) -> None:
         """Waits until the order log includes this client's transactions, such as a lock."""
@@ -151,7 +153,10 @@ class BaseClient:
     def _read_status(
         self, timeout_s: float | None = None, needs_ledger: bool = True
     ) -> views.Status:
+        requested_at = time.monotonic()
         status = self._gateways.select_gateway(timeout_s, needs_ledger)
+        claimed_us = max(status.server_time_us, status.log_time_us)
+        self._claimed_time = ClaimedTime(claimed_us, requested_at)
         acked_generation = self._min_log_height >> views.GENERATION_HEIGHT_BITS
         self._book_generation = max(status.book_generation, acked_generation)
         return status
@@ -175,7 +180,7 @@ class BaseClient:
             except GatewayError as error:
                 if error.code != "not_found":
                     raise
-        self._clock = ChainClock(*times)
+        self._clock = ChainClock(*times, self._claimed_time)
 
     def _refresh_if_due(self) -> None:
         """After a failure it keeps the last values, which may still serve for a cancel."""

@@ -4,15 +4,27 @@ import bisect
 import os
 import secrets
 import threading
-from collections.abc import Callable, Hashable
+from collections import deque
+from collections.abc import Callable, Hashable, Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass, replace
 
-from .actions import Action, Request, SessionHeader, SignedRequest
+from .actions import (
+    Action,
+    FenceAccount,
+    Request,
+    ScheduleSessionCancel,
+    SessionHeader,
+    SignedRequest,
+)
 from .codec import U32, encode_borsh
 from .times import UnixTime
 
 FIRST_RULES_VERSION_WITH_SESSIONS = 4
 MAX_REQUEST_LIFETIME_US = 60_000_000
+# With this floor, a cancel spares no order from rules version 5 on.
+RESUMING_FLOOR = 1
+_SESSION_ACTIONS = (FenceAccount, ScheduleSessionCancel)
 # The least lifetime of a request after the clock was set back below the last sequence.
 _MIN_REQUEST_LIFETIME_US = 1_000_000
 # In an encoded `Request`.
@@ -27,11 +39,14 @@ class Session:
             raise ValueError(f"session_id {session_id} is not from 1 to 2^64 - 1")
         # Whether the network's rules have sessions.
         self.is_active = False
+        # Until a gateway has reported the version, or the matchers have refused a header.
+        self.is_rules_version_unknown = True
         # The accounts whose orders rest only while the session's switch is armed.
         self.switched_accounts: set[int] = set()
         self._fixed_id, self._get_log_time = session_id, get_log_time
         self._random_ids: dict[int, int] = {}
-        self._last_sequence = 0
+        self._first_sequence = self._last_sequence = 0
+        self._waiting_positions = deque[Position]()
         # By account and channel, the ascending sequences of the orders that await an answer.
         self._pending_orders: dict[int, dict[Hashable, list[int]]] = {}
         self._lock = threading.Lock()
@@ -56,48 +71,116 @@ class Session:
         object.__setattr__(signed, "submission", Submission(self, sign, borsh))
         return signed
 
-    def start_request(self, signed: SignedRequest, channel: Hashable) -> SignedRequest:
+    @contextmanager
+    def reserve_position(self, account: int, has_order: bool) -> Iterator["Position"]:
+        """Fixes a call's order among the session's requests, before the call first waits."""
+        position = Position(account, has_order)
+        with self._lock:
+            self._waiting_positions.append(position)
+        try:
+            yield position
+        finally:
+            with self._lock:
+                if position in self._waiting_positions:
+                    self._waiting_positions.remove(position)
+                elif has_order:
+                    self._remove_pending_order(account, position, position.sequence)
+
+    def start_request(
+        self, signed: SignedRequest, channel: Hashable, position: "Position | None"
+    ) -> SignedRequest:
         submission = signed.submission
         assert submission
         with self._lock:
             if not submission.is_started:
-                if self.is_active and (header := self._create_header(signed.request, channel)):
-                    submission.add_header(signed.request, header)
+                request = signed.request
+                if self._needs_header(request) and (
+                    header := self._create_header(request, channel, position)
+                ):
+                    submission.add_header(request, header)
                 submission.is_started = True
             sent = submission.sent or signed
             if sequence := _get_order_sequence(sent.request):
-                channels = self._pending_orders.setdefault(sent.request.account, {})
-                bisect.insort(channels.setdefault(channel, []), sequence)
+                self._add_pending_order(sent.request.account, channel, sequence)
         return sent
 
     def finish_request(self, request: Request, channel: Hashable) -> None:
         if sequence := _get_order_sequence(request):
             with self._lock:
-                channels = self._pending_orders[request.account]
-                del channels[channel][bisect.bisect_left(channels[channel], sequence)]
-                if not channels[channel]:
-                    del channels[channel]
-                if not channels:
-                    del self._pending_orders[request.account]
+                self._remove_pending_order(request.account, channel, sequence)
+
+    def _needs_header(self, request: Request) -> bool:
+        """While the rules are unknown, an order fails rather than go without a session. A cancel
+        that follows no order needs none, and must also work under older rules."""
+        if self.is_active or not self.is_rules_version_unknown:
+            return self.is_active
+        needs_session = any(isinstance(it, _SESSION_ACTIONS) for it in request.actions)
+        follows_order = self._last_sequence > 0 or any(
+            it.has_order for it in self._waiting_positions
+        )
+        return needs_session or request.has_order() or follows_order
+
+    def _add_pending_order(self, account: int, channel: Hashable, sequence: int) -> None:
+        bisect.insort(
+            self._pending_orders.setdefault(account, {}).setdefault(channel, []), sequence
+        )
+
+    def _remove_pending_order(self, account: int, channel: Hashable, sequence: int) -> None:
+        channels = self._pending_orders[account]
+        del channels[channel][bisect.bisect_left(channels[channel], sequence)]
+        if not channels[channel]:
+            del channels[channel]
+        if not channels:
+            del self._pending_orders[account]
 
     def _compute_sequence(self, now: int) -> int:
         # The clock was set back. No matcher has recorded a request that is this far ahead.
         is_stepped = self._last_sequence >= now + MAX_REQUEST_LIFETIME_US
         return int(now) if is_stepped else max(int(now), self._last_sequence + 1)
 
-    def _create_header(self, request: Request, channel: Hashable) -> SessionHeader | None:
+    def _take_sequence(self, position: "Position | None") -> int:
+        """Gives each earlier call that still waits a lower sequence first."""
+        while self._waiting_positions and not (position and position.sequence):
+            earlier = self._waiting_positions.popleft()
+            earlier.sequence = self._advance_sequence()
+            if earlier.has_order:
+                self._add_pending_order(earlier.account, earlier, earlier.sequence)
+        return position.sequence if position else self._advance_sequence()
+
+    def _advance_sequence(self) -> int:
+        self._last_sequence = self._compute_sequence(self._get_log_time())
+        self._first_sequence = self._first_sequence or self._last_sequence
+        return self._last_sequence
+
+    def _create_header(
+        self, request: Request, channel: Hashable, position: "Position | None"
+    ) -> SessionHeader | None:
         """An order supersedes the unanswered ones of its own channel, which keeps their order. It
         may overtake those of other channels without a fault, and a cancel may overtake any."""
-        self._last_sequence = sequence = self._compute_sequence(self._get_log_time())
-        has_order = request.has_order()
+        sequence, has_order = self._take_sequence(position), request.has_order()
         if sequence > request.expires_at:
             if not has_order:
                 return None  # With a lower sequence, a cancel would spare earlier orders.
             sequence = int(request.expires_at)
         channels = self._pending_orders.get(request.account, {}).items()
         oldest = [sequences[0] for key, sequences in channels if key != channel or not has_order]
+        floor = min([sequence, *oldest])
+        # An earlier process with this ID may have signed sequences up to 60 s ahead.
+        is_resuming = sequence <= self._first_sequence + MAX_REQUEST_LIFETIME_US
+        if self._fixed_id and is_resuming and not has_order:
+            floor = RESUMING_FLOOR
         requires_switch = request.account in self.switched_accounts
-        return SessionHeader(self.get_id(), sequence, min([sequence, *oldest]), requires_switch)
+        return SessionHeader(self.get_id(), sequence, floor, requires_switch)
+
+
+@dataclass(eq=False)
+class Position:
+    """A call's index among its session's requests."""
+
+    account: int
+    has_order: bool
+    # 0 until this call or a later one signs.
+    sequence: int = 0
 
 
 @dataclass
@@ -131,7 +214,7 @@ def get_sent_form(signed: SignedRequest) -> SignedRequest:
 
 
 def start_submission(
-    signed: SignedRequest, channel: Hashable
+    signed: SignedRequest, channel: Hashable, position: Position | None = None
 ) -> tuple[SignedRequest, Callable[[], None]]:
     """Returns the request to send, and a function to call at its outcome, also an unknown one.
 
@@ -140,7 +223,7 @@ def start_submission(
     if not signed.submission:
         return signed, lambda: None
     session = signed.submission.session
-    sent = session.start_request(signed, channel)
+    sent = session.start_request(signed, channel, position)
     return sent, lambda: session.finish_request(sent.request, channel)
 
 

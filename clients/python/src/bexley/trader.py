@@ -26,6 +26,7 @@ from .actions import (
     TimeInForce,
     Trigger,
     Unlock,
+    has_order,
 )
 from .client import Client
 from .destinations import KeySalt, NonceSalt, Salt, encrypt_withdrawal
@@ -119,7 +120,7 @@ class Trader:
 
     def _sign_actions(self, actions: list[Action], request_id: int | None) -> SignedRequest:
         client, session = self._client, self._client.session
-        if not session.is_active:
+        if not (session.is_active or session.is_rules_version_unknown):
             for action in actions:
                 if isinstance(
                     action,
@@ -150,17 +151,28 @@ class Trader:
 
     def submit_actions(self, actions: list[Action]) -> list[views.ActionResult]:
         """Returns one result per action. A rejected action has the `type` `error`."""
-        return self._client.submit_request(self.sign_actions(actions)).results
+        return self._submit_actions(actions, None)[1].results
 
     def submit_action(self, action: Action) -> views.ActionResult:
         """Raises `ActionError` if the matchers reject the action."""
-        return self._submit_single_action(self.sign_actions([action]))
+        return self._submit_single_action(action)[1]
 
-    def _submit_single_action(self, signed: SignedRequest) -> views.ActionResult:
-        [result] = self._client.submit_request(signed).results
+    def _submit_actions(
+        self, actions: list[Action], request_id: int | None
+    ) -> tuple[Request, views.RequestAck]:
+        # Signing may wait for a status, and a later cancel must not get the lower sequence.
+        with self._client.session.reserve_position(self.account, has_order(actions)) as position:
+            signed = self._sign_actions(actions, request_id)
+            return signed.request, self._client.submit_reserved_request(signed, position)
+
+    def _submit_single_action(
+        self, action: Action, request_id: int | None = None
+    ) -> tuple[Request, views.ActionResult]:
+        request, ack = self._submit_actions([action], request_id)
+        [result] = ack.results
         if result.type == "error":
             raise ActionError(str(result.reason), str(result.message), result.details)
-        return result
+        return request, result
 
     def place_order(
         self,
@@ -202,8 +214,8 @@ class Trader:
         return self._submit_order_action(action)
 
     def _submit_order_action(self, action: Place | AmendTotal) -> PlacedOrder:
-        signed = self.sign_actions([action])
-        generation, result = signed.request.book_generation, self._submit_single_action(signed)
+        request, result = self._submit_single_action(action)
+        generation = request.book_generation
         first_sequence = result.first_fill_sequence or 0
         sequences = range(first_sequence, first_sequence + (result.fill_count or 0))
         fill_ids = [FillId(generation, action.market, sequence) for sequence in sequences]
@@ -238,7 +250,7 @@ class Trader:
         return execute(None)
 
     def _submit_unlock(self, unlock: Unlock, request_id: int | None) -> views.ActionResult:
-        return self._submit_single_action(self._sign_actions([unlock], request_id))
+        return self._submit_single_action(unlock, request_id)[1]
 
     def enable_automatic_lock(self) -> VerifiedTransaction:
         """Executes `EnableAutomaticLock`, and waits until orders can spend the funds."""

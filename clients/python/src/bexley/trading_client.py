@@ -21,6 +21,7 @@ from .order_stream import OrderStream
 from .resent_orders import ResentOrders
 from .schedules import CancelSchedules
 from .session import (
+    Position,
     get_sent_form,
     start_submission,
 )
@@ -87,10 +88,16 @@ class TradingClient(BaseClient):
 
     def submit_request(self, signed: SignedRequest) -> views.RequestAck:
         """Sends the same bytes until they get an answer or expire, so they execute at most once."""
+        return self.submit_reserved_request(signed, None)
+
+    def submit_reserved_request(
+        self, signed: SignedRequest, position: Position | None
+    ) -> views.RequestAck:
+        """Like `submit_request`. `position` is from the session that signed the request."""
         if first_ack := self._check_resend(get_sent_form(signed)):
             return first_ack
         # Concurrent HTTP calls may overtake each other, so each is its own channel.
-        sent, finish_submission = start_submission(signed, channel=object())
+        sent, finish_submission = start_submission(signed, object(), position)
         try:
             return self._retry_request(sent)
         finally:
@@ -112,7 +119,7 @@ class TradingClient(BaseClient):
                 is_temporary = error.code in TEMPORARY_ERROR_CODES | _AMBIGUOUS_ERROR_CODES
                 # A matcher can lag behind the activation of sessions.
                 if error.reason == "unsupported_action" and request.get_session():
-                    is_temporary = True
+                    is_temporary = self.session.is_active
                 # Both a gateway with a stale order log and a forced closure cause this code.
                 if error.code == "outcome_unknown":
                     is_temporary = self.get_book_generation() <= request.book_generation
@@ -230,6 +237,8 @@ class TradingClient(BaseClient):
     def _record_request_error(self, signed: SignedRequest, error: GatewayError) -> GatewayError:
         """Returns the exception for the caller. A refusal describes only one attempt."""
         request = signed.request
+        if error.reason == "unsupported_action":
+            self.session.is_rules_version_unknown = False
         if error.code in _REFRESH_ERROR_CODES:
             self._is_refresh_due = True
             self._schedules.record_failure(request, self._book_generation)

@@ -193,6 +193,8 @@ class ActionResult:
     details: dict[str, str] = field(default_factory=dict, hash=False)
     filled_quote: int | None = None
     replaced_filled_lots: int | None = None
+    # Set if a late cancel-all or fence left orders of later requests of its session open.
+    spared_count: int | None = None
 
 
 @dataclass(frozen=True)

@@ -235,7 +235,8 @@ const ActionResult = union({
     filled_quote: option(integer),
     replaced_filled_lots: option(integer),
   },
-  cancelled: { order_count: number },
+  /** `spared_count` is set if a late cancel left orders of later requests of its session open. */
+  cancelled: { order_count: number, spared_count: option(number) },
   cancel_scheduled: {},
   unlock_issued: { receipt_sequence: integer },
   move_issued: { receipt_sequence: integer },
