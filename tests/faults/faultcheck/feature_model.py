@@ -126,6 +126,10 @@ class FeatureModel(MatchingModel):
             for account, key in self.suspended_keys
             if key not in (self.get_account(account) or {})["revoked_keys"]
         }
+        for (account, _), session in self.sessions.items():
+            state = self.get_account(account)
+            if state and session.trigger_at and session.signer_key in state["revoked_keys"]:
+                session.trigger_at = min(session.trigger_at, self.log_time)
 
     def is_deadline_near(self, account: int) -> bool:
         ledger = self.get_ledger_state()

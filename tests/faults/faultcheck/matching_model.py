@@ -11,11 +11,18 @@ from .history import History
 from .ledger_model import replay_ledger
 from .log_filter import decode_requests
 from .protocol import GENERATION_SIZE, SECOND_US, UNLOCK_MARKET, compute_digest
-from .session_model import SCHEDULE_ACTIONS, SessionModel, get_placed_order, split_header
+from .session_model import (
+    SCHEDULE_ACTIONS,
+    SESSION_ID_COUNT,
+    SessionModel,
+    get_placed_order,
+    split_header,
+)
 
 MAX_REQUEST_LIFETIME_US = 60 * SECOND_US
 CANCEL_ACTIONS = ("Cancel", "CancelAll", "FenceAccount", "SuspendKey", *SCHEDULE_ACTIONS)
 FIRST_RULES_VERSION_WITH_LEASE = FIRST_RULES_VERSION_WITH_SESSIONS = 4
+FIRST_RULES_VERSION_WITH_BOUND_SESSIONS = 5
 DEFAULT_LEASE_US = 10 * SECOND_US
 RULES_VERSION_WITH_LEDGER_AGE = 3
 MAX_AGE_WINDOW_US = 5_000_000
@@ -191,6 +198,8 @@ class MatchingModel:
         if is_behind and not has_cancel and rules_version < 2:
             return
         results = []
+        if header and rules_version >= FIRST_RULES_VERSION_WITH_BOUND_SESSIONS:
+            header = self.bind_session(account, header, request["public_key"])
         if header:
             self.sessions[account, header["session_id"]].apply_header(header)
         for action in actions:
@@ -209,6 +218,14 @@ class MatchingModel:
             if order:
                 self.placements.append((account, order, results[-1]))
         self.acks[key] = {"log_height": self.height, "results": results}
+
+    def bind_session(self, account: int, header: Struct, key: bytes) -> Struct:
+        """Return header with an ID that only key has. The first key keeps the unbound one."""
+        session_id = header["session_id"]
+        while self.sessions[account, session_id].signer_key not in (None, key):
+            session_id += SESSION_ID_COUNT
+        self.sessions[account, session_id].signer_key = key
+        return header | {"session_id": session_id}
 
     def find_session_error(self, account: int, header: Struct, action: Variant) -> Variant | None:
         session = self.sessions[account, header["session_id"]]

@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 
 from .codec import Struct, Variant
 
+SESSION_ID_COUNT = 1 << 64
 SCHEDULE_ACTIONS = ("ScheduleCancelAll", "ScheduleSessionCancel")
 
 
@@ -36,6 +37,8 @@ class SessionModel:
     floor: int = 0
     max_sequence: int = 0
     trigger_at: int | None = None
+    # The only key that can sign in it, from rules version 5.
+    signer_key: bytes | None = None
     cancels: list[tuple[int, Variant]] = field(default_factory=list)
     schedule_sequences: Counter[str] = field(default_factory=Counter)
 

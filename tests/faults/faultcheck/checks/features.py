@@ -9,6 +9,7 @@ from ..feature_model import FeatureModel
 from ..history import History
 from ..log_replay import compute_final_model, replay_order_log
 from ..protocol import GENERATION_SIZE
+from ..session_model import SESSION_ID_COUNT
 from .ledger import iterate_views
 from .trading import AckComparer
 
@@ -88,12 +89,12 @@ def compare_sessions(
     account, view = query["account"], response["sessions"]
     if not model.get_account(account):
         return
-    switches = {
-        session_id: session.trigger_at
+    switches = sorted(
+        (session_id % SESSION_ID_COUNT, session.trigger_at)
         for (owner, session_id), session in model.sessions.items()
         if owner == account and session.trigger_at
-    }
-    yield {row["session_id"]: row["trigger_at"] for row in view["switches"]}, switches
+    )
+    yield sorted((row["session_id"], row["trigger_at"]) for row in view["switches"]), switches
     yield (
         {*view["suspended_keys"]},
         {key for owner, key in model.suspended_keys if owner == account},
