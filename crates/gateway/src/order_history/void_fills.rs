@@ -45,7 +45,11 @@ pub fn remove_void_fills(
             _ => None,
         };
         // A fill's `log_time` is that of the end of its batch, which follows every earlier match.
-        records.retain(|record| last_fill.is_none_or(|last| record.updated_at >= last.log_time));
+        // The next generation, which closes the open orders, may start at an earlier time.
+        records.retain(|record| {
+            record.close_reason == Some(CloseReason::ForcedClosure)
+                || last_fill.is_none_or(|last| record.updated_at >= last.log_time)
+        });
         let is_of_last_block =
             |record: &OrderRecord| last_fill.is_some_and(|last| record.updated_at == last.log_time);
         let first_sequences = records.iter().filter_map(|record| {
