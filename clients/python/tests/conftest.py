@@ -10,8 +10,9 @@ from bexley import GenesisHeader
 from bexley.codec import decode_json
 
 
-@pytest.fixture(scope="session")
+@pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
+    """The tests of several modules would exhaust its `unused_markets`."""
     with run_cluster(tmp_path_factory.mktemp("cluster")) as cluster:
         yield cluster
 

@@ -108,7 +108,7 @@ def test_trades_candles_ticker_and_fees(adapter):
     assert [ticker[key] for key in ("open", "last", "ask", "baseVolume")] == [10, 10.5, 11, 3]
     assert (ticker["percentage"], ticker["quoteVolume"], ticker["vwap"]) == (5, 30.55, 10.18333333)
     assert exchange.fetch_tickers()[symbol]["high"] == 10.5
-    wait_until(lambda: exchange.fetch_ohlcv(symbol, "1s")[-1][5] == 0)
+    wait_until(lambda: [row[5] for row in exchange.fetch_ohlcv(symbol, "1s")[-1:]] == [0])
     for candles in (exchange.fetch_ohlcv(symbol, "1s"), exchange.fetch_ohlcv(symbol, "1h", 0)):
         assert (candles[0][1], candles[-1][4], sum(row[5] for row in candles)) == (10, 10.5, 3)
     assert exchange.fetch_ohlcv(symbol, "1s", limit=1)[0][1:] == [10.5] * 4 + [0]
