@@ -86,6 +86,9 @@ fn a_missed_block_gives_a_new_snapshot_of_the_orders() {
     let gateway = TestGateway::start();
     let mut socket = gateway.subscribe("book_orders:0", None);
     assert_eq!(socket.read_typed("book_orders_snapshot")["data"]["asks"], json!([]));
+    // The feed's first block also causes a snapshot, which precedes this order's message or is that.
+    gateway.place_order(BUYER, Side::Buy, 90, 1);
+    while !socket.read_checked().to_string().contains(r#""90""#) {}
     gateway.cluster.lock().is_publishing = false;
     gateway.place_order(SELLER, Side::Sell, 100, 4);
     gateway.cluster.lock().is_publishing = true;
