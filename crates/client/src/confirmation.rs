@@ -159,6 +159,34 @@ impl Client {
         .await
     }
 
+    /// Like `read_from_validators`, but once those are silent it also takes the answer of f + 1 matchers,
+    /// whose ledger may be older. It serves only a safeguard that must work without validators.
+    pub(crate) async fn read_from_either_committee<T: PartialEq>(
+        &self,
+        query: Query,
+        parse: impl Fn(Response) -> Result<(BlockHeight, T), ClientError>,
+    ) -> Option<T> {
+        let read_from_matchers = async {
+            sleep(self.directory.options.silence_timeout).await;
+            let answers =
+                (self.directory)
+                    .read_confirmed(Tier::OrderLog, query.clone(), &parse, |a, b| a.1 == b.1);
+            answers.await.ok()?.pop().map(|(_, value)| value)
+        };
+        tokio::select! {
+            Ok(value) = self.read_from_validators(query.clone(), &parse) => Some(value),
+            Some(value) = read_from_matchers => Some(value),
+            else => None,
+        }
+    }
+
+    /// Returns whether `owner_key` is known to own no account. See `read_from_either_committee`.
+    pub(crate) async fn is_owner_key_unused(&self, owner_key: Ed25519PublicKey) -> bool {
+        let min_height = self.directory.settlement_height.get();
+        let query = create_credentials_query(AccountSelector::OwnerKey(owner_key), min_height);
+        self.read_from_either_committee(query, parse_credentials).await == Some(None)
+    }
+
     /// Later reads start at the lowest of the answers' heights, which an honest validator has reached.
     pub(crate) async fn read_from_validators<T: PartialEq>(
         &self,

@@ -176,3 +176,23 @@ fn a_burst_of_orders_and_unrelated_cancels_supersedes_nothing() {
         );
     }
 }
+
+#[test]
+fn an_owner_key_change_suspends_the_keys_of_its_family_while_the_validators_are_down() {
+    let test = TestCluster::start("");
+    let public_key = test.create_key("bot.key");
+    test.create_key("new.key");
+    let report = test.call("account create-subaccount --account 1 --name maker");
+    let subaccount = &report["effect"]["subaccount_created"]["account"];
+    test.call(&format!("account add-key --account 1 --public-key {public_key}"));
+    test.call(&format!("account add-key --account 1 --subaccount maker --public-key {public_key}"));
+    // The ledger lease stops no cancel, so only a suspension refuses these.
+    let cancels = ["1", &subaccount.to_string()]
+        .map(|id| format!("order cancel-all --account {id} --key bot.key"));
+    for cancel in &cancels {
+        wait_until("the matchers know the key", || test.is_call_successful(cancel));
+    }
+    test.call("cluster stop --node validator-0,validator-1,validator-2,validator-3");
+    assert!(!test.is_call_successful("account set-owner-key --account 1 --new-key new.key"));
+    cancels.iter().for_each(|cancel| test.assert_call_failure(cancel, "nor a valid trading key"));
+}

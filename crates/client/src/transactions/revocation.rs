@@ -10,9 +10,9 @@ use bexley_types::{
     create_owner_key_message,
 };
 use futures_util::{StreamExt, future::join_all};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
-use crate::{Client, ClientError, FinalTransaction, Trader};
+use crate::{Client, ClientError, FinalTransaction, Trader, error::match_response};
 
 /// Twice a node's default `clock_tolerance_us`.
 const CLOCK_MARGIN: Duration = Duration::from_secs(4);
@@ -114,7 +114,7 @@ impl Trader {
         let new_key = new_owner.get_public_key();
         let suspension = async {
             // Otherwise the ledger refuses the key, and the trading keys remain.
-            if self.client.find_account_id(new_key).await.is_ok_and(|account| account.is_none()) {
+            if self.client.is_owner_key_unused(new_key).await {
                 self.suspend_family_keys().await;
             }
         };
@@ -132,9 +132,15 @@ impl Trader {
 
     /// Does nothing for a sub-account, whose owner key cannot be replaced.
     async fn suspend_family_keys(&self) {
-        let read = self.client.get_account_settings(self.account);
-        let settings = timeout(self.client.directory.options.silence_timeout, read).await;
-        let settings = settings.ok().and_then(Result::ok).unwrap_or_default();
+        let directory = &self.client.directory;
+        if !directory.get_cached_ledger().rules_version.get_config().has_sessions {
+            return;
+        }
+        let (account, min_height) = (self.account, directory.settlement_height.get());
+        let parse = |response| match_response!(response, Response::AccountSettings { height, settings } => (height, settings));
+        let query = Query::GetAccountSettings { account, min_height };
+        let settings = self.client.read_from_either_committee(query, parse).await;
+        let settings = settings.flatten().unwrap_or_default();
         if settings.parent.is_none() {
             let accounts = settings.subaccounts.iter().map(|it| it.account).chain([self.account]);
             join_all(accounts.map(async |account| {
