@@ -17,6 +17,7 @@ use rustix::fs::{Access, access};
 
 use crate::{
     HistoryError, HistorySettings,
+    directory::list_directory,
     error::Result,
     name::ObjectName,
     object::{FrameLocation, MAX_INDEX_BYTES, decode_index, describe_damage},
@@ -98,23 +99,21 @@ impl Bucket {
         &self,
         directory: &str,
     ) -> impl Stream<Item = Result<ListedObject>> + Unpin {
-        let path = self.prefix.clone().join(directory);
         let objects = match &self.backend {
-            Backend::Directory(_) => LocalFileSystem::new().list(Some(&path)).err_into().boxed(),
-            // Each name starts with a zero. A foreign key such as `a//b` would fail its whole page.
-            Backend::S3(connector) => connector.list_objects(format!("{path}/0")).boxed(),
-        };
-        let prefix_length = self.prefix.as_ref().len() + 1;
-        objects
-            .try_filter_map(move |object| async move {
-                let name =
-                    object.location.as_ref().get(prefix_length..).and_then(ObjectName::parse);
-                Ok(name.map(|name| ListedObject {
-                    name,
-                    is_empty: object.size <= name.index_bytes.into(),
+            Backend::Directory(root) => list_directory(root, directory).boxed(),
+            Backend::S3(connector) => {
+                let prefix_length = self.prefix.as_ref().len() + 1;
+                // Each name starts with a zero, unlike most foreign keys.
+                let objects = connector.list_objects(format!("{}/{directory}/0", self.prefix));
+                (objects.try_filter_map(move |object| {
+                    let key = object.location.as_ref().get(prefix_length..);
+                    ready(Ok(key.and_then(ObjectName::parse).map(|name| (name, object.size))))
                 }))
-            })
-            .boxed()
+                .boxed()
+            }
+        };
+        objects
+            .map_ok(|(name, size)| ListedObject { name, is_empty: size <= name.index_bytes.into() })
     }
 
     pub fn list_nonempty_objects(

@@ -9,6 +9,7 @@
 
 mod bucket;
 mod catalog;
+mod directory;
 mod error;
 mod listing;
 mod mover;

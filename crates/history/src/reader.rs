@@ -27,12 +27,15 @@ pub(crate) const COMMAND_READ_TIMEOUT: Duration = Duration::from_secs(20);
 const FAILURE_BACKOFF: Duration = Duration::from_secs(5);
 /// About 64 MiB.
 const CACHED_FRAME_COUNT: usize = 16;
+/// A cached frame hides the loss of its object from whoever checks the archive by reading it.
+const MAX_FRAME_AGE: Duration = Duration::from_secs(30);
 const NICE_INCREMENT: i32 = 15;
 
 struct Frame {
     tier: Tier,
     heights: Range<u64>,
     blocks: Vec<Vec<u8>>,
+    loaded_at: Instant,
 }
 
 /// What the readers, their requests and the mover share. No I/O happens under its locks.
@@ -103,7 +106,7 @@ impl History {
         let names = self.shared.catalog.lock().list_objects_at(tier, height);
         let mut result = Ok(None);
         for name in names {
-            let frame = self.shared.find_frame(tier, height);
+            let frame = self.shared.find_frame(tier, height, Instant::now());
             let frame = frame.map_or_else(|| self.wait_for_frame(name, tier, height), Ok);
             result = frame.map(|it| Some(it.blocks[(height - it.heights.start) as usize].clone()));
             if !result.as_ref().is_err_and(HistoryError::is_data_loss) {
@@ -145,9 +148,11 @@ impl Drop for History {
 }
 
 impl SharedState {
-    fn find_frame(&self, tier: Tier, height: u64) -> Option<Arc<Frame>> {
+    fn find_frame(&self, tier: Tier, height: u64, now: Instant) -> Option<Arc<Frame>> {
         let mut frames = self.frames.lock();
-        let index = frames.iter().position(|it| it.tier == tier && it.heights.contains(&height))?;
+        let index = frames.iter().position(|it| {
+            it.tier == tier && it.heights.contains(&height) && now < it.loaded_at + MAX_FRAME_AGE
+        })?;
         let frame = frames.remove(index)?;
         frames.push_back(frame.clone());
         Some(frame)
@@ -165,7 +170,8 @@ impl SharedState {
             .expect("an index covers its name's keys");
         let blocks = self.bucket.read_frame(name, &location).await;
         let blocks = blocks.inspect_err(|error| record_error(error, &location.keys))?;
-        let frame = Arc::new(Frame { tier, heights: location.keys, blocks });
+        let frame =
+            Arc::new(Frame { tier, heights: location.keys, blocks, loaded_at: Instant::now() });
         let mut frames = self.frames.lock();
         let evicted = (frames.len() == CACHED_FRAME_COUNT).then(|| frames.pop_front());
         frames.push_back(frame.clone());
@@ -179,5 +185,22 @@ impl SharedState {
 pub(crate) fn lower_priority() {
     if let Err(error) = rustix::process::nice(NICE_INCREMENT) {
         tracing::debug!(%error, "the thread's priority is unchanged");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cached_frame_expires_although_it_is_used() {
+        let (directory, settings) = (tempfile::tempdir().unwrap(), HistorySettings::default());
+        let identity = (ChainId([1; 32]), NodeKey::ZERO);
+        let history = History::open(&settings, directory.path(), identity, None).unwrap();
+        let (tier, loaded_at) = (Tier::Settlement, Instant::now());
+        let frame = Frame { tier, heights: 1..2, blocks: vec![Vec::new()], loaded_at };
+        history.shared.frames.lock().push_back(Arc::new(frame));
+        let is_cached = |age| history.shared.find_frame(tier, 1, loaded_at + age).is_some();
+        assert!(is_cached(MAX_FRAME_AGE / 2) && !is_cached(MAX_FRAME_AGE));
     }
 }

@@ -7,6 +7,7 @@ use object_store::{
     ClientOptions, ObjectMeta, RetryConfig,
     aws::{AmazonS3, AmazonS3Builder, Checksum},
     list::{PaginatedListOptions, PaginatedListStore},
+    path::Error as PathError,
 };
 use parking_lot::Mutex;
 use serde::Deserialize;
@@ -15,6 +16,8 @@ use crate::{HistoryError, S3Settings, error::Result};
 
 /// An upload of 96 MiB may be as slow as 0.8 MiB/s.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
+
+const MAX_PAGE_KEY_COUNT: usize = 1_000;
 
 #[derive(Clone, PartialEq, Eq, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -50,17 +53,52 @@ impl S3Connector {
     /// Yields the objects whose keys start with `key_prefix`, which need not end in a slash.
     pub fn list_objects(&self, key_prefix: String) -> impl Stream<Item = Result<ObjectMeta>> {
         // The state is `None` after the last page.
-        let read_page = move |state: Option<Option<String>>| {
+        let read_page = move |state: Option<PaginatedListOptions>| {
             let key_prefix = key_prefix.clone();
             async move {
-                let Some(page_token) = state else { return Result::Ok(None) };
-                let options = PaginatedListOptions { page_token, ..Default::default() };
-                let page = self.get_client()?.list_paginated(Some(&key_prefix), options).await?;
-                let objects = stream::iter(page.result.objects.into_iter().map(Ok));
-                Ok(Some((objects, page.page_token.map(Some))))
+                let Some(options) = state else { return Result::Ok(None) };
+                let (objects, next) = self.read_page(&key_prefix, options).await?;
+                Ok(Some((stream::iter(objects.into_iter().map(Ok)), next)))
             }
         };
-        stream::try_unfold(Some(None), read_page).try_flatten()
+        stream::try_unfold(Some(PaginatedListOptions::default()), read_page).try_flatten()
+    }
+
+    /// Also returns the options of the next page. The library fails a whole page for one key that is
+    /// no path, such as `0//a`. So such a page shrinks until that key is its first, and is skipped.
+    async fn read_page(
+        &self,
+        key_prefix: &str,
+        options: PaginatedListOptions,
+    ) -> Result<(Vec<ObjectMeta>, Option<PaginatedListOptions>)> {
+        let key_count = options.max_keys.unwrap_or(MAX_PAGE_KEY_COUNT);
+        let error = match self.get_client()?.list_paginated(Some(key_prefix), options.clone()).await
+        {
+            Ok(page) => {
+                let max_keys = Some(2 * key_count).filter(|count| *count < MAX_PAGE_KEY_COUNT);
+                let next = page.page_token.map(|token| PaginatedListOptions {
+                    page_token: Some(token),
+                    max_keys,
+                    ..Default::default()
+                });
+                return Ok((page.result.objects, next));
+            }
+            Err(error) => error,
+        };
+        let object_store::Error::InvalidPath {
+            source: PathError::EmptySegment { path } | PathError::BadSegment { path, .. },
+        } = &error
+        else {
+            return Err(error.into());
+        };
+        let next = if key_count > 1 {
+            PaginatedListOptions { max_keys: Some(key_count / 2), ..options }
+        } else if options.offset.as_ref() != Some(path) {
+            PaginatedListOptions { offset: Some(path.clone()), page_token: None, ..options }
+        } else {
+            return Err(error.into());
+        };
+        Ok((Vec::new(), Some(next)))
     }
 
     fn read_credentials(&self) -> Result<Credentials> {

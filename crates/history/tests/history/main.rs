@@ -4,9 +4,11 @@ mod s3;
 
 use std::{
     collections::BTreeSet,
+    ffi::OsStr,
     fs,
     mem::ManuallyDrop,
     ops::Range,
+    os::unix::{ffi::OsStrExt, fs::symlink},
     path::PathBuf,
     process::Command,
     sync::{Arc, atomic::Ordering::Relaxed},
@@ -522,4 +524,18 @@ fn a_snapshot_of_replayed_blocks_lets_no_further_object_be_adopted() {
     fs::rename(fixture.get_path("hidden"), first_path).unwrap();
     wait_until("the store is listed again", || list_ranges(&*archive.store)[0] == (1, 13));
     assert_eq!(list_ranges(&*archive.store), [(1, 13)]);
+}
+
+#[test]
+fn finds_its_objects_among_files_whose_names_are_no_paths() {
+    let fixture = Fixture::new();
+    drop(fixture.move_first_segment());
+    let directory = fixture.find_object().parent().unwrap().to_owned();
+    for name in [&b"Icon\r"[..], b"r\xe9sum\xe9.txt"] {
+        fs::write(directory.join(OsStr::from_bytes(name)), "").unwrap();
+    }
+    symlink(".", directory.join("loop")).unwrap();
+    let history = fixture.open_for_command("absent");
+    history.discover_blocks(TIER).unwrap();
+    assert_eq!(history.list_block_ranges(TIER), [BlockHeight(1)..BlockHeight(11)]);
 }

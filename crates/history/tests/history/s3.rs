@@ -37,7 +37,7 @@ struct Server {
     endpoint: String,
 }
 
-/// A page has one key.
+/// A page has up to three keys.
 async fn list_objects(
     State(bucket): State<SharedBucket>,
     Query(query): Query<HashMap<String, String>>,
@@ -46,16 +46,22 @@ async fn list_objects(
     if bucket.is_listing_denied {
         return StatusCode::FORBIDDEN.into_response();
     }
-    let next = (bucket.objects.iter()).find(|(key, _)| {
-        key.starts_with(&query["prefix"]) && Some(*key) > query.get("continuation-token")
-    });
-    let page = next.map_or(String::new(), |(key, bytes)| {
+    let previous_key = query.get("continuation-token").or(query.get("start-after"));
+    let max_count = query.get("max-keys").map_or(3, |count| count.parse().unwrap());
+    let objects: Vec<_> = (bucket.objects.iter())
+        .filter(|(key, _)| key.starts_with(&query["prefix"]) && Some(*key) > previous_key)
+        .take(max_count.min(3))
+        .collect();
+    let entries = objects.iter().map(|(key, bytes)| {
         format!(
             "<Contents><Key>{key}</Key><Size>{}</Size><LastModified>2026-01-01T00:00:00Z\
-             </LastModified></Contents><NextContinuationToken>{key}</NextContinuationToken>",
+             </LastModified></Contents>",
             bytes.len()
         )
     });
+    let token = (objects.last())
+        .map(|(key, _)| format!("<NextContinuationToken>{key}</NextContinuationToken>"));
+    let page: String = entries.chain(token).collect();
     format!("<ListBucketResult>{page}</ListBucketResult>").into_response()
 }
 
@@ -217,7 +223,9 @@ fn moves_blocks_although_listings_fail() {
 fn finds_its_objects_among_keys_that_are_no_paths() {
     let (fixture, server) = create_fixture();
     wait_for_move(&server.start_archive(&fixture, Duration::ZERO));
-    for key in ["", "/copy", "../copy", "backup//copy", "0 notes.txt"] {
+    // The object's key is between those of the last two pairs.
+    let zero_keys = ["0 notes.txt", "0/../copy", "0//copy", "01//copy", "02/./copy"];
+    for key in ["", "/copy", "../copy", "backup//copy"].into_iter().chain(zero_keys) {
         let key = format!("{CHAIN_ID}/{NODE_KEY}/settlement/{key}");
         server.bucket.lock().unwrap().objects.insert(key, Bytes::from_static(b"text"));
     }
