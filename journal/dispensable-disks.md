@@ -23,7 +23,7 @@ A node that does not answer counts as holding every height. So does one that has
 so a silent matcher's disk is never dispensable. The rotation succeeds in any case, and waits at most 5 s for an archive's last blocks. `admin check-disks` fails instead, so a script can
 put it before the erasure.
 
-An archive lists a damaged block until its scrub or a read finds the damage, and the check does not read blocks. `bexley audit` does.
+An archive lists a damaged block until its scrub or a read finds the damage, and the check does not read blocks. `bexley audit` does. That lost blocks in a test, and [the check now reads them](evidence-for-a-complete-chain.md).
 
 ## The drain period of a forced rotation
 

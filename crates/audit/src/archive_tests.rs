@@ -3,9 +3,11 @@
 use std::fs;
 
 use bexley_cluster::{ClusterManifest, NodeEntry};
+use bexley_consensus::VoteRecord;
 use bexley_crypto::NativeCrypto;
 use bexley_ledger::fixtures::{TestChain, TestConfig, TestGenesis};
 use bexley_node::NodeRole;
+use bexley_replica::{ChainRecord, Record};
 use bexley_storage::{DataDirectory, list_snapshot_files, write_snapshot_file};
 use bexley_types::*;
 use tempfile::TempDir;
@@ -31,6 +33,7 @@ struct Fixture {
     blocks: Vec<SettlementBlock>,
     /// Indexed by height.
     states: Vec<LedgerState>,
+    vote_records: Vec<ChainRecord<ReceiptBatch>>,
 }
 
 impl Fixture {
@@ -51,10 +54,10 @@ impl Fixture {
             blocks.push(chain.finalize_block(Block::new(chain.header.clone(), vec![]), vec![]));
             states.push(LedgerState { header: chain.header.clone(), ledger: chain.ledger.clone() });
         }
-        Self { chain, blocks, states }
+        Self { chain, blocks, states, vote_records: Vec::new() }
     }
 
-    /// The archive has no address, so the commands read its disk.
+    /// The validators have no address and share the archive's directory, which the commands read.
     fn write_cluster(&self, snapshots: &[&LedgerState]) -> (TempDir, Cluster) {
         let (directory, genesis) = (TempDir::new().unwrap(), &self.chain.genesis);
         let node = NodeEntry {
@@ -70,13 +73,18 @@ impl Fixture {
             is_archive: true,
             url: None,
         };
+        let create_entry = |member: &Member| NodeEntry {
+            node_key: member.node_key,
+            is_archive: member.node_key == node.node_key,
+            ..node.clone()
+        };
         let manifest = ClusterManifest {
             relays: Vec::new(),
             version: 1,
             account_seed: 0,
             account_count: 8,
             market_count: 2,
-            nodes: vec![node.clone()],
+            nodes: genesis.validators.set.members.iter().map(create_entry).collect(),
         };
         let cluster = Cluster {
             directory: directory.path().into(),
@@ -99,6 +107,10 @@ impl Fixture {
         for (block, height) in self.blocks.iter().zip(1..) {
             writer.append_block(Tier::Settlement, BlockHeight(height), encode_value(block));
         }
+        for record in &self.vote_records {
+            writer.append_vote_record(encode_value(&Record::Settlement(record.clone())));
+        }
+        writer.sync_vote_log();
         (directory, cluster)
     }
 
@@ -142,9 +154,16 @@ fn takes_the_genesis_balances_of_a_statement_from_no_archive() {
     let [actual, expected] = [&[&forged][..], &[]].map(|snapshots| {
         let (directory, cluster) = fixture.write_cluster(snapshots);
         let path = directory.path().join("statement.csv");
-        export_statement(&cluster, AccountId(1), Period::default(), &path, &|_| ())
-            .unwrap()
-            .closing_balances
+        export_statement(
+            &cluster,
+            Freshness::Current,
+            AccountId(1),
+            Period::default(),
+            &path,
+            &|_| (),
+        )
+        .unwrap()
+        .closing_balances
     });
     assert_eq!(actual, expected);
 }
@@ -167,4 +186,20 @@ fn reads_a_syncing_archive_from_its_disk_after_its_replay() {
     let archive = Archive::for_node(&cluster.into(), &node, Tier::Settlement, Ok((status, false)));
     let blocks = ChainReader::<ReceiptBatch>::open_whole(&[archive.unwrap()], "");
     assert_eq!(blocks.collect::<Result<Vec<_>>>().unwrap().len(), fixture.blocks.len());
+}
+
+#[test]
+fn fails_while_only_a_vote_log_holds_a_final_transaction() {
+    let mut fixture = Fixture::new();
+    let deposit = fixture.chain.create_deposit(AccountId(1), AssetId(0), Amount(1));
+    let SettlementBlock { block, proof, payloads } =
+        fixture.chain.commit_block(1_000, &[deposit], &[]).unwrap();
+    fixture.vote_records.push(ChainRecord::Block { block, payloads });
+    let report = fixture.audit_from(4, &[&fixture.states[2]]).unwrap();
+    assert!(report.passed, "{report}");
+
+    let record = VoteRecord::Certificate(proof.certificate);
+    fixture.vote_records.push(ChainRecord::Consensus { epoch: Epoch(0), record });
+    let report = fixture.audit_from(4, &[&fixture.states[2]]).unwrap();
+    assert!(report.to_string().contains("only a vote log holds the final block 7"), "{report}");
 }

@@ -11,6 +11,7 @@ mod archive_tests;
 mod bookkeeping;
 mod chain;
 mod crypto;
+pub mod disk_check;
 mod epochs;
 mod execution;
 pub mod export;
@@ -40,8 +41,8 @@ use self::{
     validators::collect_validator_states,
 };
 use crate::history::{
-    Archive, ChainReader, ChainSources, CheckpointSource, LedgerState, OrderLogReplay, find_holes,
-    load_anchored_validators, load_genesis_ledger,
+    Archive, ChainReader, ChainSources, CheckpointSource, Freshness, LedgerState, OrderLogReplay,
+    find_holes, load_anchored_validators, load_genesis_ledger,
 };
 
 /// The blocks whose signatures are verified in parallel.
@@ -70,8 +71,9 @@ pub fn audit_cluster(cluster: &Cluster, options: &AuditOptions) -> Result<AuditR
     let digest_heights: BTreeSet<_> = states.iter().map(|state| state.height).collect();
     let min_height = digest_heights.last().copied().unwrap_or_default();
     let anchor = load_anchored_validators(cluster)?;
-    let ChainSources { mut archives, lag_error } =
-        ChainSources::for_settlement(cluster, min_height)?;
+    let ChainSources { mut archives, lag_error, unreadable_names } =
+        ChainSources::for_settlement(cluster, min_height, Freshness::Current)?;
+    warn_of_unreadable_nodes(&unreadable_names);
     if let Some(path) = history_store_file {
         archives.push(Archive::for_store(cluster, path, Tier::Settlement)?);
     }
@@ -98,12 +100,21 @@ pub fn audit_cluster(cluster: &Cluster, options: &AuditOptions) -> Result<AuditR
     Ok(report)
 }
 
+fn warn_of_unreadable_nodes(names: &[String]) {
+    if !names.is_empty() {
+        eprintln!("warning: these nodes do not answer, and are not checked: {}", names.join(", "));
+    }
+}
+
+/// The log's end need not be current, because the rematch must reach every settled batch.
 fn rematch_order_log(
     cluster: &Cluster,
     mut rematcher: Rematcher<'_>,
     report: &mut AuditReport,
 ) -> Result<()> {
-    let ChainSources { archives, lag_error } = ChainSources::for_order_log(cluster)?;
+    let (ChainSources { archives, lag_error, unreadable_names }, _) =
+        ChainSources::for_order_log(cluster)?;
+    warn_of_unreadable_nodes(&unreadable_names);
     // A read makes a running archive repair the block, so this precedes the other reads.
     let holes = find_holes::<LogPayload>(&archives, BlockHeight(0), archives[0].height);
     let blocks = ChainReader::open_whole(&archives, "Rematching the order log");

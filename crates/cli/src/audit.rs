@@ -15,6 +15,7 @@ use bexley_audit::{
         Period, ProofHandler, WithdrawalFilter, export_actions, export_fills, export_statement,
         export_withdrawals,
     },
+    history::Freshness,
 };
 use bexley_cluster::Cluster;
 use bexley_terminal::{
@@ -105,6 +106,10 @@ pub struct ExportArguments {
     /// The CSV file to write
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
+    /// End at the last block that a reachable node has, even if later ones may exist. Use it only
+    /// for a network that has halted
+    #[arg(long)]
+    allow_stale: bool,
     #[command(flatten)]
     chain: ChainOptions,
 }
@@ -115,10 +120,12 @@ pub fn run_export(command: ExportCommand, output: Output) -> Result<()> {
     | ExportCommand::Withdrawals { arguments, .. }
     | ExportCommand::Statement { arguments, .. }) = &command;
     let output = output.redirect_if_stdout(&arguments.output);
-    let export_rows = |arguments: ExportArguments, export: fn(&Cluster, &Path) -> Result<u64>| {
-        let row_count = export(&arguments.chain.open_cluster()?, &arguments.output)?;
-        output.print_row_count(row_count, &arguments.output)
-    };
+    let freshness = if arguments.allow_stale { Freshness::MayBeStale } else { Freshness::Current };
+    let export_rows =
+        |arguments: ExportArguments, export: fn(&Cluster, Freshness, &Path) -> Result<u64>| {
+            let row_count = export(&arguments.chain.open_cluster()?, freshness, &arguments.output)?;
+            output.print_row_count(row_count, &arguments.output)
+        };
     match command {
         ExportCommand::Actions(arguments) => export_rows(arguments, export_actions),
         ExportCommand::Fills(arguments) => export_rows(arguments, export_fills),
@@ -128,16 +135,28 @@ pub fn run_export(command: ExportCommand, output: Output) -> Result<()> {
             let (cluster, path) = (arguments.chain.open_cluster()?, arguments.output);
             let mut write_proof = proof_directory.map(create_proof_writer).transpose()?;
             let filter = WithdrawalFilter { asset, after_sequence: after };
-            let row_count =
-                export_withdrawals(&cluster, filter, &path, &decrypt, write_proof.as_deref_mut())?;
+            let row_count = export_withdrawals(
+                &cluster,
+                freshness,
+                filter,
+                &path,
+                &decrypt,
+                write_proof.as_deref_mut(),
+            )?;
             output.print_row_count(row_count, &path)
         }
         ExportCommand::Statement { account, from, to, decryption, arguments } => {
             let reader = decryption.create_reader(&arguments.chain)?;
             let decrypt = |withdrawal: &mut _| reader.decrypt_or_warn(withdrawal);
             let (cluster, path) = (arguments.chain.open_cluster()?, arguments.output);
-            let summary =
-                export_statement(&cluster, account, Period { from, to }, &path, &decrypt)?;
+            let summary = export_statement(
+                &cluster,
+                freshness,
+                account,
+                Period { from, to },
+                &path,
+                &decrypt,
+            )?;
             let rows =
                 summary.closing_balances.iter().map(|(asset, atoms)| list_cells![asset, atoms]);
             let text = format!(

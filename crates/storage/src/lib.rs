@@ -26,5 +26,5 @@ pub use error::{STORAGE_FAILURE_EXIT_CODE, StorageError};
 pub use sealed_blocks::{SealedBlocks, write_paced_file};
 pub use snapshot::{SnapshotFile, write_snapshot_file};
 pub use store::list_snapshot_files;
-pub use vote_log::{RecoveredVoteLog, has_complete_vote_log, register_epoch_key};
+pub use vote_log::{RecoveredVoteLog, has_complete_vote_log, read_vote_log, register_epoch_key};
 pub use writer::StorageWriter;

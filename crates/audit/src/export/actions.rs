@@ -6,14 +6,14 @@ use std::{
     path::Path,
 };
 
-use anyhow::{Context, Error, Result, bail};
+use anyhow::{Context, Error, Result, bail, ensure};
 use bexley_cluster::Cluster;
 use bexley_ledger::Ledger;
 use bexley_matching::MatchingEngine;
 use bexley_types::{
     AccountId, Action, ActionEffect, ActionError, ActionResult, BlockHeight, BookGeneration,
-    ClientOrderId, Ed25519PublicKey, LogPayload, MarketId, NewOrder, OrderOptions, ProtocolConfig,
-    Request, RequestResult, SelfTradeMode, SessionHeader, SessionId, TimeInForce,
+    ClientOrderId, Ed25519PublicKey, Epoch, LogPayload, MarketId, NewOrder, OrderOptions,
+    ProtocolConfig, Request, RequestResult, SelfTradeMode, SessionHeader, SessionId, TimeInForce,
 };
 use bexley_workload::trace::{TraceRow, TraceWriter};
 
@@ -21,8 +21,8 @@ use crate::{
     chain::{BlockChecker, ChainSummary},
     epochs::EpochChecker,
     history::{
-        ChainReader, ChainSources, OrderLogReplay, VerifiedChain, list_settlement_archives,
-        load_genesis_ledger,
+        ChainReader, ChainSources, Freshness, OrderLogReplay, VerifiedChain,
+        list_settlement_archives, load_genesis_ledger,
     },
     rematch::verify_signatures,
 };
@@ -59,14 +59,15 @@ impl LateRequests {
     }
 }
 
-/// Also returns the count of batches up to the block `counted_height`.
+/// Also returns the count of batches up to the block `counted_height`, and its matcher epoch.
 fn summarize_settlement(
     cluster: &Cluster,
     genesis_ledger: &Ledger,
     counted_height: BlockHeight,
-) -> Result<(ChainSummary, usize)> {
-    let mut chain = VerifiedChain::open(cluster, "Verifying the settlement chain")?;
-    let (mut summary, mut batch_count) = (ChainSummary::default(), 0);
+) -> Result<(ChainSummary, usize, Epoch)> {
+    let mut chain =
+        VerifiedChain::open(cluster, Freshness::MayBeStale, "Verifying the settlement chain")?;
+    let (mut summary, mut batch_count, mut epoch) = (ChainSummary::default(), 0, Epoch(0));
     let mut epochs = EpochChecker::new(genesis_ledger)?;
     while let Some(block) = chain.read_block()? {
         let header = block.block.get_header();
@@ -76,21 +77,32 @@ fn summarize_settlement(
         epochs.take_certificate_checks();
         summary.record_digests(&block);
         if header.height <= counted_height {
-            batch_count = summary.batches.len();
+            (batch_count, epoch) = (summary.batches.len(), content.matcher_epoch);
         }
     }
     chain.verify_finality()?;
+    ensure!(
+        summary.block_digests.len() as u64 >= counted_height.0,
+        "the archives no longer reach settlement block {counted_height}"
+    );
     summary.matcher_committees = epochs.into_committees();
-    Ok((summary, batch_count))
+    Ok((summary, batch_count, epoch))
 }
 
 /// Returns the row count. `time_us` is log time since the first row.
-pub fn export_actions(cluster: &Cluster, path: &Path) -> Result<u64> {
+pub fn export_actions(cluster: &Cluster, freshness: Freshness, path: &Path) -> Result<u64> {
     // In this order, the log's end follows each counted batch and precedes the summary's end.
-    let counted_height = list_settlement_archives(cluster)?[0].height;
-    let archives = ChainSources::for_order_log(cluster)?.into_archives()?;
+    let counted_height = list_settlement_archives(cluster, freshness)?[0].height;
+    let (sources, witnesses) = ChainSources::for_order_log(cluster)?;
+    let archives = sources.into_archives()?;
     let ledger = load_genesis_ledger(cluster)?;
-    let (summary, batch_count) = summarize_settlement(cluster, &ledger, counted_height)?;
+    let (summary, batch_count, epoch) = summarize_settlement(cluster, &ledger, counted_height)?;
+    if freshness == Freshness::Current {
+        let members = summary.matcher_committees[epoch.0 as usize].get_members();
+        witnesses.check_end(members, archives[0].height).with_context(|| {
+            format!("cannot establish that order log block {} is the newest", archives[0].height)
+        })?;
+    }
     let mut replay = OrderLogReplay::new(cluster, ledger, &summary.block_digests);
     let generations = summary.batches[..batch_count].iter().map(|(generation, _)| *generation);
     let mut expected_batches = generations.zip(0..).peekable();

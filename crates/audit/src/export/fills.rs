@@ -11,15 +11,15 @@ use bexley_terminal::output::{create_output_file, sync_output_file};
 use bexley_types::{ReceiptOutcome, SettlementBlock};
 use bexley_workload::trace::format_side;
 
-use crate::history::VerifiedChain;
+use crate::history::{Freshness, VerifiedChain};
 
 const HEADER: &str = "market,fill_sequence,maker_account,maker_client_order_id,taker_account,\
                       taker_client_order_id,taker_side,price_ticks,quantity_lots,book_generation,\
                       time_us";
 
 /// Returns the row count.
-pub fn export_fills(cluster: &Cluster, path: &Path) -> Result<u64> {
-    let mut chain = VerifiedChain::open(cluster, "Exporting fills")?;
+pub fn export_fills(cluster: &Cluster, freshness: Freshness, path: &Path) -> Result<u64> {
+    let mut chain = VerifiedChain::open(cluster, freshness, "Exporting fills")?;
     let describe_failure = || format!("cannot write {}", path.display());
     let mut output = BufWriter::new(create_output_file(path).with_context(describe_failure)?);
     writeln!(output, "{HEADER}").with_context(describe_failure)?;

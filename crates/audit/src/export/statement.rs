@@ -14,7 +14,7 @@ use serde::Serialize;
 
 use super::table::{TableWriter, escape_formula, format_time};
 use crate::history::{
-    ChainReader, CheckpointSource, VerifiedChain, list_settlement_archives,
+    ChainReader, CheckpointSource, Freshness, VerifiedChain, list_settlement_archives,
     load_anchored_validators,
 };
 
@@ -167,6 +167,7 @@ fn find_height_before(
 
 pub fn export_statement(
     cluster: &Cluster,
+    freshness: Freshness,
     account: AccountId,
     Period { from, to }: Period,
     path: &Path,
@@ -176,7 +177,10 @@ pub fn export_statement(
     let mut statement =
         Statement { account, table: TableWriter::create(path, HEADER)?, totals: None };
     let anchor = load_anchored_validators(cluster)?;
-    let source = CheckpointSource::new(cluster, &anchor, list_settlement_archives(cluster)?);
+    // A final block after `to` proves that the period is complete.
+    let freshness = if to.is_some() { Freshness::MayBeStale } else { freshness };
+    let archives = list_settlement_archives(cluster, freshness)?;
+    let source = CheckpointSource::new(cluster, &anchor, archives);
     let start = source.restore_published_state(find_height_before(&source, from)?)?;
     let is_before_period = |timestamp| from.is_some_and(|from| !is_reached(timestamp, from));
     let BlockHeader { height, timestamp, .. } = start.header;

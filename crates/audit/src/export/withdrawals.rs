@@ -10,7 +10,7 @@ use bexley_types::{
 };
 
 use super::table::{TableWriter, escape_formula, format_time};
-use crate::history::{VerifiedChain, load_genesis_ledger};
+use crate::history::{Freshness, VerifiedChain, load_genesis_ledger};
 
 const HEADER: &str = "withdrawal_sequence,height,account,asset,amount,destination,time,digest,\
                       payout_sequence,status,resolution_height,reference";
@@ -41,13 +41,14 @@ type Resolutions = HashMap<(AssetId, u64), Option<(BlockHeight, Resolution)>>;
 /// can resolve any, and only the last block verifies them.
 pub fn export_withdrawals(
     cluster: &Cluster,
+    freshness: Freshness,
     filter: WithdrawalFilter,
     path: &Path,
     decrypt_destination: &dyn Fn(&mut Withdrawal),
     handle_proof: Option<&mut ProofHandler<'_>>,
 ) -> Result<u64> {
     let mut table = TableWriter::create(path, HEADER)?;
-    let mut chain = VerifiedChain::open(cluster, "Exporting withdrawals")?;
+    let mut chain = VerifiedChain::open(cluster, freshness, "Exporting withdrawals")?;
     let (mut rows, mut resolutions, mut withdrawal_sequence) = (Vec::new(), Resolutions::new(), 0);
     let (mut proofs, mut listed_assets, mut max_withdrawn_asset) =
         (Vec::new(), ListedAssets::default(), None);

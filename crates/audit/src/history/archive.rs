@@ -58,7 +58,7 @@ struct StoreFile {
 }
 
 /// Also returns whether the node has synced.
-pub(super) async fn query_chain_status(
+pub(crate) async fn query_chain_status(
     node: &NodeEntry,
     chain_id: ChainId,
     tier: Tier,

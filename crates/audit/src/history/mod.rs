@@ -10,6 +10,7 @@ mod holes;
 mod replay;
 mod sources;
 mod verified_chain;
+mod vote_logs;
 
 use std::{
     collections::BTreeSet,
@@ -30,10 +31,12 @@ use bexley_types::{
 use indicatif::ProgressBar;
 pub use replay::{OrderLogReplay, SettlementReadError, load_genesis_ledger};
 
-pub(crate) use self::verified_chain::VerifiedChain;
+pub(crate) use self::{
+    archive::query_chain_status, chain_end::NewBlockDetector, verified_chain::VerifiedChain,
+};
 pub use self::{
     archive::{Archive, find_last_stored_block},
-    chain_end::load_anchored_validators,
+    chain_end::{Freshness, Witnesses, load_anchored_validators},
     checkpoints::{CheckpointSource, LedgerState, compute_checkpoint_root},
     holes::find_holes,
     sources::{ChainSources, list_settlement_archives},

@@ -12,7 +12,7 @@ use bexley_types::{
     merkle::{MerkleTree, hash_leaf},
 };
 
-use super::{ChainReader, get_generation_offset, list_settlement_archives};
+use super::{ChainReader, Freshness, get_generation_offset, list_settlement_archives};
 use crate::crypto::create_crypto;
 
 /// Fails unless the snapshot has the genesis header's `state_root`.
@@ -107,7 +107,8 @@ impl<'a> OrderLogReplay<'a> {
     fn start_generation(&mut self, first_header: &BlockHeader) -> Result<()> {
         let (mut ledger, epoch) = (self.genesis_ledger.clone(), first_header.epoch);
         let message = format!("Replaying the ledger to epoch {epoch}");
-        let archives = list_settlement_archives(self.cluster).context(SettlementReadError)?;
+        let archives = list_settlement_archives(self.cluster, Freshness::MayBeStale)
+            .context(SettlementReadError)?;
         for block in ChainReader::<ReceiptBatch>::open_whole(&archives, &message) {
             let block = block.context(SettlementReadError)?;
             self.compare_settlement_block(&block).context(SettlementReadError)?;

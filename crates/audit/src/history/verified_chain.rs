@@ -9,7 +9,9 @@ use bexley_types::{
     BlockHeader, Digest, Epoch, GenesisHeader, ReceiptBatch, SettlementBlock, ValidatorHandover,
 };
 
-use super::{ChainReader, LedgerState, list_settlement_archives, load_anchored_validators};
+use super::{
+    ChainReader, Freshness, LedgerState, list_settlement_archives, load_anchored_validators,
+};
 use crate::{chain::BlockChecker, handovers::HandoverChecker};
 
 /// Each block is linked to the next, so the last one's finality proof covers all of them. Nothing
@@ -23,9 +25,10 @@ pub struct VerifiedChain<I> {
 
 impl VerifiedChain<ChainReader<ReceiptBatch>> {
     /// Reads the whole chain from the archives.
-    pub fn open(cluster: &Cluster, message: &str) -> Result<Self> {
+    pub fn open(cluster: &Cluster, freshness: Freshness, message: &str) -> Result<Self> {
         let anchor = load_anchored_validators(cluster)?;
-        let blocks = ChainReader::open_whole(&list_settlement_archives(cluster)?, message);
+        let blocks =
+            ChainReader::open_whole(&list_settlement_archives(cluster, freshness)?, message);
         Self::new(&cluster.genesis, anchor.get_handovers(Epoch(0)), blocks)
     }
 

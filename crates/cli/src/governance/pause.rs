@@ -2,7 +2,7 @@
 
 use std::{path::PathBuf, time::Duration};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bexley_client::{Client, ClientError};
 use bexley_cluster::keys::load_signer;
 use bexley_terminal::output::Output;
@@ -51,9 +51,12 @@ impl PauseOptions {
             _ => 0,
         };
         // It waits as for a revoked key: until no order can execute on a ledger without the block.
-        if client.wait_for_revocation(result.height).await.is_err() {
-            eprintln!("warning: the pause is final, but the matchers have not confirmed it");
-        }
+        ensure!(
+            client.wait_for_revocation(result.height).await.is_ok(),
+            "the pause is final at height {}, but the matchers have not confirmed it; they may \
+             match orders until they have that block, or their ledger lease ends",
+            result.height
+        );
         let text =
             format!("{}\nThe pause ends in about {remaining_s} s", format_transaction(&result));
         output.print_result(&result, text)

@@ -1,10 +1,11 @@
 //! The commands of `bexley admin`.
 
-use std::{net::SocketAddr, path::PathBuf};
+use std::{fmt::Display, net::SocketAddr, path::PathBuf, time::Duration};
 
 use anyhow::{Error, Result, ensure};
+use bexley_audit::disk_check::{DiskReport, check_disks, inspect_disks};
 use bexley_cluster::{
-    ClusterDirectory, initial_data::install_initial_data, keys::parse_public_key,
+    Cluster, ClusterDirectory, initial_data::install_initial_data, keys::parse_public_key,
     manifest::CONFIG_FILE,
 };
 use bexley_crypto::{CryptoProvider, NativeCrypto};
@@ -20,13 +21,18 @@ use bexley_types::{
     client_protocol::AccountSelector, compute_genesis_registration_id,
 };
 use clap::{Args, Subcommand, ValueEnum, value_parser};
+use serde::Serialize;
 use serde_json::json;
 
 use bexley_cluster::operator::{
     GenesisDraft, MemberRecord, NodeKeys, ParameterOptions, RotationOptions, UpgradeOptions,
-    ValidatorRotationOptions, check_disks, get_tier, read_members, read_regions, rotate_matchers,
-    rotate_validators, upgrade_rules, verify_genesis_files,
+    ValidatorRotationOptions, finish_matcher_rotation, finish_validator_rotation, get_tier,
+    read_members, read_regions, rotate_matchers, rotate_validators, upgrade_rules,
+    verify_genesis_files,
 };
+
+/// A retired archive's whole history can take hours to read, which is left to `check-disks`.
+const ROTATION_READ_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Subcommand)]
 pub enum AdminCommand {
@@ -55,7 +61,8 @@ pub enum AdminCommand {
         #[command(flatten)]
         options: ValidatorRotationOptions,
     },
-    /// On a generated cluster: fail unless the other archives hold every block that these nodes may hold
+    /// On a generated cluster: fail unless the chain advances without these nodes, and the other
+    /// archives supply every block that they may hold
     CheckDisks {
         #[command(flatten)]
         directory: ClusterDirectory,
@@ -167,18 +174,45 @@ impl AdminCommand {
             Self::CreateMember(command) => command.run_command(output),
             Self::AssembleGenesis(command) => command.run_command(output),
             Self::VerifyGenesis(command) => command.run_command(output),
-            Self::RotateMatchers { directory, options } => output
-                .print_report(&block_on(rotate_matchers(&directory.open_cluster()?, &options))?),
-            Self::RotateValidators { directory, options } => output
-                .print_report(&block_on(rotate_validators(&directory.open_cluster()?, &options))?),
+            Self::RotateMatchers { directory, options } => {
+                let cluster = directory.open_cluster()?;
+                let report = block_on(rotate_matchers(&cluster, &options))?;
+                print_rotation(&cluster, &report, &report.retired_names, output)?;
+                finish_matcher_rotation(&cluster)
+            }
+            Self::RotateValidators { directory, options } => {
+                let cluster = directory.open_cluster()?;
+                let report = block_on(rotate_validators(&cluster, &options))?;
+                print_rotation(&cluster, &report, &report.list_retired_names(), output)?;
+                finish_validator_rotation(&cluster)
+            }
             Self::CheckDisks { directory, nodes } => {
-                output.print_report(&block_on(check_disks(&directory.open_cluster()?, &nodes))?)
+                output.print_report(&check_disks(&directory.open_cluster()?, &nodes)?)
             }
             Self::Upgrade { directory, options } => {
                 output.print_report(&block_on(upgrade_rules(&directory.open_cluster()?, &options))?)
             }
         }
     }
+}
+
+fn print_rotation(
+    cluster: &Cluster,
+    rotation: &(impl Serialize + Display),
+    retired_names: &[String],
+    output: Output,
+) -> Result<()> {
+    #[derive(Serialize)]
+    struct Report<R> {
+        #[serde(flatten)]
+        rotation: R,
+        #[serde(flatten)]
+        disks: DiskReport,
+    }
+    let nodes = retired_names.iter().map(|name| cluster.find_node(name));
+    let disks = inspect_disks(cluster, &nodes.collect::<Result<Vec<_>>>()?, ROTATION_READ_TIMEOUT)?;
+    let text = format!("{rotation}\n{disks}");
+    output.print_result(&Report { rotation, disks }, text)
 }
 
 impl InitNode {

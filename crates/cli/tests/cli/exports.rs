@@ -284,10 +284,43 @@ fn reads_past_a_closed_generation_after_an_archive_has_stopped() {
     test.place_order(0, "sell", 1);
     let mut archives = Vec::new();
     wait_until("every archive is in the new generation", || {
-        archives = ChainSources::for_order_log(&test.cluster).unwrap().archives;
+        archives = ChainSources::for_order_log(&test.cluster).unwrap().0.archives;
         archives.iter().all(|it| it.is_serving && it.height > BookGeneration(1).get_anchor_height())
     });
     test.call(&format!("cluster stop --node {}", archives[0].name));
     let last_block = ChainReader::<LogPayload>::open_whole(&archives, "").last().unwrap().unwrap();
     assert_eq!(last_block.block.get_header().height, archives[0].height);
+}
+
+/// For a command with `--genesis`, a node that is stopped is like one behind a partition.
+#[test]
+fn refuses_the_end_of_an_archive_that_may_be_cut_off() {
+    let test = TestCluster::start("");
+    test.place_order(0, "sell", 1);
+    test.buy_and_prove();
+    let time_us = test.call("ledger")["timestamp"].as_i64().unwrap();
+    let period_end = jiff::Timestamp::from_microsecond(time_us).unwrap();
+    let height = test.call("ledger")["height"].as_u64();
+    wait_until("the archive has the fill", || {
+        test.get_node_status("validator-0")["height"].as_u64() > height
+    });
+    let export =
+        |kind: &str| format!("export {kind} --output /dev/null --genesis net/genesis.json");
+    test.call("cluster stop --node matcher-2,matcher-3");
+    test.assert_failure(&export("actions"), "cannot establish that order log block");
+    test.call("cluster stop --node validator-1,validator-2,validator-3");
+    let (test, expected) = (&test, "cannot establish that settlement block");
+    std::thread::scope(|scope| {
+        for kind in ["fills", "withdrawals", "statement --account 1", "actions"] {
+            scope.spawn(move || test.assert_failure(&export(kind), expected));
+        }
+        scope.spawn(|| test.run_json(&export(&format!("statement --account 1 --to {period_end}"))));
+        scope.spawn(|| assert_eq!(test.run_json(&export("fills --allow-stale"))["row_count"], 1));
+        let output = test.create_command("audit --genesis net/genesis.json").output().unwrap();
+        let report = String::from_utf8_lossy(&output.stdout);
+        assert!(!output.status.success() && report.contains(expected), "{output:?}");
+        assert!(String::from_utf8_lossy(&output.stderr).contains("do not answer"), "{output:?}");
+    });
+    // The stopped validators' disks complete a quorum.
+    assert_eq!(export_rows(test, "fills").len(), 1);
 }

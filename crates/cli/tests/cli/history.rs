@@ -2,12 +2,12 @@
 
 use std::fs;
 
-use bexley_audit::history::{ChainReader, find_holes, list_settlement_archives};
+use bexley_audit::history::{ChainReader, Freshness, find_holes, list_settlement_archives};
 use bexley_types::{BlockHeight, ReceiptBatch};
 
 use crate::{
     history_support::{check_old_history, get_data_path, move_blocks, start_cluster},
-    support::Workspace,
+    support::{TestCluster, Workspace, wait_until},
 };
 
 #[test]
@@ -25,7 +25,7 @@ fn archives_serve_and_audit_blocks_that_have_moved() {
 fn finds_no_hole_where_blocks_have_moved_since_the_archives_were_listed() {
     let test = start_cluster(Workspace::new(), "");
     test.call("cluster stop");
-    let archives = list_settlement_archives(&test.cluster).unwrap();
+    let archives = list_settlement_archives(&test.cluster, Freshness::Current).unwrap();
     move_blocks(&test);
     assert_eq!(find_holes::<ReceiptBatch>(&archives, BlockHeight(0), archives[0].height), [""; 0]);
 }
@@ -34,9 +34,9 @@ fn finds_no_hole_where_blocks_have_moved_since_the_archives_were_listed() {
 #[test]
 fn reads_a_block_that_the_archives_got_after_they_were_listed() {
     let test = start_cluster(Workspace::new(), "");
-    let archives = list_settlement_archives(&test.cluster).unwrap();
+    let archives = list_settlement_archives(&test.cluster, Freshness::Current).unwrap();
     test.buy_and_prove();
-    let end_height = list_settlement_archives(&test.cluster).unwrap()[0].height;
+    let end_height = list_settlement_archives(&test.cluster, Freshness::Current).unwrap()[0].height;
     assert!(end_height > archives[0].height);
     let blocks = ChainReader::<ReceiptBatch>::open_range(&archives, BlockHeight(0), end_height);
     assert_eq!(blocks.last().unwrap().unwrap().block.get_header().height, end_height);
@@ -57,4 +57,19 @@ fn audit_reports_a_store_that_is_unreadable_or_only_cached() {
         String::from_utf8_lossy(&output.stdout).contains("History: validator-1 "),
         "{output:?}"
     );
+}
+
+#[test]
+fn a_disk_is_required_if_the_other_archive_lists_blocks_that_it_has_lost() {
+    let test = TestCluster::start("--archive-validators 2 --checkpoint-interval-ms 1000");
+    test.place_order(0, "sell", 1);
+    test.buy_and_prove();
+    move_blocks(&test);
+    let arguments = "admin check-disks --nodes validator-1";
+    wait_until("the other archive has every block", || test.is_call_successful(arguments));
+    // Reads now fail with ENOTDIR, so the archive neither unlists nor fetches those blocks.
+    let path = get_data_path(&test, "validator-0", "history");
+    fs::rename(&path, test.get_path("removed")).unwrap();
+    fs::write(&path, "").unwrap();
+    test.assert_call_failure(arguments, "no other running archive has supplied heights 1 to");
 }

@@ -14,6 +14,7 @@ mod faulty_node;
 mod forging_proxy;
 mod gateway;
 mod generation;
+mod governance;
 mod history;
 mod history_support;
 mod hosts;

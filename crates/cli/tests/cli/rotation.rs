@@ -224,3 +224,49 @@ fn a_forced_closure_restores_the_schedule_of_a_killed_renewal() {
     wait_until("the schedule has fired", || test.call(&covered)["status"] == "cancelled");
     assert_eq!(test.call(&uncovered)["status"], "resting");
 }
+
+#[test]
+fn a_disk_is_required_unless_the_chain_advances_without_it() {
+    let test = TestCluster::start("--archive-validators 1");
+    for nodes in ["validator-2,validator-3", "matcher-2,matcher-3"] {
+        test.assert_call_failure(&format!("admin check-disks --nodes {nodes}"), "their vote logs");
+    }
+    // The archive cannot tell whether the others have stopped, or continue without it.
+    let nodes = "validator-1,validator-2,validator-3";
+    test.call(&format!("cluster stop --node {nodes}"));
+    test.assert_call_failure(&format!("admin check-disks --nodes {nodes}"), "check is incomplete");
+}
+
+#[test]
+fn a_rotation_that_cannot_print_its_report_is_not_repeated() {
+    let test = TestCluster::start("--standby-matchers 4 --standby-validators 1");
+    for (arguments, field) in [
+        ("admin rotate-validators", "validator_epoch"),
+        ("admin rotate-matchers --force --drain-period-ms 0", "book_generation"),
+    ] {
+        let full_device = std::fs::File::create("/dev/full").unwrap();
+        let mut command = test.create_command(&format!("{arguments} --directory net"));
+        let output = command.stdout(full_device).output().unwrap();
+        assert!(String::from_utf8_lossy(&output.stderr).contains("stdout"), "{output:?}");
+        assert_eq!(test.call(arguments)[field], 1, "{arguments}");
+    }
+}
+
+#[test]
+fn a_forced_rotation_refuses_a_drain_period_that_cannot_apply() {
+    let test = TestCluster::start("--standby-matchers 4");
+    let arguments = "admin rotate-matchers --force --timeout-s 0 --drain-period-ms";
+    test.assert_call_failure(&format!("{arguments} 600000"), "is scheduled");
+    test.assert_call_failure(&format!("{arguments} 0"), "0 cannot apply");
+    test.assert_call_failure(&format!("{arguments} 600000"), "is scheduled");
+    std::fs::remove_file(test.get_path("net/pending-rotation.json")).unwrap();
+    test.assert_call_failure(&format!("{arguments} 0"), "0 cannot apply");
+}
+
+#[test]
+fn a_forced_rotation_does_not_report_one_with_another_drain_period_as_its_success() {
+    let arguments = "admin rotate-matchers --force --drain-period-ms";
+    let test = start_cluster_with_timed_out_rotation(&format!("{arguments} 10000"));
+    test.assert_call_failure(&format!("{arguments} 0"), "nothing was changed");
+    assert_eq!(test.call("ledger")["book_generation"], 1);
+}

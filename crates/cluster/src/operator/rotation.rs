@@ -24,7 +24,7 @@ use bexley_types::{
 use clap::Parser;
 use serde::{Deserialize, Serialize};
 
-use super::{DiskReport, NodeKeys, POLL_INTERVAL, disk_check::inspect_disks};
+use super::{NodeKeys, POLL_INTERVAL};
 use crate::{
     Cluster, NodeEntry,
     hosts::is_local_host,
@@ -69,9 +69,9 @@ pub struct RotationReport {
     pub matcher_epoch: Epoch,
     pub book_generation: BookGeneration,
     pub members: Vec<String>,
-    /// Of the previous members that are not in `members`.
-    #[serde(flatten)]
-    pub disks: DiskReport,
+    /// The previous members that are not in `members`.
+    #[serde(skip)]
+    pub retired_names: Vec<String>,
 }
 
 /// A rotation whose outcome no command has reported yet.
@@ -79,6 +79,9 @@ pub struct RotationReport {
 struct PendingRotation {
     members: Vec<String>,
     force: bool,
+    /// Of the closure, if `force` is set. A record of release 0.4.0 has none.
+    #[serde(default)]
+    drain_period_ms: Option<u32>,
     set: MatcherSet,
     /// The last command's wait failed. A repetition then replaces the set, unless it trades.
     #[serde(default)]
@@ -96,9 +99,14 @@ impl PendingRotation {
         (&self.members, self.force) == (&options.members, options.force)
             && ledger.scheduled_set.as_ref().or(active_set) == Some(&self.set)
     }
+
+    fn has_other_drain_period(&self, options: &RotationOptions) -> bool {
+        self.drain_period_ms.is_some_and(|period_ms| period_ms != options.drain_period_ms)
+    }
 }
 
-/// Changes nothing on the ledger unless the new set is valid and a quorum of it answers.
+/// Changes nothing on the ledger unless the new set is valid and a quorum of it answers. A repetition
+/// returns the same report, until `finish_matcher_rotation`.
 pub async fn rotate_matchers(
     cluster: &Cluster,
     options: &RotationOptions,
@@ -107,9 +115,13 @@ pub async fn rotate_matchers(
     let ledger = client.get_governance_ledger().await?;
     let path = cluster.directory.join(PENDING_ROTATION_FILE);
     let pending = path.exists().then(|| read_json::<PendingRotation>(&path)).transpose()?;
+    check_drain_period(options, &ledger, pending.as_ref())?;
     let pending = match pending.filter(|pending| pending.is_resumable(options, &ledger)) {
-        Some(pending) if is_record_expired(pending.recorded_at_us) => {
-            // A late repetition must not discard the books, and a new request must not be skipped.
+        Some(pending)
+            if is_record_expired(pending.recorded_at_us)
+                || pending.has_other_drain_period(options) =>
+        {
+            // A repetition must not discard the books, and a new request must not be skipped.
             if options.force && is_trading(cluster, &pending.set).await {
                 remove_record(&path)?;
                 bail!(
@@ -124,13 +136,35 @@ pub async fn rotate_matchers(
         _ => schedule_rotation(cluster, &client, &ledger, options, &path).await?,
     };
     let report = wait_for_rotation(cluster, &client, &pending.set, options).await;
-    if report.is_ok() {
-        remove_record(&path)?;
-    } else {
-        let recorded_at_us = get_wall_time().0;
-        replace_json_file(&path, &PendingRotation { has_failed: true, recorded_at_us, ..pending })?;
-    }
+    let (has_failed, recorded_at_us) = (report.is_err(), get_wall_time().0);
+    replace_json_file(&path, &PendingRotation { has_failed, recorded_at_us, ..pending })?;
     report
+}
+
+/// Call it once the user has the report. The same options then start another rotation.
+pub fn finish_matcher_rotation(cluster: &Cluster) -> Result<()> {
+    remove_record(&cluster.directory.join(PENDING_ROTATION_FILE))
+}
+
+/// Fails if an epoch already drains, unless `pending` closed it with the period of `options`. The
+/// ledger can neither shorten nor extend a drain period.
+fn check_drain_period(
+    options: &RotationOptions,
+    ledger: &LedgerView,
+    pending: Option<&PendingRotation>,
+) -> Result<()> {
+    let draining = ledger.epochs.iter().find(|epoch| epoch.status == EpochStatus::Draining);
+    let Some(draining) = draining.filter(|_| options.force) else { return Ok(()) };
+    let own_closure = pending.filter(|it| it.force && it.set.epoch == ledger.next_epoch);
+    ensure!(
+        own_closure.is_some_and(|pending| !pending.has_other_drain_period(options)),
+        "nothing was changed: --drain-period-ms {} cannot apply, because epoch {} is already \
+         closed, and its receipts can settle until that closure's drain period ends; to schedule \
+         or await the new set, omit --force",
+        options.drain_period_ms,
+        draining.matcher_set.epoch
+    );
+    Ok(())
 }
 
 pub(super) fn is_record_expired(recorded_at_us: u64) -> bool {
@@ -173,7 +207,17 @@ async fn schedule_rotation(
     };
     check_quorum_answers(cluster, &nodes).await?;
     let set = create_matcher_set(cluster, ledger.next_epoch, &nodes)?;
+    let mut pending = PendingRotation {
+        members: options.members.clone(),
+        force: options.force,
+        drain_period_ms: options.force.then_some(options.drain_period_ms),
+        set: set.clone(),
+        has_failed: true,
+        recorded_at_us: get_wall_time().0,
+    };
     if options.force && current.status == EpochStatus::Active {
+        // A repetition needs the drain period, even if this command ends before the schedule.
+        replace_json_file(pending_path, &pending)?;
         let drain_period_us = u64::from(options.drain_period_ms) * MILLISECOND_US;
         let operation = GovernanceOperation::CloseEpoch {
             epoch: current.matcher_set.epoch,
@@ -182,13 +226,7 @@ async fn schedule_rotation(
         };
         execute_governance(cluster, client, operation).await?;
     }
-    let pending = PendingRotation {
-        members: options.members.clone(),
-        force: options.force,
-        set: set.clone(),
-        has_failed: false,
-        recorded_at_us: get_wall_time().0,
-    };
+    pending.has_failed = false;
     replace_json_file(pending_path, &pending)?;
     let regions = cluster.list_regions(&set.members);
     execute_governance(cluster, client, GovernanceOperation::for_matcher_set(set, regions)).await?;
@@ -215,7 +253,7 @@ async fn wait_for_rotation(
     Ok(RotationReport {
         matcher_epoch: set.epoch,
         book_generation: ledger.book_generation,
-        disks: inspect_disks(cluster, NodeRole::Matcher, &retired_nodes).await,
+        retired_names: retired_nodes.iter().map(|node| node.name.clone()).collect(),
         members: nodes.iter().map(|node| node.name.clone()).collect(),
     })
 }
@@ -336,10 +374,10 @@ pub async fn wait_for_epoch(
 
 impl fmt::Display for RotationReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { matcher_epoch, book_generation, members, disks } = self;
+        let Self { matcher_epoch, book_generation, members, .. } = self;
         write!(
             formatter,
-            "Epoch {matcher_epoch} trades in book generation {book_generation} on {}\n{disks}",
+            "Epoch {matcher_epoch} trades in book generation {book_generation} on {}",
             members.join(", ")
         )
     }

@@ -18,9 +18,7 @@ use clap::Parser;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    DiskReport, NodeKeys, POLL_INTERVAL,
-    disk_check::inspect_disks,
-    execute_governance,
+    NodeKeys, POLL_INTERVAL, execute_governance,
     rotation::{is_record_expired, remove_record},
 };
 use crate::{
@@ -55,9 +53,13 @@ pub struct ValidatorRotationReport {
     pub validator_epoch: Epoch,
     pub added: Vec<String>,
     pub removed: Vec<String>,
-    /// Of the `removed` nodes.
-    #[serde(flatten)]
-    pub disks: DiskReport,
+}
+
+impl ValidatorRotationReport {
+    /// Omits the members that only got a new key.
+    pub fn list_retired_names(&self) -> Vec<String> {
+        self.removed.iter().filter(|name| !self.added.contains(name)).cloned().collect()
+    }
 }
 
 /// A change whose outcome no command has reported yet.
@@ -81,22 +83,14 @@ impl PendingRotation {
     }
 }
 
-/// Returns once the new set has finalized a block.
-pub async fn rotate_validators(
-    cluster: &Cluster,
-    options: &ValidatorRotationOptions,
-) -> Result<ValidatorRotationReport> {
-    let mut report = change_validators(cluster, options).await?;
-    let retired_nodes: Vec<_> = (cluster.list_nodes(NodeRole::Validator))
-        .filter(|node| report.removed.contains(&node.name) && !report.added.contains(&node.name))
-        .collect();
-    report.disks = inspect_disks(cluster, NodeRole::Validator, &retired_nodes).await;
-    remove_record(&cluster.directory.join(PENDING_ROTATION_FILE))?;
-    Ok(report)
+/// Call it once the user has the report. The same options then start another change.
+pub fn finish_validator_rotation(cluster: &Cluster) -> Result<()> {
+    remove_record(&cluster.directory.join(PENDING_ROTATION_FILE))
 }
 
-/// Leaves the record of the change, and returns its report without `disks`.
-async fn change_validators(
+/// Returns once the new set has finalized a block. A repetition returns the same report, until
+/// `finish_validator_rotation`.
+pub async fn rotate_validators(
     cluster: &Cluster,
     options: &ValidatorRotationOptions,
 ) -> Result<ValidatorRotationReport> {
@@ -129,7 +123,6 @@ async fn change_validators(
             validator_epoch: epoch,
             added: list_names(&added),
             removed: list_names(&removed),
-            disks: DiskReport::default(),
         },
         recorded_at_us: get_wall_time().0,
     };
@@ -259,10 +252,10 @@ async fn wait_for_votes(cluster: &Cluster, mut nodes: Vec<&NodeEntry>) {
 
 impl fmt::Display for ValidatorRotationReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { validator_epoch, added, removed, disks } = self;
+        let Self { validator_epoch, added, removed } = self;
         write!(
             formatter,
-            "Validator epoch {validator_epoch} has begun: added {added:?}, removed {removed:?}\n{disks}"
+            "Validator epoch {validator_epoch} has begun: added {added:?}, removed {removed:?}"
         )
     }
 }

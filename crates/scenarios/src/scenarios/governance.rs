@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use anyhow::Result;
 use bexley_client::get_wall_time;
 use bexley_cluster::operator::{
-    UpgradeOptions, ValidatorRotationOptions, rotate_validators, upgrade_rules,
+    UpgradeOptions, ValidatorRotationOptions, finish_validator_rotation, rotate_validators,
+    upgrade_rules,
 };
 use bexley_node::NodeRole;
 use bexley_types::{BlockHeight, FillId, MILLISECOND_US, RulesVersion, Side};
@@ -23,6 +24,7 @@ pub async fn check_validator_rotation(harness: &Harness) -> Result<()> {
         let (cluster, options) = (harness.get_cluster(), ValidatorRotationOptions::default());
         let report =
             check_gap(harness, "the handover", rotate_validators(cluster, &options)).await?;
+        finish_validator_rotation(cluster)?;
         let removed: BTreeSet<_> = report.removed.iter().collect();
         harness.report.print_note(format_args!(
             "validator epoch {} replaced {} members",

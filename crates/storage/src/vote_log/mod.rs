@@ -40,6 +40,11 @@ fn get_log_directory(data_directory: &Path) -> PathBuf {
     data_directory.join("vote_log")
 }
 
+/// Returns the records, oldest first, and changes nothing. It can fail while the node runs.
+pub fn read_vote_log(data_directory: &Path) -> Result<Vec<Vec<u8>>> {
+    Ok(recovery::scan_log(&get_log_directory(data_directory))?.records)
+}
+
 /// Excludes key generation from recovery, which may replace the log.
 fn lock_log_directory(data_directory: &Path) -> Result<FileLock> {
     FileLock::wait_for_lock(&data_directory.join("vote_log.lock"))
