@@ -77,10 +77,12 @@ def test_order_after_a_closure_ends_with_a_renewal_that_never_saw_it(start_clust
     assert account["open_orders"] == []
 
 
-def test_order_after_a_closure_has_the_owners_scheduled_cancel(start_cluster):
+@pytest.mark.parametrize("has_setting", [False, True])
+def test_order_after_a_closure_has_the_owners_scheduled_cancel(start_cluster, has_setting):
     cluster, delay_us = start_cluster("--markets 2"), 25 * 10**6
     trader = cluster.create_trader(0)
-    trader.execute_operation(SetCancelAfterClosure(delay_us))
+    if has_setting:
+        trader.execute_operation(SetCancelAfterClosure(delay_us))
     trader.submit_action(ScheduleCancelAll(UnixTime.now() + delay_us))
     cluster.run_command("admin rotate-matchers --force --drain-period-ms 0")
     ack = cluster.run_json(f"{PLACE_ORDER} --quantity-lots 5 --client-order-id 1")

@@ -326,6 +326,7 @@ impl Bookkeeper {
 
     fn settle_receipt(&mut self, receipt: &Receipt, deadline: LedgerTime) -> Result<(), Violation> {
         match receipt.body {
+            ReceiptBody::Safeguard { .. } => Ok(()),
             ReceiptBody::Unlock { account, asset, atoms } => {
                 self.require_lock(account, deadline)?;
                 self.move_funds(

@@ -31,6 +31,7 @@ use crate::{
     open_withdrawals::OpenWithdrawals,
     pauses::Pauses,
     regions::RegionRegistry,
+    safeguards::Safeguards,
     subaccounts::Subaccounts,
     tracked_map::TrackedMap,
     write_set::SpareBuffers,
@@ -83,6 +84,7 @@ pub(crate) struct Globals {
     pub auction_rules: TrackedMap<Option<MarketId>, AuctionRules>,
     pub subaccounts: Subaccounts,
     pub pauses: Pauses,
+    pub safeguards: Safeguards,
 }
 
 impl Globals {
@@ -185,6 +187,7 @@ impl Globals {
     /// Moves the block's writes of the fields that the frozen formats lack to `bytes`. The pattern
     /// is exhaustive, so a new field cannot be left out: `append_changes` covers each ignored one.
     pub fn flush_writes(&mut self, parent: &Self, bytes: &mut Vec<u8>) {
+        let records_safeguards = self.get_protocol_config().records_safeguards;
         let Self {
             height: _,
             timestamp: _,
@@ -205,6 +208,7 @@ impl Globals {
             auction_rules,
             subaccounts,
             pauses,
+            safeguards,
         } = self;
         bytes.extend(encode_value(ledger_lease_us));
         open_withdrawals.flush_writes(bytes);
@@ -214,6 +218,9 @@ impl Globals {
         auction_rules.flush_writes(bytes);
         subaccounts.flush_writes(bytes);
         append_change(pauses, &parent.pauses, bytes);
+        if records_safeguards {
+            safeguards.flush_writes(bytes);
+        }
         if *regions != parent.regions {
             bytes.extend(encode_value(regions));
         }
@@ -242,6 +249,7 @@ impl Globals {
             auction_rules,
             subaccounts,
             pauses,
+            safeguards,
         } = self;
         let is_foreign_key = |(asset, key): (&AssetId, &Ed25519PublicKey)| {
             !listings.get_asset(*asset).is_ok_and(|listed| listed.asset.issuer_key == *key)
@@ -255,6 +263,7 @@ impl Globals {
             ),
             ("auction_rules", !auction_rules.get_entries().is_empty()),
             ("closure_cancels", !closure_cancels.get_entries().is_empty()),
+            ("safeguards", !safeguards.is_empty()),
             ("subaccounts", subaccounts.get_count() != 0),
             ("guardian", *pauses != Pauses::default()),
             (

@@ -35,6 +35,7 @@ mod quota;
 mod regions;
 mod replay_record;
 mod rules;
+mod safeguards;
 mod snapshot;
 mod subaccounts;
 #[cfg(test)]

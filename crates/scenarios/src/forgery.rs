@@ -91,6 +91,7 @@ pub fn change_amount(batch: &ReceiptBatch) -> ReceiptBatch {
     match &mut receipt.body {
         ReceiptBody::Fills { fills, .. } => fills[0].price_ticks ^= 1,
         ReceiptBody::Unlock { atoms, .. } | ReceiptBody::Move { atoms, .. } => *atoms ^= 1,
+        ReceiptBody::Safeguard { account, .. } => account.0 ^= 1,
     }
     receipts[0] = receipt.encode();
     build_batch(*batch.get_header(), receipts)

@@ -10,7 +10,7 @@ use crate::{
 /// A fill takes at most 51 bytes, so a receipt's length fits its `u16` prefix.
 pub const MAX_FILLS_PER_RECEIPT: usize = 512;
 
-/// One market's consecutive fills, or one unlock or move. Its batch header binds the chain, the epoch and
+/// One market's consecutive fills, or one unlock, move or safeguard. Its batch header binds the chain, the epoch and
 /// the deadline, and its ID is `(epoch, market, sequence)`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Receipt {
@@ -41,6 +41,22 @@ pub enum ReceiptBody {
         asset: AssetId,
         atoms: u64,
     },
+    /// It moves no funds, so the ledger records it even if it has expired. Only in the market
+    /// `MarketId::UNLOCK`.
+    Safeguard {
+        account: AccountId,
+        safeguard: Safeguard,
+    },
+}
+
+/// The matching state of an account that a forced closure restores.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Safeguard {
+    /// The log time of the scheduled cancel-all, or 0 without one.
+    Schedule { trigger_at_us: u64 },
+    /// `next_nonce` is the account's, in the matchers' copy of the ledger.
+    Suspension { public_key: [u8; 32], next_nonce: u64 },
 }
 
 wire_types! {
@@ -126,7 +142,9 @@ impl Receipt {
             ReceiptBody::Fills { first_fill_sequence, fills, .. } => {
                 (*first_fill_sequence, fills.as_slice())
             }
-            ReceiptBody::Unlock { .. } | ReceiptBody::Move { .. } => (0, [].as_slice()),
+            ReceiptBody::Unlock { .. }
+            | ReceiptBody::Move { .. }
+            | ReceiptBody::Safeguard { .. } => (0, [].as_slice()),
         };
         (first_fill_sequence..=u64::MAX).zip(fills)
     }

@@ -3,7 +3,8 @@
 //! It accepts exactly what Postcard accepts, padded varints included.
 
 use crate::{
-    AccountId, AssetId, ClientOrderId, FeeRates, Fill, MarketId, Receipt, ReceiptBody, Side,
+    AccountId, AssetId, ClientOrderId, FeeRates, Fill, MarketId, Receipt, ReceiptBody, Safeguard,
+    Side,
 };
 
 const CONTINUATION_BITS: u64 = 0x8080_8080_8080_8080;
@@ -46,9 +47,19 @@ impl<'a> ReceiptDecoder<'a> {
                 asset: AssetId(self.read_varint()?),
                 atoms: self.read_varint()?,
             },
+            3 => ReceiptBody::Safeguard {
+                account: AccountId(self.read_varint()?),
+                safeguard: self.read_safeguard()?,
+            },
             _ => return None,
         };
         (self.offset == self.bytes.len()).then_some(Receipt { market, sequence, body })
+    }
+
+    fn read_safeguard(&mut self) -> Option<Safeguard> {
+        let (safeguard, rest) = postcard::take_from_bytes(self.bytes.get(self.offset..)?).ok()?;
+        self.offset = self.bytes.len() - rest.len();
+        Some(safeguard)
     }
 
     #[inline(always)]

@@ -27,7 +27,7 @@ pub const AUTOMATIC_LOCK_TTL_COUNT: u64 = 144;
 /// The limit on the available amounts that one `EnableAutomaticLock` locks.
 pub const MAX_AUTOMATIC_LOCK_ASSET_COUNT: usize = 1_024;
 
-/// The limit on accounts that have a `SetCancelAfterClosure`.
+/// The limit on accounts that have a `SetCancelAfterClosure`, without `allows_all_closure_cancels`.
 pub const MAX_CLOSURE_CANCEL_COUNT: usize = 65_536;
 
 pub type TransactionOutcome = Result<TransactionEffect, TransactionError>;

@@ -31,6 +31,7 @@ def copy_account_states(ledger: LedgerModel) -> dict[int, Struct]:
             "trading_keys": frozenset(account.trading_keys),
             "revoked_keys": account.revoked_keys,
             "cancel_after_closure_us": account.cancel_after_closure_us,
+            "suspended_keys": account.suspended_keys,
             "available": account.available.copy(),
             "locked": account.locked.copy(),
             "resolved_debits": account.resolved_debits.copy(),
@@ -94,7 +95,9 @@ class FeatureModel(MatchingModel):
             self.states.get(self.settlement_height, {}).get("accounts", {}).items()
         ):
             if timeout_us := state["cancel_after_closure_us"]:
-                self.cancel_triggers[account] = self.log_time + timeout_us
+                end = self.log_time + timeout_us
+                self.cancel_triggers[account] = min(end, self.cancel_triggers.get(account, end))
+            self.suspended_keys |= {(account, key) for key in state["suspended_keys"]}
 
     def apply_changes(self, height: int) -> None:
         for market_id, name, value in self.states[height]["changes"]:

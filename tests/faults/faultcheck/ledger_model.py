@@ -30,6 +30,9 @@ class AccountModel:
     parent: int | None = None
     name: str = ""
     cancel_after_closure_us: int | None = None
+    # The safeguards that receipts have recorded. A trigger of 0 is none.
+    cancel_trigger_at: int = 0
+    suspended_keys: frozenset[bytes] = frozenset()
     # What final receipts of any outcome state as debits, by (book_generation, asset).
     resolved_debits: Counter[tuple[int, int]] = field(default_factory=Counter)
 
@@ -182,14 +185,25 @@ class LedgerModel:
             account.cancel_after_closure_us = fields["timeout_us"]
         elif name == "AddTradingKey":
             account.trading_keys.add(fields["public_key"])
+            account.suspended_keys -= {fields["public_key"]}
         elif name == "RevokeTradingKey":
             account.trading_keys.remove(fields["public_key"])
             account.revoked_keys |= {fields["public_key"]}
+            account.suspended_keys -= {fields["public_key"]}
         elif name == "CreateSubaccount":
             subaccount = self.accounts[outcome.value.value["account"]] = AccountModel(
                 owner_key=account.owner_key, parent=command["account"], name=fields["name"]
             )
             self.enable_automatic_lock(subaccount)
+
+    def record_safeguard(self, receipt: Struct) -> None:
+        account_id, *values = receipt.get("schedule") or receipt["suspension"]
+        if not (account := self.accounts.get(account_id)):
+            return
+        if "schedule" in receipt:
+            account.cancel_trigger_at = values[0]
+        elif values[0] in account.trading_keys and values[1] == account.next_nonce:
+            account.suspended_keys |= {values[0]}
 
     def apply_receipt(self, receipt: Struct) -> None:
         """Honest matchers certify only payable receipts, so each one settles unless it is late."""
@@ -198,6 +212,8 @@ class LedgerModel:
         expected = "Expired" if self.clock > receipt["deadline"] else "Settled"
         if receipt["outcome"] != expected:
             self.receipt_errors.append(f"expected the outcome {expected}: {receipt}")
+        if "schedule" in receipt or "suspension" in receipt:
+            self.record_safeguard(receipt)
         debits = [(unlock[0], unlock[-2:])] if (unlock := receipt["unlock"]) else []
         for fill in receipt["fills"]:
             debits += get_payments(self.markets[receipt["market"]], fill)

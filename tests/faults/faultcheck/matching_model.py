@@ -68,6 +68,11 @@ class MatchingModel:
                 "clock": ledger.clock,
                 "timestamp": ledger.timestamp,
                 "deadlines": {key: row.lock_deadline for key, row in ledger.accounts.items()},
+                "triggers": {
+                    key: row.cancel_trigger_at
+                    for key, row in ledger.accounts.items()
+                    if row.cancel_trigger_at
+                },
             }
         # (settlement height, deadline, log time) of each batch, by the log block that closed it.
         self.closed_batches = defaultdict(list)
@@ -159,6 +164,8 @@ class MatchingModel:
         self.fences.clear()
         self.books = {market: BookModel() for market in self.books}
         self.unlocks, self.order_retention_ends, self.cancel_triggers = [], {}, {}
+        triggers = self.ledger_states.get(self.settlement_height, {}).get("triggers", {})
+        self.cancel_triggers |= {key: at for key, at in triggers.items() if at >= self.log_time}
         self.receipt_contents[book_generation, UNLOCK_MARKET] = self.unlocks
         for market, book in self.books.items():
             self.receipt_contents[book_generation, market] = book.fills

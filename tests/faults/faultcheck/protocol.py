@@ -14,6 +14,7 @@ from .codec import Struct, encode_value
 
 SECOND_US = 1_000_000
 UNLOCK_MARKET = 65_535
+SAFEGUARD_VARIANT = 3
 GENERATION_SIZE = 2**40  # The log heights, and the adapter's trade IDs, of one book generation.
 REQUEST_BATCH_DOMAIN = 5
 SIGNATURE_TAG = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
@@ -155,9 +156,16 @@ def iterate_varints(data: bytes) -> Iterator[int]:
 
 def decode_receipt(data: bytes, *, includes_fills: bool) -> Struct:
     values = iterate_varints(data)
-    market, sequence, is_unlock = next(values), next(values), next(values)
+    market, sequence, variant = next(values), next(values), next(values)
     receipt: Struct = {"market": market, "sequence": sequence, "fills": [], "unlock": None}
-    if is_unlock:  # A move has its recipient after its account.
+    if variant == SAFEGUARD_VARIANT:
+        account, is_suspension = next(values), next(values)
+        if not is_suspension:
+            return receipt | {"schedule": (account, next(values))}
+        start = sum(len(encode_varint(value)) for value in (market, sequence, account)) + 2
+        next_nonce = next(iterate_varints(data[start + 32 :]))
+        return receipt | {"suspension": (account, data[start : start + 32], next_nonce)}
+    if variant:  # A move has its recipient after its account.
         return receipt | {"unlock": tuple(values)}
     for name in ("first_fill_sequence", "maker_ppm", "taker_ppm", "fill_count"):
         receipt[name] = next(values)

@@ -436,7 +436,7 @@ async fn revoke_key(
     };
     match is_suspended.get() {
         true => result.context(
-            "the key is suspended, but a forced closure would end that, and its revocation is not \
+            "the key is suspended, but a forced closure could end that, and its revocation is not \
              confirmed; repeat the command",
         ),
         false => result,

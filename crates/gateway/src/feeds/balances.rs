@@ -101,6 +101,7 @@ fn iter_touched_accounts(block: &SettlementBlock) -> impl Iterator<Item = Accoun
         }
         ReceiptBody::Unlock { account, .. } => vec![account],
         ReceiptBody::Move { account, recipient, .. } => vec![account, recipient],
+        ReceiptBody::Safeguard { .. } => Vec::new(),
     });
     from_transactions.chain(from_receipts)
 }

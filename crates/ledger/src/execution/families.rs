@@ -40,6 +40,9 @@ impl Executor<'_> {
         }
         let children = self.globals.subaccounts.iter_children(parent).map(|(account, _)| account);
         for account in Vec::from_iter(std::iter::once(parent).chain(children)) {
+            for key in self.writes.get_accounts().get_keys().get_trading_keys(account).as_slice() {
+                self.globals.safeguards.end_suspension(account, key.public_key);
+            }
             self.update_credentials(account, |credentials| {
                 (credentials.owner_key, credentials.trading_keys) =
                     (owner_key, TradingKeys::default());

@@ -231,7 +231,7 @@ impl Ledger {
     }
 
     /// Makes up to `max_batch_count` pre-executed batches part of the block that writes to `log`.
-    /// Accumulates their fees, and returns their number and that of their fills.
+    /// Accumulates their fees, records their safeguards, and returns their number and that of their fills.
     pub(super) fn take_preexecuted_batches(
         &mut self,
         max_batch_count: usize,
@@ -244,9 +244,12 @@ impl Ledger {
             log.append_prefix(&mut self.preexecuted.log, length);
             let last_record = &self.preexecuted.batches[batch_count - 1].replay_record;
             self.globals.replay_record.copy_receipt_sequences(last_record);
-            for batch in self.preexecuted.batches.drain(..batch_count) {
+            for batch in Vec::from_iter(self.preexecuted.batches.drain(..batch_count)) {
                 self.spare_buffers.fees.add_sums(&batch.totals.fees);
                 fill_count += batch.totals.fill_count;
+                for (account, safeguard) in batch.totals.safeguards {
+                    self.record_safeguard(account, safeguard);
+                }
             }
         }
         (batch_count, fill_count)

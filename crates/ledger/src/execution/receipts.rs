@@ -9,7 +9,7 @@ use std::ops::Range;
 use bexley_types::{
     AccountId, Amount, AssetId, ChainParameters, FeeRates, Fill, LedgerTime, MAX_FILLS_PER_RECEIPT,
     Market, MarketId, Receipt, ReceiptBatch, ReceiptBody, ReceiptFailureRange, ReceiptOutcome,
-    RejectionReason, RulesVersion, Side,
+    RejectionReason, RulesVersion, Safeguard, Side,
 };
 
 use crate::{
@@ -55,7 +55,9 @@ impl Ledger {
         );
         settlement.settle_batches(batches.iter().zip(0..).skip(preexecuted_count));
         settlement.credit_fees();
-        (settlement.failures, fill_count + settlement.fill_count)
+        let Settlement { failures, fill_count: new_fill_count, safeguards, .. } = settlement;
+        safeguards.into_iter().for_each(|(account, it)| self.record_safeguard(account, it));
+        (failures, fill_count + new_fill_count)
     }
 }
 
@@ -64,6 +66,7 @@ pub(super) struct SettlementTotals {
     /// By ascending asset.
     pub fees: Vec<(AssetId, u128)>,
     pub fill_count: u64,
+    pub safeguards: Vec<(AccountId, Safeguard)>,
 }
 
 pub(super) struct Settlement<'a> {
@@ -78,6 +81,8 @@ pub(super) struct Settlement<'a> {
     fees: &'a mut AssetSums,
     fill_count: u64,
     failures: Vec<ReceiptFailureRange>,
+    /// No outcome depends on them, so they are recorded after the block's transactions.
+    safeguards: Vec<(AccountId, Safeguard)>,
     /// Whether an unlock read an account without writing to it, or paid the fee account.
     has_order_dependent_unlock: bool,
 }
@@ -105,6 +110,7 @@ impl<'a> Settlement<'a> {
             fees,
             fill_count: 0,
             failures: Vec::new(),
+            safeguards: Vec::new(),
             has_order_dependent_unlock: false,
         }
     }
@@ -125,8 +131,11 @@ impl Settlement<'_> {
     /// Returns `None` unless the writes name every account that was read, and commute with
     /// `credit_fees`. A settled fill debits both of its accounts, because lot sizes are positive.
     pub fn into_reorderable_totals(self) -> Option<SettlementTotals> {
-        let totals =
-            SettlementTotals { fees: self.fees.take_written_sums(), fill_count: self.fill_count };
+        let totals = SettlementTotals {
+            fees: self.fees.take_written_sums(),
+            fill_count: self.fill_count,
+            safeguards: self.safeguards,
+        };
         (self.failures.is_empty() && !self.has_order_dependent_unlock).then_some(totals)
     }
 
@@ -230,15 +239,18 @@ impl Settlement<'_> {
         let id = receipt.as_ref().map(|receipt| (receipt.market, receipt.sequence));
         let (market, sequence) =
             id.or_else(|| Receipt::decode_id(bytes)).ok_or(RejectionReason::Malformed)?;
-        let receipt = receipt
-            .as_ref()
-            .filter(|receipt| is_well_formed(receipt, fills, self.listings, self.families));
+        let receipt = receipt.as_ref().filter(|receipt| {
+            is_well_formed(receipt, fills, self.listings, self.families, self.rules_version)
+        });
         match receipt.map(|receipt| &receipt.body) {
             Some(&ReceiptBody::Fills { first_fill_sequence, .. }) => (self.replay_record)
                 .consume_fills_receipt((market, sequence), first_fill_sequence, fills.len())?,
             _ => self.replay_record.consume_receipt(market, sequence)?,
         }
         let receipt = receipt.ok_or(RejectionReason::Malformed)?;
+        if let ReceiptBody::Safeguard { account, safeguard } = receipt.body {
+            self.safeguards.push((account, safeguard));
+        }
         if self.clock > deadline {
             return Ok(ReceiptOutcome::Expired);
         }
@@ -259,6 +271,7 @@ impl Settlement<'_> {
                 debit_locked(&mut self.writes, account, asset, Amount(atoms))?;
                 self.writes.credit_balance(Available, account, asset, Amount(atoms));
             }
+            ReceiptBody::Safeguard { .. } => {}
         }
         Ok(ReceiptOutcome::Settled)
     }
@@ -294,6 +307,7 @@ fn is_well_formed(
     fills: &[Fill],
     listings: &Listings,
     families: &Families,
+    rules_version: RulesVersion,
 ) -> bool {
     match &receipt.body {
         ReceiptBody::Fills { .. } => {
@@ -311,6 +325,9 @@ fn is_well_formed(
         }
         ReceiptBody::Unlock { asset, .. } => {
             receipt.market == MarketId::UNLOCK && listings.get_asset(*asset).is_ok()
+        }
+        ReceiptBody::Safeguard { .. } => {
+            receipt.market == MarketId::UNLOCK && rules_version.get_config().records_safeguards
         }
     }
 }

@@ -330,9 +330,10 @@ impl Executor<'_> {
                 return self.withdraw_funds(account, asset, amount);
             }
             OwnerOperation::SetCancelAfterClosure { timeout_us } => {
+                let has_limit = !self.globals.get_protocol_config().allows_all_closure_cancels;
                 let cancels = &mut self.globals.closure_cancels;
                 let is_new = timeout_us.is_some() && cancels.get(&account).is_none();
-                if is_new && cancels.get_entries().len() >= MAX_CLOSURE_CANCEL_COUNT {
+                if has_limit && is_new && cancels.get_entries().len() >= MAX_CLOSURE_CANCEL_COUNT {
                     return Err(ErrorCode::ClosureCancelLimitReached.into());
                 }
                 cancels.set(account, timeout_us);
@@ -423,6 +424,7 @@ impl Executor<'_> {
         self.update_credentials(account, |credentials| {
             credentials.trading_keys = TradingKeys::new(keys)
         });
+        self.globals.safeguards.end_suspension(account, *public_key);
         Ok(())
     }
 }

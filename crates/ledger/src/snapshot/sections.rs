@@ -97,6 +97,7 @@ fn list_sections<'a>(
         auction_rules,
         subaccounts,
         pauses,
+        safeguards,
     } = globals;
     vec![
         (SectionId::new(1, 1), assets),
@@ -123,6 +124,8 @@ fn list_sections<'a>(
         (SectionId::new(22, 1), pauses),
         (SectionId::new(30, 1), regions),
         (SectionId::new(31, 1), auction_rules),
+        (SectionId::new(32, 1), &mut safeguards.cancel_triggers),
+        (SectionId::new(33, 1), &mut safeguards.suspended_keys),
     ]
 }
 

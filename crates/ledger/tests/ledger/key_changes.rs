@@ -20,7 +20,7 @@ fn create_signer(chain: &TestChain, index: u32) -> Arc<dyn Ed25519Signer> {
     chain.genesis.create_owner(AccountId(1_000 + index))
 }
 
-fn create_key_change(
+pub fn create_key_change(
     chain: &TestChain,
     account: AccountId,
     signer: &dyn Ed25519Signer,

@@ -48,9 +48,11 @@ fn restore_ledger(chain: &mut TestChain) {
 }
 
 #[test]
-fn a_full_table_of_closure_cancels_refuses_only_new_accounts() {
+fn a_full_table_of_closure_cancels_refuses_only_new_accounts_until_rules_version_5() {
     let limit = MAX_CLOSURE_CANCEL_COUNT as u32;
-    let mut chain = create_chain(limit + 1);
+    let (account_count, rules_version) = (limit + 1, RulesVersion::V4);
+    let config = TestConfig { account_count, rules_version, ..TestConfig::default() };
+    let mut chain = TestChain::new(create_crypto(), config);
     commit_transactions(&mut chain, 0..limit.into(), |chain, index| {
         let operation = OwnerOperation::SetCancelAfterClosure { timeout_us: Some(1) };
         chain.create_command(AccountId(index as u32), operation)
@@ -70,6 +72,11 @@ fn a_full_table_of_closure_cancels_refuses_only_new_accounts() {
     }
     let timeouts_us = [BUYER, SELLER, last].map(|it| chain.ledger.get_cancel_after_closure_us(it));
     assert_eq!(timeouts_us, [Some(3), None, Some(4)]);
+    let activation = RulesActivation { version: RulesVersion::V5, height: BlockHeight(0) };
+    let proposal = chain.create_proposal(GovernanceOperation::ActivateRules(activation));
+    chain.commit_transaction(proposal).unwrap();
+    let operation = OwnerOperation::SetCancelAfterClosure { timeout_us: Some(5) };
+    assert_eq!(run_command(&mut chain, SELLER, operation), APPLIED);
 }
 
 #[test]

@@ -20,6 +20,7 @@ mod receipts;
 mod regions;
 mod rotation;
 mod rules;
+mod safeguards;
 mod settings;
 mod snapshots;
 mod subaccounts;

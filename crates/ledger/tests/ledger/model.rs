@@ -225,6 +225,7 @@ impl Model {
         );
         let (rates, fills) = match &receipt.body {
             ReceiptBody::Fills { fee_rates, fills, .. } => (fee_rates, fills),
+            ReceiptBody::Safeguard { .. } => return,
             &ReceiptBody::Move { account, recipient, asset, atoms } => {
                 let [left, right] =
                     [account, recipient].map(|id| self.accounts[&id].parent.unwrap_or(id));

@@ -68,7 +68,7 @@ impl MatchingEngine {
             Action::CancelAll { market } => self.cancel_all_orders(account, market),
             Action::ScheduleCancelAll { trigger_at } => {
                 self.risk.check_future_time(trigger_at)?;
-                self.risk.timers.set_trigger(account, trigger_at);
+                self.risk.schedule_cancel(account, trigger_at);
                 Ok(ActionEffect::CancelScheduled)
             }
             Action::Unlock { .. } | Action::MoveLocked { .. } | Action::SuspendKey { .. }
@@ -83,7 +83,11 @@ impl MatchingEngine {
             Action::SuspendKey { public_key, next_nonce } => {
                 let PreTradeRisk { ledger, sessions, template, .. } = &mut self.risk;
                 let key = (account, public_key);
+                let was_suspended = sessions.suspensions.is_suspended(key);
                 sessions.suspensions.suspend_key(ledger, key, next_nonce, template.log_time)?;
+                if !was_suspended {
+                    self.risk.mark_suspension(key);
+                }
                 Ok(ActionEffect::KeySuspended)
             }
             Action::ScheduleSessionCancel { trigger_at } => {

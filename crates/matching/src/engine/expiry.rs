@@ -26,8 +26,10 @@ impl MatchingEngine {
         let trigger = self.risk.timers.get_first_trigger().map(|(time, _)| time.add_us(1));
         let switch =
             self.risk.sessions.switches.get_first_trigger().map(|(time, _)| time.add_us(1));
-        let backlog =
-            (self.has_deferred_work() || self.has_due_triggers()).then(|| self.risk.get_log_time());
+        let backlog = (self.has_deferred_work()
+            || self.has_due_triggers()
+            || self.find_due_safeguard().is_some())
+        .then(|| self.risk.get_log_time());
         [self.get_batch_close_time(), expiry, trigger, switch, backlog, self.get_auction_due_time()]
             .into_iter()
             .flatten()
@@ -111,15 +113,6 @@ impl MatchingEngine {
             self.clear_due_timers(account);
         }
         count
-    }
-
-    /// Starts a generation. A forced closure has discarded the scheduled cancels, so each account
-    /// that has asked the ledger for one gets it again. The ledger bounds their number.
-    pub(super) fn schedule_closure_cancels(&mut self) {
-        let PreTradeRisk { ledger, timers, template, .. } = &mut self.risk;
-        for (account, timeout_us) in ledger.iter_closure_cancels() {
-            timers.set_trigger(account, Some(template.log_time.add_us(timeout_us)));
-        }
     }
 
     /// Precedes the account's request, which could otherwise revive its due orders.

@@ -25,6 +25,7 @@ mod requests;
 mod restore;
 mod results;
 mod risk;
+mod safeguards;
 mod sequencer;
 mod session_orders;
 mod sessions;
@@ -122,7 +123,9 @@ impl MatchingEngine {
     pub fn new(mut ledger: Ledger, anchor: &BlockHeader) -> Self {
         ledger.unshare_locks();
         let ledger_lease = LedgerLease::for_book_start(&ledger);
-        Self { ledger_lease, ..Self::create_empty(ledger, anchor.height, anchor.timestamp) }
+        let mut engine = Self::create_empty(ledger, anchor.height, anchor.timestamp);
+        engine.risk.restore_suspensions();
+        Self { ledger_lease, ..engine }
     }
 
     fn create_empty(ledger: Ledger, log_height: BlockHeight, log_time: Timestamp) -> Self {
@@ -197,7 +200,7 @@ impl MatchingEngine {
         let is_backlogged = Some(log_time) > self.get_backlog_time();
         self.pause_auctions(log_time.get_us_since(final_time), is_backlogged);
         if is_first_block {
-            self.schedule_closure_cancels();
+            self.risk.restore_scheduled_cancels();
             self.refresh_auctions(0);
         }
         if final_time.0 / SECOND_US != log_time.0 / SECOND_US {
@@ -221,6 +224,7 @@ impl MatchingEngine {
         let credits = std::mem::take(&mut self.post_trade.usage).credits;
         usage.last_mut().into_iter().for_each(|last| last.credits.extend(&credits));
         self.remove_deferred_orders();
+        self.issue_safeguard_receipts();
         let closes_batch = header.ends_epoch() || payloads.iter().any(LogPayload::is_settlement);
         self.finish_block(closes_batch, results, usage)
     }
@@ -344,7 +348,11 @@ impl MatchingEngine {
         let lock_period = risk.ledger.get_lock_period();
         let previous_market_count = risk.ledger.get_markets().len();
         let had_paused_market = risk.ledger.has_paused_market();
+        let had_safeguards = risk.ledger.get_protocol_config().records_safeguards;
         risk.ledger.apply_finalized_block(settlement)?;
+        if risk.ledger.get_protocol_config().records_safeguards && !had_safeguards {
+            risk.mark_all_safeguards();
+        }
         if risk.ledger.get_protocol_config().tracks_ledger_age {
             self.ledger_age.get_or_insert(LedgerAge::new(parent_timestamp, log_time)).record_block(
                 risk.ledger.get_timestamp(),

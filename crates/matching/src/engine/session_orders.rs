@@ -105,14 +105,14 @@ impl MatchingEngine {
     /// switches of the revoked ones.
     pub(super) fn update_key_suspensions(&mut self, settlement: &SettlementBlock) {
         let log_time = self.risk.get_log_time();
-        let (ledger, Sessions { switches, suspensions }) =
-            (&self.risk.ledger, &mut self.risk.sessions);
-        if !ledger.get_protocol_config().has_sessions {
+        if !self.risk.ledger.get_protocol_config().has_sessions {
             return;
         }
         for executed in settlement.block.get_transactions() {
             let transaction = &executed.transaction;
             let Some((account, operation)) = transaction.get_owner_operation() else { continue };
+            let (ledger, Sessions { switches, suspensions, .. }) =
+                (&self.risk.ledger, &mut self.risk.sessions);
             if let OwnerOperation::AddTradingKey(key) = operation
                 && executed.outcome.is_ok()
             {
@@ -123,6 +123,7 @@ impl MatchingEngine {
                 suspensions.remove_revoked_keys(ledger, account);
                 switches.expire_revoked_switches(ledger, account, log_time);
             }
+            self.risk.mark_account_suspensions(account);
         }
     }
 

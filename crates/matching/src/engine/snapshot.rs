@@ -62,6 +62,7 @@ pub enum Section {
     InterruptedTurns = 32,
     AuctionStops = 33,
     AuctionPause = 34,
+    UnreportedSafeguards = 35,
 }
 
 impl Section {
@@ -132,7 +133,7 @@ impl MatchingEngine {
             open_receipts,
         };
         let reference_prices = Some(risk.reference_prices.clone()).filter(|it| !it.is_empty());
-        let Sessions { switches, suspensions } = &risk.sessions;
+        let Sessions { switches, suspensions, unreported, .. } = &risk.sessions;
         let Sequencer { results, sessions: SessionSequences { marks, tombstones, .. } } =
             self.get_sequencer();
         let (legacy_orders, orders) = post_trade.closed_orders.read_log(|log| {
@@ -140,9 +141,7 @@ impl MatchingEngine {
         });
         let (triggers, fired) = (switches.capture_triggers(), switches.capture_fired());
         let unbound_marks = marks.capture_marks(log_time, false).filter_map(select_unbound_entry);
-        let unbound_triggers = Vec::from_iter(
-            triggers.iter().filter_map(|(key, time)| select_unbound_entry((*key, *time))),
-        );
+        let unbound_triggers = triggers.clone().into_iter().filter_map(select_unbound_entry);
         let unbound_fired = switches.capture_fired().into_iter().filter_map(select_unbound_entry);
         vec![
             (Section::Summary, encode_items([summary])),
@@ -161,7 +160,7 @@ impl MatchingEngine {
             (Section::Tombstones, tombstones.records.capture_segments(log_time)),
             (Section::SessionTriggers, encode_items(unbound_triggers)),
             (Section::FiredSwitches, encode_items(unbound_fired)),
-            (Section::KeySuspensions, encode_items(suspensions.capture_suspensions())),
+            (Section::KeySuspensions, encode_items(suspensions.get_suspended_keys())),
             (Section::KeyAdditions, suspensions.additions.capture_segments(log_time)),
             (Section::LedgerLease, encode_items(self.ledger_lease)),
             (Section::RetainedResults, results.capture_segments(log_time)),
@@ -179,6 +178,7 @@ impl MatchingEngine {
             (Section::InterruptedTurns, encode_items(self.books.held.interrupted_turns.clone())),
             (Section::AuctionStops, encode_items(risk.phases.capture_auction_stops())),
             (Section::AuctionPause, encode_items(Some(risk.phases.paused_us).filter(|it| *it > 0))),
+            (Section::UnreportedSafeguards, encode_items(unreported.clone())),
         ]
     }
 }

@@ -24,6 +24,7 @@ mod reference_prices;
 mod reference_sessions;
 mod removals;
 mod requests;
+mod safeguards;
 mod session_fault_model;
 mod session_keys;
 mod session_model;

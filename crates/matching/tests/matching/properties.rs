@@ -28,6 +28,7 @@ struct Comparison {
     feed_levels: BTreeMap<(MarketId, Side, u64), u64>,
     /// The variant names of the action results.
     observed_results: BTreeSet<String>,
+    safeguard_sequences: BTreeSet<u64>,
     /// The blocks whose events `feed_levels` has.
     feed_block_count: usize,
     has_small_limits: bool,
@@ -43,6 +44,7 @@ impl Comparison {
             reference,
             feed_levels,
             observed_results,
+            safeguard_sequences: BTreeSet::new(),
             feed_block_count,
             has_small_limits,
         }
@@ -168,6 +170,16 @@ impl Comparison {
                     }
                     other => other,
                 };
+                // The reference issues no safeguard. `compare_receipts` checks the gaps that those leave.
+                if let Ok(Ok(
+                    ActionEffect::UnlockIssued { receipt_sequence }
+                    | ActionEffect::MoveIssued { receipt_sequence },
+                )) = actual
+                {
+                    let count = &mut self.reference.unlock_count;
+                    self.safeguard_sequences.extend(*count..receipt_sequence);
+                    *count = receipt_sequence.max(*count);
+                }
                 let is_backlogged = actual == Ok(Err(ActionError::SettlementBacklog));
                 // Each block's first and last request show whether settlement is behind.
                 let is_probe = request.actions == [BACKLOG_PROBE] && !is_backlogged;
@@ -279,6 +291,12 @@ impl Comparison {
         let mut fills_by_market: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for (_, _, result) in &exchange.history {
             for receipt in list_receipts(&result.closed_batches) {
+                if receipt.market == MarketId::UNLOCK {
+                    let is_expected = receipt.sequence >= self.reference.unlock_count
+                        || self.safeguard_sequences.contains(&receipt.sequence);
+                    let is_safeguard = matches!(receipt.body, ReceiptBody::Safeguard { .. });
+                    compare_values("is_safeguard", is_safeguard, is_expected)?;
+                }
                 for (fill_sequence, fill) in receipt.iter_fills() {
                     let fills = fills_by_market.entry(receipt.market).or_default();
                     fills.push(*fill);
@@ -382,13 +400,28 @@ fn every_receipt_settles_or_expires() {
         let exchange = &mut traffic.exchange;
         // The open batch, and then a renewal of the lease, can close meanwhile.
         (0..3).for_each(|_| _ = exchange.settle_batches(usize::MAX));
+        // A schedule's receipt waits for that renewal.
+        (0..2).for_each(|_| exchange.renew_lease());
         assert_eq!(exchange.engine.get_unresolved_receipt_count(), 0, "seed {seed}");
         assert_eq!(
             exchange.engine.get_batch_position(),
             exchange.chain.ledger.get_replay_position()
         );
         for account in (0..ACCOUNT_COUNT).map(AccountId) {
-            for funds in exchange.engine.get_trading_account(account).unwrap().funds {
+            let (engine, ledger) = (&exchange.engine, &exchange.chain.ledger);
+            let view = engine.get_trading_account(account).unwrap();
+            if ledger.get_protocol_config().records_safeguards {
+                let [recorded, scheduled] =
+                    [ledger.get_recorded_trigger(account), view.cancel_all_trigger_at].map(
+                        |trigger_at| trigger_at.filter(|time| *time >= exchange.get_log_time()),
+                    );
+                assert_eq!(recorded, scheduled, "seed {seed}");
+                let mut expected_keys = engine.get_sessions(account).unwrap().suspended_keys;
+                expected_keys.retain(|key| ledger.find_trading_key(account, key).is_some());
+                let keys = ledger.iter_recorded_suspensions().filter(|key| key.0 == account);
+                assert_eq!(Vec::from_iter(keys.map(|key| key.1)), expected_keys, "seed {seed}");
+            }
+            for funds in view.funds {
                 assert!(
                     funds.pending == Amount::ZERO && funds.reserved <= funds.locked,
                     "seed {seed}"

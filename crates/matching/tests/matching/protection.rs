@@ -205,7 +205,7 @@ fn tiers_lower_fees_and_the_rebate_stops_at_the_taker_fee() {
     let receipts = list_receipts(&exchange.unsubmitted_batches);
     let receipt_rates = receipts.iter().map(|receipt| match receipt.body {
         ReceiptBody::Fills { fee_rates, .. } => fee_rates,
-        ReceiptBody::Unlock { .. } | ReceiptBody::Move { .. } => unreachable!(),
+        ref body => unreachable!("{body:?} has no fills"),
     });
     assert_eq!(Vec::from_iter(receipt_rates), [rates(-300, 500), rates(-100, 100)]);
     // No change after the match alters or voids its fills.

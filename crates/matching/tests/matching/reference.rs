@@ -75,7 +75,7 @@ pub struct Reference {
     pub triggers: BTreeMap<AccountId, Timestamp>,
     pub prices: Vec<ReferencePrice>,
     debits: Vec<Debit>,
-    unlock_count: u64,
+    pub unlock_count: u64,
     sessions: ReferenceSessions,
     keys: ReferenceKeys,
     /// That of the executing request.

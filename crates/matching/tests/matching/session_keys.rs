@@ -37,7 +37,7 @@ fn list_session_orders(exchange: &Exchange) -> Vec<u64> {
     ids
 }
 
-fn activate_version_5(exchange: &mut Exchange) {
+pub fn activate_version_5(exchange: &mut Exchange) {
     let activation = RulesActivation { version: RulesVersion::V5, height: BlockHeight(0) };
     exchange.commit_proposal(GovernanceOperation::ActivateRules(activation));
     exchange.advance_settlement(0, &[], 0);

@@ -335,13 +335,13 @@ fn the_status_of_a_request_is_unknown_only_after_its_retention_or_a_closure() {
     assert_eq!(exchange.engine.get_request_status(&recent), RequestStatus::Unknown);
 }
 
-struct KeyTest {
-    exchange: Exchange,
-    public_key: Ed25519PublicKey,
+pub struct KeyTest {
+    pub exchange: Exchange,
+    pub public_key: Ed25519PublicKey,
 }
 
 impl KeyTest {
-    fn new() -> Self {
+    pub fn new() -> Self {
         let exchange = Exchange::new();
         Self {
             public_key: exchange.chain.genesis.create_owner(AccountId(99)).get_public_key(),
@@ -353,11 +353,11 @@ impl KeyTest {
         OwnerOperation::AddTradingKey(TradingKey::new(self.public_key, None))
     }
 
-    fn add_key(&mut self) {
+    pub fn add_key(&mut self) {
         self.exchange.commit_command(ALICE, self.create_addition());
     }
 
-    fn suspend_key(&mut self, next_nonce: u64) -> ActionResult {
+    pub fn suspend_key(&mut self, next_nonce: u64) -> ActionResult {
         self.exchange
             .submit_action(ALICE, Action::SuspendKey { public_key: self.public_key, next_nonce })
     }
@@ -367,7 +367,7 @@ impl KeyTest {
         self.exchange.submit_request(&Request { public_key: self.public_key, ..request })
     }
 
-    fn can_trade(&mut self) -> bool {
+    pub fn can_trade(&mut self) -> bool {
         self.exchange.restart_engine();
         let result = self.submit_with_key(CANCEL_ALL);
         assert!(result.is_ok() || result == Err(RequestError::UnauthorizedKey { account: ALICE }));

@@ -388,6 +388,7 @@ impl BalanceModel {
         coverage: &mut Coverage,
     ) -> CheckResult {
         match *body {
+            ReceiptBody::Safeguard { .. } => Ok(()),
             ReceiptBody::Unlock { account, asset, atoms } => {
                 coverage.record_path("ledger.unlock");
                 self.accounts[account.0 as usize].available[usize::from(asset.0)] += atoms;

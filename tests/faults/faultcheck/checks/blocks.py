@@ -114,7 +114,7 @@ def check_at_most_once(history: History) -> Iterator[str]:
         ]
         for receipt in iterate_receipts(block, None):
             steps.append((f"sequence of market {receipt['market']}", receipt["sequence"], 1))
-            if not receipt["unlock"]:
+            if "fill_count" in receipt:
                 name = f"fill_sequence of {receipt['book_generation']}-{receipt['market']}"
                 steps.append((name, receipt["first_fill_sequence"], receipt["fill_count"]))
         for name, value, step in steps:

@@ -30,7 +30,7 @@ class AckComparer:
         # A generation below this one may lack log blocks and unlock receipts.
         self.complete_generation = get_last_generation(history) + (not history.events["end"])
         self.unlocks = {
-            (row["book_generation"], row["sequence"]): row["unlock"]
+            (row["book_generation"], row["sequence"]): row["unlock"] or ()
             for row in list_receipts(history, UNLOCK_MARKET)
         }
 
@@ -103,7 +103,7 @@ def check_fills(history: History) -> Iterator[str]:
     for row in list_final_fills(history):
         contents[row.book_generation, row.market].append(row.fill)
     for receipt in list_receipts(history, UNLOCK_MARKET):
-        if receipt["unlock"][0] in accounts:
+        if receipt["unlock"] and receipt["unlock"][0] in accounts:
             contents[receipt["book_generation"], UNLOCK_MARKET].append(receipt["unlock"])
     for key in sorted({*contents, *model.receipt_contents}):
         pairs = zip_longest(contents[key], model.receipt_contents.get(key, []))

@@ -15,7 +15,7 @@ use bexley_ledger::{Ledger, ReplayPosition};
 use bexley_types::{
     AccountId, AssetId, BatchBody, BatchHeader, BookGeneration, Digest, FeeRates, Fill,
     MAX_BLOCK_BATCH_BYTES, MAX_PAYLOADS_PER_BLOCK, MarketId, Payload, Receipt, ReceiptBatch,
-    ReceiptBody, RulesVersion, Timestamp, prefetch_value,
+    ReceiptBody, RulesVersion, Safeguard, Timestamp, prefetch_value,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -273,16 +273,40 @@ impl Batcher {
         recipient: Option<AccountId>,
         atoms: u64,
     ) {
-        self.close_batch_if_full((template, rules_version), 0);
-        let sequence = self.cursor.next_unlock_sequence;
-        self.cursor.next_unlock_sequence += 1;
-        self.cursor.open_byte_count += MAX_RECEIPT_OVERHEAD_BYTES as u32;
         let body = match recipient {
             None => ReceiptBody::Unlock { account, asset, atoms },
             Some(recipient) => ReceiptBody::Move { account, recipient, asset, atoms },
         };
-        self.open.push_unlock(&Receipt { market: MarketId::UNLOCK, sequence, body });
+        self.append_account_receipt((template, rules_version), body, 0);
         self.open.debits.push(((account, asset), atoms));
+    }
+
+    pub fn append_safeguard(
+        &mut self,
+        context: (&BatchHeader, RulesVersion),
+        account: AccountId,
+        safeguard: Safeguard,
+    ) {
+        let key_byte_count = match safeguard {
+            Safeguard::Schedule { .. } => 0,
+            Safeguard::Suspension { public_key, .. } => public_key.len(),
+        };
+        let body = ReceiptBody::Safeguard { account, safeguard };
+        self.append_account_receipt(context, body, key_byte_count);
+    }
+
+    /// `extra_byte_count` is the part of `body` that `MAX_RECEIPT_OVERHEAD_BYTES` does not cover.
+    fn append_account_receipt(
+        &mut self,
+        context: (&BatchHeader, RulesVersion),
+        body: ReceiptBody,
+        extra_byte_count: usize,
+    ) {
+        self.close_batch_if_full(context, extra_byte_count);
+        let sequence = self.cursor.next_unlock_sequence;
+        self.cursor.next_unlock_sequence += 1;
+        self.cursor.open_byte_count += (MAX_RECEIPT_OVERHEAD_BYTES + extra_byte_count) as u32;
+        self.open.push_unlock(&Receipt { market: MarketId::UNLOCK, sequence, body });
     }
 
     fn close_batch_if_full(

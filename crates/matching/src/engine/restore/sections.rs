@@ -19,7 +19,7 @@ use crate::{
         post_trade,
         risk::{PreTradeRisk, check_market_limits, funds::list_receipt_debits},
         sequencer::Sequencer,
-        sessions::{SessionKey, SessionSequences, Sessions, restore_unbound_entry},
+        sessions::{SafeguardKey, SessionKey, SessionSequences, Sessions, restore_unbound_entry},
         snapshot::{Section, Summary},
         timers::AccountTimers,
     },
@@ -119,6 +119,7 @@ pub fn restore_engine(
         BoundSessionMarks,
         BoundSessionTriggers,
         BoundFiredSwitches,
+        UnreportedSafeguards,
     ]);
     let ((engine, sessions), (results, closed_orders)) = run_both(
         || {
@@ -166,6 +167,7 @@ fn restore_sessions(
     for (key, next_nonce) in bodies.take_items(Section::KeySuspensions)? {
         sessions.suspensions.set_suspension(key, Some(next_nonce));
     }
+    sessions.unreported.extend(bodies.take_items::<SafeguardKey>(Section::UnreportedSafeguards)?);
     Ok((sessions, sequences))
 }
 

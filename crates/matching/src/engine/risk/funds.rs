@@ -133,6 +133,7 @@ pub fn list_receipt_debits<'a>(
             | ReceiptBody::Move { account, asset, atoms, .. } => {
                 debits.push(((account, asset), atoms))
             }
+            ReceiptBody::Safeguard { .. } => {}
             ReceiptBody::Fills { .. } => {
                 let market = markets.get(usize::from(receipt.market.0))?;
                 for fill in fills.drain(..) {

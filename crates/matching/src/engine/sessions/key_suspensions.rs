@@ -3,13 +3,12 @@
 //! The embedded ledger may lack a transaction that added the key before its suspension. So only an
 //! addition with a nonce of at least the suspension's `next_nonce` ends it.
 
-use std::{collections::BTreeMap, sync::Arc};
-
 use bexley_ledger::{KeyRole, Ledger};
 use bexley_types::{
     AccountId, ActionError, BlockHeight, Ed25519PublicKey, MAX_REQUEST_LIFETIME_US,
-    MAX_SUSPENDED_KEYS_PER_ACCOUNT, Timestamp, client_protocol::AccountSelector,
+    MAX_SUSPENDED_KEYS_PER_ACCOUNT, Timestamp,
 };
+use imbl::OrdMap;
 
 use crate::{
     collections::{RecordHeader, RetentionLog, UndoLog},
@@ -17,8 +16,8 @@ use crate::{
 };
 
 pub type SuspendedKey = (AccountId, Ed25519PublicKey);
-/// With each suspension's `next_nonce`. A change copies it only while a block's sequencer has a clone.
-pub type SuspendedKeys = Arc<BTreeMap<SuspendedKey, u64>>;
+/// With each suspension's `next_nonce`. It is persistent, so a sequencer's or a snapshot's clone is free.
+pub type SuspendedKeys = OrdMap<SuspendedKey, u64>;
 
 #[derive(Clone, Default)]
 pub struct KeySuspensions {
@@ -38,15 +37,17 @@ fn is_suspension_needed(
     (account, public_key): SuspendedKey,
     next_nonce: u64,
 ) -> bool {
-    ledger.get_account_view(AccountSelector::Id(account)).is_some_and(|view| {
-        view.next_nonce < next_nonce
-            || view.trading_keys.iter().any(|key| key.public_key == public_key)
-    })
+    ledger.get_next_nonce(account).is_some_and(|account_nonce| account_nonce < next_nonce)
+        || ledger.find_trading_key(account, &public_key).is_some()
 }
 
 impl KeySuspensions {
     pub fn get_suspended_keys(&self) -> SuspendedKeys {
         self.suspended.clone()
+    }
+
+    pub fn is_suspended(&self, key: SuspendedKey) -> bool {
+        self.suspended.contains_key(&key)
     }
 
     pub fn iter_keys_of(&self, account: AccountId) -> impl Iterator<Item = (SuspendedKey, u64)> {
@@ -104,7 +105,7 @@ impl KeySuspensions {
     }
 
     pub fn set_suspension(&mut self, key: SuspendedKey, next_nonce: Option<u64>) {
-        let previous = super::replace_value(Arc::make_mut(&mut self.suspended), key, next_nonce);
+        let previous = super::replace_value(&mut self.suspended, key, next_nonce);
         self.undo_log.record_change(|| (key, previous));
     }
 
@@ -117,9 +118,5 @@ impl KeySuspensions {
         for (key, previous) in self.undo_log.finish_recording(reverts) {
             self.set_suspension(key, previous);
         }
-    }
-
-    pub fn capture_suspensions(&self) -> BTreeMap<SuspendedKey, u64> {
-        BTreeMap::clone(&self.suspended)
     }
 }

@@ -8,19 +8,22 @@ mod marks;
 mod switches;
 mod tombstones;
 
-use std::collections::BTreeMap;
-
 use bexley_types::{
     AccountId, Action, ClientOrderId, MAX_REQUEST_LIFETIME_US, MarketId, OrderSession,
     ProtocolConfig, Request, SessionHeader, SessionId, Timestamp,
 };
+use borsh::{BorshDeserialize, BorshSerialize};
+use imbl::{OrdMap, OrdSet};
 
 use self::{
     key_suspensions::KeySuspensions,
     marks::{MarkTable, MarkValues, SessionMarks},
     tombstones::{CancelTarget, Tombstones},
 };
-pub use self::{key_suspensions::SuspendedKeys, switches::Switches};
+pub use self::{
+    key_suspensions::{SuspendedKey, SuspendedKeys},
+    switches::Switches,
+};
 use crate::book::{Order, SignerId};
 
 pub type SessionKey = (AccountId, SessionId, SignerId);
@@ -81,7 +84,11 @@ fn get_schedule_index(schedule: &Action) -> usize {
 }
 
 /// Inserts or removes the entry, and returns its previous value.
-fn replace_value<K: Ord, V>(map: &mut BTreeMap<K, V>, key: K, value: Option<V>) -> Option<V> {
+fn replace_value<K: Ord + Clone, V: Clone>(
+    map: &mut OrdMap<K, V>,
+    key: K,
+    value: Option<V>,
+) -> Option<V> {
     match value {
         Some(value) => map.insert(key, value),
         None => map.remove(&key),
@@ -134,16 +141,28 @@ impl RequestSession {
     }
 }
 
+/// Suspensions sort first, because they do not wait for settlement.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum SafeguardKey {
+    Suspension(SuspendedKey),
+    Schedule(AccountId),
+}
+
 /// The state that actions change.
 #[derive(Clone, Default)]
 pub struct Sessions {
     pub switches: Switches,
     pub suspensions: KeySuspensions,
+    /// The safeguards that need a receipt.
+    pub unreported: OrdSet<SafeguardKey>,
+    /// `unreported` before the speculative block.
+    saved_unreported: OrdSet<SafeguardKey>,
 }
 
 impl Sessions {
     pub fn start_speculation(&mut self) {
-        let Self { switches, suspensions } = self;
+        let Self { switches, suspensions, unreported, saved_unreported } = self;
+        *saved_unreported = unreported.clone();
         switches.start_speculation();
         suspensions.start_speculation();
     }
@@ -151,6 +170,9 @@ impl Sessions {
     pub fn finish_speculation(&mut self, reverts: bool) {
         self.switches.finish_speculation(reverts);
         self.suspensions.finish_speculation(reverts);
+        if reverts {
+            self.unreported = self.saved_unreported.clone();
+        }
     }
 }
 

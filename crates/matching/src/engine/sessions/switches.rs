@@ -3,13 +3,11 @@
 //! An order stops matching once log time passes its session's trigger. The switch then fires in
 //! constant time, and its orders leave the books within the blocks' budgets.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::Range,
-};
+use std::{collections::BTreeSet, ops::Range};
 
 use bexley_ledger::Ledger;
 use bexley_types::{AccountId, ActionError, MAX_ARMED_SESSIONS_PER_ACCOUNT, SessionId, Timestamp};
+use imbl::OrdMap;
 
 use super::{SessionKey, to_unbound_key};
 use crate::{
@@ -25,13 +23,13 @@ enum SwitchChange {
 
 #[derive(Clone, Default)]
 pub struct Switches {
-    triggers: BTreeMap<SessionKey, Timestamp>,
+    triggers: OrdMap<SessionKey, Timestamp>,
     /// The entries of `triggers`.
     trigger_queue: BTreeSet<(Timestamp, SessionKey)>,
     /// Of `triggers`.
     unbound_trigger_count: usize,
     /// The sessions whose orders below this sequence await removal.
-    fired: BTreeMap<SessionKey, u64>,
+    fired: OrdMap<SessionKey, u64>,
     undo_log: UndoLog<SwitchChange>,
 }
 
@@ -80,7 +78,7 @@ impl Switches {
     }
 
     pub fn find_fired_switch(&self) -> Option<SessionKey> {
-        self.fired.keys().next().copied()
+        self.fired.get_min().map(|(key, _)| *key)
     }
 
     /// Returns whether a switch has closed a resting order, or is due to. An unbound order is behind
@@ -177,11 +175,11 @@ impl Switches {
         }
     }
 
-    pub fn capture_triggers(&self) -> BTreeMap<SessionKey, Timestamp> {
+    pub fn capture_triggers(&self) -> OrdMap<SessionKey, Timestamp> {
         self.triggers.clone()
     }
 
-    pub fn capture_fired(&self) -> BTreeMap<SessionKey, u64> {
+    pub fn capture_fired(&self) -> OrdMap<SessionKey, u64> {
         self.fired.clone()
     }
 }

@@ -1,0 +1,79 @@
+//! The scheduled cancels and key suspensions that the matchers have reported in receipts. A forced
+//! closure restores them. See `journal/safeguards-on-the-ledger.md`.
+//!
+//! The matchers may be compromised. So an account has at most one entry for its schedule and one for
+//! each of its trading keys, and only its owner's transactions end a suspension.
+
+use bexley_types::{AccountId, Ed25519PublicKey, Safeguard, Timestamp};
+
+use crate::{Ledger, tracked_map::TrackedMap};
+
+#[derive(Clone, Default)]
+pub(crate) struct Safeguards {
+    /// A trigger stays after it has fired.
+    pub cancel_triggers: TrackedMap<AccountId, Timestamp>,
+    pub suspended_keys: TrackedMap<(AccountId, Ed25519PublicKey), ()>,
+}
+
+impl Safeguards {
+    pub fn is_empty(&self) -> bool {
+        self.cancel_triggers.get_entries().is_empty()
+            && self.suspended_keys.get_entries().is_empty()
+    }
+
+    /// Follows the addition or the revocation of `public_key`.
+    pub fn end_suspension(&mut self, account: AccountId, public_key: Ed25519PublicKey) {
+        if self.suspended_keys.get(&(account, public_key)).is_some() {
+            self.suspended_keys.set((account, public_key), None);
+        }
+    }
+
+    pub fn flush_writes(&mut self, bytes: &mut Vec<u8>) {
+        self.cancel_triggers.flush_writes(bytes);
+        self.suspended_keys.flush_writes(bytes);
+    }
+}
+
+impl Ledger {
+    /// It ignores an unknown account or key, and a suspension that precedes a transaction with a nonce,
+    /// which may have added the key again. The matchers repeat a suspension that still holds.
+    pub(crate) fn record_safeguard(&mut self, account: AccountId, safeguard: Safeguard) {
+        let Some(account_nonce) = self.get_next_nonce(account) else { return };
+        match safeguard {
+            Safeguard::Schedule { trigger_at_us } => {
+                let trigger_at = (trigger_at_us > 0).then_some(Timestamp(trigger_at_us));
+                self.globals.safeguards.cancel_triggers.set(account, trigger_at);
+            }
+            Safeguard::Suspension { public_key, next_nonce } => {
+                let public_key = Ed25519PublicKey(public_key);
+                if next_nonce == account_nonce
+                    && self.find_trading_key(account, &public_key).is_some()
+                {
+                    self.globals.safeguards.suspended_keys.set((account, public_key), Some(()));
+                }
+            }
+        }
+    }
+
+    /// Returns `None` if the account does not exist. It includes speculative blocks.
+    pub fn get_next_nonce(&self, account: AccountId) -> Option<u64> {
+        Some(self.accounts.get_row(account)?.get_next_nonce())
+    }
+
+    pub fn get_recorded_trigger(&self, account: AccountId) -> Option<Timestamp> {
+        self.globals.safeguards.cancel_triggers.get(&account).copied()
+    }
+
+    pub fn iter_recorded_triggers(&self) -> impl Iterator<Item = (AccountId, Timestamp)> {
+        let entries = self.globals.safeguards.cancel_triggers.get_entries();
+        entries.iter().map(|(account, trigger_at)| (*account, *trigger_at))
+    }
+
+    pub fn has_recorded_suspension(&self, key: (AccountId, Ed25519PublicKey)) -> bool {
+        self.globals.safeguards.suspended_keys.get(&key).is_some()
+    }
+
+    pub fn iter_recorded_suspensions(&self) -> impl Iterator<Item = (AccountId, Ed25519PublicKey)> {
+        self.globals.safeguards.suspended_keys.get_entries().keys().copied()
+    }
+}
