@@ -8,5 +8,5 @@
 - **Fix:** The time is the median of 2f + 1 matchers. The commands also keep their last sequence in a file, and their cancels spare nothing.
   See [the design](../session-identity-and-clocks.md).
 - **Cost:** A locked write of 8 bytes for each command.
-- **Test:** CLI `the_cancel_commands_remove_an_order_with_a_higher_sequence_in_their_session`; client
+- **Test:** Python `test_cancel_commands_remove_an_order_with_a_higher_sequence`; client
   `a_sequence_follows_the_log_whatever_the_local_clock_and_one_matcher_say`.

@@ -8,5 +8,5 @@
   cancel without a session, which spares nothing. See [the design](../session-identity-and-clocks.md).
 - **Cost:** 8 bytes for each resting order and session, a BLAKE3 hash for each tombstone, and a second request for each cancel command under
   version 4.
-- **Test:** Matching `no_key_clock_step_or_restart_breaks_a_promise`, whose companion shows that it fails under version 4; CLI
-  `the_cancel_commands_remove_an_order_with_a_higher_sequence_in_their_session`.
+- **Test:** Matching `no_key_clock_step_or_restart_breaks_a_promise`, whose companion shows that it fails under version 4; Python
+  `test_cancel_commands_remove_an_order_with_a_higher_sequence`.

@@ -325,6 +325,19 @@ def test_fixed_session_cancels_an_order_of_a_process_whose_clock_was_fast(cluste
     assert restarted_trader.submit_action(CancelAll()).order_count == 1
 
 
+@pytest.mark.parametrize("rules_version", [4, 5])
+def test_cancel_commands_remove_an_order_with_a_higher_sequence(tmp_path, rules_version):
+    """Its sequence stands for another key's, or for that of a clock that was fast."""
+    with run_cluster(tmp_path, f"--rules-version {rules_version}") as cluster:
+        client, trader = create_trader(cluster, 0, session_id=77)
+        client.session._last_sequence = int(client.get_log_time()) + 50_000_000
+        for command in ["cancel --market 0 --client-order-id 1", "cancel-all", "fence"]:
+            trader.submit_action(create_order(0, 1))
+            cluster.run_command(f"order {command} --account 0 --session-id 77")
+            with pytest.raises(ActionError, match="order_not_resting"):
+                trader.submit_action(bexley.Cancel(1, 0))
+
+
 @pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
 def test_forked_process_has_its_own_session(gateway):
     session, context = gateway.client.session, multiprocessing.get_context("fork")

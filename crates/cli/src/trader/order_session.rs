@@ -5,6 +5,7 @@ use std::{
     hash::{DefaultHasher, Hash, Hasher},
     io::{Read, Write, stderr},
     os::unix::fs::FileExt,
+    path::{Path, PathBuf},
     time::Duration,
 };
 
@@ -29,12 +30,15 @@ pub fn compute_machine_session_id() -> SessionId {
     SessionId(hasher.finish() >> 11 | 1)
 }
 
-/// Returns a sequence above those of this user's earlier commands, whatever the clock did meanwhile.
-fn reserve_sequence(client: &Client, now: Timestamp) -> Result<Timestamp> {
+fn create_sequence_path(client: &Client) -> Result<PathBuf> {
     let directory =
         dirs::data_local_dir().context("set HOME or XDG_DATA_HOME")?.join("bexley/sequences");
     fs::create_dir_all(&directory)?;
-    let path = directory.join(client.get_chain_id().to_string());
+    Ok(directory.join(client.get_chain_id().to_string()))
+}
+
+/// Returns a sequence above those of this user's earlier commands, whatever the clock did meanwhile.
+fn reserve_sequence(path: &Path, now: Timestamp) -> Result<Timestamp> {
     let mut file =
         File::options().read(true).write(true).create(true).truncate(false).open(path)?;
     file.lock()?;
@@ -55,7 +59,8 @@ pub async fn execute_action(
 ) -> Result<ActionEffect> {
     let now = client.get_log_time();
     // A full or read-only disk must not prevent a cancel.
-    let sequence = reserve_sequence(client, now).unwrap_or_else(|error| {
+    let reserved = create_sequence_path(client).and_then(|path| reserve_sequence(&path, now));
+    let sequence = reserved.unwrap_or_else(|error| {
         _ = writeln!(stderr(), "warning: cannot store the command's sequence: {error:#}");
         now
     });
@@ -117,4 +122,22 @@ async fn resolve_outcome(
         outcome => outcome?,
     };
     ack.results.first().copied().context("the ack has no result")
+}
+
+#[cfg(test)]
+mod tests {
+    use bexley_types::SECOND_US;
+
+    use super::*;
+
+    #[test]
+    fn sequences_rise_unless_the_stored_one_is_too_far_ahead() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let sequences = [100, 99, 101, 10]
+            .map(|now_s| reserve_sequence(file.path(), Timestamp(now_s * SECOND_US)).unwrap().0);
+        assert_eq!(
+            sequences,
+            [100 * SECOND_US, 100 * SECOND_US + 1, 101 * SECOND_US, 10 * SECOND_US]
+        );
+    }
 }
