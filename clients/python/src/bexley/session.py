@@ -86,16 +86,14 @@ class Session:
                 elif has_order:
                     self._remove_pending_order(account, position, position.sequence)
 
-    def start_request(
-        self, signed: SignedRequest, channel: Hashable, position: "Position | None"
-    ) -> SignedRequest:
+    def start_request(self, signed: SignedRequest, channel: Hashable) -> SignedRequest:
         submission = signed.submission
         assert submission
         with self._lock:
             if not submission.is_started:
                 request = signed.request
                 if self._needs_header(request) and (
-                    header := self._create_header(request, channel, position)
+                    header := self._create_header(request, channel, submission.position)
                 ):
                     submission.add_header(request, header)
                 submission.is_started = True
@@ -191,6 +189,8 @@ class Submission:
     sign: Callable[[bytes], bytes]
     # That of the request without a header.
     borsh: bytes
+    # Set if the call that signed it also submits it.
+    position: Position | None = None
     is_started: bool = False
     # `None` if the request is sent without a header.
     sent: SignedRequest | None = None
@@ -214,7 +214,7 @@ def get_sent_form(signed: SignedRequest) -> SignedRequest:
 
 
 def start_submission(
-    signed: SignedRequest, channel: Hashable, position: Position | None = None
+    signed: SignedRequest, channel: Hashable
 ) -> tuple[SignedRequest, Callable[[], None]]:
     """Returns the request to send, and a function to call at its outcome, also an unknown one.
 
@@ -223,7 +223,7 @@ def start_submission(
     if not signed.submission:
         return signed, lambda: None
     session = signed.submission.session
-    sent = session.start_request(signed, channel, position)
+    sent = session.start_request(signed, channel)
     return sent, lambda: session.finish_request(sent.request, channel)
 
 

@@ -88,20 +88,22 @@ class TradingClient(BaseClient):
 
     def submit_request(self, signed: SignedRequest) -> views.RequestAck:
         """Sends the same bytes until they get an answer or expire, so they execute at most once."""
-        return self.submit_reserved_request(signed, None)
-
-    def submit_reserved_request(
-        self, signed: SignedRequest, position: Position | None
-    ) -> views.RequestAck:
-        """Like `submit_request`. `position` is from the session that signed the request."""
         if first_ack := self._check_resend(get_sent_form(signed)):
             return first_ack
         # Concurrent HTTP calls may overtake each other, so each is its own channel.
-        sent, finish_submission = start_submission(signed, object(), position)
+        sent, finish_submission = start_submission(signed, channel=object())
         try:
             return self._retry_request(sent)
         finally:
             finish_submission()
+
+    def submit_reserved_request(
+        self, signed: SignedRequest, position: Position
+    ) -> views.RequestAck:
+        """Submits a new result of `Trader.sign_actions`, at a `position` of its session."""
+        assert signed.submission
+        signed.submission.position = position
+        return self.submit_request(signed)
 
     def _retry_request(self, signed: SignedRequest) -> views.RequestAck:
         request = signed.request
