@@ -16,7 +16,8 @@ pub(crate) fn read_available_bytes(config: &NodeConfig) -> Option<u64> {
     Some(disk.f_bavail.saturating_mul(disk.f_frsize))
 }
 
-/// Tells a validator's replica while space is low, so that it asks the matchers to refuse orders.
+/// Tells the replica while space is low. A validator then asks the matchers to refuse orders, and a matcher
+/// marks its blocks.
 pub(crate) async fn report_low_disk_space(context: Arc<NodeContext>) {
     let mut monitor = DiskSpaceMonitor::default();
     loop {

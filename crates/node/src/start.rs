@@ -221,7 +221,7 @@ impl Services {
         };
         let listener = register_listener(self.client_listener)?;
         tokio::spawn(serve_clients(Arc::clone(context), listener, self.acceptor, max_client_count));
-        if context.config.role == crate::NodeRole::Validator {
+        if matches!(context.config.role, crate::NodeRole::Validator | crate::NodeRole::Matcher) {
             tokio::spawn(crate::disk_space::report_low_disk_space(Arc::clone(context)));
         }
         if let Some(listener) = self.metrics_listener {

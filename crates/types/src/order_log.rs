@@ -1,7 +1,10 @@
 //! The payloads of the order log. The log embeds the settlement blocks that it advances over, so
 //! it replays without the settlement chain.
 
-use std::{io, sync::Arc};
+use std::{
+    io,
+    sync::{Arc, LazyLock},
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -71,6 +74,17 @@ struct RequestBatchParts {
 }
 
 impl RequestBatch {
+    /// Returns the batch with which a leader states that the matchers refuse orders for a reason that the
+    /// log lacks. Every node knows it, so none sends it.
+    pub fn get_refusal_marker() -> &'static Self {
+        static MARKER: LazyLock<RequestBatch> = LazyLock::new(|| RequestBatch::new(0, Vec::new()));
+        &MARKER
+    }
+
+    pub fn is_refusal_marker(&self) -> bool {
+        self.get_digest() == Self::get_refusal_marker().get_digest()
+    }
+
     pub fn count_actions(&self) -> usize {
         self.0.action_count
     }

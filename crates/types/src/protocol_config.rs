@@ -149,8 +149,11 @@ define_protocol_config! {
     spares_all_newer_orders: bool = false, 5 => true;
     /// A breaker has windows whether or not its market stores an order.
     starts_windows_in_empty_markets: bool = false, 5 => true;
-    /// An auction's time does not run while settlement is behind.
+    /// An auction's time does not run while settlement is behind or the log stalls.
     pauses_auctions_in_backlog: bool = false, 5 => true;
+    /// A leader that refuses orders adds `RequestBatch::get_refusal_marker` to its block. Auctions, reference
+    /// prices and stops then wait, as they do while settlement is behind.
+    has_refusal_markers: bool = false, 5 => true;
     /// A reference price does not drift while settlement is behind or its market is not open.
     pauses_reference_prices: bool = false, 5 => true;
     /// The triggered stops of owner keys and those of trading keys retry independently.

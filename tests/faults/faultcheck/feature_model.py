@@ -12,9 +12,11 @@ from .chain import get_content, get_header
 from .codec import Struct, Variant
 from .history import History, cache_in_history
 from .ledger_model import LedgerModel, get_payments, replay_ledger
+from .log_filter import is_refusal_marker
 from .market_model import FeatureOrder, MarketModel
 from .matching_model import MatchingModel
 
+FIRST_RULES_VERSION_WITH_MARKERS = 5
 PLACE_ACTIONS = ("Place", "PlaceWithOptions")
 AMEND_ACTIONS = ("Amend", "AmendTotal")
 
@@ -72,6 +74,7 @@ class FeatureModel(MatchingModel):
         self.suspended_keys: set[tuple[int, bytes]] = set()
         self.orders: dict[tuple[int, int], FeatureOrder] = {}
         self.signer_key = b""
+        self.is_block_marked = False
 
     def get_account(self, account: int) -> Struct | None:
         accounts: dict[int, Struct] = self.states[self.settlement_height]["accounts"]
@@ -107,17 +110,24 @@ class FeatureModel(MatchingModel):
     def fire_cancel_triggers(self) -> None:
         super().fire_cancel_triggers()
         is_known = self.settlement_height in self.states
-        is_behind = is_known and self.is_settlement_behind()
+        is_behind = is_known and self.is_market_waiting()
         for market in self.markets.values():
             market.rules_version = self.get_ledger_state()["rules_version"] if is_known else 0
             market.start_block(self.log_time, is_settlement_behind=is_behind)
 
+    def is_market_waiting(self) -> bool:
+        has_markers = self.get_ledger_state()["rules_version"] >= FIRST_RULES_VERSION_WITH_MARKERS
+        return (has_markers and self.is_block_marked) or self.is_settlement_behind()
+
     def apply_block(self, block: Struct) -> None:
+        self.is_block_marked = any(
+            name == "Requests" and is_refusal_marker(payload) for name, payload in block["payloads"]
+        )
         super().apply_block(block)
         if self.settlement_height not in self.states:  # The block precedes the workload's markets.
             return
         for market in self.markets.values():
-            market.end_block(is_settlement_behind=self.is_settlement_behind())
+            market.end_block(is_settlement_behind=self.is_market_waiting())
         for name, payload in block["payloads"]:
             if name == "Settlement":
                 self.settlement_height = get_header(payload)["height"]

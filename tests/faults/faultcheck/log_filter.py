@@ -52,6 +52,11 @@ def get_payload_digest(filtered_payload: bytes) -> bytes:
     return filtered_payload[:DIGEST_BYTE_COUNT]
 
 
+def is_refusal_marker(filtered_payload: bytes) -> bool:
+    empty_batch = encode_value("RequestBatch", {"nonce": 0, "requests": []})
+    return get_payload_digest(filtered_payload) == compute_hash(REQUEST_BATCH_DOMAIN, empty_batch)
+
+
 @cache
 def decode_requests(filtered_payload: bytes) -> list[Struct]:
     requests: list[Struct] = decode_value("Vec<Request>", filtered_payload[DIGEST_BYTE_COUNT:])

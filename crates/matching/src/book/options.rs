@@ -213,10 +213,12 @@ impl OrderSlots {
     /// Returns `None` if they contradict the orders.
     pub fn restore_held_orders(
         &mut self,
-        holds: Vec<(OrderSlot, Hold)>,
+        mut holds: Vec<(OrderSlot, Hold)>,
         pairs: Vec<(OrderSlot, OrderSlot)>,
     ) -> Option<HeldOrders> {
         let mut held = HeldOrders::default();
+        // Neighbors in the tree of triggers then follow each other, which saves its cache misses.
+        holds.sort_by_key(|(_, hold)| hold.trigger.map(|trigger| trigger.price_ticks));
         for (slot, hold) in holds {
             let order = *self.find_order(slot).filter(|order| !order.is_held)?;
             self.replace_order(slot, Order { is_held: true, ..order });

@@ -197,15 +197,19 @@ impl MatchingEngine {
         self.close_overdue_batch(log_time);
         self.risk.template.log_time = log_time;
         self.post_trade.closed_orders.start_block(final_time, log_time);
-        let is_backlogged = Some(log_time) > self.get_backlog_time();
-        self.pause_auctions(log_time.get_us_since(final_time), is_backlogged);
+        let is_marked = self.risk.ledger.get_protocol_config().has_refusal_markers
+            && payloads
+                .iter()
+                .any(|it| matches!(it, LogPayload::Requests(batch) if batch.is_refusal_marker()));
+        let refuses_orders = is_marked || Some(log_time) > self.get_backlog_time();
+        self.pause_auctions(log_time.get_us_since(final_time), refuses_orders);
         if is_first_block {
             self.risk.restore_scheduled_cancels();
             self.refresh_auctions(0);
         }
         if final_time.0 / SECOND_US != log_time.0 / SECOND_US {
             self.advance_breakers();
-            if is_backlogged && self.risk.ledger.get_protocol_config().pauses_reference_prices {
+            if refuses_orders && self.risk.ledger.get_protocol_config().pauses_reference_prices {
                 self.risk.unfilled_sides.clear();
             } else {
                 self.record_triggered_sides();
@@ -218,9 +222,14 @@ impl MatchingEngine {
         self.expiry_budget = self.risk.work_limits.max_expiry_count;
         self.close_due_orders();
         self.report_elapsed_timers(final_time..log_time);
-        self.end_due_auctions();
+        if !is_marked {
+            self.end_due_auctions();
+        }
         let (results, mut usage) = self.execute_payloads(payloads);
-        self.fire_due_orders();
+        if !is_marked {
+            self.fire_due_orders();
+        }
+        self.seal_waiting_fills();
         let credits = std::mem::take(&mut self.post_trade.usage).credits;
         usage.last_mut().into_iter().for_each(|last| last.credits.extend(&credits));
         self.remove_deferred_orders();

@@ -169,7 +169,13 @@ impl MatchingEngine {
                 }
             }
         }
-        if config.counts_every_fill && !self.books.held.due_queues.is_empty() {
+    }
+
+    #[inline]
+    pub(super) fn seal_waiting_fills(&mut self) {
+        if !self.books.held.due_queues.is_empty()
+            && self.risk.ledger.get_protocol_config().counts_every_fill
+        {
             self.books.held.seal_traded_volumes();
         }
     }

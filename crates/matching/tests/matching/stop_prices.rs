@@ -100,6 +100,30 @@ fn stall_of_the_log_takes_one_second_of_an_auction() {
 }
 
 #[test]
+fn auctions_stops_and_reference_prices_wait_in_blocks_with_a_refusal_marker() {
+    let execute_marked_blocks = |exchange: &mut Exchange| {
+        let marker = LogPayload::Requests(RequestBatch::get_refusal_marker().clone());
+        (0..20).for_each(|_| _ = exchange.execute_block(SECOND_US, vec![marker.clone()]));
+    };
+    let results = VERSIONS.map(|version| {
+        let mut exchange = create_exchange_with_rules(version);
+        let stop = create_stop(Below, 99, to_ioc(create_ask(1, 1, 10)));
+        submit_with_trading_key(&mut exchange, stop).unwrap();
+        exchange.enter_order(BOB, create_bid(1, 60, 10));
+        trade_at_trigger(&mut exchange, 10);
+        exchange.enter_order(CAROL, create_bid(1, 95, 5));
+        execute_marked_blocks(&mut exchange);
+        let stop_result =
+            (get_filled_lots(&exchange, ALICE, 1), get_reference_price(&exchange) == Some(100));
+        start_auction(&mut exchange);
+        execute_marked_blocks(&mut exchange);
+        let auction = exchange.engine.get_auction_status(MARKET).unwrap().auction;
+        (stop_result, auction.map(|it| it.ends_at.get_us_since(exchange.get_log_time())))
+    });
+    assert_eq!(results, [((5, false), None), ((0, true), Some(DURATION_US))]);
+}
+
+#[test]
 fn fill_of_the_stop_that_started_an_auction_fires_no_other() {
     let filled_lots = VERSIONS.map(|version| {
         let mut exchange = create_exchange_with_rules(version);

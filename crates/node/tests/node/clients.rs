@@ -214,6 +214,7 @@ async fn admits_only_cancels_while_disk_space_is_low() {
     let mut files = NodeFiles::create(NodeRole::Matcher);
     files.config.limits.min_available_disk_bytes = 1 << 62;
     let mut node = files.start().await;
+    assert!(matches!(node.receive_input().await, bexley_replica::Input::DiskSpaceLow));
     let mut client = node.connect().await;
     client.send_call(1, Call::Query(create_request(1, false))).await;
     let refusal = client.receive_response(1).await;

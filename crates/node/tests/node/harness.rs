@@ -206,6 +206,7 @@ impl TestNode {
                 [] => (caller, Query::SubmitRequest(signed)),
                 _ => (caller, Query::SubmitRequestAfter { signed, predecessor_ids }),
             },
+            Input::DiskSpaceLow => Box::pin(self.receive_query()).await,
             _ => panic!("expected a query"),
         }
     }

@@ -120,6 +120,11 @@ impl Ingress {
         self.unacked_attempts.enable_limit(now);
     }
 
+    /// Returns whether low disk space has been reported within the last seconds.
+    pub fn has_low_disk_space(&self, now: MonotonicTime) -> bool {
+        self.unacked_attempts.is_enabled(now)
+    }
+
     pub fn add_request(
         &mut self,
         now: MonotonicTime,

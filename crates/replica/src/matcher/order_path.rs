@@ -7,8 +7,8 @@ use bexley_types::{
 };
 
 use super::{
-    Matcher, application::OrderLogEvent, certifier::CertificateFormed, chains::Chains,
-    ingress::refuse_request, request_pool::CheckState,
+    Matcher, application::DiskShortage, application::OrderLogEvent, certifier::CertificateFormed,
+    chains::Chains, ingress::refuse_request, request_pool::CheckState,
 };
 use crate::{
     Caller, MatcherMessage, PeerMessage, chain::Application, context::Context, role::create_status,
@@ -88,6 +88,13 @@ impl Matcher {
 
     /// Order: proposes, votes and commits. A committed block goes to the executor.
     pub(super) fn order_requests(&mut self, context: &mut Context<'_>) {
+        let disk_shortage = match self.availability.has_disk_pressure(context.now) {
+            true => Some(DiskShortage::Validators),
+            false => {
+                self.ingress.has_low_disk_space(context.now).then_some(DiskShortage::ThisMatcher)
+            }
+        };
+        self.chains.order_log_application.set_disk_shortage(disk_shortage);
         self.chains.order_log.poll(context, &mut self.chains.order_log_application);
         self.handle_order_log_events(context);
         self.speculate_next_block(context);

@@ -1,9 +1,9 @@
 //! Trading resumes after a forced closure, and pauses while the validators' disks are low.
 
 use bexley_replica::Input;
-use bexley_types::{BookGeneration, Epoch, SECOND_US, Store, Tier};
+use bexley_types::{BookGeneration, Epoch, RequestBatch, RulesVersion, SECOND_US, Store, Tier};
 
-use super::{ARCHIVE, FIRST_SET, run_script};
+use super::{ARCHIVE, FIRST_SET, run_script, run_versioned_script};
 use crate::{
     cluster::{NodeId, ProcessEvent},
     faults::Fault,
@@ -221,6 +221,35 @@ fn new_orders_are_refused_only_while_more_than_f_validators_are_low_on_disk() {
         simulation.advance_time(SECOND_US);
         assert!(!simulation.trade_with_low_disks(&[0, 1]));
     });
+}
+
+/// Nodes 0 to 3 are validators.
+#[test]
+fn leaders_mark_their_blocks_while_low_disk_space_refuses_orders() {
+    for (rules_version, nodes, expected) in [
+        (RulesVersion::V5, &[0][..], false),
+        (RulesVersion::V5, &[0, 1], true),
+        (RulesVersion::V5, &FIRST_SET, true),
+        (RulesVersion::V4, &[0, 1], false),
+    ] {
+        run_versioned_script(rules_version, |simulation| {
+            simulation.advance_time(SECOND_US);
+            for _ in 0..10 {
+                for node in nodes {
+                    let event = ProcessEvent::Input(Input::DiskSpaceLow.into());
+                    simulation.schedule_process_event(*node, simulation.get_now_us(), event);
+                }
+                simulation.advance_time(SECOND_US / 2);
+            }
+            let marker = RequestBatch::get_refusal_marker().get_digest();
+            let mut headers = simulation.checkers.chains.iter_headers(Tier::OrderLog).rev().take(3);
+            assert_eq!(
+                headers.any(|it| it.payload_digests.contains(&marker)),
+                expected,
+                "{nodes:?}"
+            );
+        });
+    }
 }
 
 #[test]

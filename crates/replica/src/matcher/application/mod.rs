@@ -55,6 +55,15 @@ pub(super) enum OrderLogEvent {
     SettlementBlockProposed(Arc<SettlementBlock>),
 }
 
+/// Which nodes lack the disk space for new orders.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum DiskShortage {
+    /// Every matcher refuses orders.
+    Validators,
+    /// The other matchers may still take them.
+    ThisMatcher,
+}
+
 pub(crate) struct OrderLogApplication {
     executor: Executor<EngineMachine>,
     requests: RequestPool,
@@ -65,6 +74,7 @@ pub(crate) struct OrderLogApplication {
     active_epoch: Option<ActiveEpoch>,
     /// Whether a quorum of the scheduled set has reported to this node that it has caught up.
     may_end_epoch: bool,
+    disk_shortage: Option<DiskShortage>,
     /// The height of the last block that went to the executor.
     committed_height: BlockHeight,
     validators: Arc<ValidatorHistory>,
@@ -111,6 +121,7 @@ impl OrderLogApplication {
             committees: BTreeMap::new(),
             active_epoch: None,
             may_end_epoch: false,
+            disk_shortage: None,
             validators,
             settlement_blocks: BTreeMap::new(),
             proposed_heights: BTreeSet::new(),
@@ -145,6 +156,10 @@ impl OrderLogApplication {
 
     pub fn set_may_end_epoch(&mut self, may_end_epoch: bool) {
         self.may_end_epoch = may_end_epoch;
+    }
+
+    pub fn set_disk_shortage(&mut self, disk_shortage: Option<DiskShortage>) {
+        self.disk_shortage = disk_shortage;
     }
 
     pub fn get_view(&self) -> &EngineView {
@@ -339,13 +354,17 @@ impl Application for OrderLogApplication {
     }
 
     fn find_payload(&self, digest: &Digest) -> Option<LogPayload> {
-        self.requests.find_batch(digest).cloned().map(LogPayload::Requests).or_else(|| {
-            let mut blocks = self.settlement_blocks.values().map(|(block, _)| block);
-            blocks
-                .find(|block| block.block.get_digest() == *digest)
-                .cloned()
-                .map(LogPayload::Settlement)
-        })
+        let marker = Some(bexley_types::RequestBatch::get_refusal_marker())
+            .filter(|it| it.get_digest() == *digest);
+        self.requests.find_batch(digest).or(marker).cloned().map(LogPayload::Requests).or_else(
+            || {
+                let mut blocks = self.settlement_blocks.values().map(|(block, _)| block);
+                blocks
+                    .find(|block| block.block.get_digest() == *digest)
+                    .cloned()
+                    .map(LogPayload::Settlement)
+            },
+        )
     }
 
     fn create_payload_check(&self) -> PayloadCheck<LogPayload> {

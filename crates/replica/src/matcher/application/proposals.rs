@@ -12,7 +12,7 @@ use bexley_types::{
     View,
 };
 
-use super::{OrderLogApplication, OrderLogEvent};
+use super::{DiskShortage, OrderLogApplication, OrderLogEvent};
 use crate::{
     chain::{Branch, CompleteBlock, Verdict},
     context::Context,
@@ -45,6 +45,10 @@ fn count_actions(payload: &LogPayload) -> usize {
         LogPayload::Requests(batch) => batch.count_actions(),
         LogPayload::Settlement(_) => 0,
     }
+}
+
+fn contains_orders(payloads: &[LogPayload]) -> bool {
+    payloads.iter().any(|it| matches!(it, LogPayload::Requests(batch) if has_orders(batch)))
 }
 
 fn is_after_end(parent: &BlockHeader, header: &BlockHeader) -> bool {
@@ -113,11 +117,13 @@ impl OrderLogApplication {
         }
         let parent = branch.parent.get_header();
         let is_after_end = is_after_end(parent, &header);
-        let payloads =
+        let mut payloads =
             if is_after_end { Vec::new() } else { self.select_payloads(context, branch) };
-        // A block that awaits execution may already serve the due time.
+        let is_marked = !is_after_end && self.needs_refusal_marker(context, parent, &payloads);
+        // A block that awaits execution may already serve the due time. In a marked one, due stops would stay due.
         let due_in_us = (self.get_view().next_due_time)
             .filter(|_| self.executor.get_finalized_height() == self.committed_height)
+            .filter(|_| !is_marked || self.disk_shortage.is_none())
             .map(|due| due.get_us_since(header.timestamp));
         let is_engine_due =
             due_in_us.is_some_and(|due_in_us| context.is_due(context.now.add_us(due_in_us)));
@@ -130,6 +136,9 @@ impl OrderLogApplication {
         {
             return None;
         }
+        payloads.extend(
+            is_marked.then(|| LogPayload::Requests(RequestBatch::get_refusal_marker().clone())),
+        );
         let settlement_count = payloads.iter().filter(|payload| payload.is_settlement()).count();
         header.payload_digests = payloads.iter().map(Payload::get_digest).collect();
         header.content = BlockContent::OrderLog(OrderLogContent {
@@ -139,6 +148,26 @@ impl OrderLogApplication {
             ends_epoch: is_after_end || self.may_end_epoch,
         });
         Some(CompleteBlock { block: Block::new(header, Vec::new()), payloads })
+    }
+
+    /// Returns whether orders are refused for a reason that the engine cannot see, and the marker fits after
+    /// `payloads`.
+    fn needs_refusal_marker(
+        &self,
+        context: &Context<'_>,
+        parent: &BlockHeader,
+        payloads: &[LogPayload],
+    ) -> bool {
+        let refuses_orders = match self.disk_shortage {
+            Some(DiskShortage::Validators) => true,
+            Some(DiskShortage::ThisMatcher) => !contains_orders(payloads),
+            None => self.is_ledger_stale(context, get_content(parent).settlement_height, 1),
+        };
+        refuses_orders
+            && self.get_view().rules_version.get_config().has_refusal_markers
+            && payloads.len() < MAX_PAYLOADS_PER_BLOCK
+            && payloads.iter().map(Payload::count_bytes).sum::<usize>() < self.get_max_block_bytes()
+            && payloads.iter().map(count_actions).sum::<usize>() < MAX_LOG_BLOCK_ACTION_COUNT
     }
 
     /// Returns whether to wait for the batches that had arrived at the first attempt at `header`.
@@ -174,7 +203,9 @@ impl OrderLogApplication {
         let requests = self
             .requests
             .iter_proposable(included, member_count, |batch| {
-                (is_stale && has_orders(batch)) || self.has_inactive_action(batch)
+                (is_stale && has_orders(batch))
+                    || self.has_inactive_action(batch)
+                    || batch.is_refusal_marker()
             })
             .cloned()
             .map(LogPayload::Requests);
@@ -222,10 +253,7 @@ impl OrderLogApplication {
             };
         }
         if self.is_ledger_stale(context, parent_height, VOTER_LAG_FACTOR)
-            && proposal
-                .payloads
-                .iter()
-                .any(|it| matches!(it, LogPayload::Requests(batch) if has_orders(batch)))
+            && contains_orders(&proposal.payloads)
         {
             return Verdict::Invalid("the parent's settlement_height lags this node's".into());
         }
@@ -237,6 +265,9 @@ impl OrderLogApplication {
             let LogPayload::Requests(batch) = payload else {
                 return Verdict::Invalid("a settlement block follows a request batch".into());
             };
+            if batch.is_refusal_marker() {
+                continue;
+            }
             match self.requests.require_check(context.now, batch) {
                 CheckState::Invalid => return Verdict::Invalid("a request is invalid".into()),
                 state => is_checking |= state != CheckState::Valid,
