@@ -76,6 +76,8 @@ define_protocol_config! {
     has_subaccounts: bool = false, 4 => true;
     /// Governance can name a guardian, which can pause markets.
     has_guardian: bool = false, 4 => true;
+    /// `SetGovernors` raises `next_governance_nonce` to its block's timestamp.
+    voids_queued_proposals: bool = false, 5 => true;
     /// Receipts copy scheduled cancels and key suspensions to the ledger, for a forced closure.
     records_safeguards: bool = false, 5 => true;
     /// Every account can have a `SetCancelAfterClosure`, not only the first `MAX_CLOSURE_CANCEL_COUNT`.
