@@ -1,16 +1,25 @@
 //! Finds what a caller's idempotency key has done. The ledger also records a failure, so one text
 //! stands for a series of ledger keys, of which each is used only after its predecessor has failed.
 
+use std::time::Duration;
+
 use bexley_types::{
-    BlockHeight, IdempotencyKey, KeyedCommand, SECOND_US, Transaction, TransactionError,
-    is_invisible,
+    BlockHeight, DEFAULT_COMMAND_LIFETIME_US, IdempotencyKey, KeyedCommand, SECOND_US, Timestamp,
+    Transaction, TransactionError, is_invisible,
 };
+use futures_util::future::try_join_all;
+use tokio::time::{Instant, sleep};
 
 use super::{PaymentCall, refuse_argument};
 use crate::{ClientError, TransactionRecord, transactions::refuse_transaction};
 
 /// The failed payments that one caller's key can have within its retention.
 const MAX_KEY_FAILURE_COUNT: u32 = 64;
+/// The records of earlier failures end first, so a success is also sought under this many later keys.
+const LOOKAHEAD_KEY_COUNT: usize = 3;
+/// Further unfunded attempts are not sent, so that they use no key.
+const MAX_UNFUNDED_ATTEMPT_COUNT: usize = 2;
+const MIN_COMMAND_LIFETIME_US: u64 = 5 * SECOND_US;
 /// Covers the difference between the `retain_until` of two processes' concurrent attempts.
 const RETENTION_MARGIN_US: u64 = 600 * SECOND_US;
 
@@ -37,31 +46,92 @@ pub fn check_idempotency_key(text: &str) -> Result<(), ClientError> {
 }
 
 pub(super) enum KeyState {
-    /// This ledger key is the first without a record.
-    Unused(IdempotencyKey),
+    /// `key` is the first ledger key without a record. `failures` has those before it, with their heights.
+    Unused { key: IdempotencyKey, failures: Vec<(IdempotencyKey, BlockHeight)> },
     /// The transaction has this payment's terms.
     Succeeded(Box<TransactionRecord>),
 }
 
 impl PaymentCall<'_> {
-    /// Reads the records of `keys` up to the first that is no failure.
-    pub(super) async fn read_key_state(
+    /// Returns the state of the caller's key, and the latest `expires_at` of a new attempt.
+    pub(super) async fn select_key(
+        &self,
+        text: &str,
+    ) -> Result<(KeyState, Timestamp), ClientError> {
+        let timeout = self.client.directory.options.operation_timeout;
+        let started_at = Instant::now();
+        while started_at.elapsed() < timeout {
+            let state = self.read_key_state(derive_idempotency_keys(text)).await?;
+            let KeyState::Unused { failures, .. } = &state else {
+                return Ok((state, Timestamp::MAX));
+            };
+            if failures.len() >= MAX_UNFUNDED_ATTEMPT_COUNT {
+                self.check_funds().await?;
+            }
+            if let Some(max_expiry) = self.find_max_expiry(failures).await? {
+                return Ok((state, max_expiry));
+            }
+            sleep(Duration::from_secs(1)).await;
+        }
+        let condition = "the ledger to remove a failure of the idempotency_key".to_owned();
+        Err(ClientError::WaitTimeout { timeout, condition })
+    }
+
+    /// Reads the records of `keys` until one is a success, or several in a row are absent.
+    async fn read_key_state(
         &self,
         keys: impl Iterator<Item = IdempotencyKey>,
     ) -> Result<KeyState, ClientError> {
-        let sender = self.payment.operation.get_sender();
-        for key in keys {
-            let height = match self.client.get_idempotency_record(sender, key).await? {
-                None => return Ok(KeyState::Unused(key)),
-                Some(record) if record.outcome.is_err() => continue,
-                Some(record) => record.height,
-            };
-            let first = self.client.read_key_user(sender, key, height).await?;
-            return Ok(KeyState::Succeeded(self.require_same_terms(first).await?.into()));
+        let (sender, keys) = (self.payment.operation.get_sender(), Vec::from_iter(keys));
+        let (mut failures, mut unused_key, mut next_index) = (Vec::new(), None, 0);
+        while next_index < keys.len() {
+            // These reads follow that of the unused key, so they cover every command before its end.
+            let count = if unused_key.is_some() { LOOKAHEAD_KEY_COUNT } else { 1 };
+            let batch = &keys[next_index..keys.len().min(next_index + count)];
+            let reads = batch.iter().map(|&key| self.client.get_idempotency_record(sender, key));
+            let records = try_join_all(reads).await?;
+            if unused_key.is_some() && records.iter().all(Option::is_none) {
+                break;
+            }
+            for (&key, record) in batch.iter().zip(records) {
+                match record {
+                    Some(record) if record.outcome.is_ok() => {
+                        let first = self.client.read_key_user(sender, key, record.height).await?;
+                        let first = self.require_same_terms(first).await?;
+                        return Ok(KeyState::Succeeded(first.into()));
+                    }
+                    _ if unused_key.is_some() => {}
+                    Some(record) => failures.push((key, record.height)),
+                    None => unused_key = Some(key),
+                }
+            }
+            next_index += count;
         }
-        Err(refuse_argument(&format!(
-            "{MAX_KEY_FAILURE_COUNT} payments with this idempotency_key have failed within 24 hours"
-        )))
+        unused_key.map(|key| KeyState::Unused { key, failures }).ok_or_else(|| {
+            refuse_argument(&format!(
+                "{MAX_KEY_FAILURE_COUNT} payments with this idempotency_key have failed within 24 hours"
+            ))
+        })
+    }
+
+    /// Returns the time after which a later key's command must not execute, because another process can
+    /// then use a key of `failures` again. It is `None` if that is about to happen.
+    async fn find_max_expiry(
+        &self,
+        failures: &[(IdempotencyKey, BlockHeight)],
+    ) -> Result<Option<Timestamp>, ClientError> {
+        let (sender, mut max_expiry) = (self.payment.operation.get_sender(), Timestamp::MAX);
+        for &(key, height) in failures {
+            let failure = self.client.read_key_user(sender, key, height).await?;
+            let end = failure.transaction.get_keyed_command().expect("it has a key").retain_until;
+            let now = self.client.get_ledger().await?.timestamp;
+            if end >= now.add_us(MIN_COMMAND_LIFETIME_US) {
+                max_expiry = max_expiry.min(end);
+            } else if now <= end.add_us(DEFAULT_COMMAND_LIFETIME_US) {
+                return Ok(None);
+            }
+        }
+        Ok(Some(max_expiry))
     }
 
     /// Returns another call's success with the caller's key, after `failed` failed by block `height`.
@@ -76,7 +146,7 @@ impl PaymentCall<'_> {
             let keys = derive_idempotency_keys(text);
             let state = self.read_key_state(keys.skip_while(|it| *it != failed.idempotency_key));
             return Ok(match state.await? {
-                KeyState::Unused(_) => None,
+                KeyState::Unused { .. } => None,
                 KeyState::Succeeded(record) => Some(*record),
             });
         }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bexley_types::{
     AccountId, Action, Amount, AssetId, BlockHeight, KeyedCommand, KeyedOperation, OwnerOperation,
-    Request, SECOND_US,
+    Request, SECOND_US, TransactionError,
     client_protocol::{AccountSelector, Query, Response},
 };
 use tokio::time::{sleep, timeout};
@@ -17,7 +17,7 @@ use tokio::time::{sleep, timeout};
 use super::{PaymentCall, PendingPayment, derive_idempotency_key};
 use crate::{
     ClientError, DestinationSalt, SecretDestination, directory::NodeGroup, error::match_response,
-    sign_request, subaccounts::parse_issued_receipt,
+    sign_request, subaccounts::parse_issued_receipt, transactions::refuse_transaction,
 };
 
 /// Other clients, such as those of release 0.4.0, can spend the funds that a payment has unlocked.
@@ -48,6 +48,26 @@ impl PaymentCall<'_> {
             } if !self.payment.has_chosen_sequence() => Some(Debit { account, asset, amount }),
             _ => None,
         }
+    }
+
+    /// Fails if the account lacks the funds, even with those that the payment could unlock.
+    pub(super) async fn check_funds(&self) -> Result<(), ClientError> {
+        use OwnerOperation::{Lock, Transfer, Withdraw};
+        let KeyedOperation::Owner {
+            account,
+            operation:
+                Transfer { asset, amount, .. }
+                | Withdraw { asset, amount, .. }
+                | Lock { asset, amount, .. },
+        } = self.payment.operation
+        else {
+            return Ok(());
+        };
+        let is_automatic = self.client.get_account_settings(account).await?.has_automatic_lock;
+        let [available, locked] = self.read_balance(account, asset).await?;
+        let available = Amount(available.0.saturating_add(if is_automatic { locked.0 } else { 0 }));
+        let error = TransactionError::InsufficientFunds { required: amount, available };
+        (available >= amount).then_some(()).ok_or(refuse_transaction(error))
     }
 
     /// Returns whether f + 1 validators report an automatic lock, under which the payment unlocks.
@@ -89,7 +109,7 @@ impl PaymentCall<'_> {
         let is_first_attempt = !is_retry
             && (self.payment.idempotency_key.as_ref())
                 .is_none_or(|text| derive_idempotency_key(text, 0) == command.idempotency_key);
-        let Ok(available) = self.read_available(debit).await else { return true };
+        let Ok([available, _]) = self.read_balance(account, asset).await else { return true };
         let is_usable = !is_first_attempt || self.is_idle(debit, available).await;
         let amount = if is_usable { amount.saturating_sub(available) } else { amount };
         if amount.0 == 0 || !self.can_execute(command).await {
@@ -107,17 +127,23 @@ impl PaymentCall<'_> {
             && (self.client.get_ledger().await).is_ok_and(|it| it.timestamp <= command.expires_at)
     }
 
-    async fn read_available(&self, debit: Debit) -> Result<Amount, ClientError> {
-        let account = self.client.get_account(AccountSelector::Id(debit.account)).await?;
-        let mut balances = account.into_iter().flat_map(|it| it.balances);
-        Ok(balances.find(|it| it.asset == debit.asset).map_or(Amount(0), |it| it.available))
+    /// Returns the available and the locked amount.
+    async fn read_balance(
+        &self,
+        account: AccountId,
+        asset: AssetId,
+    ) -> Result<[Amount; 2], ClientError> {
+        let account = self.client.get_account(AccountSelector::Id(account)).await?;
+        let balance = account.into_iter().flat_map(|it| it.balances).find(|it| it.asset == asset);
+        Ok(balance.map_or([Amount(0); 2], |it| [it.available, it.locked]))
     }
 
     /// A concurrent payment spends the funds that it has unlocked within these samples.
     async fn is_idle(&self, debit: Debit, available: Amount) -> bool {
         for _ in (0..IDLE_SAMPLE_COUNT).filter(|_| available.0 > 0) {
             sleep(SAMPLE_INTERVAL).await;
-            if self.read_available(debit).await != Ok(available) {
+            if self.read_balance(debit.account, debit.asset).await.map(|it| it[0]) != Ok(available)
+            {
                 return false;
             }
         }

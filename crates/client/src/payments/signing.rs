@@ -9,10 +9,7 @@ use bexley_types::{
 
 use super::{
     PAYMENT_LIFETIME_US, Payment, PaymentCall, PendingPayment, SequenceChoice,
-    keys::{
-        KeyState, check_idempotency_key, derive_idempotency_key, derive_idempotency_keys,
-        has_caller_key,
-    },
+    keys::{KeyState, check_idempotency_key, derive_idempotency_key, has_caller_key},
     refuse_argument,
 };
 use crate::{
@@ -63,13 +60,13 @@ impl PaymentCall<'_> {
         let needs_current_rules = payment.idempotency_key.is_some()
             || matches!(payment.operation, KeyedOperation::Issuer { .. });
         let config = client.read_protocol_config(needs_current_rules).await?;
-        let mut caller_key = None;
+        let (mut caller_key, mut max_expiry) = (None, Timestamp::MAX);
         // No refusal precedes this, because it would report a paid key as failed.
         if let Some(text) = payment.idempotency_key.as_ref().filter(|_| config.has_idempotency_keys)
         {
-            match self.read_key_state(derive_idempotency_keys(text)).await? {
-                KeyState::Unused(key) => caller_key = Some(key),
-                KeyState::Succeeded(first) => {
+            match self.select_key(text).await? {
+                (KeyState::Unused { key, .. }, end) => (caller_key, max_expiry) = (Some(key), end),
+                (KeyState::Succeeded(first), _) => {
                     return Ok(PendingPayment::new(first.transaction, first.height));
                 }
             }
@@ -101,8 +98,9 @@ impl PaymentCall<'_> {
             Some(key) => (key, CALLER_KEY_RETENTION_US),
             None => (IdempotencyKey(rand::random()), DEFAULT_KEY_RETENTION_US),
         };
-        let transaction =
-            self.sign_with_key(key, retention_us, has_sequence.then_some(sequence)).await?;
+        let transaction = self
+            .sign_with_key(key, (max_expiry, retention_us), has_sequence.then_some(sequence))
+            .await?;
         Ok(PendingPayment::new(transaction, from_height))
     }
 
@@ -166,7 +164,7 @@ impl PaymentCall<'_> {
     async fn sign_with_key(
         &self,
         idempotency_key: IdempotencyKey,
-        retention_us: u64,
+        (max_expiry, retention_us): (Timestamp, u64),
         sequence: Option<u64>,
     ) -> Result<Transaction, ClientError> {
         let (mut operation, mut detail_digest) =
@@ -191,7 +189,7 @@ impl PaymentCall<'_> {
         }
         let now = get_wall_time().clamp(ledger_time, ledger_time.add_us(MAX_CLOCK_LEAD_US));
         let (expires_at, retain_until) =
-            (now.add_us(DEFAULT_COMMAND_LIFETIME_US), now.add_us(retention_us));
+            (now.add_us(DEFAULT_COMMAND_LIFETIME_US).min(max_expiry), now.add_us(retention_us));
         let command = KeyedCommand {
             idempotency_key,
             expires_at,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bexley_client::{
     ClientError, ClientOptions, FinalPayment, Payment, PaymentMismatch, PendingPayment,
-    SequenceChoice, sign_deposit, sign_keyed_command,
+    SequenceChoice, derive_idempotency_key, sign_deposit, sign_keyed_command,
 };
 use bexley_crypto::{CryptoProvider, NativeCrypto};
 use bexley_ledger::fixtures::derive_fixture_seed;
@@ -178,6 +178,30 @@ async fn a_stored_failure_does_not_hide_a_later_success_of_its_key_at_any_age() 
         pass_time(&cluster, HOUR_US, hour_count);
         assert_eq!(execute_payment(&cluster, &payment, &mut store).await, Ok(first));
     }
+}
+
+#[tokio::test]
+async fn a_success_is_found_after_the_ledger_has_removed_its_earlier_failures() {
+    let (cluster, payment) = (MockCluster::start().await, create_named_transfer(5));
+    cluster.update(|state| {
+        let mut command = state.chain.create_keyed_command(0, payment.operation.clone());
+        command.idempotency_key = derive_idempotency_key("wire", 3);
+        state.commit_transaction(state.chain.genesis.sign_keyed_command(command)).unwrap();
+    });
+    execute_payment(&cluster, &payment, &mut None).await.unwrap();
+    assert_eq!(get_received_atoms(&cluster), 5);
+}
+
+#[tokio::test]
+async fn unfunded_repetitions_use_no_further_keys() {
+    let (cluster, mut store) = (MockCluster::start().await, None);
+    for _ in 0..4 {
+        let result = execute_payment(&cluster, &create_named_transfer(u64::MAX), &mut store).await;
+        assert!(result.unwrap_err().to_string().contains("atoms are required"));
+    }
+    execute_payment(&cluster, &create_named_transfer(5), &mut store).await.unwrap();
+    let key = store.unwrap().transaction.get_keyed_command().unwrap().idempotency_key;
+    assert_eq!(key, derive_idempotency_key("wire", 2));
 }
 
 #[tokio::test]
