@@ -183,7 +183,8 @@ def test_deposit_to_an_account_is_found_for_its_replaced_key(cluster, client, tr
     client.wait_for_next_block()
     deposit = bexley.Deposit(0, sequence, trader._key.public_key, 7)
     assert post_transaction(client, client.sign_deposit(cluster.issuer_key, deposit, "")) is None
-    assert client.submit_deposit(cluster.issuer_key, deposit).digest.hex() == digest
+    with pytest.raises(bexley.AmbiguousPaymentError, match=digest):
+        client.submit_deposit(cluster.issuer_key, deposit)
 
 
 def test_key_is_found_whether_its_deposit_named_the_account_or_the_owner(cluster, client, trader):
@@ -337,6 +338,43 @@ def test_failure_from_before_the_retention_does_not_free_a_used_key(client, trad
     assert get_available(client, trader) == 900
 
 
+def pay_under_later_key(client, trader, monkeypatch, index):
+    """Leaves the ledger as it is once it has removed `index` earlier failures."""
+    with monkeypatch.context() as patch:
+        patch.setattr("bexley.keyed_payments.derive_key", lambda it, i: derive_key(it, i + index))
+        return trader.execute_operation(TRANSFER, idempotency_key="a")
+
+
+@pytest.mark.parametrize(
+    "index",
+    [1, 3, pytest.param(4, marks=pytest.mark.xfail(strict=True, reason="3 later keys are read"))],
+)
+def test_success_is_found_after_its_earlier_failures_are_removed(
+    client, trader, monkeypatch, index
+):
+    first = pay_under_later_key(client, trader, monkeypatch, index)
+    assert trader.execute_operation(TRANSFER, idempotency_key="a") == first
+
+
+def test_failure_in_its_last_minute_leaves_its_key_free(client, trader, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr("bexley.keyed_payments._COMMAND_LIFETIME_US", 55_000_000)
+        patch.setattr("bexley.keyed_payments._KEY_RETENTION_US", 55_000_000)
+        with pytest.raises(GatewayError, match="insufficient_funds"):
+            trader.execute_operation(replace(TRANSFER, amount=1001), idempotency_key="a")
+    first = trader.execute_operation(TRANSFER, idempotency_key="a")
+    assert trader.execute_operation(TRANSFER, idempotency_key="a") == first
+
+
+def test_unfunded_repetitions_use_no_further_keys(trader):
+    for _ in range(4):
+        with pytest.raises(GatewayError) as failure:
+            trader.execute_operation(replace(TRANSFER, amount=1001), idempotency_key="a")
+        assert failure.value.reason == "insufficient_funds"
+    verified = trader.execute_operation(TRANSFER, idempotency_key="a")
+    assert verified.transaction.command.idempotency_key == derive_key("a", 2)
+
+
 def test_keyed_lock_with_a_longer_duration_fails_every_time(client, trader):
     lock = bexley.Lock(0, 100, client.get_ledger_time() + bexley.DAY_US)
     trader.execute_operation(lock, idempotency_key="a")
@@ -427,7 +465,6 @@ def test_rules_version_3_has_no_keys_no_encryption_and_no_lease(tmp_path):
         assert is_refused(bot)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no block proves the expiry")
 def test_stored_command_that_expired_unsent_has_failed(client, trader, monkeypatch):
     monkeypatch.setattr(bexley.trader, "_COMMAND_LIFETIME_US", -3_600_000_000)
     monkeypatch.setattr(bexley.ledger_client, "_FAILURE_PROOF_TIMEOUT_S", 0.1)
@@ -435,3 +472,26 @@ def test_stored_command_that_expired_unsent_has_failed(client, trader, monkeypat
     with pytest.raises(GatewayError, match="expires_at has passed") as failure:
         client.submit_transaction(signed)
     assert failure.value.code == "transaction_failed"
+
+
+def test_expired_command_fails_only_if_the_blocks_lack_it(client, trader, monkeypatch):
+    monkeypatch.setattr(bexley.ledger_client, "_FAILURE_PROOF_TIMEOUT_S", 0.1)
+    trader.execute_operation(TRANSFER)
+    executed = trader.sign_operation(TRANSFER)
+    monkeypatch.setattr(bexley.trader, "_COMMAND_LIFETIME_US", -3_600_000_000)
+    displaced = trader.sign_operation(replace(TRANSFER, amount=1))
+    height = client.submit_transaction(executed).height
+    unsent = trader.sign_operation(TRANSFER)
+    for signed in (displaced, unsent):
+        with pytest.raises(GatewayError, match="expired without executing"):
+            client.submit_transaction(signed)
+
+    def hide_transactions(path, body, call):
+        raise GatewayError("transaction_failed" if body else "not_found", "invented")
+
+    client.intercept = hide_transactions
+    expiry = client._fetch_blocks(height)[0].header.timestamp
+    monkeypatch.setattr(OwnerCommand, "has_expired", lambda _, now: now > expiry)
+    wait_until(lambda: client.get_status().settlement_time_us > expiry)
+    with pytest.raises(TransactionOutcomeUnknownError):
+        client.submit_transaction(executed)

@@ -6,6 +6,7 @@ from test_transactions import FaultyClient
 
 import bexley
 from bexley import ActionError, GatewayError, Side, SigningKey, Trader
+from bexley.keyed_payments import derive_key
 
 
 @pytest.fixture
@@ -52,14 +53,25 @@ def test_concurrent_repetitions_unlock_once(cluster, client, trader, is_trader_s
     other = trader if is_trader_shared else Trader(cluster.create_client(), trader.account, key)
     transfer, repetitions = bexley.Transfer(0, 0, 100), []
 
-    def repeat_before_unlock(signed):
+    def repeat_before_unlock(*arguments):
         monkeypatch.undo()
         repetitions.append(other.execute_operation(transfer, idempotency_key="a").digest)
-        return client.submit_request(signed)
+        return trader._submit_unlock(*arguments)
 
-    monkeypatch.setattr(client, "submit_request", repeat_before_unlock)
+    monkeypatch.setattr(trader, "_submit_unlock", repeat_before_unlock)
     assert [trader.execute_operation(transfer, idempotency_key="a").digest] == repetitions
     assert get_funds(client, trader) == [(0, 900)]
+
+
+def test_trading_key_cannot_take_the_request_id_of_an_unlock(client, trader):
+    key = SigningKey.generate()
+    trader.execute_operation(bexley.TradingKey(key.public_key))
+    client.wait_for_matchers()
+    request_id = int.from_bytes(derive_key("a", 0)[:8], "little")
+    bot = Trader(client, trader.account, key)
+    client.submit_request(bot._sign_actions([bexley.CancelAll()], request_id))
+    trader.execute_operation(bexley.Transfer(0, 0, 300), idempotency_key="a")
+    assert get_funds(client, trader) == [(0, 700)]
 
 
 def test_subaccount_trades_with_moved_funds_and_has_a_statement(cluster, client, trader):

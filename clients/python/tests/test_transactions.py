@@ -325,19 +325,6 @@ def test_revocation_reports_its_success_after_two_unknown_outcomes(client, trade
     assert trader.execute_operation(revocation).digest == digest
 
 
-@pytest.mark.parametrize("next_call", ["repetition", "other_payment", "forget_payment"])
-def test_lookup_alone_does_not_make_a_repetition_pay_again(client, trader, next_call):
-    digest = execute_without_answer(client, trader, is_relayed=True)
-    wait_until(lambda: client.find_transaction(digest))
-    if next_call == "other_payment":
-        trader.execute_operation(bexley.Transfer(0, 0, 1))
-    elif next_call == "forget_payment":
-        trader.forget_payment(digest)
-    assert (trader.execute_operation(WITHDRAWAL).digest == digest) == (next_call == "repetition")
-    expected = {"repetition": 900, "other_payment": 799, "forget_payment": 800}
-    assert get_available(client, trader) == expected[next_call]
-
-
 def test_repeated_lock_does_not_undo_a_later_deadline(client, trader):
     lock = bexley.Lock(0, 100, client.get_ledger_time() + bexley.DAY_US)
     digest = execute_without_answer(client, trader, is_relayed=True, operation=lock)
@@ -528,7 +515,11 @@ def test_deposit_that_another_key_repeats_gets_its_first_outcome(cluster, client
     deposit = bexley.Deposit(0, sequence, trader._key.public_key, 5)
     first = client.submit_deposit(issuer_key, deposit)
     restarted = Client(cluster.gateway_url, cluster.genesis)
-    assert restarted.submit_deposit(SigningKey.generate(), deposit) == first
+    with pytest.raises(bexley.AmbiguousPaymentError) as failure:
+        restarted.submit_deposit(SigningKey.generate(), deposit)
+    assert failure.value.digest == first.digest
+    signed = restarted.sign_deposit(SigningKey.generate(), deposit, reference="")
+    assert restarted.submit_transaction(signed) == first
 
 
 def test_equal_deposits_of_one_sequence_do_not_merge(cluster, client, trader):

@@ -29,6 +29,7 @@ from .client import Client
 from .destinations import decrypt_destination
 from .errors import (
     ActionError,
+    AmbiguousPaymentError,
     AnchorExpiredError,
     BexleyError,
     CodecError,
@@ -69,6 +70,7 @@ __all__ = [
     "DAY_US",
     "Action",
     "ActionError",
+    "AmbiguousPaymentError",
     "Amend",
     "AmendTotal",
     "AnchorExpiredError",

@@ -61,6 +61,19 @@ class TransactionOutcomeUnknownError(GatewayError):
         self.digest = digest
 
 
+class AmbiguousPaymentError(GatewayError):
+    """The call paid nothing. It may repeat the equal payment `digest`, which succeeded in block
+    `height`, or be a new one."""
+
+    def __init__(self, digest: bytes, height: int, remedy: str) -> None:
+        message = (
+            f"the equal payment {digest.hex()} succeeded in block {height}, and may be this payment"
+            f" or another; this call paid nothing. {remedy}"
+        )
+        super().__init__("ambiguous_payment", message)
+        self.digest, self.height = digest, height
+
+
 class RequestOutcomeUnknownError(GatewayError):
     """A request got no ack, and may have executed. Look its `client_order_ids` up."""
 

@@ -10,13 +10,16 @@ from . import views
 from .base_client import BaseClient
 from .codec import UnknownVariant, decode_json, encode_borsh
 from .errors import (
+    AmbiguousPaymentError,
     BexleyError,
     GatewayError,
     ProofError,
     RevocationUnconfirmedError,
     TransactionOutcomeUnknownError,
 )
-from .keyed_payments import Terms, execute_keyed_payment
+from .expired_commands import NonceSearch
+from .keyed_payments import Terms, create_reference, execute_keyed_payment
+from .proofs import Block
 from .repetitions import compare_terms
 from .signing import SigningDomain, SigningKey
 from .stream import RETRY_INTERVAL_S
@@ -56,6 +59,7 @@ _FAILURE_PROOF_TIMEOUT_S = 5
 # Twice a node's default `clock_tolerance_us`.
 _LEASE_MARGIN_S = 4
 _MAX_SIGNED_WITHDRAWAL_COUNT = 4096
+_MAX_DEPOSIT_COUNT = 4096
 _UNLOCK_MARKET = 0xFFFF
 
 
@@ -77,8 +81,13 @@ class LedgerClient(BaseClient):
         self._revocation_times: dict[bytes, float] = {}
         # By digest, the newest withdrawals that were signed with a chosen nonce.
         self._signed_withdrawals: dict[bytes, SignedOwnerCommand] = {}
-        # The transactions of this client's traders whose outcome no call has returned.
-        self.pending_digests: set[bytes] = set()
+        # By digest, the pending transactions of this client's traders, each with the success that a
+        # lookup has returned.
+        self.pending_digests: dict[bytes, VerifiedTransaction | None] = {}
+        # The height at the first call of `submit_deposit`, for the newest deposits.
+        self._deposit_heights: dict[Deposit, int] = {}
+        # By digest, the unfinished searches for expired commands.
+        self._nonce_searches: dict[bytes, NonceSearch] = {}
 
     def find_asset(self, asset: int) -> views.Asset | None:
         """Reads one asset, or returns `None` if it is not listed."""
@@ -117,7 +126,22 @@ class LedgerClient(BaseClient):
                 counters, key = self._next_sequences, terms.asset
             with self._counter_lock:
                 counters[key] = max(counters.get(key, 0), sequence + 1)
-        self.pending_digests.discard(compute_transaction_digest(transaction))
+
+    def _record_reported_outcome(self, verified: VerifiedTransaction, digest: bytes) -> None:
+        """`verified` is returned to the caller, as the outcome of the transaction `digest`."""
+        if verified.transaction:
+            self.record_final_transaction(verified.transaction)
+        with self._counter_lock:
+            for known in filter(self.pending_digests.__contains__, (digest, verified.digest)):
+                self.pending_digests[known] = None if verified.failure_reason else verified
+
+    def set_pending(self, transaction: Transaction, is_pending: bool) -> None:
+        """For a `Trader`. Either value forgets the success that a lookup has returned."""
+        digest = compute_transaction_digest(transaction)
+        with self._counter_lock:
+            self.pending_digests[digest] = None
+            if not is_pending:
+                del self.pending_digests[digest]
 
     def get_ledger_account(self, account: int) -> views.Account:
         """Waits for no ack, so it works without matchers. Only the ledger's fields are current."""
@@ -229,20 +253,56 @@ class LedgerClient(BaseClient):
             is_absent = isinstance(error, GatewayError) and error.code == "not_found"
             if refusal and refusal.reason == "sequence_used" and not is_absent:
                 refusal = None
+            if refusal and isinstance(transaction, SignedOwnerCommand):
+                self._check_not_expired(transaction, refusal, known_epoch)
             raise TransactionOutcomeUnknownError(digest, refusal or error) from error
         if verified.validator_epoch < known_epoch:
             self._confirm_retired_block(digest, verified, known_epoch)
         match get_terms(transaction), verified.failure_reason:
             case KeyedOwnerOperation(_, RevokeTradingKey() | SetOwnerKey()), None:
                 self._wait_for_revocation(verified)
-        self.record_final_transaction(verified.transaction or transaction)
-        self.pending_digests.discard(digest)
+        self._record_reported_outcome(verified, digest)
         self._first_epochs.pop(digest, None)
-        if reason := verified.failure_reason:
-            detail = f" ({refusal})" if refusal else ""
-            message = f"{reason} in block {verified.height}{detail}"
-            raise GatewayError("transaction_failed", message, reason, 0, verified.failure_details)
+        if verified.failure_reason:
+            raise verified.create_failure(f" ({refusal})" if refusal else "")
         return verified
+
+    def find_nonce_user(self, signed: SignedOwnerCommand) -> VerifiedTransaction | None:
+        """Returns the transaction that has used the nonce. `None` is the gateway's claim."""
+        digest = compute_sequence_digest(signed) or b""
+        own_digest = compute_transaction_digest(signed)
+        return self._peek_outcome(own_digest, lambda: self._fetch_outcome([digest]))
+
+    def _check_not_expired(
+        self, signed: SignedOwnerCommand, refusal: GatewayError, min_epoch: int
+    ) -> None:
+        """Raises `transaction_failed` if verified blocks show that `signed` expired unexecuted."""
+        digest, command = compute_transaction_digest(signed), signed.command
+        try:
+            if not command.has_expired(self.get_status().settlement_time_us):
+                return
+            if user := self.find_nonce_user(signed):
+                # Another process may have repeated it by its nonce.
+                other = user.transaction
+                has_failed = other and self.compare_terms(signed, other, True) is False
+            else:
+                if digest not in self._nonce_searches:
+                    self._nonce_searches[digest] = NonceSearch.start_search(self, signed)
+                search = self._nonce_searches[digest]
+                has_failed = search.prove_unused(self._fetch_blocks, min_epoch, self.timeout_s)
+        except BexleyError:
+            return
+        if has_failed:
+            self._nonce_searches.pop(digest, None)
+            self._first_epochs.pop(digest, None)
+            message = f"the transaction expired without executing ({refusal})"
+            details = {"code": "transaction_expired"}
+            raise GatewayError("transaction_failed", message, "rejected", 0, details)
+
+    def _fetch_blocks(self, height: int) -> list[Block]:
+        body = self._call_with_retries(f"/blocks/{height}/proof", ["not_found"])
+        range_bytes = decode_json(views.Encoded, body).borsh
+        return self._run_verifier(lambda: self._verifier.verify_block_range(height, range_bytes))
 
     def _check_signer(self, transaction: Transaction) -> None:
         """Validators refuse a wrong key without a block, so after sending it nothing would prove
@@ -378,14 +438,17 @@ class LedgerClient(BaseClient):
         return False
 
     def find_transaction(self, digest: bytes) -> VerifiedTransaction | None:
-        """`None` is the gateway's claim, and the transaction can still execute after it."""
+        """`None` is the gateway's claim, and the transaction can still execute after it.
+
+        Once it has returned a `Trader`'s pending payment as a success, an equal call is ambiguous.
+        """
         verified = self.peek_transaction(digest)
-        if verified and verified.transaction:
-            self.record_final_transaction(verified.transaction)
+        if verified:
+            self._record_reported_outcome(verified, digest)
         return verified
 
     def peek_transaction(self, digest: bytes) -> VerifiedTransaction | None:
-        """Like `find_transaction`, but the transaction stays pending in its `Trader`."""
+        """Like `find_transaction`, but a `Trader`'s next equal call stays a repetition."""
         if signed := self._signed_withdrawals.get(digest):
             return self.peek_equal_transaction(signed)
         return self._peek_outcome(digest, lambda: self._fetch_outcome([digest]))
@@ -430,13 +493,28 @@ class LedgerClient(BaseClient):
 
         def create_terms(key: bytes) -> tuple[Terms, None]:
             operation = DepositToAccount(account, amount)
-            return KeyedIssuerOperation(asset, operation, reference or f"auto-{key.hex()}"), None
+            return KeyedIssuerOperation(asset, operation, reference or create_reference(key)), None
 
         return execute_keyed_payment(self, issuer_key, idempotency_key, create_terms)
 
     def submit_deposit(self, issuer_key: SigningKey, deposit: Deposit) -> VerifiedTransaction:
-        """`deposit_sequence` identifies the payment, so every equal call is a repetition."""
-        return self.submit_transaction(self.sign_deposit(issuer_key, deposit, reference=""))
+        """An equal call on this client is a repetition. If another process has used the
+        `deposit_sequence` for an equal deposit, it raises `AmbiguousPaymentError`."""
+        height = self._deposit_heights.get(deposit)
+        if height is None:
+            height = max(self.get_status().height, self._min_height)
+            with self._counter_lock:
+                height = self._deposit_heights.setdefault(deposit, height)
+                if len(self._deposit_heights) > _MAX_DEPOSIT_COUNT:
+                    del self._deposit_heights[next(iter(self._deposit_heights))]
+        verified = self.submit_transaction(self.sign_deposit(issuer_key, deposit, reference=""))
+        if verified.height <= height:
+            remedy = (
+                "If it is another, use the next deposit_sequence. The reference of sign_deposit or"
+                " the idempotency_key of deposit_to_account tells equal deposits apart"
+            )
+            raise AmbiguousPaymentError(verified.digest, verified.height, remedy)
+        return verified
 
     def sign_deposit(
         self, issuer_key: SigningKey, deposit: Deposit, reference: str | None = None

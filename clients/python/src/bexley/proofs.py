@@ -45,6 +45,20 @@ class TransactionProof:
 
 
 @dataclass(frozen=True)
+class Block:
+    header: BlockHeader
+    transactions: list[ExecutedTransaction]
+
+
+@dataclass(frozen=True)
+class BlockRange:
+    """`proof` is that of the last block."""
+
+    blocks: list[Block]
+    proof: FinalityProof
+
+
+@dataclass(frozen=True)
 class FinalHeader:
     header: BlockHeader
     proof: FinalityProof

@@ -1,73 +1,111 @@
-"""An account with an automatic lock keeps its funds locked, so its payment unlocks what it lacks.
+"""An account with an automatic lock keeps its funds locked, so a payment first unlocks its amount.
 
-That follows the payment's verified failure, so the repetition of a payment that has succeeded
-unlocks nothing. A failed idempotency key determines the unlock's `request_id`, and a concurrent
-repetition completes that unlock before it uses the next key. So each failure unlocks once. An
-interrupted call can leave funds available, and loses none.
+A payment leaves available funds to the concurrent payment that has unlocked them, and takes only
+idle ones. Its ledger key and the owner key determine the unlock's `request_id`, so repetitions
+share one unlock, and no trading key can take that ID.
 """
 
-import contextlib
+import time
 from collections.abc import Callable
+from dataclasses import dataclass
 
 from . import views
 from .actions import Unlock
 from .client import Client
+from .codec import decode_json
+from .destinations import KeySalt, compute_commitment
 from .errors import BexleyError, GatewayError
-from .keyed_payments import KeyFailure, SubmissionHook
+from .keyed_payments import Attempt, AttemptHook
+from .signing import SigningKey
 from .transactions import Transfer, Withdraw
 from .verifier import VerifiedTransaction
 
-# Concurrent payments can spend each other's unlocked funds.
+# Other clients, such as those of release 0.4.0, can spend the funds that a payment has unlocked.
 _MAX_UNLOCK_COUNT = 8
-# The matchers remember an executed `request_id` for at least 60 s.
-_MAX_FAILURE_AGE_US = 30_000_000
+# Available funds are idle if this many further samples are equal.
+_IDLE_SAMPLE_COUNT = 10
+_SAMPLE_INTERVAL_S = 0.2
 
 
-def execute_with_unlocks(
-    client: Client,
-    account: int,
-    payment: Transfer | Withdraw,
-    execute_payment: Callable[[SubmissionHook], VerifiedTransaction],
-    submit_unlock: Callable[[Unlock, int | None], views.ActionResult],
-) -> VerifiedTransaction:
-    """If an unlock fails, it raises the payment's failure, with that of the unlock as its cause.
-    `submit_unlock` takes a `request_id`, or `None` for a random one."""
-    submitted_key: bytes | None = None
+@dataclass
+class FundedPayment:
+    """One call. `submit_unlock` takes a `request_id`, or `None` for a random one."""
 
-    def unlock_shortfall(key: bytes | None, details: dict[str, str]) -> bool:
-        if not client.get_account_settings(account).has_automatic_lock:
-            return False
-        # The funds may have arrived in the block of the failure.
-        client.wait_for_matchers()
-        unlock = Unlock(payment.asset, payment.amount - int(details["available"]))
-        result = submit_unlock(unlock, int.from_bytes(key[:8], "little") if key else None)
-        assert result.receipt_sequence is not None
-        client.wait_for_unlock_receipt(result.receipt_sequence)
+    client: Client
+    account: int
+    owner_key: SigningKey
+    payment: Transfer | Withdraw
+    submit_unlock: Callable[[Unlock, int | None], views.ActionResult]
+    _is_retry: bool = False
+    _has_sent: bool = False
+    # Why the funds that the payment lacks could not be unlocked.
+    _unlock_error: BexleyError | None = None
+
+    def execute_with_unlocks(
+        self, execute_payment: Callable[[AttemptHook], VerifiedTransaction]
+    ) -> VerifiedTransaction:
+        """If an unlock fails, it raises the payment's failure, with the unlock's as its cause."""
+        for _ in range(_MAX_UNLOCK_COUNT):
+            try:
+                return execute_payment(self._unlock_funds)
+            except GatewayError as error:
+                if (error.code, error.reason) != ("transaction_failed", "insufficient_funds"):
+                    raise
+                if self._unlock_error:
+                    raise error from self._unlock_error
+                try:
+                    settings = self.client.get_account_settings(self.account)
+                except BexleyError as cause:
+                    raise error from cause
+                if not settings.has_automatic_lock:
+                    raise
+                if self._is_retry and not self._has_sent:
+                    raise
+            self._is_retry, self._has_sent = True, False
+        return execute_payment(self._unlock_funds)
+
+    def _unlock_funds(self, attempt: Attempt) -> bool:
+        """Returns whether the lock is automatic, so that time may have passed."""
+        client, is_usable, self._has_sent = self.client, False, True
+        try:
+            if not self._is_retry:
+                body = client.get_json(f"/accounts/{self.account}/settings")
+                if not decode_json(views.AccountSettings, body).has_automatic_lock:
+                    return False
+            available = self._read_available()
+            # The available funds of a later attempt may be those that an earlier one has unlocked.
+            is_usable = self._is_retry or attempt.failure_count > 0 or self._is_idle(available)
+            amount = self.payment.amount - (available if is_usable else 0)
+            if amount > 0 and attempt.can_execute():
+                # The funds may have arrived in the newest block.
+                client.wait_for_matchers()
+                unlock = Unlock(self.payment.asset, amount)
+                result = self.submit_unlock(unlock, self._derive_request_id(attempt.key))
+                if result.receipt_sequence is None:
+                    raise BexleyError(f"the unlock's request_id has the result {result.type}")
+                client.wait_for_unlock_receipt(result.receipt_sequence)
+        except BexleyError as error:
+            self._unlock_error = error if is_usable else None
         return True
 
-    def prepare_submission(key: bytes, previous: KeyFailure | None) -> None:
-        nonlocal submitted_key
-        if (
-            previous
-            and previous.key != unlocked_key
-            and previous.failure.failure_reason == "insufficient_funds"
-            and previous.failure.timestamp + _MAX_FAILURE_AGE_US >= client.get_settlement_time()
-        ):
-            with contextlib.suppress(BexleyError):
-                unlock_shortfall(previous.key, previous.failure.failure_details or {})
-        submitted_key = key
+    def _read_available(self) -> int:
+        balances = self.client.get_ledger_account(self.account).balances
+        return sum(it.available for it in balances if it.asset == self.payment.asset)
 
-    for _ in range(_MAX_UNLOCK_COUNT):
-        unlocked_key = submitted_key
-        try:
-            return execute_payment(prepare_submission)
-        except GatewayError as error:
-            if (error.code, error.reason) != ("transaction_failed", "insufficient_funds"):
-                raise
-            try:
-                is_automatic = unlock_shortfall(submitted_key, error.details)
-            except BexleyError as cause:
-                raise error from cause
-            if not is_automatic:
-                raise
-    return execute_payment(prepare_submission)
+    def _is_idle(self, available: int) -> bool:
+        """A concurrent payment spends the funds that it has unlocked within these samples."""
+        for _ in range(_IDLE_SAMPLE_COUNT if available else 0):
+            time.sleep(_SAMPLE_INTERVAL_S)
+            if self._read_available() != available:
+                return False
+        return True
+
+    def _derive_request_id(self, key: bytes | None) -> int | None:
+        if key is None:
+            return None
+        # No withdrawal has an empty destination, so no block shows this commitment.
+        withdrawal, chain_id = Withdraw(self.payment.asset, 0, ""), self.client.chain_id
+        digest = compute_commitment(
+            self.owner_key, chain_id, self.account, withdrawal, KeySalt(key)
+        )
+        return int.from_bytes(digest[:8], "little")

@@ -32,17 +32,18 @@ from .client import Client
 from .destinations import KeySalt, NonceSalt, Salt, encrypt_withdrawal
 from .errors import (
     ActionError,
+    AmbiguousPaymentError,
     BexleyError,
     GatewayError,
     LockDeadlineError,
     PublicDestinationWarning,
     TransactionOutcomeUnknownError,
 )
-from .keyed_payments import SubmissionHook, Terms, execute_keyed_payment
+from .keyed_payments import Attempt, AttemptHook, Terms, execute_keyed_payment
 from .receipts import FillId
 from .session import FIRST_RULES_VERSION_WITH_SESSIONS
 from .session_switch import SessionSwitch
-from .shortfalls import execute_with_unlocks
+from .shortfalls import FundedPayment
 from .signing import SigningDomain, SigningKey
 from .threads import start_call
 from .transactions import (
@@ -64,14 +65,15 @@ from .transactions import (
     Withdraw,
     compute_transaction_digest,
     describe_invalid_destination,
+    is_identified_by_sequence,
     remove_deadline,
 )
 from .verifier import VerifiedTransaction
 
 _REQUEST_LIFETIME_US = 10_000_000
 _COMMAND_LIFETIME_US = 3_600_000_000
-# It bounds the time from reading the ledger clock to a lock's execution.
-_LOCK_DEADLINE_TOLERANCE_US = 60_000_000
+# A repeated lock accepts a deadline that is this much earlier than its own.
+_LOCK_DEADLINE_TOLERANCE_US = 10_000_000
 # A repeated key may expire earlier by this fraction of its lifetime, which an outage consumed.
 _KEY_LIFETIME_TOLERANCE = 0.01
 # A random part of the expiry keeps two payments apart that have an equal operation and nonce.
@@ -239,14 +241,17 @@ class Trader:
         """Needs the owner key. `nonce` defaults to the account's next.
 
         After an unknown outcome, the same operation without `nonce` resends the same transaction.
+        If a lookup has returned that payment's success, it raises `AmbiguousPaymentError`.
         One that sets state then executes again, if a later command may have overwritten it.
         A payment with an `idempotency_key` executes once in 24 hours, whichever process repeats it.
         Under an automatic lock, a payment without `nonce` unlocks the funds that it lacks.
         """
         execute = partial(self._dispatch_operation, operation, nonce, idempotency_key)
         if nonce is None and isinstance(operation, (Transfer, Withdraw)):
-            client, account = self._client, self.account
-            return execute_with_unlocks(client, account, operation, execute, self._submit_unlock)
+            payment = FundedPayment(
+                self._client, self.account, self._key, operation, self._submit_unlock
+            )
+            return payment.execute_with_unlocks(execute)
         return execute(None)
 
     def _submit_unlock(self, unlock: Unlock, request_id: int | None) -> views.ActionResult:
@@ -276,12 +281,10 @@ class Trader:
         operation: OwnerOperation,
         nonce: int | None,
         idempotency_key: str | None,
-        prepare_submission: SubmissionHook | None,
+        prepare_attempt: AttemptHook | None,
     ) -> VerifiedTransaction:
         if idempotency_key is not None:
-            return self._execute_keyed_operation(
-                operation, nonce, idempotency_key, prepare_submission
-            )
+            return self._execute_keyed_operation(operation, nonce, idempotency_key, prepare_attempt)
         if isinstance(operation, _VERSION_4_OPERATIONS):
             feature = type(operation).__name__
             self._client.require_rules_version(FIRST_RULES_VERSION_WITH_KEYS, feature)
@@ -290,21 +293,24 @@ class Trader:
             # It needs no validator, so it waits neither for the ledger nor for other operations.
             start_call(self._suspend_key, operation.public_key, nonce, has_returned)
         try:
-            return self._execute_with_nonce(operation, nonce)
+            return self._execute_with_nonce(operation, nonce, prepare_attempt)
         finally:
             has_returned.set()
 
     def _execute_with_nonce(
-        self, operation: OwnerOperation, nonce: int | None
+        self, operation: OwnerOperation, nonce: int | None, prepare_attempt: AttemptHook | None
     ) -> VerifiedTransaction:
         # Two threads that read the same nonce could not both pay.
         with self._operation_lock:
-            self._remove_reported_attempts(remove_deadline(operation))
             attempts = self._pending_commands.get(remove_deadline(operation), [])
             if nonce is None and isinstance(operation, _STATE_CHANGES) and attempts:
                 return self._repeat_state_change(operation, attempts[0].command.nonce)
             self._first_revocations.pop(operation, None)
-            verified = self._execute_locked_operation(operation, nonce)
+            if nonce is None:
+                self._check_unreported(attempts)
+                if attempts and self._is_nonce_taken(attempts):
+                    self._remove_attempts(remove_deadline(operation))
+            verified = self._execute_locked_operation(operation, nonce, prepare_attempt)
             if (
                 isinstance(operation, Lock)
                 and verified.lock_deadline is not None
@@ -329,28 +335,46 @@ class Trader:
                 if digest in map(compute_transaction_digest, attempts):
                     self._remove_attempts(key)
 
-    def _remove_reported_attempts(self, started: OwnerOperation) -> None:
-        """A lookup alone must not turn a repetition into a second payment. But a caller that has
-        seen an outcome, and then starts another operation, has finished with that payment."""
-        for key, attempts in list(self._pending_commands.items()):
-            if key != started and not self._is_pending(attempts):
-                self._remove_attempts(key)
+    def _check_unreported(self, attempts: list[SignedOwnerCommand]) -> None:
+        """One success must not be reported as two payments, and a repetition must not pay again."""
+        for digest in map(compute_transaction_digest, attempts):
+            if success := self._client.pending_digests.get(digest):
+                remedy = (
+                    f"For a new payment, first call forget_payment with digest {digest.hex()}, or"
+                    " use an idempotency_key"
+                )
+                raise AmbiguousPaymentError(digest, success.height, remedy)
+
+    def _is_nonce_taken(self, attempts: list[SignedOwnerCommand]) -> bool:
+        """Returns whether a verified block shows that another transaction has used their nonce.
+        Without an expiry, an equal one is the same payment."""
+        if not isinstance(attempts[0].command.operation, ExpiringOperation):
+            return False
+        try:
+            user = self._client.find_nonce_user(attempts[0])
+        except BexleyError:
+            return False
+        if not (user and user.transaction) or user.transaction in attempts:
+            return False
+        # The caller may have repeated the payment with this nonce, as after a restart.
+        if is_identified_by_sequence(user.transaction) and (
+            self._client.compare_terms(attempts[0], user.transaction, True) is not False
+        ):
+            return False
+        self._client.record_final_transaction(user.transaction)
+        return True
 
     def _execute_keyed_operation(
         self,
         operation: OwnerOperation,
         nonce: int | None,
         text: str,
-        prepare_submission: SubmissionHook | None,
+        prepare_attempt: AttemptHook | None,
     ) -> VerifiedTransaction:
         if nonce is not None or not isinstance(operation, (Transfer, Withdraw, Lock)):
             message = "idempotency_key needs a Transfer, a Withdraw or a Lock, and no nonce"
             raise GatewayError("invalid_argument", message)
         self._client.check_operation(operation)
-        # An operation that holds the lock has done this at its own start.
-        if self._operation_lock.acquire(blocking=False):
-            self._remove_reported_attempts(remove_deadline(operation))
-            self._operation_lock.release()
 
         def create_terms(key: bytes) -> tuple[Terms, int | None]:
             terms = KeyedOwnerOperation(
@@ -364,7 +388,7 @@ class Trader:
         # Only a lock needs a nonce, so other payments are concurrent.
         with self._operation_lock if isinstance(operation, Lock) else contextlib.nullcontext():
             verified = execute_keyed_payment(
-                self._client, self._key, text, create_terms, prepare_submission
+                self._client, self._key, text, create_terms, prepare_attempt
             )
         if isinstance(operation, Lock) and not self._has_lock_duration(operation, verified):
             raise LockDeadlineError(verified.height, verified.lock_deadline or 0)
@@ -411,9 +435,6 @@ class Trader:
                 min_expiry = min(verified.timestamp + min_lifetime_us, requested_expiry)
                 return min_expiry <= executed_expiry <= requested_expiry
         return True
-
-    def _is_pending(self, attempts: list[SignedOwnerCommand]) -> bool:
-        return self._client.pending_digests.issuperset(map(compute_transaction_digest, attempts))
 
     def _repeat_state_change(self, operation: OwnerOperation, nonce: int) -> VerifiedTransaction:
         """Resends the pending command with `nonce`, and signs another if that one is outdated."""
@@ -480,14 +501,21 @@ class Trader:
             client.submit_transaction(self._sign_command(nonce, extension))
         except BexleyError as error:
             self._pending_commands[remove_deadline(lock)] = attempts
-            client.pending_digests.update(map(compute_transaction_digest, attempts))
+            self._mark_pending(attempts)
             if isinstance(error, LockDeadlineError):
                 raise
             cause = BexleyError(f"its lock_deadline is not raised yet: {error}")
             raise TransactionOutcomeUnknownError(verified.digest, cause) from error
 
+    def _mark_pending(self, attempts: list[SignedOwnerCommand]) -> None:
+        for signed in attempts:
+            self._client.set_pending(signed, True)
+
     def _execute_locked_operation(
-        self, operation: OwnerOperation, nonce: int | None
+        self,
+        operation: OwnerOperation,
+        nonce: int | None,
+        prepare_attempt: AttemptHook | None = None,
     ) -> VerifiedTransaction:
         key = remove_deadline(operation)
         attempts = self._pending_commands.get(key, [])
@@ -495,7 +523,10 @@ class Trader:
         if is_new_payment:
             self._client.check_operation(operation)
         if not attempts:
-            attempts = self._pending_commands[key] = [self.sign_operation(operation, nonce)]
+            signed = self.sign_operation(operation, nonce)
+            if prepare_attempt and prepare_attempt(Attempt()):
+                signed = self.sign_operation(operation, nonce)
+            attempts = self._pending_commands[key] = [signed]
         elif nonce is not None and nonce != attempts[0].command.nonce:
             other_nonces = self._other_nonces.setdefault(key, set())
             if (
@@ -515,11 +546,8 @@ class Trader:
             self._remove_attempts(key)
             attempts = self._pending_commands[key] = [signed]
             self._other_nonces[key] = other_nonces
-        try:
-            command = self._select_command(operation, attempts)
-        finally:
-            # The caller has not seen the results of these lookups.
-            self._client.pending_digests.update(map(compute_transaction_digest, attempts))
+        command = self._select_command(operation, attempts)
+        self._mark_pending(attempts)
         try:
             verified = self._client.submit_transaction(
                 command, ignore_lock_deadline=not is_new_payment
@@ -559,7 +587,7 @@ class Trader:
     def _remove_attempts(self, key: OwnerOperation) -> None:
         self._other_nonces.pop(key, None)
         for signed in self._pending_commands.pop(key, []):
-            self._client.pending_digests.discard(compute_transaction_digest(signed))
+            self._client.set_pending(signed, False)
 
     def _select_command(
         self, operation: OwnerOperation, attempts: list[SignedOwnerCommand]
@@ -569,7 +597,7 @@ class Trader:
         is_expired = newest.has_expired(self._client.get_settlement_time())
         if is_expired or len(attempts) > 1:
             for signed in attempts:
-                if self._client.find_transaction(compute_transaction_digest(signed)):
+                if self._client.peek_transaction(compute_transaction_digest(signed)):
                     return signed
         if is_expired:
             attempts.append(self._sign_command(newest.nonce, self._add_expiry(operation)))

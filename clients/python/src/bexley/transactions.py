@@ -433,6 +433,16 @@ def check_reference(reference: str) -> None:
         raise GatewayError("transaction_failed", message, "invalid_argument")
 
 
+def check_idempotency_key(text: str) -> None:
+    """Refuses a `text` that looks like another key, such as one that ends with a line break."""
+    if not text or _INVISIBLE_CHARACTER.search(text) or text != text.strip():
+        message = (
+            f"idempotency_key {text!a} is empty, has an invisible character, or starts or ends"
+            " with whitespace"
+        )
+        raise GatewayError("invalid_argument", message)
+
+
 def describe_invalid_destination(destination: str) -> str | None:
     if not destination.strip():
         return "destination is empty, so the issuer could not pay the withdrawal"

@@ -16,12 +16,21 @@ from .certificates import (
     verify_signature_list,
 )
 from .codec import Bytes32, decode_borsh, decode_postcard, encode_borsh
-from .errors import CodecError, ProofError
+from .errors import CodecError, GatewayError, ProofError
 from .executed import AnyTransaction, ExecutedTransaction, Failure
 from .genesis import GenesisHeader
 from .hashes import HashDomain, hash_bytes, hash_value
 from .headers import BatchRun, OrderLogContent, SettlementContent, SignatureList
-from .proofs import BatchExtract, BlockExtract, FillProof, HeaderRange, TimeProof, TransactionProof
+from .proofs import (
+    BatchExtract,
+    Block,
+    BlockExtract,
+    BlockRange,
+    FillProof,
+    HeaderRange,
+    TimeProof,
+    TransactionProof,
+)
 from .receipts import (
     FeeRates,
     Fill,
@@ -90,6 +99,13 @@ class VerifiedTransaction:
     transaction: Transaction | None = None
     timestamp: int = 0
     failure_details: dict[str, str] = field(default_factory=dict, hash=False)
+
+    def create_failure(self, detail: str = "") -> GatewayError:
+        """Returns the error for a transaction that has a `failure_reason`."""
+        message = f"{self.failure_reason} in block {self.height}{detail}"
+        return GatewayError(
+            "transaction_failed", message, self.failure_reason, 0, self.failure_details
+        )
 
 
 def _require(condition: bool, message: str) -> None:
@@ -223,15 +239,25 @@ class Verifier:
             if header.epoch >= min_epoch:
                 return
 
+    def verify_block_range(self, height: int, range_bytes: bytes) -> list[Block]:
+        """Verifies the answer of `/v1/blocks/{height}/proof`, or raises `ProofError`."""
+        page = _decode_proof(BlockRange, range_bytes)
+        headers = [block.header for block in page.blocks]
+        _require(
+            bool(headers) and headers[0].height == height, f"the range does not start at {height}"
+        )
+        for parent, child in itertools.pairwise(headers):
+            is_child = child.parent_digest == hash_value(HashDomain.BLOCK, parent)
+            _require(is_child, f"block {child.height} does not follow block {parent.height}")
+        for block in page.blocks:
+            _verify_transaction_list(block)
+        self._validators.verify_finality(headers[-1], page.proof)
+        return page.blocks
+
     def verify_transaction_proof(self, digest: bytes, proof_bytes: bytes) -> VerifiedTransaction:
         """Verifies the `proof` of `/v1/transactions/{digest}`, or raises `ProofError`."""
         block = _decode_proof(TransactionProof, proof_bytes)
-        encoded_list = encode_borsh(block.transactions, list[ExecutedTransaction])
-        list_digest = hash_bytes(HashDomain.TRANSACTION_LIST, encoded_list)
-        _require(
-            list_digest == block.header.transactions_digest,
-            "the transactions differ from transactions_digest",
-        )
+        _verify_transaction_list(block)
         if not isinstance(content := block.header.content, SettlementContent):
             raise ProofError("the header is not a settlement block's")
         self._validators.verify_finality(block.header, block.proof)
@@ -288,6 +314,14 @@ class Verifier:
                 _require(is_linked, f"batch {index} does not follow batch {index - 1}")
             assignments += [(run, digests[end - 1])] * run.batch_count
         return assignments
+
+
+def _verify_transaction_list(block: Block | TransactionProof) -> None:
+    encoded_list = encode_borsh(block.transactions, list[ExecutedTransaction])
+    _require(
+        hash_bytes(HashDomain.TRANSACTION_LIST, encoded_list) == block.header.transactions_digest,
+        "the transactions differ from transactions_digest",
+    )
 
 
 def _verify_receipt_paths(batch: BatchExtract) -> None:

@@ -20,7 +20,7 @@ use super::{JsonResult, guard::STORAGE_READ_WEIGHT, relay::SignedBytes};
 use crate::{
     index::{
         TransactionLocation, compute_payment_digest, compute_replaced_key_digest,
-        compute_sequence_digest,
+        compute_sequence_digest, has_other_form,
     },
     listener::ClientConnection,
     state::{SharedState, describe_unindexed_transactions, query_follower, wait_for_height},
@@ -192,6 +192,9 @@ async fn find_outcome_by_sequence(
     };
     let Some((location, _)) = find_location(state, digest).await? else { return Ok(None) };
     let (_, executed) = read_execution(state, location).await?;
+    if !has_other_form(&executed.transaction) {
+        return Ok(None);
+    }
     Ok(
         match compare_operations(state, transaction, &executed.transaction, location.height).await?
         {

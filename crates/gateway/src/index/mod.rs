@@ -57,7 +57,7 @@ pub use statements::{BUSY_ENTRY_COUNT, Balances, StatementReader};
 use tokio::sync::watch;
 pub use transactions::{
     TransactionLocation, TransactionRecord, compute_payment_digest, compute_replaced_key_digest,
-    compute_sequence_digest, list_transactions,
+    compute_sequence_digest, has_other_form, list_transactions,
 };
 
 const CACHE_BYTES: u64 = 256 << 20;

@@ -71,11 +71,16 @@ pub fn compute_payment_digest(command: &KeyedCommand) -> Digest {
 
 /// Returns whether a client that repeats `transaction` by its sequence may sign another form of it,
 /// and so cannot compute another of its digests.
-fn needs_sequence_digest(transaction: &Transaction) -> bool {
+pub fn has_other_form(transaction: &Transaction) -> bool {
     let (owner, issuer) = (transaction.get_owner_operation(), transaction.get_issuer_operation());
     transaction.get_keyed_command().is_some()
         || matches!(owner, Some((_, OwnerOperation::WithdrawEncrypted { .. })))
         || matches!(issuer, Some((_, IssuerOperation::DepositToAccount { .. }, _)))
+}
+
+/// A client that has lost a nonce needs the proof of the owner's command that took it.
+fn needs_sequence_digest(transaction: &Transaction) -> bool {
+    has_other_form(transaction) || transaction.get_owner_operation().is_some()
 }
 
 /// Identifies the nonce or the `deposit_sequence` of `transaction`.
