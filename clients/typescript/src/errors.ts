@@ -62,6 +62,11 @@ export class TransactionFailedError extends ReasonError {
   override name = "TransactionFailedError";
 }
 
+/** An earlier call has locked the amount, but for a shorter time. */
+export class LockDeadlineError extends BexleyError {
+  override name = "LockDeadlineError";
+}
+
 /** The request or the transaction may have executed. Sending `signed` again is safe. */
 export class OutcomeUnknownError extends BexleyError {
   override name = "OutcomeUnknownError";

@@ -5,6 +5,7 @@ export {
   BexleyError,
   CodecError,
   GatewayError,
+  LockDeadlineError,
   OutcomeUnknownError,
   ProofError,
   ReasonError,

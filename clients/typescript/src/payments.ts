@@ -3,38 +3,40 @@
 import { concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { type Chain, SESSION_RULES_VERSION, getMax, getMin } from "./chain.js";
 import { BexleyError, CodecError, GatewayError, OutcomeUnknownError } from "./errors.js";
-import { RequestExpiredError, TransactionFailedError, requireProof } from "./errors.js";
+import { TransactionFailedError, requireProof } from "./errors.js";
 import { type CallOptions, getRemainingMs, getRetryDelay } from "./gateway/gateways.js";
 import { list } from "./gateway/json.js";
 import { Asset, PaymentLookup, type Status } from "./gateway/views.js";
-import { checkDeposit, checkOperation } from "./protocol/arguments.js";
-import { type Hex, decode, encode, encodeHex, u32, u64 } from "./protocol/borsh.js";
-import { COMMITMENT_BYTES } from "./protocol/destinations.js";
+import { checkDeposit, checkIdempotencyKey, checkOperation } from "./protocol/arguments.js";
+import { type Hex, encode, encodeHex, u32 } from "./protocol/borsh.js";
 import { computeCommitment, sealDestination } from "./protocol/destinations.js";
 import { deriveKey } from "./protocol/hashes.js";
 import { type SigningKey, generateSeed } from "./protocol/signing.js";
-import { KeyedCommand, type KeyedTransaction, OwnerCommand } from "./protocol/transactions.js";
-import { type OwnerOperation, Terms, Transaction } from "./protocol/transactions.js";
+import { KeyedCommand, OwnerCommand } from "./protocol/transactions.js";
+import { type OwnerOperation, type Terms, Transaction } from "./protocol/transactions.js";
+import { CALLER_KEY_RETENTION_US, type KnownProof, type KnownTransaction } from "./repetitions.js";
+import { checkLockDuration, createReference, getCommitment, isSamePayment } from "./repetitions.js";
+import { getSigningTime, readSettings } from "./repetitions.js";
 import type { SubmitOptions } from "./requests.js";
+import type { Unlocker } from "./shortfalls.js";
 import { sleep } from "./timers.js";
 import { fetchOutcome, getSuccess, isDisplacement, isExpiry } from "./transactions.js";
 import { describeFailure, relayTransaction } from "./transactions.js";
 
 const KEY_BYTES = 16;
-const NO_COMMITMENT = "00".repeat(COMMITMENT_BYTES);
 const MAX_FAILURE_COUNT = 64;
+/** The records of earlier failures end first, so a success is also sought under this many later keys. */
+const LOOKAHEAD_KEY_COUNT = 3;
+/** Further unfunded attempts are not sent, so that they use no key. */
+const MAX_UNFUNDED_ATTEMPT_COUNT = 2;
+const MIN_COMMAND_LIFETIME_US = 5_000_000n;
 const COMMAND_LIFETIME_US = 60_000_000n;
-const [CALLER_KEY_RETENTION_US, RANDOM_KEY_RETENTION_US] = [86_400_000_000n, 120_000_000n];
+const RANDOM_KEY_RETENTION_US = 120_000_000n;
 const MAX_LOCK_DURATION_US = 20n * 365n * 86_400_000_000n;
 /** Validators refuse times that are far ahead of their chain. */
 const MAX_CLOCK_LEAD_US = 120_000_000n;
-/** The matchers remember an executed `request_id` for at least 60 s. */
-const MAX_FAILURE_AGE_US = 30_000_000n;
-/** Concurrent payments can spend each other's unlocked funds. */
-const MAX_UNLOCK_COUNT = 8;
 const UNORDERED_TYPES = ["transfer", "withdraw", "withdraw_encrypted"];
 
-type KnownTransaction = KeyedTransaction & { command: { terms: Terms } };
 type Select<Type> = Extract<OwnerOperation, { type: Type }>;
 
 /** What an account's owner can sign. */
@@ -60,9 +62,6 @@ export interface PaymentOptions extends SubmitOptions {
   /** Identifies the payment for all clients, for 24 hours from its first use. */
   idempotencyKey: string;
 }
-
-/** Unlocks `amount` for a failed payment. It returns whether the payment may succeed now. */
-export type UnlockShortfall = (amount: bigint, requestId: bigint) => Promise<boolean>;
 
 /** The ledger also records a failure, so the next attempt needs another key. */
 export function deriveIdempotencyKey(text: string, failureCount: number): Hex {
@@ -127,14 +126,9 @@ function createDepositTerms(deposit: Deposit, key: Hex): Terms {
     "account" in deposit
       ? ({ ...deposit, type: "deposit_to_account" } as const)
       : ({ ...deposit, type: "deposit" } as const);
-  const reference = deposit.reference || `auto-${key}`;
+  const reference = deposit.reference || createReference(key);
   return { type: "issuer", asset: deposit.asset, operation, reference };
 }
-
-const getCommitment = ({ operation }: Terms) =>
-  operation.type === "withdraw_encrypted"
-    ? operation.ciphertext.slice(-NO_COMMITMENT.length)
-    : NO_COMMITMENT;
 
 async function createKeyedTransaction(
   chain: Chain,
@@ -233,57 +227,57 @@ async function findFirstUse(
       getSenderPath(transaction.command.terms) === getSenderPath(own.terms),
     `transaction ${digest} does not have the idempotency key`,
   );
-  const first = transaction as KnownTransaction;
-  const hasSucceeded = proven.outcome.type === "success";
-  const isSame = isSamePayment(chain.verifier.chainId, payment, own.terms, first);
-  // Otherwise the proof may be of an earlier use of the key, which binds no new command.
-  const isBinding = (hasSucceeded && isSame) || first.command.retain_until >= own.expires_at;
-  return isBinding ? { proven, hasSucceeded, isSame, transaction: first } : undefined;
+  const first = proven as KnownProof;
+  const hasSucceeded = first.outcome.type === "success";
+  const isSame = await isSamePayment(chain, payment, own, first, options);
+  // After `retain_until`, the proof may be of an earlier use of the key, which binds no new command.
+  const { retain_until } = first.transaction.command;
+  if (hasSucceeded && !isSame && retain_until < own.expires_at) return undefined;
+  const isEnding = !hasSucceeded && retain_until < getSigningTime(own) + MIN_COMMAND_LIFETIME_US;
+  return { proven: first, hasSucceeded, isSame, isEnding };
 }
 
-/** Returns whether `first` made `payment`, or undefined if this client cannot tell. */
-function isSamePayment(
-  chainId: Hex,
-  payment: Payment,
-  own: Terms,
-  { command: first, signer_key }: KnownTransaction,
-): boolean | undefined {
-  const executed = first.terms.operation;
-  if ("operation" in payment && payment.operation.type === "withdraw") {
-    const { asset, amount, destination } = payment.operation;
-    if (executed.type !== "withdraw" && executed.type !== "withdraw_encrypted") return false;
-    if (executed.asset !== Number(asset) || executed.amount !== BigInt(amount)) return false;
-    if (executed.type === "withdraw") return executed.destination === destination;
-    const commitment = getCommitment(first.terms);
-    if (commitment === NO_COMMITMENT || signer_key !== payment.signer.publicKey) return undefined;
-    const salt = { type: "key", idempotency_key: first.idempotency_key } as const;
-    const withdrawal = { account: payment.account, asset, destination, salt };
-    return commitment === computeCommitment(payment.signer, chainId, withdrawal);
-  }
-  // One deposit names an account and the other an owner key, which may have been that account's.
-  if ("deposit" in payment && executed.type.startsWith("deposit") && "amount" in executed) {
-    const isOtherForm = executed.type !== own.operation.type;
-    if (isOtherForm && executed.amount === BigInt(payment.deposit.amount)) return undefined;
-  }
-  // A repetition computes these times anew.
-  const encodeIntent = (terms: Terms) => {
-    const expires_at = "expires_at" in terms.operation && terms.operation.expires_at ? 0n : null;
-    const operation = { ...terms.operation, lock_deadline: 0n, expires_at };
-    return encodeHex(Terms, { ...terms, operation } as Terms);
+/** Returns the index of a key after `index` whose success a gateway claims. */
+async function findSuccess(
+  chain: Chain,
+  terms: Terms,
+  index: number,
+  options: PaymentOptions,
+): Promise<number | undefined> {
+  const indexes = Array.from({ length: LOOKAHEAD_KEY_COUNT }, (_, offset) => index + 1 + offset);
+  const readRecord = async (index: number) => {
+    const key = deriveIdempotencyKey(options.idempotencyKey, index);
+    const path = `${getSenderPath(terms)}/payments/${key}`;
+    return (await chain.gateways.read(path, PaymentLookup, options)).payment;
   };
-  return encodeIntent(own) === encodeIntent(first.terms);
+  const records = await Promise.all(indexes.filter((it) => it < MAX_FAILURE_COUNT).map(readRecord));
+  const offset = records.findIndex((record) => record && !record.failure_reason);
+  if (offset >= 0) return indexes[offset];
+  if (records.some(Boolean)) return findSuccess(chain, terms, indexes.at(-1) as number, options);
+}
+
+async function checkFunds(chain: Chain, payment: Payment, options: CallOptions) {
+  if ("deposit" in payment || !("amount" in payment.operation)) return;
+  const { asset, amount } = payment.operation;
+  const { balances } = await chain.readLedgerAccount(payment.account, options);
+  const isAutomatic = (await readSettings(chain, payment.account, options)).has_automatic_lock;
+  const balance = balances.find((it) => it.asset === Number(asset));
+  const available = balance ? balance.available + (isAutomatic ? balance.locked : 0n) : 0n;
+  if (available >= amount) return;
+  throw new TransactionFailedError({
+    message: `nothing was sent: ${amount} atoms are required, but ${available} are there`,
+    reason: "insufficient_funds",
+    details: { required: String(amount), available: String(available) },
+  });
 }
 
 /** It stores nothing. Every attempt with one key expires within the first one's retention, so at most
- * one executes, and the next key is used only after a verified failure.
- *
- * A failed key determines the `request_id` of its unlock, and a concurrent repetition completes that
- * unlock before it uses the next key. So each failure unlocks once. `options` have their deadline. */
+ * one executes, and the next key is used only after a verified failure. `options` have their deadline. */
 export async function executePayment(
   chain: Chain,
   payment: Payment,
   options: PaymentOptions,
-  unlockShortfall?: UnlockShortfall,
+  unlocker?: Unlocker,
 ) {
   const { idempotencyKey: text, timeoutMs = chain.gateways.timeoutMs, signal } = options;
   if (typeof text !== "string" || !text) throw new TypeError("idempotencyKey is missing or empty");
@@ -294,13 +288,18 @@ export async function executePayment(
   // A failed key can be used again after its retention, so no later key's command may outlive that.
   let maxExpiresAt: bigint | undefined;
   let unknown: OutcomeUnknownError | undefined;
-  /** The unlock for another call's failure with the previous key. */
-  let completeUnlock: (() => Promise<boolean>) | undefined;
-  for (let failureCount = 0, attemptIndex = 0, unlockCount = 0; failureCount < MAX_FAILURE_COUNT;) {
+  /** The failure of this call's attempt. It is thrown only if no later key has succeeded. */
+  let failure: TransactionFailedError | undefined;
+  let preparedKey: Hex | undefined;
+  let claimedKey: Hex | undefined;
+  for (let failureCount = 0, attemptIndex = 0; failureCount < MAX_FAILURE_COUNT;) {
     const key = deriveIdempotencyKey(text, failureCount);
     let own: KnownTransaction, first;
+    let hasSent = false;
+    const findUse = (options: CallOptions) =>
+      findFirstUse(chain, payment, own.command, minEpoch, options);
     const requireFirstUse = async (options: CallOptions) => {
-      const found = await findFirstUse(chain, payment, own.command, minEpoch, options);
+      const found = await findUse(options);
       if (found) return found;
       throw new GatewayError({ code: "not_found", message: "no block has the idempotency key" });
     };
@@ -312,10 +311,40 @@ export async function executePayment(
         { retentionUs: CALLER_KEY_RETENTION_US, maxExpiresAt },
         options,
       );
-      first = await findFirstUse(chain, payment, own.command, minEpoch, options);
-      if (!first) {
+      first = await findUse(options);
+      if ((!first || first.isEnding) && !failure && preparedKey !== key) {
+        const index = await findSuccess(chain, own.command.terms, failureCount, options);
+        if (index !== undefined) {
+          [failureCount, claimedKey] = [index, deriveIdempotencyKey(text, index)];
+          continue;
+        }
+      }
+      // The keys before this one have not failed, so it is not free.
+      if (key === claimedKey && !first?.hasSucceeded)
+        throw new OutcomeUnknownError(
+          encodeHex(Transaction, own),
+          new Error("no proof shows the success that a gateway has claimed"),
+        );
+      if (first?.isEnding && !failure) {
+        // A copy with this key would extend the failure's record by a day.
+        const cause = new Error("it failed, and its key is free once the ledger has removed that");
+        if (timeoutMs === 0 || getRemainingMs(options) < 2000)
+          throw new OutcomeUnknownError(encodeHex(Transaction, own), cause);
+        await sleep(1000, signal);
+        [failureCount, maxExpiresAt] = [0, undefined];
+        continue;
+      }
+      if (!first && !failure) {
+        // An earlier release may have paid with this text, so the lookup comes first.
+        checkIdempotencyKey(text);
         await checkIssuer(chain, payment, options);
-        await completeUnlock?.().catch(() => {});
+        if (preparedKey !== key) {
+          preparedKey = key;
+          if (failureCount >= MAX_UNFUNDED_ATTEMPT_COUNT) await checkFunds(chain, payment, options);
+          const canExecute = async (options: CallOptions) => !(await findUse(options));
+          if (await unlocker?.unlockFunds({ key, failureCount, canExecute }, options)) continue;
+        }
+        hasSent = true;
         first = await relayTransaction(chain, encodeHex(Transaction, own), options, (options) =>
           chain.gateways.retryCall(requireFirstUse, options, ["not_found"]),
         );
@@ -327,41 +356,30 @@ export async function executePayment(
       const [hasExpired, isLate] = [isExpiry(cause), timeoutMs === 0 || !getRemainingMs(options)];
       if (!(hasExpired || isDisplacement(cause)) || isLate) throw error;
       if (hasExpired) [failureCount, maxExpiresAt] = [0, undefined];
-      [unknown, completeUnlock] = [error, undefined];
+      unknown = error;
       await sleep(Math.min(getRetryDelay(attemptIndex++), getRemainingMs(options)), signal).catch(
         () => {},
       );
       continue;
     }
-    const { proven, hasSucceeded, isSame, transaction } = first;
-    if (hasSucceeded && (isSame || transaction.signature === own.signature))
+    if (!first) throw failure as TransactionFailedError;
+    const { proven, hasSucceeded, isSame } = first;
+    const isOwn = proven.transaction.signature === own.signature;
+    if (hasSucceeded) {
+      if (!(isSame || isOwn)) throw describeConflict(text, proven.header.height, isSame, own);
+      if (!isOwn) await checkLockDuration(chain, payment, proven, options);
       return getSuccess(proven);
-    if (hasSucceeded) throw describeConflict(text, proven.header.height, isSame, own);
-    const failure = describeFailure(proven);
-    const unlock = async () => {
-      if (!unlockShortfall || failure.reason !== "insufficient_funds") return false;
-      const amount = BigInt(failure.details.required) - BigInt(failure.details.available);
-      return unlockShortfall(amount, decode(u64, key.slice(0, 16)));
-    };
-    completeUnlock = undefined;
-    if (transaction.signature === own.signature) {
-      // The payment has failed whatever happens to the unlock, which moves no funds out.
-      const canRetry =
-        unlockCount++ < MAX_UNLOCK_COUNT &&
-        (await unlock().catch((cause) => {
-          failure.cause = cause;
-          return cause instanceof RequestExpiredError;
-        }));
-      if (!canRetry) throw failure;
-    } else if (
-      isSame &&
-      proven.header.timestamp + MAX_FAILURE_AGE_US >= chain.getTime("settlement")
-    ) {
-      completeUnlock = unlock;
     }
-    const { retain_until } = transaction.command;
+    // Concurrent calls share the failure of their attempt.
+    if (isOwn || (isSame && (hasSent || (unknown && key === preparedKey)))) {
+      failure = describeFailure(proven);
+      if (await unlocker?.canRetry(failure, options)) failure = undefined;
+    }
+    const { retain_until } = proven.transaction.command;
     maxExpiresAt = getMin(retain_until, maxExpiresAt ?? retain_until);
-    [failureCount, unknown] = [failureCount + 1, undefined];
+    // A later key may have succeeded.
+    unknown = failure && new OutcomeUnknownError(encodeHex(Transaction, own), failure);
+    failureCount++;
   }
   throw new BexleyError(`idempotencyKey "${text}" has failed ${MAX_FAILURE_COUNT} times`);
 }

@@ -1,13 +1,8 @@
 import { type Chain, SESSION_RULES_VERSION } from "./chain.js";
 import { ActionError, BexleyError, CodecError } from "./errors.js";
 import type { CallOptions } from "./gateway/gateways.js";
-import {
-  AccountSettings,
-  type ActionResult,
-  type RequestAck,
-  getBookGeneration,
-} from "./gateway/views.js";
-import { type Operation, type PaymentOptions, type UnlockShortfall } from "./payments.js";
+import { type ActionResult, type RequestAck, getBookGeneration } from "./gateway/views.js";
+import { type Operation, type PaymentOptions } from "./payments.js";
 import { executePayment, signOperation } from "./payments.js";
 import { encode, encodeHex } from "./protocol/borsh.js";
 import { type Action, Request, SignedRequest, hasOrder } from "./protocol/requests.js";
@@ -15,6 +10,7 @@ import { type SigningKey, generateId } from "./protocol/signing.js";
 import { type FundsAction, type ReceiptOptions, waitForReceipt } from "./receipts.js";
 import { type SubmitOptions, relayRequest } from "./requests.js";
 import { Session } from "./session.js";
+import { Unlocker } from "./shortfalls.js";
 import { waitForMatchers } from "./transactions.js";
 
 const MAX_ACTION_COUNT = 256;
@@ -158,10 +154,11 @@ export class Trader {
   async executeOperation(operation: Operation, options: PaymentOptions) {
     const [chain, payment] = [this.#chain, this.#createPayment(operation)];
     options = await chain.startVerifyingCall(options);
-    const unlockShortfall: UnlockShortfall = async (amount, requestId) =>
-      (operation.type === "transfer" || operation.type === "withdraw") &&
-      this.#unlockShortfall({ type: "unlock", asset: operation.asset, amount }, requestId, options);
-    const verified = await executePayment(chain, payment, options, unlockShortfall);
+    const unlocker =
+      operation.type === "transfer" || operation.type === "withdraw"
+        ? new Unlocker(chain, { ...operation, ...payment }, this.#submitUnlock.bind(this))
+        : undefined;
+    const verified = await executePayment(chain, payment, options, unlocker);
     await waitForMatchers(chain, verified, options);
     return verified;
   }
@@ -173,13 +170,7 @@ export class Trader {
     return signOperation(this.#chain, payment, await this.#chain.startVerifyingCall(options));
   }
 
-  /** An unlock before the payment's failure would be repeated with each repetition of the call. */
-  async #unlockShortfall(action: FundsAction, requestId: bigint, options: CallOptions) {
-    const path = `accounts/${this.account}/settings`;
-    const { has_automatic_lock } = await this.#chain.gateways.read(path, AccountSettings, options);
-    if (!has_automatic_lock) return false;
-    // It waits for the matchers, since the funds may have arrived in the block of the failure.
-    await this.#chain.readLedgerAccount(this.account, options);
+  async #submitUnlock(action: FundsAction, requestId: bigint, options: CallOptions) {
     const ack = await this.#submitRequest([action], requestId, options);
     return this.waitForReceipt(action, ack, options);
   }

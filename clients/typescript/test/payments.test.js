@@ -74,6 +74,36 @@ describe("payments", { concurrency: true }, () => {
     assert.equal(await getAvailable(), 80n);
   });
 
+  test("a used key refuses another deadline or expiry", async (context) => {
+    const { client, execute } = await openAccount(context);
+    const conflict = { reason: "idempotency_key_conflict" };
+    const deadline = { type: "set_lock_deadline", duration_us: 30n * LOCK.duration_us };
+    assert.deepEqual(await execute(deadline, "a"), await execute(deadline, "a"));
+    for (const duration_us of [0n, 2n * deadline.duration_us])
+      await assert.rejects(execute({ ...deadline, duration_us }, "a"), conflict);
+    const { publicKey } = new SigningKey(generateSeed());
+    const addKey = (lifetimeUs) => {
+      const fields = { public_key: publicKey, expires_at: client.getTime() + lifetimeUs };
+      return execute({ type: "add_trading_key", limits: null, ...fields }, "b");
+    };
+    await addKey(deadline.duration_us);
+    await assert.rejects(addKey(LOCK.duration_us), conflict);
+  });
+
+  test("a deposit to an account is found for its replaced owner key", async (context) => {
+    const { client, owner, trader } = await openAccount(context);
+    const [newOwner, idempotencyKey] = [cluster.createKey(), `replaced-${trader.account}`];
+    const deposit = (recipient) =>
+      client.deposit(getIssuerKey(), { asset: 0, amount: 5n, ...recipient }, { idempotencyKey });
+    const first = await deposit({ account: trader.account });
+    const conflict = { reason: "idempotency_key_conflict" };
+    await assert.rejects(deposit({ owner_key: newOwner.publicKey }), conflict);
+    cluster.runCommand(`account set-owner-key --key ${owner.file} --new-key ${newOwner.file}`);
+    const path = `accounts/${trader.account}`;
+    await cluster.waitForJson(path, (it) => it.owner_key === newOwner.publicKey);
+    assert.deepEqual(await deposit({ owner_key: owner.publicKey }), first);
+  });
+
   test("shares its keys and its encryption with the commands", async (context) => {
     const { client, owner, trader, getAvailable, execute } = await openAccount(context);
     const withdraw = (key) =>
@@ -133,7 +163,7 @@ describe("payments", { concurrency: true }, () => {
   });
 
   test("a command does not outlive the retention of its text's failed key", async (context) => {
-    const { proxy, client, key, trader, execute } = await openAccount(context);
+    const { client, key, trader, execute } = await openAccount(context);
     const retain_until = client.getTime() + 50_000_000n;
     const signed = await trader.signOperation({ ...TRANSFER, amount: 101n });
     const failing = decode(Transaction, signed.split("@")[0]);
@@ -143,13 +173,28 @@ describe("payments", { concurrency: true }, () => {
     failing.signature = key.signPayload("keyedCommand", client.chainId, payload);
     const failure = client.submitTransaction(encodeHex(Transaction, failing));
     await assert.rejects(failure, { reason: "insufficient_funds" });
-    proxy.addRule(
-      /status/,
-      patchJson(() => ({ settlement_time_us: "1" })),
-      1,
-    );
     const { transaction } = await execute(TRANSFER, "a");
     assert.equal(transaction.command.expires_at, retain_until);
+  });
+
+  test("finds a success whose earlier failures the ledger has removed", async (context) => {
+    const { client, key, trader, execute } = await openAccount(context);
+    const paying = decode(Transaction, (await trader.signOperation(TRANSFER)).split("@")[0]);
+    paying.command.idempotency_key = deriveIdempotencyKey("a", 3);
+    const payload = encode(KeyedCommand, paying.command);
+    paying.signature = key.signPayload("keyedCommand", client.chainId, payload);
+    const first = await client.submitTransaction(encodeHex(Transaction, paying));
+    assert.deepEqual(await execute(TRANSFER, "a"), first);
+  });
+
+  test("unfunded repetitions use no further keys", async (context) => {
+    const { execute } = await openAccount(context);
+    for (let index = 0; index < 4; index++)
+      await assert.rejects(execute({ ...TRANSFER, amount: 101n }, "a"), {
+        reason: "insufficient_funds",
+      });
+    const { transaction } = await execute(TRANSFER, "a");
+    assert.equal(transaction.command.idempotency_key, deriveIdempotencyKey("a", 2));
   });
 
   test("under an automatic lock, a repeated payment unlocks and pays once", async (context) => {
@@ -166,7 +211,7 @@ describe("payments", { concurrency: true }, () => {
     assert.equal((await client.getAccountSettings(trader.account)).has_automatic_lock, false);
   });
 
-  test("a repetition between a failure and its unlock unlocks nothing more", async (context) => {
+  test("a repetition during an unlock unlocks nothing more", async (context) => {
     const { proxy, client, key, trader, execute } = await openAccount(context);
     await execute({ type: "enable_automatic_lock" }, "enable");
     const other = await cluster.createClient().createTrader(key);
@@ -322,6 +367,7 @@ describe("payments", { concurrency: true }, () => {
     for (const [signer, fields, message] of [
       [key, {}, /issuer key/],
       [getIssuerKey(), { asset: 77 }, /not listed/],
+      [getIssuerKey(), { owner_key: key.publicKey }, /not both/],
       [getIssuerKey(), { amount: 0n }, /amount is 0/],
       [getIssuerKey(), { reference: "a\n" }, /reference has/],
     ])

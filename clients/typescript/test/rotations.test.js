@@ -5,17 +5,18 @@ import { test } from "node:test";
 
 import { SigningKey, Verifier, parseGenesis } from "bexley";
 
-import { ClientCluster, createMemoryStorage } from "./support.js";
+import { ClientCluster, createMemoryStorage, startProxy } from "./support.js";
 
 const BID = { market: 0, side: "buy", price_ticks: 5n, quantity_lots: 1n };
 const TRANSFER = { type: "transfer", recipient: 99, asset: 0, amount: 10n };
 const cluster = new ClientCluster(" --rules-version 3 --standby-matchers 4 --standby-validators 4");
 const anchorStorage = createMemoryStorage();
-let client, owner;
+let client, owner, ownerKey;
 
 test("trades and pays under rules version 3, and uses sessions from version 4 on", async () => {
   client = cluster.createClient({ anchorStorage });
-  owner = await client.createTrader(new SigningKey((await cluster.createOwner()).seed));
+  ownerKey = new SigningKey((await cluster.createOwner()).seed);
+  owner = await client.createTrader(ownerKey);
   const signed = await owner.signOperation(TRANSFER);
   assert.deepEqual(await client.submitTransaction(signed), await client.submitTransaction(signed));
   await assert.rejects(owner.executeOperation(TRANSFER, { idempotencyKey: "a" }), /version 4/);
@@ -34,7 +35,7 @@ test("trades and pays under rules version 3, and uses sessions from version 4 on
   );
 });
 
-test("verifies fills and payments from the genesis, across rotations", async () => {
+test("verifies fills and payments from the genesis, across rotations", async (context) => {
   const pay = (trader) => trader.executeOperation(TRANSFER, { idempotencyKey: "a" });
   const [ids, payment] = [[await cluster.createFill(client)], await pay(owner)];
   for (const committee of ["matchers", "validators", "validators"]) {
@@ -49,6 +50,16 @@ test("verifies fills and payments from the genesis, across rotations", async () 
     ["settled 0 0", "settled 1 0", "settled 1 1", "settled 1 2"],
   );
   assert.deepEqual(await pay(owner), payment);
+  // A repetition reads no header again that an earlier call has linked.
+  const proxy = await startProxy(context, cluster.url);
+  const repeater = await cluster
+    .createClient({ urls: [proxy.url], anchorStorage })
+    .createTrader(ownerKey);
+  for (const readsHeaders of [true, false]) {
+    proxy.paths.length = 0;
+    assert.deepEqual(await pay(repeater), payment);
+    assert.equal(proxy.paths.join().includes("headers/"), readsHeaders);
+  }
   const offline = new Verifier(parseGenesis(cluster.readFile("genesis.json")), { anchorStorage });
   const { borsh } = await client.getJson(`fills/${ids[3]}/proof`);
   assert.deepEqual(await offline.verifyFillProof(borsh), fills[3]);

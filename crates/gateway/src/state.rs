@@ -10,7 +10,7 @@ use bexley_types::{
     AccountId, BlockHeight, ChainId, Market, MarketId, SettlementBlock,
     client_protocol::{CallError, LedgerView, LogPosition, Query, Response, TradingAccountView},
 };
-use futures_util::{StreamExt, future::OptionFuture};
+use futures_util::{StreamExt, future::OptionFuture, stream::BoxStream};
 use parking_lot::Mutex;
 use tokio::{
     runtime::Handle,
@@ -341,11 +341,22 @@ impl GatewayState {
         self: &Arc<Self>,
         height: BlockHeight,
     ) -> ApiResult<Arc<SettlementBlock>> {
+        self.read_next_block(height, &mut None).await
+    }
+
+    /// Calls for consecutive heights share `archived_blocks`, since each new stream takes round trips.
+    pub async fn read_next_block<'a>(
+        self: &'a Arc<Self>,
+        height: BlockHeight,
+        archived_blocks: &mut Option<BoxStream<'a, Arc<SettlementBlock>>>,
+    ) -> ApiResult<Arc<SettlementBlock>> {
         let read_local_block = move |state: &Self| state.backend.read_local_block(height);
         if let Some(block) = self.run_blocking(read_local_block).await? {
+            *archived_blocks = None;
             return Ok(Arc::new(block));
         }
-        let mut blocks = self.backend.stream_archived_blocks(height);
+        let blocks =
+            archived_blocks.get_or_insert_with(|| self.backend.stream_archived_blocks(height));
         timeout(ARCHIVE_TIMEOUT, blocks.next()).await.ok().flatten().ok_or_else(|| {
             let message = format!("no archive supplied block {height} in {ARCHIVE_TIMEOUT:?}");
             ApiError::new(ErrorCode::Unavailable, message)

@@ -263,7 +263,9 @@ export const FundsReceipt = struct({
   locked_move: funds,
 });
 
-export const PaymentLookup = struct({ payment: option(struct({ digest: string })) });
+export const PaymentLookup = struct({
+  payment: option(struct({ digest: string, failure_reason: option(string) })),
+});
 export const TransactionLookup = struct({ proof: string });
 
 const QUEUED_FIELDS = {

@@ -11,6 +11,8 @@ import { verifyGenesisMembers, verifySignatureList } from "./certificates.js";
 import { verifyFillInHeader } from "./fills.js";
 import { ValidatorHistory, createFinalizeMessage } from "./validators.js";
 
+const MAX_DESCENDANT_COUNT = 1024;
+
 /** The subset of `localStorage` that keeps the verified validator handovers between runs. */
 export interface AnchorStorage {
   getItem(key: string): string | null;
@@ -76,6 +78,8 @@ export class Verifier {
   readonly #options: VerifierOptions;
   readonly #validators: ValidatorHistory;
   readonly #anchorKey: string;
+  /** By a retired block's digest, its last linked descendant, from which a later call resumes. */
+  readonly #descendants = new Map<Hex, BlockHeader>();
   #anchorLoad?: Promise<void>;
   #lastUpdate: Promise<unknown> = Promise.resolve();
 
@@ -158,9 +162,14 @@ export class Verifier {
     minEpoch: bigint,
     fetchRange: (height: bigint) => Promise<Hex>,
   ) {
+    const firstDigest = hashHeader(header);
+    header = this.#descendants.get(firstDigest) ?? header;
     let digest = hashHeader(header);
     while (header.epoch < minEpoch && !this.#validators.handoverDigests.has(digest)) {
-      const { headers, proof } = decodeProof(HeaderRange, await fetchRange(header.height + 1n));
+      const range = await fetchRange(header.height + 1n);
+      // A forged range must not block the next call.
+      this.#descendants.delete(firstDigest);
+      const { headers, proof } = decodeProof(HeaderRange, range);
       requireProof(headers.length > 0, `the range after block ${header.height} is empty`);
       for (const child of headers) {
         requireProof(
@@ -168,10 +177,13 @@ export class Verifier {
           `block ${child.height} does not follow block ${header.height}`,
         );
         [header, digest] = [child, hashHeader(child)];
-        if (this.#validators.handoverDigests.has(digest)) return;
+        if (this.#validators.handoverDigests.has(digest)) break;
       }
       // It also limits a forged range to the heights of its epoch.
-      await this.#verifyFinality(header, proof);
+      if (!this.#validators.handoverDigests.has(digest)) await this.#verifyFinality(header, proof);
+      this.#descendants.set(firstDigest, header);
+      if (this.#descendants.size > MAX_DESCENDANT_COUNT)
+        this.#descendants.delete(this.#descendants.keys().next().value as Hex);
     }
   }
 

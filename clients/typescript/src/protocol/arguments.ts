@@ -34,7 +34,19 @@ export function checkOperation(operation: Operation) {
   }
 }
 
-export function checkDeposit({ amount, reference }: Deposit) {
+/** Refuses a `text` that looks like another key, such as one that ends with a carriage return. */
+export function checkIdempotencyKey(text: string) {
+  if (INVISIBLE_CHARACTER.test(text) || /\p{Surrogate}/u.test(text) || text !== text.trim())
+    throw new CodecError(
+      `idempotencyKey ${JSON.stringify(text)} has an invisible character, or starts or ends with` +
+        " whitespace",
+    );
+}
+
+export function checkDeposit(deposit: Deposit) {
+  const { amount, reference } = deposit;
+  if ("account" in deposit && "owner_key" in deposit)
+    throw new CodecError("a deposit has account or owner_key, not both");
   checkPositive("amount", amount);
   if (!reference) return;
   if (encode(string, reference).length - 4 > MAX_REFERENCE_BYTES)

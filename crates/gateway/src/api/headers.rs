@@ -124,9 +124,10 @@ async fn read_block_range(
     let (newest_height, started_at) =
         (state.index.get_height().0.max(height), std::time::Instant::now());
     let last_height = newest_height.min(height + MAX_HEADER_COUNT - 1);
-    let mut block_height = height;
+    let (mut block_height, mut archived_blocks) = (height, None);
     loop {
-        let finalized = state.read_block(BlockHeight(block_height)).await?;
+        let finalized =
+            state.read_next_block(BlockHeight(block_height), &mut archived_blocks).await?;
         if !add_block(&finalized.block)
             || block_height == last_height
             || started_at.elapsed() > MAX_READ_DURATION
