@@ -890,6 +890,25 @@ def test_subscription_waits_for_a_gateway_that_lacks_its_cursor(client, monkeypa
         assert subscription.receive_message(TIMEOUT_S).type == "fill"
 
 
+def test_subscription_starts_at_the_current_cursor_and_tries_each_gateway_that_may_retain_it(
+    gateway, genesis, monkeypatch
+):
+    gateway.routes["/stream/page"] = {"cursor": "current"}
+    cursors = []
+
+    def refuse_cursor(connection):
+        cursors.append(json.loads(connection.recv())["after"])
+        connection.send(json.dumps({"type": "error", "data": create_error("fill_pruned")}))
+
+    with (
+        run_mock_gateway(genesis) as other,
+        run_mock_stream(monkeypatch, refuse_cursor),
+        pytest.raises(bexley.GatewayError) as caught,
+    ):
+        Client([gateway.url, other.url], genesis, TIMEOUT_S).subscribe("fills:0")
+    assert (caught.value.code, cursors) == ("fill_pruned", ["current"] * 2)
+
+
 def test_large_snapshot_arrives_or_is_refused(client, monkeypatch):
     handler = create_stream_handler(lambda: [("subscribed", None), ("snapshot", "x" * (17 << 20))])
     with run_mock_stream(monkeypatch, handler):

@@ -2,7 +2,7 @@ import { getDefaultAnchorStorage } from "#platform";
 import { Chain, type ClientOptions } from "./chain.js";
 import { BexleyError, hasCode, requireProof } from "./errors.js";
 import type { CallOptions } from "./gateway/gateways.js";
-import { type Parser, list } from "./gateway/json.js";
+import { type Parser, list, string, struct } from "./gateway/json.js";
 import { Streams, checkTopic } from "./gateway/streams.js";
 import * as views from "./gateway/views.js";
 import { type OrderHistoryQuery, followHistory } from "./order-history.js";
@@ -14,6 +14,8 @@ import type { SigningKey } from "./protocol/signing.js";
 import { type SubmitOptions, relayRequest } from "./requests.js";
 import { Trader } from "./trader.js";
 import { submitTransaction, waitForMatchers } from "./transactions.js";
+
+const StreamPage = struct({ cursor: string });
 
 export interface PageQuery {
   after?: string | number;
@@ -198,12 +200,8 @@ export class Client {
   /** Without a cursor, a disconnection before the first message would leave a gap. The other topics
    * start with a snapshot. */
   async #findNewestCursor(topic: string, options: CallOptions) {
-    const [name, id] = topic.split(":");
-    if (name === "blocks" || name === "aggregated_trades")
-      return String((await this.getStatus(options)).indexed_height);
-    if (name !== "fills" && name !== "trades") return undefined;
-    const source = name === "fills" ? { account: Number(id) } : { market: Number(id) };
-    return (await this.listFills(source, { limit: 1 }, options)).fills.at(-1)?.id ?? "start";
+    if (!/^(blocks|aggregated_trades|trades|fills)\b/.test(topic)) return undefined;
+    return (await this.#read("stream/page", { topic }, StreamPage, options)).cursor;
   }
 
   #readLog<T>(path: string, query: object, parse: Parser<T>, options: CallOptions) {

@@ -5,6 +5,7 @@ import { test } from "node:test";
 
 import { Subscription } from "../dist/gateway/subscription.js";
 import { followHistory } from "../dist/order-history.js";
+import WebSocket from "ws";
 import { ClientCluster, startProxy } from "./support.js";
 
 const BID = { market: 0, side: "buy", price_ticks: 5n, quantity_lots: 1n };
@@ -99,6 +100,21 @@ test("refuses an invalid topic or cursor, and ends at an abort", async (context)
     assert.equal(type, "book_snapshot");
     controller.abort();
   }
+});
+
+test("starts at the current cursor, and asks the next gateway after fill_pruned", async (context) => {
+  const client = cluster.createClient();
+  const { send } = WebSocket.prototype;
+  const cursors = [];
+  context.mock.method(WebSocket.prototype, "send", function (text) {
+    const { topic, after } = JSON.parse(text);
+    if (topic !== "fills:9" || cursors.push(after) > 1) return send.call(this, text);
+    const data = { code: "fill_pruned", message: "" };
+    queueMicrotask(() => this.onmessage({ data: JSON.stringify({ topic, type: "error", data }) }));
+  });
+  (await client.subscribe("fills:9")).close();
+  assert.match(cursors[0], /^4294967295-0-\d+$/);
+  assert.deepEqual(cursors, [cursors[0], cursors[0]]);
 });
 
 test("a slow reader leaves its topic, and resumes from its cursor", async () => {

@@ -113,14 +113,6 @@ class Client(OrderLookupClient, LedgerClient):
 
     def _get_newest_cursor(self, topic: str) -> str | None:
         """Without a cursor, a disconnection before the first message would leave a gap."""
-        match topic.split(":"):
-            case ["blocks"] | ["aggregated_trades", _]:
-                return str(self.get_status().indexed_height)
-            case ["trades", market]:
-                page = self.get_json(f"/markets/{market}/trades", limit=1)
-            case ["fills", account]:
-                page = self.get_json(f"/accounts/{account}/fills", limit=1)
-            case _:
-                return None  # The other topics start with a snapshot.
-        fills = decode_json(views.FillPage, page).fills
-        return fills[-1].id if fills else "start"
+        if topic.split(":")[0] not in ("blocks", "aggregated_trades", "trades", "fills"):
+            return None  # The other topics start with a snapshot.
+        return decode_json(views.StreamPage, self.get_json("/stream/page", topic=topic)).cursor

@@ -96,13 +96,18 @@ class Subscription:
         self._connection = None
 
     def _connect(self, receive_deadline: float = math.inf) -> ClientConnection:
-        deadline = time.monotonic() + self._timeout_s
+        deadline, pruned_urls = time.monotonic() + self._timeout_s, set()
         while True:
             try:
                 return self._gateways.run_attempt(self._subscribe)
             except GatewayError as error:
                 self.close()
-                if error.code not in TEMPORARY_ERROR_CODES or time.monotonic() > deadline:
+                is_temporary = error.code in TEMPORARY_ERROR_CODES
+                if error.code == "fill_pruned":  # Another gateway may retain more.
+                    pruned_urls.add(self._url)
+                    is_temporary = len(pruned_urls) < self._gateways.gateway_count
+                    self._gateways.report_failure(self._url)
+                if not is_temporary or time.monotonic() > deadline:
                     raise
                 if time.monotonic() > receive_deadline:
                     raise TimeoutError(f"no connection within timeout_s: {error}") from error

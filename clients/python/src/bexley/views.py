@@ -325,10 +325,5 @@ class PaymentLookup:
 
 
 @dataclass(frozen=True)
-class FillReference:
-    id: str
-
-
-@dataclass(frozen=True)
-class FillPage:
-    fills: list[FillReference]
+class StreamPage:
+    cursor: str

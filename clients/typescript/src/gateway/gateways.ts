@@ -115,6 +115,10 @@ export class Gateways {
     if (!hasCode(error, ...FAILOVER_CODES)) return;
     // Another chain's gateway may take its address.
     if (error.code === "connection_failed") this.#checkedUrls.delete(url);
+    this.skipGateway(url);
+  }
+
+  skipGateway(url: string) {
     if (this.#urls[0] === url) this.#urls = [...this.#urls.slice(1), url];
   }
 

@@ -37,6 +37,8 @@ class Connection {
   lastError = new GatewayError({ code: "connection_failed", message: "no gateway has answered" });
   /** The topics whose messages belong to an ended subscription, until `unsubscribed` arrives. */
   readonly #endingTopics = new Set<string>();
+  /** The gateways that have answered a subscription's current cursor with `fill_pruned`. */
+  readonly #prunedUrls = new WeakMap<Subscription, Set<string>>();
   #socket?: WebSocket;
   #url = "";
   /** Aborts the current attempt to connect. */
@@ -146,6 +148,7 @@ class Connection {
       this.#handleError(subscription, new GatewayError(message.data));
     } else if (message.type === "subscribed") {
       subscription.isLive = true;
+      this.#prunedUrls.delete(subscription);
       subscription.onChange();
       if ([...this.subscriptions.values()].every(({ isLive }) => isLive)) this.#failureCount = 0;
     } else {
@@ -154,6 +157,15 @@ class Connection {
   }
 
   #handleError(subscription: Subscription, error: GatewayError) {
+    if (error.code === "fill_pruned") {
+      // Another gateway may retain more.
+      const urls = new Set(this.#prunedUrls.get(subscription)).add(this.#url);
+      if (urls.size < this.gateways.count) {
+        this.#prunedUrls.set(subscription, urls);
+        this.gateways.skipGateway(this.#url);
+        return this.#reconnect(error);
+      }
+    }
     if (!TEMPORARY_CODES.includes(error.code)) return subscription.end(error);
     [subscription.isLive, this.lastError] = [false, error];
     this.gateways.reportError(this.#url, error);

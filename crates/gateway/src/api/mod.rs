@@ -36,7 +36,7 @@ use axum::{
 use bexley_api::{ApiError, ApiResult, ClientMessage, FillId, ServerMessage, Uint64};
 use bexley_node::{AllowedOrigin, create_probe_router};
 use bexley_types::client_protocol::MAX_CLIENT_FRAME_BYTES;
-pub use fills::{START_CURSOR, resolve_fill_cursor};
+pub use fills::resolve_fill_cursor;
 pub use guard::get_submission_weight;
 pub use members::MemberProbes;
 pub use relay::SignedBytes;

@@ -17,7 +17,7 @@ use super::{
     orders::{OrderChange, encode_changes, encode_update},
 };
 use crate::{
-    api::{START_CURSOR, check_account, resolve_fill_cursor},
+    api::{check_account, resolve_fill_cursor},
     index::{FillRecord, FillScope, Index, IndexError, PageRange},
     limits::AddressLimits,
     order_history::HistoryReader,
@@ -31,6 +31,9 @@ const AGGREGATED_FILL_COUNT: usize = 2_000;
 const MAX_MERGED_ORDER_COUNT: usize = 50_000;
 /// Each costs a lookup in every table of the order history.
 const MAX_MERGED_REJECTION_COUNT: usize = 500;
+/// A fill ID of this generation is the cursor after the settlement block of its `fill_sequence`. A
+/// gateway of release 0.4.0 answers it with `unknown_cursor`, so a client tries the next one.
+const HEIGHT_CURSOR_GENERATION: BookGeneration = BookGeneration(u32::MAX);
 
 #[derive(Default)]
 pub struct ReplayPage {
@@ -202,6 +205,40 @@ fn read_stored_changes(
     Ok(Some(ReplayPage { start_position: after.0, items, next_cursor, ..ReplayPage::default() }))
 }
 
+/// Unlike the newest retained fill, or `start`, it means the same on every gateway and at any time.
+fn format_height_cursor(scope: FillScope, height: BlockHeight) -> String {
+    let market = if let FillScope::Market(market) = scope { market } else { MarketId(0) };
+    let (book_generation, fill_sequence) = (HEIGHT_CURSOR_GENERATION, height.0);
+    FillId(bexley_types::FillId { book_generation, market, fill_sequence }).to_string()
+}
+
+fn parse_height_cursor(cursor: &str) -> Option<BlockHeight> {
+    let FillId(id) = cursor.parse().ok()?;
+    (id.book_generation == HEIGHT_CURSOR_GENERATION).then_some(BlockHeight(id.fill_sequence))
+}
+
+/// Returns the last fill up to `height`, and that block's generation.
+async fn resolve_height_cursor(
+    state: &SharedState,
+    scope: FillScope,
+    height: BlockHeight,
+) -> ApiResult<(Option<FillRecord>, BookGeneration)> {
+    if height > state.index.get_staged_height() {
+        let message = format!("the cursor is of height {height}, which this gateway lacks");
+        return Err(ApiError::new(ErrorCode::UnknownCursor, message));
+    }
+    let read_cursor = move |index: &Index| {
+        let generation = index.find_block(height)?.unwrap_or_default().book_generation;
+        Ok((index.find_last_fill(scope, height)?, generation))
+    };
+    state.read_index(read_cursor).await
+}
+
+fn describe_pruned_height(height: BlockHeight) -> ApiError {
+    let message = format!("the fills after height {height} are older than fill_retention_hours");
+    ApiError::new(ErrorCode::FillPruned, message)
+}
+
 async fn replay_fills(
     state: &SharedState,
     topic: Topic,
@@ -209,22 +246,30 @@ async fn replay_fills(
     after: Option<&str>,
 ) -> ApiResult<ReplayPage> {
     let staged_height = state.index.get_staged_height();
-    let create_last_page = |last: Option<&FillRecord>| ReplayPage {
-        end_cursor: Some(last.map_or(START_CURSOR.into(), |record| FillId(record.id).to_string())),
-        min_complete_height: last
-            .map_or(staged_height, |it| it.get_final_height().max(staged_height)),
-        ..ReplayPage::default()
-    };
     let Some(after) = after else {
-        let read_newest = move |index: &Index| index.list_fills(scope, PageRange::Before(None), 1);
-        return Ok(create_last_page(state.read_index(read_newest).await?.items.last()));
+        let end_cursor = Some(format_height_cursor(scope, staged_height));
+        return Ok(ReplayPage {
+            end_cursor,
+            min_complete_height: staged_height,
+            ..create_current_page(state)?
+        });
     };
-    let cursor = resolve_fill_cursor(state, scope, after).await?;
+    let start_height = parse_height_cursor(after);
+    let (cursor, mut generation) = match start_height {
+        Some(height) => resolve_height_cursor(state, scope, height).await?,
+        None => {
+            let cursor = resolve_fill_cursor(state, scope, after).await?;
+            (cursor, cursor.map(|record| record.id.book_generation).unwrap_or_default())
+        }
+    };
     let range = PageRange::After(cursor);
     // It precedes the page's read, so the last page completes every earlier generation.
     let current_generation = state.index.get_book_generation();
     let page = state.read_index(move |index| index.list_fills(scope, range, PAGE_SIZE)).await?;
-    let mut generation = cursor.map(|record| record.id.book_generation).unwrap_or_default();
+    if let Some(height) = start_height.filter(|it| it.next() < state.index.get_first_fill_height())
+    {
+        return Err(describe_pruned_height(height));
+    }
     let mut start_generation = |next: BookGeneration| {
         let previous = std::mem::replace(&mut generation, next);
         (previous < next).then(|| encode_generation_start(topic, next))
@@ -237,11 +282,13 @@ async fn replay_fills(
     if page.next_cursor.is_none() {
         items.extend(start_generation(current_generation));
     }
+    let last_height = page.items.last().or(cursor.as_ref()).map(FillRecord::get_final_height);
     Ok(ReplayPage {
         start_position: cursor.map_or(0, |record| record.position),
         items,
         next_cursor: page.next_cursor.map(|id| FillId(id).to_string()),
-        ..create_last_page(page.items.last().or(cursor.as_ref()))
+        end_cursor: Some(page.items.last().map_or(after.into(), |it| FillId(it.id).to_string())),
+        min_complete_height: staged_height.max(last_height.max(start_height).unwrap_or_default()),
     })
 }
 
@@ -275,10 +322,7 @@ async fn replay_aggregated_trades(
     let after = BlockHeight(start_position);
     let read_page =
         move |index: &Index| index.list_market_blocks(market, after, AGGREGATED_FILL_COUNT);
-    let page = state.read_index(read_page).await?.ok_or_else(|| {
-        let message = format!("the fills after height {after} are older than fill_retention_hours");
-        ApiError::new(ErrorCode::FillPruned, message)
-    })?;
+    let page = state.read_index(read_page).await?.ok_or_else(|| describe_pruned_height(after))?;
     let items = page.items.iter().filter_map(|(height, it)| encode_aggregated_trades(*height, it));
     Ok(ReplayPage {
         start_position,

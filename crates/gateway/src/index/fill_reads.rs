@@ -113,6 +113,23 @@ impl Index {
         Ok(record.filter(|record| record.id == id))
     }
 
+    /// Returns the last retained fill of `scope`, which has no filter, in the blocks up to `height`.
+    pub fn find_last_fill(
+        &self,
+        scope: FillScope,
+        height: BlockHeight,
+    ) -> Result<Option<FillRecord>, IndexError> {
+        let state = self.get_state();
+        let is_selected = |it: &&FillRecord| scope.contains(it) && it.get_final_height() <= height;
+        if let Some(record) = state.iter_staged_fills().rfind(is_selected) {
+            return Ok(Some(*record));
+        }
+        let mut runs = self.scan_runs(&state, scope.split_filter().0, BlockHeight(0)..=height);
+        let Some((height, run)) = runs.next_back().transpose()? else { return Ok(None) };
+        let mut reader = self.create_reader(&state);
+        run.last().map(|(offset, _)| reader.read_record(height, *offset)).transpose()
+    }
+
     /// A cursor must be a final fill.
     pub fn list_fills(
         &self,

@@ -162,6 +162,34 @@ fn a_pruned_fill_is_an_error_and_start_is_the_oldest_retained_fill() {
 }
 
 #[test]
+fn the_current_cursor_of_a_fill_topic_neither_repeats_nor_skips_a_fill() {
+    for topic in ["fills:1", "trades:0"] {
+        let gateway = TestGateway::start_with(|_, settings| settings.fill_retention_hours = 1);
+        let path = format!("/v1/stream/page?topic={topic}");
+        let create_path = || {
+            gateway.settle_fills();
+            format!("{path}&after={}", gateway.get_json(&path)["cursor"].as_str().unwrap())
+        };
+        let list_ids = |path: &str| list_fields(&gateway.get_json(path)["messages"], "cursor");
+        let before_any_fill = create_path();
+        gateway.make_trades(1);
+        let after_first_fill = create_path();
+        gateway.make_trades(1);
+        gateway.settle_fills();
+        assert_eq!(list_ids(&before_any_fill), ["0-0-1", "0-0-2"]);
+        assert_eq!(list_ids(&after_first_fill), ["0-0-2"]);
+
+        gateway.skip_time(2 * 3_600 * SECOND_US);
+        let after_pruning = create_path();
+        gateway.make_trades(1);
+        gateway.settle_fills();
+        assert_eq!(gateway.call(&before_any_fill, None, 410)["code"], "fill_pruned");
+        assert_eq!(list_ids(&after_pruning), ["0-0-3"]);
+        assert_eq!(gateway.call(&format!("{after_pruning}0"), None, 400)["code"], "unknown_cursor");
+    }
+}
+
+#[test]
 fn a_final_receipt_whose_key_the_index_lacks_is_pruned_and_the_next_is_not_found() {
     let mut gateway = TestGateway::start_with(|_, settings| settings.fill_retention_hours = 1);
     gateway.make_trades(1);
