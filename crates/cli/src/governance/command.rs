@@ -126,8 +126,11 @@ async fn read_chain_time(client: &Client, ledger: &LedgerView) -> Timestamp {
 }
 
 async fn describe_nonce_use(client: &Client, proposal: &GovernanceProposal) -> Result<String> {
-    let TransactionRecord { height, transaction, outcome, .. } =
-        client.find_proposal(proposal.nonce).await?.context("no searched block has used it")?;
+    let Some(TransactionRecord { height, transaction, outcome, .. }) =
+        client.find_proposal(proposal.nonce).await?
+    else {
+        return Ok("`set-governors` skipped it, so this proposal is void".into());
+    };
     let is_equal = matches!(&transaction, Transaction::Governance { proposal: other, .. } if other == proposal);
     Ok(match outcome {
         Ok(_) if is_equal => format!("this proposal executed at height {height}"),

@@ -28,3 +28,16 @@ fn a_pause_fails_unless_the_matchers_confirm_it_or_their_lease_ends() {
     let arguments = "governance pause --key guardian.key --all-markets --duration-s 600";
     test.assert_call_failure(arguments, "the matchers have not confirmed it");
 }
+
+#[test]
+fn a_change_of_the_governors_voids_a_proposal_whose_signers_remain() {
+    let test = TestCluster::start("");
+    let queued = sign_proposal(&test, "queued", "delist-market --market 1 --nonce 1");
+    let [first, second] = [0, 1]
+        .map(|index| test.run_text(&format!("key show --key net/keys/governance-{index}.key")));
+    let keys = format!("{first} {second} {}", test.create_key("third.key"));
+    pass_proposal(&test, "change", &format!("set-governors --keys {keys} --threshold 2"));
+    test.assert_call_failure(&queued, "this proposal is void");
+    pass_proposal(&test, "later", "delist-market --market 1");
+    test.call("audit");
+}

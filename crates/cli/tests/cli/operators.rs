@@ -237,12 +237,13 @@ fn replaces_the_issuer_an_owner_the_fee_account_and_the_governors() {
         network.sign_proposal(8, &format!("set-governors --keys {governor} --threshold 1"));
     let expected = format!("this proposal executed at height {}", network.call(&submit)["height"]);
     assert_failure(&submit, &expected);
+    let nonce = network.call("ledger")["next_governance_nonce"].as_u64().unwrap();
     assert_failure(
-        &network.sign_proposal(9, "set-fee-account --account 0"),
+        &network.sign_proposal(nonce, "set-fee-account --account 0"),
         "not a governance key",
     );
-    network.call("governance sign p9 --key g3.key --output p9.g3");
-    network.call("governance submit p9 --approvals p9.g3");
+    network.call(&format!("governance sign p{nonce} --key g3.key --output approval"));
+    network.call(&format!("governance submit p{nonce} --approvals approval"));
     let ledger = network.call("ledger");
     assert_eq!(
         (&ledger["governance"]["keys"], &ledger["delisted_markets"]),

@@ -80,6 +80,11 @@ impl Executor<'_> {
                     .iter()
                     .try_for_each(|key| self.check_public_key("governor", key))?;
                 self.get_settings_mut().governance = Some(governance.clone());
+                // No approval names the governors, so only a nonce that nobody could know voids it.
+                if version.get_config().voids_queued_proposals {
+                    let nonce = &mut self.globals.next_governance_nonce;
+                    *nonce = self.globals.timestamp.0.max(*nonce);
+                }
             }
             GovernanceOperation::SetIssuer { asset, issuer_key: Some(issuer_key) } => {
                 self.check_public_key("issuer_key", &issuer_key)?;

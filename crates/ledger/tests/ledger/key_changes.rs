@@ -203,3 +203,25 @@ fn rules_version_1_has_no_owner_key_change() {
     let change = create_key_change(&chain, BUYER, &*create_signer(&chain, 0));
     assert!(chain.commit_block(0, &[chain.create_command(BUYER, change)], &[]).is_err());
 }
+
+#[test]
+fn a_change_of_the_governors_voids_queued_proposals_from_version_5() {
+    for version in [RulesVersion::V4, RulesVersion::V5] {
+        let mut chain = create_chain_with_rules(version);
+        let view = chain.ledger.get_view();
+        let change = chain.create_proposal(SetGovernors(view.governance));
+        let operation = SetFeeAccount { account: BUYER };
+        let queued = bexley_types::GovernanceProposal::new(
+            view.next_governance_nonce + 1,
+            operation.clone(),
+        );
+        let transactions = [change, chain.genesis.sign_proposal(queued)];
+        let block = chain.commit_block(1_000, &transactions, &[]).unwrap().block;
+        let expected = match version {
+            RulesVersion::V4 => APPLIED,
+            _ => Err(SequenceUsed { expected: block.get_header().timestamp.0 }),
+        };
+        assert_eq!(block.get_transactions()[1].outcome, expected);
+        assert_eq!(run_proposal(&mut chain, operation), APPLIED);
+    }
+}
