@@ -369,6 +369,9 @@ def test_cancels_work_while_the_start_waits_for_a_gateway(cluster, adapter):
     adapter.extra_arguments = "--cancel-after-s 0"
     adapter.restart()
     orders = [adapter.exchange.create_order(adapter.symbol, "limit", "buy", 1, 10) for _ in "ab"]
+    legs = "aboveType=LIMIT_MAKER&abovePrice=12&belowType=STOP_LOSS_LIMIT&belowStopPrice=8"
+    query = f"side=SELL&quantity=1&listClientOrderId=a&{legs}&belowPrice=8&belowTimeInForce=GTC"
+    assert adapter.call_signed("POST", "orderList/oco", query).ok
     adapter.kill()
     cluster.run_command(f"cluster stop {ALL_VALIDATORS}")
     with run_proxy(cluster.gateway_url, refuse_reads) as adapter.gateway_url:
@@ -378,6 +381,8 @@ def test_cancels_work_while_the_start_waits_for_a_gateway(cluster, adapter):
         with pytest.raises(ccxt.OperationFailed, match="-1001"):
             exchange.create_order(adapter.symbol, "limit", "buy", 1, 10)
         assert adapter.call_signed("DELETE", "order", "orderId=1").json()["code"] == -1001
+        assert adapter.call_signed("DELETE", "orderList", "orderListId=1").json()["code"] == -1001
+        assert adapter.call_signed("DELETE", "orderList", "listClientOrderId=a").ok
         exchange.cancel_order(orders[0]["id"], adapter.symbol)
         wait_until(lambda: count_orders() == 1)
         exchange.cancel_all_orders(adapter.symbol)

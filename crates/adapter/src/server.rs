@@ -140,7 +140,7 @@ async fn check_route_available(
     request: Request,
 ) -> ApiResult<Request> {
     match (request.method().as_str(), request.uri().path()) {
-        ("DELETE", "/api/v3/order" | "/api/v3/openOrders")
+        ("DELETE", "/api/v3/order" | "/api/v3/openOrders" | "/api/v3/orderList")
         | ("GET", "/api/v3/time" | "/api/v3/exchangeInfo" | SOCKET_API_PATH) => Ok(request),
         _ => Ok(state.manager.check_started().map(|()| request)?),
     }

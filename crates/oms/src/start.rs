@@ -9,7 +9,7 @@ use bexley_types::AccountId;
 use tokio::sync::watch;
 
 use crate::{
-    cancel_switch::{CancelSwitch, end_symbol_countdowns, maintain_switch},
+    cancel_switch::{CancelSwitch, end_symbol_countdowns, maintain_stop_switch, maintain_switch},
     catalog::Catalog,
     error::StartError,
     gateway::GatewayClient,
@@ -132,6 +132,7 @@ impl OrderManager {
         tokio::spawn(sync_repeatedly(self.orders.clone()));
         tokio::spawn(maintain_lock(self.clone(), owner));
         tokio::spawn(maintain_switch(self.clone()));
+        tokio::spawn(maintain_stop_switch(self.clone()));
         tokio::spawn(end_symbol_countdowns(self.clone()));
         tokio::spawn(prune_repeatedly(self.orders.clone(), options.max_closed_order_count));
         tokio::spawn(follow_catalog(self.clone()));

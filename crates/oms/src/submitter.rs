@@ -24,8 +24,8 @@ pub struct Envelope {
     pub has_session: bool,
     /// It applies only with `has_session`.
     pub requires_switch: bool,
-    /// Selects the session of the stops and the order lists, which has no switch. It applies only
-    /// with `has_session`.
+    /// Selects the session of the stops and the order lists, which only a countdown arms. It applies
+    /// only with `has_session`.
     pub outlives_switch: bool,
 }
 

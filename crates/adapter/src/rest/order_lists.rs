@@ -115,6 +115,9 @@ pub async fn cancel_list(
     slot.wait_briefly_for_predecessors().await;
     let records = find_members(&state, listings.clone(), &selector)?;
     let open_record = records.iter().find(|record| record.is_open() && !record.is_off_book());
+    if open_record.is_none() {
+        state.manager.check_started()?;
+    }
     let order_id = Some(open_record.ok_or_else(ApiError::for_unknown_order)?.key.1);
     let selector = OrderSelector { listings, order_id, name: None };
     let request = CancelRequest { selector, name, requires_fill: false, requires_no_fill: false };

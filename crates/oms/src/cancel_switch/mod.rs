@@ -8,6 +8,7 @@
 
 mod schedule;
 mod state;
+mod stops;
 mod symbols;
 #[cfg(test)]
 mod tests;
@@ -19,7 +20,9 @@ use bexley_types::{Action, ActionError, ClientOrderId, MAX_ACTIONS_PER_REQUEST, 
 use futures_util::future::try_join_all;
 use schedule::{Observation, Renewal, RenewalInput, Schedule, Target, compute_renewal_interval_us};
 pub use state::CancelSwitch;
-use state::SCHEDULE_KEY;
+use state::{COUNTDOWN_DURATIONS_KEY, SCHEDULE_KEY};
+use stops::update_stop_switch;
+pub use stops::{maintain_stop_switch, wait_for_ended_countdowns};
 use symbols::update_ending_countdowns;
 pub use symbols::{QuotePermit, acquire_quote_permit, end_symbol_countdowns};
 use tokio::time::{sleep, timeout};
@@ -170,14 +173,41 @@ fn renew_switch(manager: &SharedManager) -> bool {
     let mut schedule = manager.switch.schedule.lock();
     let input = read_renewal_input(manager);
     let renewal = schedule.plan_renewal(&input);
+    submit_renewal(manager, &mut schedule, input.target, renewal);
+    renewal != Renewal::Blocked
+}
+
+fn submit_renewal(
+    manager: &SharedManager,
+    schedule: &mut Schedule,
+    target: Target,
+    renewal: Renewal,
+) {
     if let Renewal::Submit { trigger_us } = renewal {
         let expires_at_us = manager.compute_expiry_us(u64::MAX);
-        let outcome =
-            submit_trigger(manager, &mut schedule, input.target, trigger_us, expires_at_us);
+        let outcome = submit_trigger(manager, schedule, target, trigger_us, expires_at_us);
         let sender = manager.switch.renewal_outcome.clone();
         tokio::spawn(async move { sender.send_replace(outcome.await) });
     }
-    renewal != Renewal::Blocked
+}
+
+/// For a stop or a list that is stored and about to be submitted. The caller keeps the permit until it
+/// has queued that request.
+pub async fn prepare_stop(
+    manager: &OrderManager,
+    market: u16,
+    expires_at_us: u64,
+) -> OrderResult<QuotePermit<'_>> {
+    // The order is not sent, so an ambiguous error would misreport it.
+    update_stop_switch(manager, expires_at_us).await.map_err(|error| {
+        match error.is_ambiguous() {
+            true => {
+                OrderError::Busy("The countdown has no ack, and the order was not sent.".into())
+            }
+            false => error,
+        }
+    })?;
+    acquire_quote_permit(manager, market).await
 }
 
 /// Returns once the matchers hold the countdown `name`, which ends at `end_us`. `None` removes it.
@@ -189,7 +219,14 @@ pub async fn set_countdown(
 ) -> OrderResult<()> {
     let mut durations_us = manager.switch.countdown_durations_us.lock().await;
     let duration_us = end_us.map(|end_us| end_us.saturating_sub(manager.client.get_log_time().0));
-    durations_us.extend(duration_us.map(|duration_us| (name.clone(), duration_us)));
+    // Until the outcome is known, either countdown may be in force, and the shorter one limits the lead.
+    let previous_us = durations_us.get(&name).copied();
+    let mut store_duration = |duration_us: Option<u64>| {
+        durations_us.remove(&name);
+        durations_us.extend(duration_us.map(|duration_us| (name.clone(), duration_us)));
+        manager.orders.set_metadata(COUNTDOWN_DURATIONS_KEY, &*durations_us);
+    };
+    store_duration(previous_us.into_iter().chain(duration_us).min());
     let (previous, outcome) = {
         let mut schedule = manager.switch.schedule.lock();
         let input = read_renewal_input(&manager);
@@ -208,10 +245,16 @@ pub async fn set_countdown(
         manager.orders.set_metadata(SCHEDULE_KEY, &*schedule);
     }
     if result.is_ok() {
+        store_duration(duration_us);
         update_ending_countdowns(&manager, |it| it.retain(|_, (symbol, _)| *symbol != name)).await;
     }
-    manager.orders.sync_to_disk().await;
-    result
+    let update_stops = async {
+        result?;
+        // The countdown is in force for the other orders, and `maintain_stop_switch` repeats this.
+        (update_stop_switch(&manager, manager.compute_expiry_us(u64::MAX)).await)
+            .map_err(|error| OrderError::OutcomeUnknown(error.to_string()))
+    };
+    tokio::join!(update_stops, manager.orders.sync_to_disk()).0
 }
 
 /// Stores `schedule`, and queues the request now.
@@ -270,22 +313,27 @@ async fn cancel_quotes(
             .await?;
         return Ok(());
     }
-    cancel_own_quotes(manager, envelope, |_| true).await
+    cancel_own_orders(manager, envelope, OrderRecord::is_own_quote).await
 }
 
-async fn cancel_own_quotes(
+/// Each cancel is in its order's session, so that it also supersedes an order in transit.
+async fn cancel_own_orders(
     manager: &OrderManager,
     envelope: Envelope,
-    is_market_selected: impl Fn(u16) -> bool,
+    is_selected: impl Fn(&OrderRecord) -> bool,
 ) -> OrderResult<()> {
-    let records = manager.orders.list_open_records()?.into_iter().filter(OrderRecord::is_own_quote);
-    let records = records.filter(|record| is_market_selected(record.key.0));
-    let actions = Vec::from_iter(records.map(|record| Action::Cancel {
-        client_order_id: ClientOrderId(record.native_id),
-        market: MarketId(record.key.0),
-    }));
-    let requests = actions.chunks(MAX_ACTIONS_PER_REQUEST);
-    try_join_all(requests.map(|it| manager.submitter.submit_actions(it.to_vec(), envelope)))
-        .await?;
+    let (records, mut outcomes) = (manager.orders.list_open_records()?, Vec::new());
+    for outlives_switch in [false, true] {
+        let records =
+            records.iter().filter(|it| is_selected(it) && it.is_own_stop() == outlives_switch);
+        let actions = Vec::from_iter(records.map(|record| Action::Cancel {
+            client_order_id: ClientOrderId(record.native_id),
+            market: MarketId(record.key.0),
+        }));
+        let envelope = Envelope { outlives_switch, ..envelope };
+        let requests = actions.chunks(MAX_ACTIONS_PER_REQUEST);
+        outcomes.extend(requests.map(|it| manager.submitter.submit_actions(it.to_vec(), envelope)));
+    }
+    try_join_all(outcomes).await?;
     Ok(())
 }

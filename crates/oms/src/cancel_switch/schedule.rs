@@ -1,6 +1,6 @@
 //! The cancel schedule that the matchers should hold. It does no I/O, and its times are log times.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bexley_types::{Action, BookGeneration, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -22,6 +22,9 @@ pub struct Schedule {
     /// The ends of the other confirmed countdowns.
     #[serde(default)]
     named_deadlines_us: BTreeMap<String, u64>,
+    /// The countdowns that have ended, until their stops are cancelled.
+    #[serde(default)]
+    pub ended_names: BTreeSet<String>,
     /// Whether the account's schedule is known not to be the adapter's. Earlier releases had no other.
     #[serde(default)]
     has_released_account: bool,
@@ -117,6 +120,14 @@ impl Schedule {
         named.chain(self.client_deadline_us.map(|end_us| ("", end_us)))
     }
 
+    pub fn list_countdowns_by_end(&self) -> BTreeSet<(u64, String)> {
+        self.iter_countdowns().map(|(name, end_us)| (end_us, name.to_owned())).collect()
+    }
+
+    pub fn has_stops_to_cancel(&self, now_us: u64) -> bool {
+        self.has_countdown_ended(now_us) || !self.ended_names.is_empty()
+    }
+
     pub fn get_countdown_end_us(&self) -> Option<u64> {
         self.iter_countdowns().map(|(_, end_us)| end_us).min()
     }
@@ -181,6 +192,16 @@ impl Schedule {
         }
         self.set_adapter_deadline(input);
         Renewal::Submit { trigger_us: self.get_trigger_us() }
+    }
+
+    /// Replaces a blocked renewal after `remove_countdowns`. It keeps the adapter's deadline, so it
+    /// needs no gateway.
+    pub fn plan_postponement(&self, now_us: u64) -> Renewal {
+        let trigger_us = self.get_trigger_us();
+        match self.pending_countdown.is_none() && trigger_us.is_none_or(|it| it > now_us) {
+            true => Renewal::Submit { trigger_us },
+            false => Renewal::Blocked,
+        }
     }
 
     fn set_adapter_deadline(&mut self, input: &RenewalInput) {
@@ -296,7 +317,10 @@ impl Schedule {
             }
             self.pending_countdown = None;
         }
-        let has_fired = self.get_countdown_end_us().is_some_and(|end_us| end_us < time_us);
+        let ended = self.iter_countdowns().filter(|(_, end_us)| *end_us < time_us);
+        let ended_names = Vec::from_iter(ended.map(|(name, _)| name.to_owned()));
+        let has_fired = !ended_names.is_empty();
+        self.ended_names.extend(ended_names);
         self.client_deadline_us.take_if(|end_us| *end_us < time_us);
         self.named_deadlines_us.retain(|_, end_us| *end_us >= time_us);
         // Another client may have removed or postponed it. An earlier time of its own stays.

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use super::{schedule::Schedule, symbols::EndingCountdowns};
+use super::{schedule::Schedule, stops::StopSwitch, symbols::EndingCountdowns};
 use crate::{
     error::OrderResult,
     orders::{OrderStore, StoreResult},
@@ -14,11 +14,16 @@ use crate::{
 
 pub(super) const SCHEDULE_KEY: &str = "cancel_schedule";
 pub(super) const ENDING_COUNTDOWNS_KEY: &str = "ending_countdowns";
+pub(super) const COUNTDOWN_DURATIONS_KEY: &str = "countdown_durations";
+/// Whether the matchers may hold a switch for the stops' session.
+pub(super) const STOP_SWITCH_KEY: &str = "has_stop_switch";
 
 pub struct CancelSwitch {
     pub(super) timeout: Option<Duration>,
     /// Its holder submits, so that the matchers get the changes in order.
     pub(super) schedule: Mutex<Schedule>,
+    /// Its holder submits, and waits for the outcome.
+    pub(super) stop_switch: tokio::sync::Mutex<StopSwitch>,
     /// The outcome of the last renewal, for the order that waits for it.
     pub(super) renewal_outcome: watch::Sender<OrderResult<()>>,
     /// By name, as last requested. It is held for the whole of each change to a countdown.
@@ -33,11 +38,17 @@ impl CancelSwitch {
     pub fn load(orders: &OrderStore, timeout: Option<Duration>) -> StoreResult<Self> {
         let stored: Option<Schedule> = orders.find_metadata(SCHEDULE_KEY)?;
         let ending: Option<EndingCountdowns> = orders.find_metadata(ENDING_COUNTDOWNS_KEY)?;
+        let durations_us: Option<BTreeMap<_, _>> = orders.find_metadata(COUNTDOWN_DURATIONS_KEY)?;
+        let stop_switch = match orders.find_metadata(STOP_SWITCH_KEY)? {
+            Some(true) => StopSwitch::Unknown,
+            _ => StopSwitch::Unset,
+        };
         Ok(Self {
             timeout,
             schedule: Schedule::restore(stored).into(),
             renewal_outcome: watch::Sender::new(Ok(())),
-            countdown_durations_us: Default::default(),
+            stop_switch: stop_switch.into(),
+            countdown_durations_us: durations_us.unwrap_or_default().into(),
             ending_countdowns: ending.unwrap_or_default().into(),
             last_answer_us: get_time_us().into(),
         })

@@ -10,11 +10,13 @@ use bexley_types::SECOND_US;
 use tokio::{sync::RwLockReadGuard, time::sleep};
 
 use super::{
-    MIN_POLL_INTERVAL, SCHEDULE_KEY, cancel_own_quotes, renew_switch, state::ENDING_COUNTDOWNS_KEY,
+    MIN_POLL_INTERVAL, SCHEDULE_KEY, cancel_own_orders, read_target, renew_switch,
+    state::ENDING_COUNTDOWNS_KEY, submit_renewal,
 };
 use crate::{
     error::{OrderError, OrderResult},
     manager::{OrderManager, SharedManager},
+    orders::OrderRecord,
 };
 
 /// It has to cover two round trips to the matchers.
@@ -74,18 +76,28 @@ async fn end_due_countdowns(manager: &SharedManager) -> OrderResult<()> {
         }
     }
     let markets = BTreeSet::from_iter(ending.keys().copied());
-    // Without an order to spare, the switch does the same at the exact time.
-    if symbols.is_empty() || !manager.orders.has_own_quotes_outside(&markets) {
+    // Without an order to spare, the switches do the same at the exact time.
+    let has_order_to_spare = || {
+        manager.orders.has_own_quotes_outside(&markets)
+            || !manager.orders.list_stop_markets().is_subset(&markets)
+    };
+    if symbols.is_empty() || !has_order_to_spare() {
         return Ok(());
     }
     update_ending_countdowns(manager, |countdowns| countdowns.extend(ending)).await;
     let envelope = manager.submitter.create_envelope(now_us + MAX_LEAD_US);
-    cancel_own_quotes(manager, envelope, |market| markets.contains(&market)).await?;
+    let is_selected =
+        |it: &OrderRecord| (it.is_own_quote() || it.is_own_stop()) && markets.contains(&it.key.0);
+    cancel_own_orders(manager, envelope, is_selected).await?;
     {
         let mut schedule = manager.switch.schedule.lock();
         schedule.remove_countdowns(&symbols);
         manager.orders.set_metadata(SCHEDULE_KEY, &*schedule);
     }
-    renew_switch(manager);
+    if !renew_switch(manager) {
+        let mut schedule = manager.switch.schedule.lock();
+        let renewal = schedule.plan_postponement(manager.client.get_log_time().0);
+        submit_renewal(manager, &mut schedule, read_target(manager), renewal);
+    }
     Ok(())
 }

@@ -310,6 +310,14 @@ impl OrderRecord {
         is_own && self.is_open() && !self.is_off_book() && !self.is_immediate()
     }
 
+    /// Returns whether it is a stop or in a list, and the adapter's countdown must cancel it.
+    pub fn is_own_stop(&self) -> bool {
+        (self.is_own || self.is_recovered)
+            && (self.has_stop_price() || self.order_list.is_some())
+            && self.is_open()
+            && !self.is_off_book()
+    }
+
     /// Returns the only generation in which it can rest or match.
     pub fn get_generation(&self) -> BookGeneration {
         match self.book_state {

@@ -97,6 +97,7 @@ struct Summary {
     recovery_end: Option<LogTime>,
     /// With `has_session` first.
     own_quote_keys: BTreeSet<(bool, OrderKey)>,
+    own_stop_keys: BTreeSet<OrderKey>,
     /// The records created since the start.
     created_count: usize,
     /// Those of them that `create_native_record` made, and how many of these a sync has covered.
@@ -144,6 +145,9 @@ impl OrderStore {
             let record = database.find_record(key)?;
             pending_names.extend(record.iter().flat_map(iter_name_entries));
             summary.own_quote_keys.extend(record.as_ref().and_then(find_quote_key));
+            summary
+                .own_stop_keys
+                .extend(record.as_ref().filter(|it| it.is_own_stop()).map(|_| key));
             summary.open_ids.extend(record.map(|record| (record.get_native_key(), key.1)));
         }
         Ok(Self {
@@ -186,6 +190,14 @@ impl OrderStore {
 
     pub fn has_own_quotes_outside(&self, markets: &BTreeSet<u16>) -> bool {
         self.summary.lock().own_quote_keys.iter().any(|(_, (market, _))| !markets.contains(market))
+    }
+
+    pub fn list_stop_markets(&self) -> BTreeSet<u16> {
+        let summary = self.summary.lock();
+        let find_next = |(market, _): &&OrderKey| {
+            summary.own_stop_keys.range((market.checked_add(1)?, 0)..).next()
+        };
+        std::iter::successors(summary.own_stop_keys.first(), find_next).map(|key| key.0).collect()
     }
 
     pub fn has_quotes_without_session(&self) -> bool {
@@ -543,6 +555,8 @@ impl OrderStore {
         };
         previous.and_then(find_quote_key).inspect(|key| _ = summary.own_quote_keys.remove(key));
         summary.own_quote_keys.extend(find_quote_key(record));
+        summary.own_stop_keys.remove(&record.key);
+        summary.own_stop_keys.extend(record.is_own_stop().then_some(record.key));
         summary.created_count += usize::from(previous.is_none());
         // Dropping the sender wakes its receivers.
         summary.watchers.remove(&record.key);

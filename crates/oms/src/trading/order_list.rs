@@ -7,6 +7,7 @@ use super::{
     place::{record_failure, record_result, select_result},
 };
 use crate::{
+    cancel_switch::prepare_stop,
     error::{OrderError, OrderResult},
     manager::{OrderManager, SharedManager},
     orders::{ListMembership, OrderKey, OrderRecord},
@@ -43,6 +44,9 @@ impl OrderListRequest {
         manager.orders.update_record(first.key, |it| it.order_list = second.order_list.clone())?;
         manager.orders.sync_to_disk().await;
         slot.wait_for_predecessors().await;
+        let permit = prepare_stop(manager, first.key.0, expires_at_us).await.map_err(|error| {
+            record_failure(manager, first.key, record_failure(manager, second.key, error))
+        })?;
 
         let (client_order_id, market) = (ClientOrderId(first.key.1), MarketId(first.key.0));
         let actions = vec![
@@ -51,7 +55,7 @@ impl OrderListRequest {
         ];
         let guard = manager.unanswered_orders.read().await;
         let outcome = manager.submitter.submit_actions(actions, envelope);
-        drop(slot);
+        drop((slot, permit));
         let ack = outcome.await;
         drop(guard);
         let first_result = record_result(manager, &first, select_result(&ack, 0));

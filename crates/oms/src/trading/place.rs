@@ -11,7 +11,9 @@ use tokio::time::timeout;
 
 use super::market_order::{find_band_edge, has_quote_limit, is_within_cap, resolve_market_order};
 use crate::{
-    cancel_switch::{QuotePermit, acquire_quote_permit, wait_for_switch},
+    cancel_switch::{
+        QuotePermit, acquire_quote_permit, prepare_stop, wait_for_ended_countdowns, wait_for_switch,
+    },
     catalog::Listing,
     error::{OrderError, OrderResult},
     manager::{OrderManager, SharedManager},
@@ -99,11 +101,14 @@ impl OrderRequest {
                 envelope.expires_at_us = trigger_us;
                 manager.orders.update_record(key, |it| it.lookup_time_us = Some(trigger_us))?;
             }
+        } else if record.is_own_stop() {
+            let prepared = prepare_stop(manager, key.0, expires_at_us).await;
+            permit = Some(prepared.map_err(|error| record_failure(manager, key, error))?);
         }
         Ok((record, envelope, permit))
     }
 
-    /// A stop or an order of a list must outlive the adapter, so it is in the session without a switch.
+    /// A stop or an order of a list must outlive the adapter, so it is in a session that only a countdown arms.
     pub(super) async fn store_order(
         &self,
         manager: &SharedManager,
@@ -130,6 +135,9 @@ impl OrderRequest {
         }
         let mut envelope = manager.submitter.create_envelope(expires_at_us);
         envelope.outlives_switch = terms.stop_price_ticks.is_some() || list.is_some();
+        if envelope.outlives_switch {
+            wait_for_ended_countdowns(manager, expires_at_us).await?;
+        }
         let placement = Placement {
             market: self.listing.id,
             terms,
