@@ -208,11 +208,14 @@ test("derives the idempotency keys and a destination's commitments", () => {
 
 test("a session's floor stays at its oldest pending order, also after the clock steps back", () => {
   const session = new Session();
-  const start = (now, hasOrder) => session.startRequest(now, hasOrder, false);
+  const start = (now, hasOrder) => {
+    const position = session.reservePosition(hasOrder);
+    return { position, ...session.createHeader(position, now, false) };
+  };
   const getOffsets = ({ sequence, floor }) => [sequence - NOW, floor - NOW];
   const [first, cancel, second] = [start(NOW, true), start(NOW, false), start(NOW - 5n, true)];
   assert.deepEqual([first, cancel, second].flatMap(getOffsets), [0n, 0n, 1n, 0n, 2n, 0n]);
-  session.finishRequest(first);
+  session.finishRequest(first.position);
   assert.deepEqual(getOffsets(start(NOW + 9n, false)), [9n, 2n]);
   assert.deepEqual(getOffsets(start(NOW - 70_000_000n, true)), [-70_000_000n, -70_000_000n]);
 });
