@@ -29,6 +29,8 @@ A transaction uses *slots*: a nonce or `deposit_sequence`, an idempotency key, o
 
 ## Lookups
 
+[A later model](payment-outcome-model.md) replaced this rule.
+
 Two wrong answers pull against each other, because a keyless call cannot say whether it is a retry. If a lookup ends the pending entry, "unknown, find, retry" pays twice.
 If it never does, "unknown, find, and an equal payment next week" reports success and pays nothing, although release 0.3.3 documents that sequence.
 

@@ -375,6 +375,35 @@ def test_unfunded_repetitions_use_no_further_keys(trader):
     assert verified.transaction.command.idempotency_key == derive_key("a", 2)
 
 
+def test_refused_repetition_that_outlives_its_key_is_not_reported_as_executed(client, trader):
+    first = trader.execute_operation(TRANSFER, idempotency_key="a").transaction
+    late = replace(first, command=replace(first.command, expires_at=first.command.retain_until + 1))
+
+    def refuse_transaction(path, body, call):
+        if body:
+            raise GatewayError("transaction_failed", "the signer is frozen", "unauthorized")
+        return call(path, body)
+
+    client.intercept = refuse_transaction
+    with pytest.raises(TransactionOutcomeUnknownError):
+        client.submit_transaction(late)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="both sign the same bytes")
+def test_one_of_two_simultaneous_equal_deposits_is_ambiguous(cluster, client, trader):
+    sequence = client.list_assets()[0].next_deposit_sequence
+    deposit = bexley.Deposit(0, sequence, trader._key.public_key, 5)
+
+    def deposit_first(path, body, call):
+        client.intercept = None
+        cluster.create_client().submit_deposit(cluster.issuer_key, deposit)
+        return call(path, body)
+
+    client.intercept = deposit_first
+    with pytest.raises(bexley.AmbiguousPaymentError):
+        client.submit_deposit(cluster.issuer_key, deposit)
+
+
 def test_keyed_lock_with_a_longer_duration_fails_every_time(client, trader):
     lock = bexley.Lock(0, 100, client.get_ledger_time() + bexley.DAY_US)
     trader.execute_operation(lock, idempotency_key="a")

@@ -258,6 +258,12 @@ class LedgerClient(BaseClient):
             raise TransactionOutcomeUnknownError(digest, refusal or error) from error
         if verified.validator_epoch < known_epoch:
             self._confirm_retired_block(digest, verified, known_epoch)
+        match transaction, verified.transaction:
+            # No block has extended the key's record, so these bytes can execute after its end.
+            case SignedKeyedCommand(own), SignedKeyedCommand(first) if (
+                refusal and own.expires_at > first.retain_until
+            ):
+                raise TransactionOutcomeUnknownError(digest, refusal)
         match get_terms(transaction), verified.failure_reason:
             case KeyedOwnerOperation(_, RevokeTradingKey() | SetOwnerKey()), None:
                 self._wait_for_revocation(verified)
