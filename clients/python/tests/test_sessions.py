@@ -338,6 +338,27 @@ def test_cancel_commands_remove_an_order_with_a_higher_sequence(tmp_path, rules_
                 trader.submit_action(bexley.Cancel(1, 0))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="all keys share the schedule")
+def test_trading_key_cannot_remove_the_owners_scheduled_cancel(cluster, market):
+    (client, owner), key = create_trader(cluster, market), SigningKey.generate()
+    owner.execute_operation(bexley.TradingKey(key.public_key))
+    client.wait_for_matchers()
+    owner.submit_action(bexley.ScheduleCancelAll(client.get_log_time() + bexley.DAY_US))
+    Trader(client, market, key).submit_actions([bexley.ScheduleCancelAll(None)])
+    assert client.get_account(market).cancel_all_time_us
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="both clocks are within 2 s")
+def test_restart_after_a_small_clock_step_signs_above_the_earlier_process(gateway, monkeypatch):
+    key, now, sequences = SigningKey.generate(), bexley.UnixTime.now(), []
+    for local_time in [now + 1_500_000, now]:
+        monkeypatch.setattr(bexley.UnixTime, "now", lambda time=local_time: time)
+        gateway.status = dict.fromkeys(["server_time_us", "log_time_us"], str(now))
+        trader = Trader(Client(gateway.url, gateway.client._genesis, session_id=77), 0, key)
+        sequences.append(submit_cancel(gateway, trader).get_session().sequence)
+    assert sequences[0] < sequences[1]
+
+
 @pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
 def test_forked_process_has_its_own_session(gateway):
     session, context = gateway.client.session, multiprocessing.get_context("fork")
