@@ -96,6 +96,8 @@ def test_crash_with_a_breaker_and_a_killed_matcher(cluster, tmp_path):
     assert client.list_markets()[MARKET].status == "auction"
     assert "50 lots would trade at 700" in cluster.run_command(f"market auction --market {MARKET}")
 
+    # An auction of 1 ms moves no reference price, and the default drift would take a minute.
+    cluster.execute_proposal(f"set-market-limits --market {MARKET} --drift-ppm-per-second 200000")
     cluster.execute_proposal(f"{RULES} 1")
     wait_until(lambda: client.get_order(USER, stop_id).order.status == "filled")
     records = {it.client_order_id: it for it in client.get_order_history(USER).orders}

@@ -144,7 +144,9 @@ impl Comparison {
         let (block, payloads, result) = self.traffic.exchange.history.last().unwrap();
         let mut acks = result.list_results().into_iter().flatten().flatten();
         let is_backlogged = acks.any(|ack| ack.results[0] == Err(ActionError::SettlementBacklog));
-        self.reference.advance_time(block.get_header().timestamp, is_backlogged);
+        // A large block has some empty batches.
+        let is_marked = payloads.contains(&create_payload(Vec::new()));
+        self.reference.advance_time(block.get_header().timestamp, is_backlogged || is_marked);
         let mut steps: Vec<_> = payloads.iter().zip(result.list_results()).collect();
         steps.sort_by_key(|(payload, _)| payload.is_settlement());
         let mut acks = BTreeMap::new();
@@ -182,7 +184,7 @@ impl Comparison {
                 }
                 let is_backlogged = actual == Ok(Err(ActionError::SettlementBacklog));
                 // Each block's first and last request show whether settlement is behind.
-                let is_probe = request.actions == [BACKLOG_PROBE] && !is_backlogged;
+                let is_probe = request.actions == [BACKLOG_PROBE] && !is_backlogged && !is_marked;
                 if is_probe && request.account == BOB {
                     self.reference.end_auctions();
                 }

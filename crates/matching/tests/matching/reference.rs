@@ -113,6 +113,7 @@ impl Reference {
 
     pub fn advance_time(&mut self, log_time: Timestamp, is_backlogged: bool) {
         let is_new_second = log_time.0 / SECOND_US != self.log_time.0 / SECOND_US;
+        self.separate_fills();
         let elapsed_us = log_time.0 - self.log_time.0;
         let counted_us = if is_backlogged { 0 } else { elapsed_us.min(SECOND_US) };
         for phase in &mut self.phases {

@@ -195,6 +195,17 @@ impl Reference {
         fills.push((fill.0, earlier_lots + fill.1));
     }
 
+    /// Starts a block, whose fills join no earlier one. The entry reaches every trigger, and has no lots.
+    pub fn separate_fills(&mut self) {
+        for ((_, cause), fills) in &mut self.due_causes {
+            match cause {
+                Cause::Fills(TriggerDirection::Above) => fills.push((u64::MAX, 0)),
+                Cause::Fills(TriggerDirection::Below) => fills.push((0, 0)),
+                _ => {}
+            }
+        }
+    }
+
     /// Returns the indexes of the orders with counted lots whose triggers `price_ticks` does not reach.
     fn list_recovered(
         &self,
