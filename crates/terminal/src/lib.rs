@@ -1,5 +1,6 @@
 //! What the command-line tools share: results on stdout, progress on stderr, and files.
 
+mod exact_json;
 pub mod files;
 pub mod output;
 pub mod progress;

@@ -11,6 +11,8 @@ use std::{
 use anyhow::{Context, Result};
 use serde::Serialize;
 
+use crate::exact_json::format_exact_json;
+
 #[derive(Clone, Copy, Debug)]
 pub struct Output {
     is_json: bool,
@@ -29,7 +31,7 @@ impl Output {
 
     /// Prints `value` as one line of JSON with `--json`, and `text` otherwise.
     pub fn print_result(self, value: &impl Serialize, text: impl Display) -> Result<()> {
-        let line = if self.is_json { serde_json::to_string(value)? } else { text.to_string() };
+        let line = if self.is_json { format_exact_json(value)? } else { text.to_string() };
         if self.uses_stderr {
             return writeln!(io::stderr(), "{}", line.trim_end()).context("cannot write to stderr");
         }
