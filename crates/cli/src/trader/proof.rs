@@ -115,6 +115,11 @@ impl ProofDocument {
 impl ProofCommand {
     pub async fn run_command(self, output: Output) -> Result<()> {
         let chain = &self.options.chain;
+        let selects_account = self.options.account.is_some() || self.options.subaccount.is_some();
+        ensure!(
+            !selects_account || matches!(self.action, ProofAction::Balance { .. }),
+            "only `proof balance` takes --account and --subaccount; check the account in the result"
+        );
         let (client, proof, path) = match self.action {
             ProofAction::Verify { file, decryption } => {
                 let (anchor, file) = (chain.open_anchor()?, ProofDocument::read_file(&file)?);

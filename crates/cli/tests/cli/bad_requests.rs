@@ -93,6 +93,7 @@ fn bad_requests_change_nothing() {
     let withdraw = "account withdraw --account 0 --asset 0 --amount 1000000001 --destination bank";
     test.assert_call_failure(withdraw, "are available");
     test.assert_call_failure("market fills --market 9", "not listed");
+    test.assert_call_failure("proof verify proof.json --account 1", "only `proof balance` takes");
 
     assert_eq!(read_state(&test), initial_state);
     assert_eq!(test.buy_and_prove()["fill_id"]["fill_sequence"], 1);

@@ -18,7 +18,7 @@ const PREAMBLE: &str = "\
 
 With `--json`, a command prints one JSON object on stdout. Progress and logs go to stderr. A failure
 exits non-zero with a message that names the cause. Amounts are in atoms, and are decimal strings in
-JSON. A command that moves funds is [safe to repeat](payments.md#commands).
+JSON, as is any integer above 2^53 - 1. A command that moves funds is [safe to repeat](payments.md#commands).
 
 A subcommand also takes the options of the commands above it. Required options are in bold.
 

@@ -179,3 +179,17 @@ fn buys_for_a_quote_amount_with_a_stop_and_a_take_profit() {
     let statuses = [1, 2, 3].map(|id| test.call(&show(id))["status"].clone());
     assert_eq!(statuses, ["cancelled", "cancelled", "filled"]);
 }
+
+#[test]
+fn json_has_no_order_id_that_a_double_rounds() {
+    let test = TestCluster::start("");
+    let id = ((1_u64 << 62) + 1).to_string();
+    let order = format!("--account 0 --client-order-id {id}");
+    let terms = "--market 0 --side buy --price-ticks 100 --quantity-lots 1";
+    assert_eq!(test.call(&format!("order place {order} {terms}"))["client_order_id"], id);
+    assert_eq!(test.call(&format!("order show {order}"))["order"]["client_order_id"], id);
+    wait_until("the account lists the order", || {
+        let account = test.call("account show --account 0");
+        account["trading"]["open_orders"][0]["order"]["client_order_id"] == id
+    });
+}
