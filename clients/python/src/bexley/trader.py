@@ -118,9 +118,10 @@ class Trader:
 
         Its first submission adds the session header, and each later one sends the same bytes.
         """
-        return self._sign_actions(actions, None)
+        return self._sign_actions(list(actions), None)
 
     def _sign_actions(self, actions: list[Action], request_id: int | None) -> SignedRequest:
+        """The request keeps `actions`, so it must be a copy of the caller's list."""
         client, session = self._client, self._client.session
         if not (session.is_active or session.is_rules_version_unknown):
             for action in actions:
@@ -136,8 +137,7 @@ class Trader:
             public_key=self._key.public_key,
             request_id=secrets.randbits(64) if request_id is None else request_id,
             expires_at=session.compute_expiry(client.get_log_time(), _REQUEST_LIFETIME_US),
-            # The caller may reuse its list before the submission signs it again.
-            actions=list(actions),
+            actions=actions,
         )
         return session.sign_request(request, self._sign_request)
 
@@ -153,7 +153,7 @@ class Trader:
 
     def submit_actions(self, actions: list[Action]) -> list[views.ActionResult]:
         """Returns one result per action. A rejected action has the `type` `error`."""
-        return self._submit_actions(actions, None)[1].results
+        return self._submit_actions(list(actions), None)[1].results
 
     def submit_action(self, action: Action) -> views.ActionResult:
         """Raises `ActionError` if the matchers reject the action."""

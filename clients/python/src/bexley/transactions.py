@@ -1,5 +1,6 @@
 """The ledger transactions of owners and issuers. Amounts are atoms."""
 
+import copy
 import re
 import unicodedata
 from dataclasses import dataclass, field, replace
@@ -88,6 +89,10 @@ class TradingKey:
     public_key: Bytes32
     limits: TaggedList[KeyLimit] = field(default_factory=list, kw_only=True, hash=False)
     expires_at: UnixTime64 | None = field(default_factory=lambda: UnixTime.now() + _KEY_LIFETIME_US)
+
+    def __post_init__(self) -> None:
+        # The caller may reuse its list, and a repetition sends the operation again.
+        object.__setattr__(self, "limits", copy.copy(self.limits))
 
 
 @dataclass(frozen=True)
