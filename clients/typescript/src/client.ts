@@ -11,6 +11,7 @@ import type { Verifier } from "./proofs/verifier.js";
 import { type Hex, bytes32, decode, encodeHex } from "./protocol/borsh.js";
 import { SignedRequest } from "./protocol/requests.js";
 import type { SigningKey } from "./protocol/signing.js";
+import { snapshotDeposit, snapshotOptions } from "./protocol/snapshots.js";
 import { type SubmitOptions, relayRequest } from "./requests.js";
 import { Trader } from "./trader.js";
 import { submitTransaction, waitForMatchers } from "./transactions.js";
@@ -178,14 +179,14 @@ export class Client {
   /** Sends a request again, such as the `signed` of an `OutcomeUnknownError`. */
   async resubmitRequest(signed: Hex, options: SubmitOptions = {}): Promise<views.RequestAck> {
     const { request } = decode(SignedRequest, signed);
-    options = this.#chain.gateways.addDeadline(options);
+    options = this.#chain.gateways.addDeadline(snapshotOptions(options));
     await this.#chain.refreshOldStatus(options);
     return relayRequest(this.#chain, request, signed, options);
   }
 
   /** Sends a result of `Trader.signOperation`, which executes at most once, and verifies its outcome. */
   async submitTransaction(signed: string, options: SubmitOptions = {}) {
-    options = await this.#chain.startVerifyingCall(options);
+    options = await this.#chain.startVerifyingCall(snapshotOptions(options));
     const verified = await submitTransaction(this.#chain, signed, options);
     await waitForMatchers(this.#chain, verified, options);
     return verified;
@@ -193,8 +194,9 @@ export class Client {
 
   /** Credits once for `idempotencyKey`, like `Trader.executeOperation`. */
   async deposit(issuerKey: SigningKey, deposit: Deposit, options: PaymentOptions) {
-    options = await this.#chain.startVerifyingCall(options);
-    return executePayment(this.#chain, { signer: issuerKey, deposit }, options);
+    const payment = { signer: issuerKey, deposit: snapshotDeposit(deposit) };
+    options = await this.#chain.startVerifyingCall(snapshotOptions(options, "idempotencyKey"));
+    return executePayment(this.#chain, payment, options);
   }
 
   /** Without a cursor, a disconnection before the first message would leave a gap. The other topics

@@ -8,7 +8,7 @@ import { type CallOptions, getRemainingMs, getRetryDelay } from "./gateway/gatew
 import { list } from "./gateway/json.js";
 import { Asset, PaymentLookup, type Status } from "./gateway/views.js";
 import { checkDeposit, checkIdempotencyKey, checkOperation } from "./protocol/arguments.js";
-import { type Hex, encode, encodeHex, u32 } from "./protocol/borsh.js";
+import { type Hex, encode, encodeHex, string, u32 } from "./protocol/borsh.js";
 import { computeCommitment, sealDestination } from "./protocol/destinations.js";
 import { deriveKey } from "./protocol/hashes.js";
 import { type SigningKey, generateSeed } from "./protocol/signing.js";
@@ -281,6 +281,8 @@ export async function executePayment(
 ) {
   const { idempotencyKey: text, timeoutMs = chain.gateways.timeoutMs, signal } = options;
   if (typeof text !== "string" || !text) throw new TypeError("idempotencyKey is missing or empty");
+  // UTF-8 would replace a lone surrogate, so the lookup could find another key's payment.
+  string.write(text, "idempotencyKey");
   await chain.readRules(options);
   if (chain.rulesVersion < SESSION_RULES_VERSION)
     throw new BexleyError(`idempotencyKey needs rules version ${SESSION_RULES_VERSION}`);

@@ -5,8 +5,9 @@ import { type ActionResult, type RequestAck, getBookGeneration } from "./gateway
 import { type Operation, type PaymentOptions } from "./payments.js";
 import { executePayment, signOperation } from "./payments.js";
 import { encode, encodeHex } from "./protocol/borsh.js";
-import { type Action, Request, SignedRequest, hasOrder } from "./protocol/requests.js";
-import { type SigningKey, generateId } from "./protocol/signing.js";
+import { type Action, AnyAction, Request, SignedRequest, hasOrder } from "./protocol/requests.js";
+import { type SigningKey, generateId, generateSeed } from "./protocol/signing.js";
+import { snapshotOperation, snapshotOptions, snapshotValue } from "./protocol/snapshots.js";
 import { type FundsAction, type ReceiptOptions, waitForReceipt } from "./receipts.js";
 import { type SubmitOptions, relayRequest } from "./requests.js";
 import { Session } from "./session.js";
@@ -14,10 +15,10 @@ import { Unlocker } from "./shortfalls.js";
 import { waitForMatchers } from "./transactions.js";
 
 const MAX_ACTION_COUNT = 256;
-const OPTION_NAMES = ["trigger", "oco_with", "replaces", "max_quote_atoms"];
 const SESSION_ACTION_TYPES = ["fence_account", "schedule_session_cancel"];
 const REQUEST_LIFETIME_US = 10_000_000n;
 
+type Funds = { asset: number; amount: bigint };
 type Place = Extract<Action, { type: "place" | "place_with_options" }>;
 type OrderFields = Omit<Extract<Place, { type: "place_with_options" }>, "type">;
 /** By default it has a random ID, rests until it is cancelled, cancels own orders that it reaches, and
@@ -74,7 +75,7 @@ export class Trader {
     const action = createPlaceAction(order);
     const ack = await this.submitActions([action], options);
     const result = getResult(ack) as Extract<ActionResult, { type: "order" }>;
-    const prefix = `${getBookGeneration(ack.log_height)}-${order.market}-`;
+    const prefix = `${getBookGeneration(ack.log_height)}-${action.market}-`;
     const getFillId = (_: unknown, index: number) =>
       prefix + (result.first_fill_sequence + BigInt(index));
     const fill_ids = Array.from({ length: result.fill_count }, getFillId);
@@ -90,8 +91,8 @@ export class Trader {
    * order, but no order executes after a later cancel that covers it.
    *
    * Only after `OutcomeUnknownError` may the request have executed. */
-  submitActions(actions: Action[], options: SubmitOptions = {}): Promise<RequestAck> {
-    return this.#submitRequest(actions, generateId(), options);
+  async submitActions(actions: Action[], options: SubmitOptions = {}): Promise<RequestAck> {
+    return this.#submitRequest(actions, generateId(), snapshotOptions(options));
   }
 
   async #submitRequest(actions: Action[], request_id: bigint, options: SubmitOptions) {
@@ -99,8 +100,8 @@ export class Trader {
       throw new CodecError(
         `actions has ${actions.length} items; expected 1 to ${MAX_ACTION_COUNT}`,
       );
-    if (actions.some((it) => it.type === "place" && OPTION_NAMES.some((name) => name in it)))
-      throw new CodecError("a place action has no options; use createPlaceAction");
+    actions = actions.map((action) => snapshotValue(AnyAction, action, "an action"));
+    const { requiresSwitch } = this;
     const chain = this.#chain;
     options = chain.gateways.addDeadline(options);
     const position = this.#session.reservePosition(hasOrder(actions));
@@ -109,10 +110,10 @@ export class Trader {
       options.signal?.throwIfAborted();
       const now = chain.getTime("order_log");
       const hasSession = this.#needsSession(actions);
-      if (this.requiresSwitch && !hasSession && position.hasOrder)
+      if (requiresSwitch && !hasSession && position.hasOrder)
         throw new BexleyError(`requiresSwitch needs rules version ${SESSION_RULES_VERSION}`);
       const header = hasSession
-        ? this.#session.createHeader(position, now, this.requiresSwitch)
+        ? this.#session.createHeader(position, now, requiresSwitch)
         : undefined;
       const request = {
         book_generation: chain.bookGeneration,
@@ -145,7 +146,7 @@ export class Trader {
   /** Returns whether the unlock or the move `action`, which got `ack`, has settled. The answer is the
    * gateway's claim, and false is final. */
   waitForReceipt(action: FundsAction, ack: RequestAck, options: ReceiptOptions = {}) {
-    return waitForReceipt(this.#chain, this.account, action, ack, options);
+    return waitForReceipt(this.#chain, this.account, { ...action }, ack, options);
   }
 
   /** Executes `operation` once for `idempotencyKey`. After any error but `TransactionFailedError`,
@@ -153,11 +154,10 @@ export class Trader {
    * once the matchers have it. */
   async executeOperation(operation: Operation, options: PaymentOptions) {
     const [chain, payment] = [this.#chain, this.#createPayment(operation)];
-    options = await chain.startVerifyingCall(options);
-    const unlocker =
-      operation.type === "transfer" || operation.type === "withdraw"
-        ? new Unlocker(chain, { ...operation, ...payment }, this.#submitUnlock.bind(this))
-        : undefined;
+    const terms = payment.operation;
+    options = await chain.startVerifyingCall(snapshotOptions(options, "idempotencyKey"));
+    const isDebit = terms.type === "transfer" || terms.type === "withdraw";
+    const unlocker = isDebit ? this.#createUnlocker(terms) : undefined;
     const verified = await executePayment(chain, payment, options, unlocker);
     await waitForMatchers(chain, verified, options);
     return verified;
@@ -167,7 +167,23 @@ export class Trader {
    * It expires after a minute. */
   async signOperation(operation: Operation, options: CallOptions = {}): Promise<string> {
     const payment = this.#createPayment(operation);
-    return signOperation(this.#chain, payment, await this.#chain.startVerifyingCall(options));
+    options = await this.#chain.startVerifyingCall(snapshotOptions(options));
+    return signOperation(this.#chain, payment, options);
+  }
+
+  /** Under an automatic lock, unlocks what a transfer or a withdrawal of `signOperation` lacks. Call
+   * it once, after storing that. It takes at most half of `timeoutMs`, and ignores errors, since the
+   * payment may still succeed. */
+  async unlockForPayment(funds: Funds, options: CallOptions = {}): Promise<void> {
+    const key = generateSeed().slice(0, 32);
+    const attempt = { key, failureCount: 0, canExecute: () => Promise.resolve(true) };
+    options = this.#chain.gateways.addDeadline(snapshotOptions(options));
+    await this.#createUnlocker(funds).unlockFunds(attempt, options);
+  }
+
+  #createUnlocker({ asset, amount }: Funds) {
+    const debit = { signer: this.#key, account: this.account, asset, amount };
+    return new Unlocker(this.#chain, debit, this.#submitUnlock.bind(this));
   }
 
   async #submitUnlock(action: FundsAction, requestId: bigint, options: CallOptions) {
@@ -179,6 +195,6 @@ export class Trader {
   #createPayment(operation: Operation) {
     if (!this.isOwner)
       throw new BexleyError(`${operation.type} needs the owner key of account ${this.account}`);
-    return { signer: this.#key, account: this.account, operation };
+    return { signer: this.#key, account: this.account, operation: snapshotOperation(operation) };
   }
 }

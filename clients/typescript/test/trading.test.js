@@ -53,7 +53,7 @@ describe("requests", { concurrency: true }, () => {
     const stop = createPlaceAction({ ...ask, price_ticks: 90n, trigger });
     const oco_with = stop.client_order_id;
     const profit = createPlaceAction({ ...ask, price_ticks: 120n, oco_with });
-    await assert.rejects(trader.submitAction({ ...stop, type: "place" }), /has no options/);
+    await assert.rejects(trader.submitAction({ ...stop, type: "place" }), /has no field trigger/);
     proxy.addRule(RELAY, RESPONSE_FAULTS.lost, 1);
     await trader.submitActions([stop, profit]);
     const replaces = profit.client_order_id;

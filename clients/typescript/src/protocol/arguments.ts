@@ -36,7 +36,7 @@ export function checkOperation(operation: Operation) {
 
 /** Refuses a `text` that looks like another key, such as one that ends with a carriage return. */
 export function checkIdempotencyKey(text: string) {
-  if (INVISIBLE_CHARACTER.test(text) || /\p{Surrogate}/u.test(text) || text !== text.trim())
+  if (INVISIBLE_CHARACTER.test(text) || text !== text.trim())
     throw new CodecError(
       `idempotencyKey ${JSON.stringify(text)} has an invisible character, or starts or ends with` +
         " whitespace",

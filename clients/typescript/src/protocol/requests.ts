@@ -21,7 +21,7 @@ const NEW_ORDER_FIELDS = {
   quantity_lots: u64,
 };
 
-const AnyAction = union(
+export const AnyAction = union(
   {
     place: NEW_ORDER_FIELDS,
     amend: { ...ORDER_FIELDS, price_ticks: u64, quantity_lots: u64 },
