@@ -63,7 +63,7 @@ async function fetchLockState({ account, balances }, signal) {
     !hasFunds("locked") &&
     hasFunds("available") &&
     (await getJson("rules", signal)).rules_version >= FIRST_RULES_VERSION_WITH_AUTOMATIC_LOCKS;
-  return { hasAutomaticLock, needsLock };
+  return { hasAutomaticLock, hasLock: hasAutomaticLock || hasFunds("locked"), needsLock };
 }
 
 /** @param {PanelContext} context @param {number} account @param {Trader | undefined} trader

@@ -8,10 +8,12 @@ import { createRetryHandler, reportOutcome } from "./outcomes.js";
 import { STALE_AFTER_MS } from "./polling.js";
 import { submitActions } from "./requests.js";
 import {
+  createPendingError,
   findPendingCommand,
-  resolveCommand,
+  resumeCommand,
   sentTransactions,
   submitOperation,
+  submitSetting,
 } from "./transactions.js";
 import { Unit, formatAmount } from "./units.js";
 import { checkDestination, getResult } from "./vendor/bexley.js";
@@ -21,6 +23,7 @@ const MAX_LOCK_DAYS = 3650n;
 const BALANCE_TIMEOUT_MS = 3000;
 const END_LOCK_TEXT =
   "Trading stops and your open orders expire. All funds are then unlocked, by default in 10 minutes.";
+const LOCKED_FUNDS_TEXT = "If the matchers are down, end the lock and wait for its deadline";
 const PUBLIC_DESTINATION_TEXT =
   "This asset has no encryption key, so the destination will be public for ever.";
 
@@ -58,13 +61,12 @@ export async function enableAutomaticLock(trader, showProgress) {
 
 /** It needs no matcher, unlike an unlock.
  * @param {Trader} trader */
-function endAutomaticLock(trader) {
-  const description = "end the automatic lock";
+function endLock(trader) {
   return reportOutcome(async (showProgress) => {
     const operation = /** @type {const} */ ({ type: "set_lock_deadline", duration_us: 0n });
-    const onRetry = createRetryHandler(showProgress, description);
-    await submitOperation(trader, operation, onRetry, description).catch(rewordError({}));
-    return "Ended the automatic lock";
+    const onRetry = createRetryHandler(showProgress, "end the lock");
+    await submitSetting(trader, operation, onRetry).catch(rewordError({}));
+    return "Ended the lock";
   });
 }
 
@@ -76,7 +78,7 @@ export async function resumePendingCommand(account) {
   await reportOutcome(async (showProgress) => {
     const onRetry = createRetryHandler(showProgress, command.description);
     onRetry();
-    const { height } = await resolveCommand(command, onRetry).catch((error) => {
+    const { height } = await resumeCommand(account, command, onRetry).catch((error) => {
       throw new Error(`Refused: ${command.description} (${describeError(error)})`);
     });
     return `Executed: ${command.description}, in block ${height}`;
@@ -109,9 +111,19 @@ const OPERATIONS = {
       allow_public: !asset.encryption_key,
     };
     return async () => {
-      const description = `withdraw ${subject} to ${destination}`;
       const operation = /** @type {const} */ ({ type: "withdraw", ...terms });
-      const { height } = await submitOperation(trader, operation, onRetry, description);
+      // The description is stored, so it must not have the destination.
+      const { height } = await submitOperation(
+        trader,
+        operation,
+        onRetry,
+        `withdraw ${subject}`,
+      ).catch((error) => {
+        if (error.reason !== "insufficient_funds") throw error;
+        const { required, available } = error.details;
+        const shortfall = describeShortfall(required, available, "unlocked", asset);
+        throw new Error(`Refused: ${shortfall}. ${LOCKED_FUNDS_TEXT}`);
+      });
       return `Withdrew ${subject} to ${destination}, in block ${height}`;
     };
   },
@@ -142,7 +154,7 @@ export class FundsDialog {
     ignoreRepeatedInput(this.#form, "button");
     getElement("funds-all").onclick = () => this.#selectAll().catch(this.#showError);
     getElement("end-lock").onclick = () => {
-      if (this.#trader && confirm(END_LOCK_TEXT)) endAutomaticLock(this.#trader);
+      if (this.#trader && confirm(END_LOCK_TEXT)) endLock(this.#trader);
     };
     this.#form.oninput = ({ target }) => {
       if (target === getElement("funds-amount")) this.#readController.abort();
@@ -160,16 +172,16 @@ export class FundsDialog {
     addEventListener("beforeunload", (event) => this.#busyTiers.size > 0 && event.preventDefault());
   }
 
-  /** @param {boolean} hasAutomaticLock */
-  setAutomaticLock(hasAutomaticLock) {
-    getElement("end-lock").hidden = !hasAutomaticLock || !this.#trader;
+  /** @param {boolean} hasLock */
+  setHasLock(hasLock) {
+    getElement("end-lock").hidden = !hasLock || !this.#trader;
   }
 
   /** @param {Trader | undefined} trader */
   setTrader(trader) {
     this.#trader = trader?.isOwner ? trader : undefined;
     this.#dialog.close();
-    this.setAutomaticLock(false);
+    this.setHasLock(false);
     this.#renderButtons();
     getElement("funds-note").hidden = !trader || trader.isOwner;
   }
@@ -265,29 +277,24 @@ export class FundsDialog {
       { trader, asset, atoms, onRetry: (refusal) => onRetry(refusal) },
       subject,
     );
+    // That command may get its outcome during the read, and this one may be meant as its retry.
+    const isBlocked = getTier(operation) === "validators" && findPendingCommand(trader.account);
     // The ledger checks the amount too, so a failed read does not stop the operation.
     const read = this.#readMovableAtoms();
     const { signal } = this.#readController;
     const movable = await read.catch(() => undefined);
     if (signal.aborted || !this.#dialog.open) return;
-    if (movable && movable.atoms < atoms) {
+    if (!isBlocked && movable && movable.atoms < atoms) {
       const column =
         operation === "unlock" ? "tradable" : movable.lockedAtoms ? "free" : "unlocked";
       throw new Error(describeShortfall(atoms, movable.atoms, column, asset));
     }
     this.#dialog.close();
-    const shortfall = movable ? atoms - (movable.atoms - movable.lockedAtoms) : 0n;
     this.#busyTiers.add(getTier(operation));
     this.#renderButtons();
     await reportOutcome(async (showProgress) => {
+      if (isBlocked) throw createPendingError(`${operation} ${subject}`);
       showProgress(`Sending: ${operation} ${subject}`);
-      if (shortfall > 0n) {
-        const part = formatAmount(shortfall, asset);
-        const onRetry = createRetryHandler(showProgress, `unlock ${part}`);
-        await unlockFunds({ trader, asset, atoms: shortfall, onRetry }, part).catch((error) => {
-          throw new Error(`Not withdrawn: ${subject}. ${describeError(error)}`);
-        });
-      }
       onRetry = createRetryHandler(showProgress, `${operation} ${subject}`);
       return execute().catch(rewordError({ asset }));
     });

@@ -58,7 +58,7 @@ function selectAccount(account, trader, isDemo) {
   getElement("account-name").textContent = `Account ${account}${note}`;
   showAccount({ ...sources, signal: accountController.signal }, account, trader, (state) => {
     ticket.setNeedsLock(state.needsLock);
-    funds.setAutomaticLock(state.hasAutomaticLock);
+    funds.setHasLock(state.hasLock);
   });
 }
 

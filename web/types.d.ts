@@ -108,6 +108,8 @@ type Stream = import("./stream.js").Stream;
 
 interface LockState {
   hasAutomaticLock: boolean;
+  /** The account has an automatic lock, or locked funds. */
+  hasLock: boolean;
   /** The account has funds, and none of them are locked. */
   needsLock: boolean;
 }
@@ -122,6 +124,8 @@ interface PendingCommand {
   storageKey: string;
   transaction: string;
   description: string;
+  /** The funds that it needs, while an unlock of them may be under way. */
+  unlock?: { asset: number; amount: Uint64; startedAtMs: number };
 }
 
 interface RecordContext {

@@ -86,7 +86,7 @@ test("a first order locks the funds, and a withdrawal unlocks what it needs", as
   page.on("dialog", (dialog) => dialog.accept());
   await cluster.runWhilePaused("matcher", async () => {
     await page.click("#end-lock");
-    await tab.waitForText("#ticket-result", "Ended the automatic lock");
+    await tab.waitForText("#ticket-result", "Ended the lock");
   });
   await tab.waitForText("#lock-deadline", "Locked until about");
   assert.equal(getAvailableAtoms(trader), "0");
@@ -217,12 +217,13 @@ test("reports a withdrawal that had no outcome before a reload", async (context)
   await tab.waitForText("#ticket-result", "may have executed");
   page.on("dialog", (dialog) => dialog.accept());
   await page.reload();
-  await tab.waitForText("#ticket-result", /may have executed.*withdraw 30 USD to bank/);
+  await tab.waitForText("#ticket-result", /may have executed.*withdraw 30 USD/);
+  assert.doesNotMatch(await page.evaluate(() => JSON.stringify(localStorage)), /bank|62616e6b/);
   await tab.loadKey(trader);
   await tab.moveFunds("Withdraw", { amount: "30", destination: "bank" });
   await tab.waitForText("#ticket-result", "an earlier operation had no confirmation");
   await page.unroute(RELAY);
-  await tab.waitForText("#ticket-result", "Executed: withdraw 30 USD to bank");
+  await tab.waitForText("#ticket-result", "Executed: withdraw 30 USD");
   assert.equal(getAvailableAtoms(trader), "70000000");
 });
 

@@ -199,7 +199,7 @@ export class Cluster {
   }
 }
 
-class Tab {
+export class Tab {
   constructor(page) {
     this.page = page;
   }
