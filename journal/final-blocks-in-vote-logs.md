@@ -59,7 +59,11 @@ It did drop unsynced writes, in tens of thousands of seeds.
 | No goal was checked while the validators were down. | A fifth of the seeds end with a power loss after which only the matchers return, and must serve. |
 | No operator closed an epoch while its members were down with their disks. | A new step does. |
 
-With these changes, the old code failed 12 of the first 71 seeds, at which the run stopped: 11 in the new last goal, and one in `History`. The fix passes seeds 0 to 399.
+With these changes, the old replica failed 60 of seeds 1,000 to 1,399: 50 in the new last goal, and 10 in `History`. None showed the halt of a bare quorum, probably because
+most seeds make fewer than 32 blocks between two syncs. Only the scripted tests, with a block every 10 ms, show it.
+
+The first fix passed seeds 0 to 399, but failed the last goal in 2 of seeds 1,000 to 1,999 and in 1 of 150 seeds in five regions. That was
+[a further case](bugs/power-loss-blocks-cancels-without-validators.md), a power loss just after a change of the validators.
 
 ## Wrong guesses
 

@@ -176,14 +176,18 @@ impl<A: Application> Chain<A> {
     /// Appends every record that must survive the deletion of the older ones.
     pub fn reappend_records(&mut self, context: &mut Context<'_>) {
         self.voter.reappend_records(context, self.state.get_header().epoch);
-        let logged_blocks = self.backlog.get_pool().iter_logged_blocks();
-        for complete in logged_blocks.filter_map(|pooled| pooled.get_logged_block()) {
+        for complete in self.iter_logged_blocks() {
             Voter::<A>::append_block(context, complete);
         }
         for (epoch, record) in self.backlog.get_finality_records().iter_records() {
             Voter::<A>::append_record(context, epoch, record);
         }
         self.stranded.reappend_records(context);
+    }
+
+    /// Yields the uncommitted blocks of the vote log.
+    pub fn iter_logged_blocks(&self) -> impl Iterator<Item = CompleteBlock<A::Payload>> {
+        self.backlog.get_pool().iter_logged_blocks().filter_map(|pooled| pooled.get_logged_block())
     }
 
     pub fn get_committed(&self) -> &Block {

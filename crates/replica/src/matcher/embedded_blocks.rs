@@ -32,16 +32,14 @@ impl EmbeddedBlockReader {
     ) {
         let content = order_log.get_committed().get_header().as_order_log();
         let embedded_height = content.map_or(BlockHeight(0), |it| it.settlement_height);
-        if embedded_height <= settlement.get_height() || !order_log.is_intact() {
-            self.next_height = None;
-            return;
-        }
         if context.is_due(settlement.get_committed_at().add_us(STALL_TIMEOUT_US))
             && context.take_interval(&mut self.next_search_at, STALL_TIMEOUT_US)
         {
-            self.next_height =
-                Some(find_embedding_height(context, order_log, settlement.get_height()));
+            add_logged_blocks(context, order_log, settlement, application);
+            self.next_height = (embedded_height > settlement.get_height() && order_log.is_intact())
+                .then(|| find_embedding_height(context, order_log, settlement.get_height()));
         }
+        self.next_height.take_if(|_| embedded_height <= settlement.get_height());
         if settlement.count_waiting_blocks() > MAX_WAITING_BLOCK_COUNT {
             return;
         }
@@ -56,6 +54,29 @@ impl EmbeddedBlockReader {
             }
         }
         context.schedule_poll(context.now);
+    }
+}
+
+/// An order log block can embed the last block of a validator epoch and the first of the next. The node can
+/// verify the second, and so commit the order log block, only once its settlement chain has the first.
+fn add_logged_blocks(
+    context: &mut Context<'_>,
+    order_log: &OrderLogChain,
+    settlement: &mut SettlementChain,
+    application: &SettlementApplication,
+) {
+    let heights =
+        settlement.get_height().next().0..=settlement.get_height().0 + MAX_WAITING_BLOCK_COUNT;
+    let validators = application.get_tracker().get_history();
+    for payload in order_log.iter_logged_blocks().flat_map(|logged| logged.payloads) {
+        if let LogPayload::Settlement(embedded) = payload
+            && let header = embedded.block.get_header()
+            && heights.contains(&header.height.0)
+            && validators.verify_finality(header, &embedded.proof).is_ok()
+        {
+            settlement.add_verified_block(context, application, &embedded, header.height);
+            context.schedule_poll(context.now);
+        }
     }
 }
 

@@ -6,6 +6,7 @@ use bexley_types::{BlockHeight, Epoch, MILLISECOND_US, SECOND_US, Store, Tier};
 use super::{ARCHIVE, FIRST_SET, run_configured_script, run_script};
 use crate::{
     cluster::NodeId,
+    faults::Condition,
     scenario::Scenario,
     simulation::{Event, Simulation},
 };
@@ -181,6 +182,31 @@ fn matchers_that_return_without_validators_serve_clients() {
         simulation.wait_until(|it| it.has_unsynced_blocks(&matchers, Tier::Settlement, 20));
         simulation.conditions.skips_compactions = false;
         simulation.start_validator_outage();
+        simulation.wait_until(|it| it.find_unavailable_matcher().is_none());
+        simulation.end_validator_outage();
+    });
+}
+
+/// A slow order log embeds the blocks of two validator epochs in one order log block.
+#[test]
+fn matchers_that_return_without_new_validators_serve_clients() {
+    run_fast_script(100 * MILLISECOND_US, |simulation| {
+        simulation.activate_newest_rules();
+        let joining = simulation.schedule_replacements(vec![simulation.nodes[3].key]);
+        simulation.advance_time(SECOND_US);
+        simulation.conditions.skips_compactions = true;
+        simulation.conditions.matcher_latency_us =
+            Condition { severity: 600 * MILLISECOND_US, until_us: u64::MAX };
+        simulation.deploy_node(joining[0]);
+        simulation.wait_until(|it| it.checkers.chains.get_tip(Tier::Settlement).epoch == Epoch(1));
+        let height = simulation.get_final_height(Tier::Settlement);
+        simulation.conditions.matcher_latency_us = Condition::default();
+        simulation.wait_until(|it| {
+            let content = it.checkers.chains.get_tip(Tier::OrderLog).as_order_log();
+            content.unwrap().settlement_height.0 > height.0 + 5
+        });
+        simulation.start_validator_outage();
+        simulation.conditions.skips_compactions = false;
         simulation.wait_until(|it| it.find_unavailable_matcher().is_none());
         simulation.end_validator_outage();
     });

@@ -37,7 +37,7 @@ impl Simulation {
         self.advance_time(2 * SECOND_US);
     }
 
-    fn schedule_replacements(&mut self, removed: Vec<NodeKey>) -> Vec<NodeId> {
+    pub(super) fn schedule_replacements(&mut self, removed: Vec<NodeKey>) -> Vec<NodeId> {
         self.schedule_change(removed.len(), removed)
     }
 
