@@ -65,7 +65,7 @@ enum OrderAction {
     ScheduleCancelAll(ScheduleOptions),
     /// Like schedule-cancel-all, for the orders of --session-id only. With --renew, it is cancel-on-disconnect
     ScheduleSessionCancel(ScheduleOptions),
-    /// Make each forced closure start a schedule-cancel-all, which it otherwise discards. It needs the owner key
+    /// Make each forced closure start a schedule-cancel-all, even if it discards the last one. It needs the owner key
     CancelAfterClosure {
         /// The time from the closure, and 0 for never
         #[arg(long)]
