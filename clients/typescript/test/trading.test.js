@@ -193,10 +193,15 @@ describe("requests", { concurrency: true }, () => {
 
   test("concurrent orders do not supersede each other", async (context) => {
     const { proxy, client, trader } = await connectThroughProxy(context);
+    let others;
     const placeOthersFirst = (forward) =>
-      Promise.all(Array.from({ length: 20 }, () => trader.placeOrder(BID))).then(forward);
+      (others = Promise.all(Array.from({ length: 20 }, () => trader.placeOrder(BID)))).then(
+        forward,
+      );
     proxy.addRule(RELAY, placeOthersFirst, 1);
     await trader.placeOrder(BID);
+    // After 3 s the first order is resent, and can then end before the others.
+    await others;
     assert.equal((await client.listOrders(trader.account)).length, 21);
   });
 
