@@ -117,3 +117,23 @@ fn activates_rules_only_once_both_committees_have_them() {
         test.call("cluster status")["rules_version"] == RulesVersion::NEWEST.0
     });
 }
+
+#[test]
+fn activates_no_rules_while_an_unconfirmed_set_is_scheduled() {
+    let test = TestCluster::start("--rules-version 4 --standby-matchers 4 --standby-validators 4");
+    let stop_standbys = |role_name: &str| {
+        (4..8).for_each(|index| _ = test.call(&format!("cluster stop --node {role_name}-{index}")))
+    };
+    stop_standbys("validator");
+    test.assert_call_failure("admin rotate-validators --timeout-s 0", "");
+    wait_until("the change is scheduled", || {
+        !test.call("ledger")["scheduled_validators"].is_null()
+    });
+    test.assert_call_failure("admin upgrade", "a change of the validators is scheduled");
+
+    let rotation = "admin rotate-matchers --force --timeout-s 0 --drain-period-ms 600000";
+    test.assert_call_failure(rotation, "is scheduled");
+    stop_standbys("matcher");
+    test.assert_call_failure("admin upgrade", "0 of 4 scheduled matchers confirm");
+    assert_eq!(test.call("cluster status")["rules_version"], 4);
+}

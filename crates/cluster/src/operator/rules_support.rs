@@ -55,7 +55,18 @@ impl RulesSupportOptions {
         let validators = client.get_verifier().get_validators();
         self.check_members(client, "validators", validators.get_members(), version).await?;
         let last_epoch = ledger.epochs.last().map(|epoch| &epoch.matcher_set.members[..]);
-        self.check_members(client, "matchers", last_epoch.unwrap_or_default(), version).await
+        self.check_members(client, "matchers", last_epoch.unwrap_or_default(), version).await?;
+        // Either scheduled set can take over before the rules start.
+        if let Some(set) = &ledger.scheduled_set {
+            self.check_members(client, "scheduled matchers", &set.members, version).await?;
+        }
+        // The ledger's view does not list the scheduled validators.
+        ensure!(
+            ledger.scheduled_validators.is_none(),
+            "nothing was submitted: a change of the validators is scheduled, and its members may \
+             lack rules version {version}. Complete or cancel it first"
+        );
+        Ok(())
     }
 
     async fn check_members(
