@@ -154,8 +154,9 @@ fn a_row_pulls_a_delayed_batch_from_its_own_region() {
                 simulation.get_link_queue(relay.into(), matcher).temporary_limit =
                     Condition { severity: 1, until_us };
             }
+            let initial_count = simulation.coverage.get_count("payload_pulls_total");
             assert!(simulation.measure_latency_ms(SECOND_US)[0] < MAX_CALM_MEDIAN_MS);
-            assert!(simulation.coverage.get_count("payload_pulls_total") > 100);
+            assert!(simulation.coverage.get_count("payload_pulls_total") > initial_count + 100);
         },
     );
 }
