@@ -195,6 +195,13 @@ impl ChainChecker {
         let parent = parent.map(Block::get_header).ok_or_else(|| {
             create_violation!(Finality, "{tier:?} block {height} does not extend the final chain")
         })?;
+        // The empty descendants of an epoch's last block have valid proofs too.
+        require!(
+            (header.epoch != parent.epoch) == parent.ends_epoch(),
+            Finality,
+            "{tier:?} block {height} of epoch {} cannot follow its parent",
+            header.epoch
+        );
         let max_timestamp = wall_time.add_us(self.max_clock_lead_us + self.clock_tolerance_us);
         require!(
             (parent.timestamp..=max_timestamp).contains(timestamp),
