@@ -45,12 +45,13 @@ and only Python and TypeScript change their clock in a test; each case names wha
 
 The argument is a count. Without a lookup, each success is returned once. If a second task takes the first's pending payment, the first's retry pays anew, and two successes are two payments.
 Only a lookup can return a success a second time. So a lookup never changes what is paid; it only turns a doubtful success into an error. A lookup by *another* client is invisible, and after it the equal call is still the repetition, as the manual says.
+A read leaves no trace, so the `Trader` has the same inputs in a retry and in that new payment. Only the fourth option refuses it, and that fails every retry loop too.
 
 ## Equal deposits with one sequence
 
 [An earlier entry](bugs/equal-deposits-merge.md) proved that the second machine cannot tell a repetition from another deposit, and concluded that it must choose. It need not: a third answer says so.
 To know that it is second, it must sign other bytes. A random reference would do that, but a released client would then read a repetition as another payment. A *drawn key* beside the sequence changes the bytes and not the terms.
-Python's `submit_deposit` keeps its bytes, and compares the outcome's height with that at its first call, so two Python processes that submit before either has executed still both succeed.
+Python's `submit_deposit` first kept its bytes and compared the outcome's height with that at its first call, so two simultaneous processes both succeeded. It now draws a key too, and compares heights only before rules version 4.
 
 A chosen nonce stays an identity by itself. It belongs to one account, whose owner assigns it, and a transfer has no reference that could be the remedy.
 
@@ -81,13 +82,21 @@ Records end oldest first, so the success under key 1 outlived the failure under 
 | Under version 5, a failure frees its ledger key | Clients of 0.4.0 would pay under key 1 while new ones pay under key 0. |
 | Extend the failure's record | The ledger extends a record only in its last two hours. |
 | Read all 64 keys | 64 reads for every payment, or a new query that 0.4.0 nodes lack. |
-| **Keep the series short, and read three keys past a gap** | Chosen. From the third attempt on, an unfunded payment is refused without a transaction. |
+| **Keep the series short, and read three keys past a gap** | Chosen first. From the third attempt on, an unfunded payment is refused without a transaction. |
 
-That costs three more reads for each new keyed payment. **It is not complete:** a success after four or more recorded failures is missed once the first four have expired. It takes failures of another kind than missing funds, funds that orders reserve,
-or a client of 0.4.0. A query for several keys would close it.
+That missed a success after four or more recorded failures, which a reviewer then [reproduced](bugs/retry-pays-twice-after-four-failures.md). Every record that precedes a success ends before it, so no marker can point to it: a client must read the whole series, or shorten it.
+
+| Option | Verdict |
+|---|---|
+| Refuse a key after four failures | It refuses a funded payment for a day, and still misses a success of 0.4.0. |
+| A validators' query for several keys | A new wire format, which nodes of 0.4.0 lack. Not built. |
+| **Ask one server about all later keys** | Chosen. A gateway answers `later_keys` in one call. Rust sends 60 pipelined queries to one validator, and confirms a success with f + 1. |
+
+Rust still reads the next three keys from f + 1 validators. Beyond those, the one validator can hide a success, as a gateway can for Python and TypeScript.
 
 ## Wrong guesses
 
 - I planned to keep a stored attempt's failure and only look for a later success. Signing the next key is stronger: it is what a machine without the store does, and it competes with that machine's attempt for one key.
+- The check of funds followed the read of the key, so [a payment in between was reported as failed](bugs/paid-key-is-reported-as-unfunded.md).
 - I first meant to check a key's text first. That belongs after the lookup, or a key that 0.4.0 paid with a carriage return would be reported as failed.
 - Padding a pending record *after* writing it would leave a resumable record on a full disk. The space is reserved first.

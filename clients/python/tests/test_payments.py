@@ -345,14 +345,21 @@ def pay_under_later_key(client, trader, monkeypatch, index):
         return trader.execute_operation(TRANSFER, idempotency_key="a")
 
 
-@pytest.mark.parametrize(
-    "index",
-    [1, 3, pytest.param(4, marks=pytest.mark.xfail(strict=True, reason="3 later keys are read"))],
-)
+@pytest.mark.parametrize("index", [1, 3, 4, 63])
+@pytest.mark.parametrize("is_gateway_outdated", [False, True])
 def test_success_is_found_after_its_earlier_failures_are_removed(
-    client, trader, monkeypatch, index
+    client, trader, monkeypatch, index, is_gateway_outdated
 ):
     first = pay_under_later_key(client, trader, monkeypatch, index)
+    if is_gateway_outdated:
+        get_json = client.get_json
+
+        def refuse_later_keys(path, **query):
+            if "later_keys" in query:
+                raise GatewayError("invalid_argument", "it takes no query parameter")
+            return get_json(path, **query)
+
+        monkeypatch.setattr(client, "get_json", refuse_later_keys)
     assert trader.execute_operation(TRANSFER, idempotency_key="a") == first
 
 
@@ -389,7 +396,6 @@ def test_refused_repetition_that_outlives_its_key_is_not_reported_as_executed(cl
         client.submit_transaction(late)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="both sign the same bytes")
 def test_one_of_two_simultaneous_equal_deposits_is_ambiguous(cluster, client, trader):
     sequence = client.list_assets()[0].next_deposit_sequence
     deposit = bexley.Deposit(0, sequence, trader._key.public_key, 5)
@@ -402,6 +408,20 @@ def test_one_of_two_simultaneous_equal_deposits_is_ambiguous(cluster, client, tr
     client.intercept = deposit_first
     with pytest.raises(bexley.AmbiguousPaymentError):
         client.submit_deposit(cluster.issuer_key, deposit)
+
+
+def test_key_that_pays_before_the_check_of_funds_has_not_failed(client, trader, monkeypatch):
+    for _ in range(2):
+        with pytest.raises(GatewayError, match="insufficient_funds"):
+            trader.execute_operation(replace(TRANSFER, amount=1001), idempotency_key="a")
+    transfer, repetitions = replace(TRANSFER, amount=1000), []
+
+    def repeat_before_check():
+        monkeypatch.undo()
+        repetitions.append(trader.execute_operation(transfer, idempotency_key="a"))
+
+    monkeypatch.setattr(client, "wait_for_next_block", repeat_before_check)
+    assert [trader.execute_operation(transfer, idempotency_key="a")] == repetitions
 
 
 def test_keyed_lock_with_a_longer_duration_fails_every_time(client, trader):

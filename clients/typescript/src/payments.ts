@@ -3,7 +3,7 @@
 import { concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { type Chain, SESSION_RULES_VERSION, getMax, getMin } from "./chain.js";
 import { BexleyError, CodecError, GatewayError, OutcomeUnknownError } from "./errors.js";
-import { TransactionFailedError, requireProof } from "./errors.js";
+import { TransactionFailedError, hasCode, requireProof } from "./errors.js";
 import { type CallOptions, getRemainingMs, getRetryDelay } from "./gateway/gateways.js";
 import { list } from "./gateway/json.js";
 import { Asset, PaymentLookup, type Status } from "./gateway/views.js";
@@ -25,8 +25,6 @@ import { describeFailure, relayTransaction } from "./transactions.js";
 
 const KEY_BYTES = 16;
 const MAX_FAILURE_COUNT = 64;
-/** The records of earlier failures end first, so a success is also sought under this many later keys. */
-const LOOKAHEAD_KEY_COUNT = 3;
 /** Further unfunded attempts are not sent, so that they use no key. */
 const MAX_UNFUNDED_ATTEMPT_COUNT = 2;
 const MIN_COMMAND_LIFETIME_US = 5_000_000n;
@@ -237,26 +235,33 @@ async function findFirstUse(
   return { proven: first, hasSucceeded, isSame, isEnding };
 }
 
-/** Returns the index of a key after `index` whose success a gateway claims. */
+/** Returns the index of a key after `index` whose success a gateway claims. The records of earlier
+ * failures end first, so it can be any. */
 async function findSuccess(
   chain: Chain,
   terms: Terms,
   index: number,
   options: PaymentOptions,
 ): Promise<number | undefined> {
-  const indexes = Array.from({ length: LOOKAHEAD_KEY_COUNT }, (_, offset) => index + 1 + offset);
-  const readRecord = async (index: number) => {
-    const key = deriveIdempotencyKey(options.idempotencyKey, index);
-    const path = `${getSenderPath(terms)}/payments/${key}`;
-    return (await chain.gateways.read(path, PaymentLookup, options)).payment;
+  const [key, ...laterKeys] = Array.from({ length: MAX_FAILURE_COUNT - index }, (_, offset) =>
+    deriveIdempotencyKey(options.idempotencyKey, index + offset),
+  );
+  const readLookup = (suffix: string) =>
+    chain.gateways.read(`${getSenderPath(terms)}/payments/${suffix}`, PaymentLookup, options);
+  const lookup = await readLookup(`${key}?later_keys=${laterKeys.join()}`).catch((error) => {
+    // A gateway of release 0.4.0 refuses `later_keys`.
+    if (!hasCode(error, "invalid_argument")) throw error;
+  });
+  const hasSucceeded = async (key: Hex) => {
+    if (lookup?.succeeded_keys) return lookup.succeeded_keys.includes(key);
+    const { payment } = await readLookup(key);
+    return Boolean(payment && !payment.failure_reason);
   };
-  const records = await Promise.all(indexes.filter((it) => it < MAX_FAILURE_COUNT).map(readRecord));
-  const offset = records.findIndex((record) => record && !record.failure_reason);
-  if (offset >= 0) return indexes[offset];
-  if (records.some(Boolean)) return findSuccess(chain, terms, indexes.at(-1) as number, options);
+  const offset = (await Promise.all(laterKeys.map(hasSucceeded))).indexOf(true);
+  return offset < 0 ? undefined : index + 1 + offset;
 }
 
-async function checkFunds(chain: Chain, payment: Payment, options: CallOptions) {
+async function findShortfall(chain: Chain, payment: Payment, options: CallOptions) {
   if ("deposit" in payment || !("amount" in payment.operation)) return;
   const { asset, amount } = payment.operation;
   const { balances } = await chain.readLedgerAccount(payment.account, options);
@@ -264,7 +269,7 @@ async function checkFunds(chain: Chain, payment: Payment, options: CallOptions) 
   const balance = balances.find((it) => it.asset === Number(asset));
   const available = balance ? balance.available + (isAutomatic ? balance.locked : 0n) : 0n;
   if (available >= amount) return;
-  throw new TransactionFailedError({
+  return new TransactionFailedError({
     message: `nothing was sent: ${amount} atoms are required, but ${available} are there`,
     reason: "insufficient_funds",
     details: { required: String(amount), available: String(available) },
@@ -342,8 +347,13 @@ export async function executePayment(
         await checkIssuer(chain, payment, options);
         if (preparedKey !== key) {
           preparedKey = key;
-          if (failureCount >= MAX_UNFUNDED_ATTEMPT_COUNT) await checkFunds(chain, payment, options);
           const canExecute = async (options: CallOptions) => !(await findUse(options));
+          const shortfall =
+            failureCount >= MAX_UNFUNDED_ATTEMPT_COUNT &&
+            (await findShortfall(chain, payment, options));
+          // Another attempt with this key may have spent the funds since its record was read.
+          if (shortfall && (await canExecute(options))) throw shortfall;
+          if (shortfall) continue;
           if (await unlocker?.unlockFunds({ key, failureCount, canExecute }, options)) continue;
         }
         hasSent = true;

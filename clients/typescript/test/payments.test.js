@@ -178,12 +178,15 @@ describe("payments", { concurrency: true }, () => {
   });
 
   test("finds a success whose earlier failures the ledger has removed", async (context) => {
-    const { client, key, trader, execute } = await openAccount(context);
+    const { proxy, client, key, trader, execute } = await openAccount(context);
     const paying = decode(Transaction, (await trader.signOperation(TRANSFER)).split("@")[0]);
-    paying.command.idempotency_key = deriveIdempotencyKey("a", 3);
+    paying.command.idempotency_key = deriveIdempotencyKey("a", 63);
     const payload = encode(KeyedCommand, paying.command);
     paying.signature = key.signPayload("keyedCommand", client.chainId, payload);
     const first = await client.submitTransaction(encodeHex(Transaction, paying));
+    assert.deepEqual(await execute(TRANSFER, "a"), first);
+    const refusal = { code: "invalid_argument", message: "it takes no query parameter" };
+    proxy.addRule(/later_keys/, () => ({ status: 400, json: refusal }));
     assert.deepEqual(await execute(TRANSFER, "a"), first);
   });
 
@@ -195,6 +198,24 @@ describe("payments", { concurrency: true }, () => {
       });
     const { transaction } = await execute(TRANSFER, "a");
     assert.equal(transaction.command.idempotency_key, deriveIdempotencyKey("a", 2));
+  });
+
+  test("a key that pays before the check of funds has not failed", async (context) => {
+    const { proxy, key, execute } = await openAccount(context);
+    for (let index = 0; index < 2; index++)
+      await assert.rejects(execute({ ...TRANSFER, amount: 101n }, "a"), {
+        reason: "insufficient_funds",
+      });
+    const [transfer, other] = [
+      { ...TRANSFER, amount: 100n },
+      await cluster.createClient().createTrader(key),
+    ];
+    let first;
+    proxy.addRule(/v1\/accounts\/\d+(\?|$)/, async (forward) => {
+      await (first ??= other.executeOperation(transfer, { idempotencyKey: "a" }));
+      return forward();
+    });
+    assert.deepEqual(await execute(transfer, "a"), await first);
   });
 
   test("under an automatic lock, a repeated payment unlocks and pays once", async (context) => {

@@ -11,6 +11,8 @@ super::json_types! {
         /// Null shows that no command with this key and a `retain_until` of at least `time_us` has
         /// executed. For a command with an earlier `retain_until`, the outcome is unknown.
         pub payment: Option<Payment>,
+        /// Those of `later_keys` whose record is a success, in block `height` or a later one.
+        pub succeeded_keys: Vec<String>,
     }
 
     /// The first execution of an idempotency key.

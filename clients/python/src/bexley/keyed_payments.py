@@ -35,13 +35,12 @@ if TYPE_CHECKING:
 
 _KEY_BYTES = 16
 _MAX_FAILURE_COUNT = 64
-# The records of earlier failures end first, so a success is also sought under this many later keys.
-_LOOKAHEAD_KEY_COUNT = 3
 # Further unfunded attempts are not sent, so that they use no key.
 _MAX_UNFUNDED_ATTEMPT_COUNT = 2
 _MIN_COMMAND_LIFETIME_US = 5_000_000
 _COMMAND_LIFETIME_US = 60_000_000
 _KEY_RETENTION_US = DAY_US
+_DRAWN_KEY_RETENTION_US = 120_000_000
 # Validators refuse times that are far ahead of their chain.
 _MAX_CLOCK_LEAD_US = 120_000_000
 
@@ -103,7 +102,9 @@ def execute_keyed_payment(
             raise
         now = min(client.get_settlement_time(), ledger_time + _MAX_CLOCK_LEAD_US)
         expires_at = min([now + _COMMAND_LIFETIME_US, *retention_ends])
-        signed = _sign_command(client.chain_id, signer, key, terms, sequence, now, expires_at)
+        signed = _sign_command(
+            client.chain_id, signer, key, terms, sequence, now + _KEY_RETENTION_US, expires_at
+        )
         if first and isinstance(first.transaction, SignedKeyedCommand):
             is_equal = _is_same_deposit(terms, first, key) or client.compare_terms(
                 signed, first.transaction, ignore_deadline=True
@@ -148,9 +149,14 @@ def execute_keyed_payment(
         check_idempotency_key(text)
         if prepared_key != key:
             prepared_key = key
-            if failure_count >= _MAX_UNFUNDED_ATTEMPT_COUNT:
-                _check_funds(client, terms)
             can_execute = partial(_is_unused, client, terms, key)
+            if failure_count >= _MAX_UNFUNDED_ATTEMPT_COUNT and (
+                shortfall := _find_shortfall(client, terms)
+            ):
+                # Another attempt with this key may have spent the funds since its record was read.
+                if can_execute():
+                    raise shortfall
+                continue
             if prepare_attempt and prepare_attempt(Attempt(key, failure_count, can_execute)):
                 deadline = time.monotonic() + client.timeout_s
                 continue
@@ -170,19 +176,16 @@ def execute_keyed_payment(
 
 
 def _find_success(client: "LedgerClient", terms: Terms, text: str, index: int) -> int | None:
-    """Returns the index of a key after `index` that has succeeded."""
-    end = index + 1 + _LOOKAHEAD_KEY_COUNT
-    while (index := index + 1) < min(end, _MAX_FAILURE_COUNT):
-        if first := client.find_keyed_transaction(terms, derive_key(text, index))[0]:
-            if not first.failure_reason:
-                return index
-            end = index + 1 + _LOOKAHEAD_KEY_COUNT
-    return None
+    """Returns the index of a key after `index` whose success the gateway claims. The records of
+    earlier failures end first, so it can be any."""
+    keys = [derive_key(text, it) for it in range(index, _MAX_FAILURE_COUNT)]
+    key = client.find_later_success(terms, keys[0], keys[1:])
+    return index + keys.index(key) if key else None
 
 
-def _check_funds(client: "LedgerClient", terms: Terms) -> None:
+def _find_shortfall(client: "LedgerClient", terms: Terms) -> GatewayError | None:
     if not isinstance(terms, KeyedOwnerOperation):
-        return
+        return None
     debit = terms.operation
     assert isinstance(debit, Transfer | Withdraw | WithdrawEncrypted | Lock)
     client.wait_for_next_block()
@@ -195,7 +198,8 @@ def _check_funds(client: "LedgerClient", terms: Terms) -> None:
     if available < debit.amount:
         message = f"nothing was sent: {debit.amount} atoms are required, but {available} are there"
         details = {"required": str(debit.amount), "available": str(available)}
-        raise GatewayError("transaction_failed", message, "insufficient_funds", details=details)
+        return GatewayError("transaction_failed", message, "insufficient_funds", details=details)
+    return None
 
 
 def _is_unused(client: "LedgerClient", terms: Terms, key: bytes) -> bool:
@@ -219,19 +223,28 @@ def create_reference(key: bytes) -> str:
     return f"auto-{key.hex()}"
 
 
+def sign_drawn_command(
+    client: "LedgerClient", signer: SigningKey, key: bytes, terms: Terms, sequence: int
+) -> SignedKeyedCommand:
+    """`key` is random, and only tells this signer's command from equal ones with `sequence`."""
+    ledger_time = client.get_status().settlement_time_us
+    now = min(max(client.get_settlement_time(), ledger_time), ledger_time + _MAX_CLOCK_LEAD_US)
+    expires_at, retain_until = now + _COMMAND_LIFETIME_US, now + _DRAWN_KEY_RETENTION_US
+    return _sign_command(client.chain_id, signer, key, terms, sequence, retain_until, expires_at)
+
+
 def _sign_command(
     chain_id: bytes,
     signer: SigningKey,
     key: bytes,
     terms: Terms,
     sequence: int | None,
-    now: UnixTime,
+    retain_until: UnixTime,
     expires_at: UnixTime,
 ) -> SignedKeyedCommand:
     operation, detail_digest = terms.operation, bytes(_KEY_BYTES)
     if isinstance(operation, WithdrawEncrypted):
         detail_digest = operation.get_commitment()
-    retain_until = now + _KEY_RETENTION_US
     command = KeyedCommand(key, expires_at, retain_until, sequence, detail_digest, terms)
     signature = signer.sign_value(SigningDomain.KEYED_COMMAND, chain_id, command)
     return SignedKeyedCommand(command, signer.public_key, signature)

@@ -1,5 +1,6 @@
 """The part of `Client` that submits transactions and verifies their outcomes."""
 
+import contextlib
 import secrets
 import time
 from collections.abc import Callable, Collection, Sequence
@@ -18,7 +19,7 @@ from .errors import (
     TransactionOutcomeUnknownError,
 )
 from .expired_commands import NonceSearch
-from .keyed_payments import Terms, create_reference, execute_keyed_payment
+from .keyed_payments import Terms, create_reference, execute_keyed_payment, sign_drawn_command
 from .proofs import Block
 from .repetitions import compare_terms
 from .signing import SigningDomain, SigningKey
@@ -84,8 +85,8 @@ class LedgerClient(BaseClient):
         # By digest, the pending transactions of this client's traders, each with the success that a
         # lookup has returned.
         self.pending_digests: dict[bytes, VerifiedTransaction | None] = {}
-        # The height at the first call of `submit_deposit`, for the newest deposits.
-        self._deposit_heights: dict[Deposit, int] = {}
+        # The height at the first call of `submit_deposit`, and its drawn key, for recent deposits.
+        self._deposit_calls: dict[Deposit, tuple[int, bytes | None]] = {}
         # By digest, the unfinished searches for expired commands.
         self._nonce_searches: dict[bytes, NonceSearch] = {}
 
@@ -421,6 +422,26 @@ class LedgerClient(BaseClient):
             raise TransactionOutcomeUnknownError(digest, ProofError(message))
         return verified, lookup.time_us
 
+    def find_later_success(self, terms: Terms, key: bytes, later_keys: list[bytes]) -> bytes | None:
+        """Returns the first of `later_keys` whose success the gateway claims."""
+
+        def read_lookup(key: bytes, **query: str) -> views.PaymentLookup:
+            body = self.get_json(f"{_get_sender_path(terms)}/payments/{key.hex()}", **query)
+            return decode_json(views.PaymentLookup, body)
+
+        def has_succeeded(key: bytes) -> bool:
+            payment = read_lookup(key).payment
+            return payment is not None and not payment.failure_reason
+
+        try:
+            lookup = read_lookup(key, later_keys=",".join(map(bytes.hex, later_keys)))
+        except GatewayError as error:
+            # A gateway of release 0.4.0 refuses `later_keys`.
+            if error.code != "invalid_argument":
+                raise
+            return next(filter(has_succeeded, later_keys), None)
+        return next((it for it in later_keys if it.hex() in (lookup.succeeded_keys or [])), None)
+
     def record_signed_withdrawal(self, signed: SignedOwnerCommand) -> None:
         """Another process signs other bytes for it, which `find_transaction` must find too."""
         with self._counter_lock:
@@ -506,20 +527,56 @@ class LedgerClient(BaseClient):
     def submit_deposit(self, issuer_key: SigningKey, deposit: Deposit) -> VerifiedTransaction:
         """An equal call on this client is a repetition. If another process has used the
         `deposit_sequence` for an equal deposit, it raises `AmbiguousPaymentError`."""
-        height = self._deposit_heights.get(deposit)
-        if height is None:
+        if not (first_call := self._deposit_calls.get(deposit)):
             height = max(self.get_status().height, self._min_height)
+            has_keys = self.get_rules_version() >= FIRST_RULES_VERSION_WITH_KEYS
+            first_call = height, secrets.token_bytes(16) if has_keys else None
             with self._counter_lock:
-                height = self._deposit_heights.setdefault(deposit, height)
-                if len(self._deposit_heights) > _MAX_DEPOSIT_COUNT:
-                    del self._deposit_heights[next(iter(self._deposit_heights))]
-        verified = self.submit_transaction(self.sign_deposit(issuer_key, deposit, reference=""))
-        if verified.height <= height:
+                first_call = self._deposit_calls.setdefault(deposit, first_call)
+                if len(self._deposit_calls) > _MAX_DEPOSIT_COUNT:
+                    del self._deposit_calls[next(iter(self._deposit_calls))]
+        (height, key), plain = first_call, self.sign_deposit(issuer_key, deposit, reference="")
+        if key:
+            verified = self._submit_drawn_deposit(issuer_key, deposit, plain, key)
+            first = verified.transaction
+            is_own = isinstance(first, SignedKeyedCommand) and first.command.idempotency_key == key
+        else:
+            verified = self.submit_transaction(plain)
+            is_own = verified.height > height
+        if not is_own:
             remedy = (
                 "If it is another, use the next deposit_sequence. The reference of sign_deposit or"
                 " the idempotency_key of deposit_to_account tells equal deposits apart"
             )
             raise AmbiguousPaymentError(verified.digest, verified.height, remedy)
+        return verified
+
+    def _submit_drawn_deposit(
+        self, issuer_key: SigningKey, deposit: Deposit, plain: Transaction, key: bytes
+    ) -> VerifiedTransaction:
+        """Returns the success of any deposit that equals `plain`. Only this client's has `key`."""
+        terms = KeyedIssuerOperation(
+            deposit.asset, DepositOperation(deposit.owner_key, deposit.amount), ""
+        )
+        try:
+            asset = self.find_asset(deposit.asset)
+            is_used = asset and deposit.deposit_sequence < asset.next_deposit_sequence
+            verified = self.peek_equal_transaction(plain) if is_used else None
+            signed = sign_drawn_command(self, issuer_key, key, terms, deposit.deposit_sequence)
+        except BexleyError as error:
+            digest = compute_transaction_digest(plain)
+            raise TransactionOutcomeUnknownError(digest, error) from error
+        if not verified:
+            try:
+                return self.submit_transaction(signed)
+            except TransactionOutcomeUnknownError:
+                with contextlib.suppress(BexleyError):
+                    verified = self.peek_equal_transaction(plain)
+                if not verified:
+                    raise
+        self._record_reported_outcome(verified, verified.digest)
+        if verified.failure_reason:
+            raise verified.create_failure()
         return verified
 
     def sign_deposit(

@@ -316,12 +316,14 @@ class TransactionHeight:
 @dataclass(frozen=True)
 class Payment:
     digest: bytes
+    failure_reason: str | None = None
 
 
 @dataclass(frozen=True)
 class PaymentLookup:
     payment: Payment | None
     time_us: UnixTime64
+    succeeded_keys: list[str] | None = None
 
 
 @dataclass(frozen=True)

@@ -265,6 +265,7 @@ export const FundsReceipt = struct({
 
 export const PaymentLookup = struct({
   payment: option(struct({ digest: string, failure_reason: option(string) })),
+  succeeded_keys: option(list(string)),
 });
 export const TransactionLookup = struct({ proof: string });
 

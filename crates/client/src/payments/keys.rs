@@ -5,17 +5,23 @@ use std::time::Duration;
 
 use bexley_types::{
     BlockHeight, DEFAULT_COMMAND_LIFETIME_US, IdempotencyKey, KeyedCommand, SECOND_US, Timestamp,
-    Transaction, TransactionError, is_invisible,
+    Transaction, TransactionError,
+    client_protocol::{Query, Response},
+    is_invisible,
 };
 use futures_util::future::try_join_all;
 use tokio::time::{Instant, sleep};
 
 use super::{PaymentCall, refuse_argument};
-use crate::{ClientError, TransactionRecord, transactions::refuse_transaction};
+use crate::{
+    ClientError, TransactionRecord, directory::NodeGroup, error::match_response,
+    transactions::refuse_transaction,
+};
 
 /// The failed payments that one caller's key can have within its retention.
 const MAX_KEY_FAILURE_COUNT: u32 = 64;
-/// The records of earlier failures end first, so a success is also sought under this many later keys.
+/// The records of earlier failures end first, so a success is also sought under every later key.
+/// This many are read from f + 1 validators, and the rest from one.
 const LOOKAHEAD_KEY_COUNT: usize = 3;
 /// Further unfunded attempts are not sent, so that they use no key.
 const MAX_UNFUNDED_ATTEMPT_COUNT: usize = 2;
@@ -65,8 +71,14 @@ impl PaymentCall<'_> {
             let KeyState::Unused { failures, .. } = &state else {
                 return Ok((state, Timestamp::MAX));
             };
-            if failures.len() >= MAX_UNFUNDED_ATTEMPT_COUNT {
-                self.check_funds().await?;
+            if failures.len() >= MAX_UNFUNDED_ATTEMPT_COUNT
+                && let Err(error) = self.check_funds().await
+            {
+                // Another attempt with this key may have spent the funds since its record was read.
+                return match self.read_key_state(derive_idempotency_keys(text)).await? {
+                    KeyState::Unused { .. } => Err(error),
+                    state => Ok((state, Timestamp::MAX)),
+                };
             }
             if let Some(max_expiry) = self.find_max_expiry(failures).await? {
                 return Ok((state, max_expiry));
@@ -77,7 +89,7 @@ impl PaymentCall<'_> {
         Err(ClientError::WaitTimeout { timeout, condition })
     }
 
-    /// Reads the records of `keys` until one is a success, or several in a row are absent.
+    /// Reads the records of `keys` until one is a success, or none of the rest is.
     async fn read_key_state(
         &self,
         keys: impl Iterator<Item = IdempotencyKey>,
@@ -91,7 +103,12 @@ impl PaymentCall<'_> {
             let reads = batch.iter().map(|&key| self.client.get_idempotency_record(sender, key));
             let records = try_join_all(reads).await?;
             if unused_key.is_some() && records.iter().all(Option::is_none) {
-                break;
+                next_index += batch.len();
+                let Some(offset) = self.find_claimed_success(&keys[next_index..]).await? else {
+                    break;
+                };
+                next_index += offset;
+                continue;
             }
             for (&key, record) in batch.iter().zip(records) {
                 match record {
@@ -112,6 +129,27 @@ impl PaymentCall<'_> {
                 "{MAX_KEY_FAILURE_COUNT} payments with this idempotency_key have failed within 24 hours"
             ))
         })
+    }
+
+    /// Returns the index of the first of `keys` whose success one validator claims.
+    async fn find_claimed_success(
+        &self,
+        keys: &[IdempotencyKey],
+    ) -> Result<Option<usize>, ClientError> {
+        let (directory, sender) = (&self.client.directory, self.payment.operation.get_sender());
+        let min_height = directory.settlement_height.get();
+        let attempt = |node| async move {
+            let reads = keys.iter().map(|&idempotency_key| {
+                let query = Query::GetIdempotencyRecord { sender, idempotency_key, min_height };
+                let response = directory.query_node(&node, query);
+                async {
+                    match_response!(response.await?, Response::IdempotencyRecord { record, .. } => record)
+                }
+            });
+            let records = try_join_all(reads).await?;
+            Ok(records.into_iter().position(|it| it.is_some_and(|it| it.outcome.is_ok())))
+        };
+        directory.call_with_failover(NodeGroup::Validators, attempt).await
     }
 
     /// Returns the time after which a later key's command must not execute, because another process can

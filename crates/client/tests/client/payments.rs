@@ -182,14 +182,33 @@ async fn a_stored_failure_does_not_hide_a_later_success_of_its_key_at_any_age() 
 
 #[tokio::test]
 async fn a_success_is_found_after_the_ledger_has_removed_its_earlier_failures() {
-    let (cluster, payment) = (MockCluster::start().await, create_named_transfer(5));
+    for index in [3, 4, 63] {
+        let (cluster, payment) = (MockCluster::start().await, create_named_transfer(5));
+        cluster.update(|state| {
+            let mut command = state.chain.create_keyed_command(0, payment.operation.clone());
+            command.idempotency_key = derive_idempotency_key("wire", index);
+            state.commit_transaction(state.chain.genesis.sign_keyed_command(command)).unwrap();
+        });
+        execute_payment(&cluster, &payment, &mut None).await.unwrap();
+        assert_eq!(get_received_atoms(&cluster), 5, "{index}");
+    }
+}
+
+#[tokio::test]
+async fn a_key_that_pays_before_the_check_of_funds_has_not_failed() {
+    let cluster = MockCluster::start().await;
+    for _ in 0..2 {
+        execute_payment(&cluster, &create_named_transfer(u64::MAX), &mut None).await.unwrap_err();
+    }
+    let funds = cluster.read(|it| it.chain.get_account(AccountId(1)).balances[0].available.0);
+    let payment = create_named_transfer(funds);
     cluster.update(|state| {
         let mut command = state.chain.create_keyed_command(0, payment.operation.clone());
-        command.idempotency_key = derive_idempotency_key("wire", 3);
-        state.commit_transaction(state.chain.genesis.sign_keyed_command(command)).unwrap();
+        command.idempotency_key = derive_idempotency_key("wire", 2);
+        state.concurrent_transaction = Some(state.chain.genesis.sign_keyed_command(command));
     });
     execute_payment(&cluster, &payment, &mut None).await.unwrap();
-    assert_eq!(get_received_atoms(&cluster), 5);
+    assert_eq!(get_received_atoms(&cluster), funds);
 }
 
 #[tokio::test]

@@ -142,6 +142,8 @@ pub struct ClusterState {
     /// Every node's answer to `GetOrderBook`.
     pub book: Option<OrderBookView>,
     pub handovers: Vec<Arc<bexley_types::ValidatorHandover>>,
+    /// It executes just before the next `GetAccountSettings`.
+    pub concurrent_transaction: Option<Transaction>,
 }
 
 pub fn extract_batch(batch: &ReceiptBatch, market: Option<MarketId>) -> BatchExtract {
@@ -199,6 +201,7 @@ impl ClusterState {
             order_effect: None,
             book: None,
             handovers: Vec::new(),
+            concurrent_transaction: None,
         }
     }
 
@@ -274,6 +277,10 @@ impl ClusterState {
         self.account_read_count += usize::from(matches!(query, Query::GetAccount { .. }));
         self.transaction_attempt_count += usize::from(matches!(query, Query::SubmitTransaction(_)));
         self.status_read_count += usize::from(matches!(query, Query::GetStatus));
+        let is_settings_read = matches!(query, Query::GetAccountSettings { .. });
+        if let Some(transaction) = self.concurrent_transaction.take_if(|_| is_settings_read) {
+            self.commit_transaction(transaction).unwrap();
+        }
         let mut response = self.create_response(node, query)?;
         super::forgery::forge_response(self, self.faults[node], &mut response);
         Some(response)
