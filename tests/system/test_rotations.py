@@ -83,7 +83,10 @@ def test_order_after_a_closure_has_the_owners_scheduled_cancel(start_cluster, ha
     trader = cluster.create_trader(0)
     if has_setting:
         trader.execute_operation(SetCancelAfterClosure(delay_us))
-    trader.submit_action(ScheduleCancelAll(UnixTime.now() + delay_us))
+    else:
+        trader.submit_action(ScheduleCancelAll(UnixTime.now() + delay_us))
+        # The schedule's receipt must be final, or the closure can void it.
+        cluster.read_gateway("/receipts/65535/0")
     cluster.run_command("admin rotate-matchers --force --drain-period-ms 0")
     ack = cluster.run_json(f"{PLACE_ORDER} --quantity-lots 5 --client-order-id 1")
     latest_trigger_at = UnixTime.now() + delay_us
