@@ -1,10 +1,13 @@
 """What a client's countdown does to stops and lists, without a gateway, and after a restart."""
 
+import shutil
 import time
 
 import pytest
 from adapter_support import run_proxy
 from harness import wait_until
+
+from bexley import SigningKey, TradingKey
 
 STOP = {"type": "STOP_LOSS_LIMIT", "stopPrice": 11, "timeInForce": "GTC"}
 LIST_QUERY = (
@@ -57,6 +60,36 @@ def test_removed_countdown_spares_a_stop(cluster, adapter):
     adapter.kill()
     wait_for_log_time(cluster, 6)
     assert list_markets(adapter) == [adapter.market]
+
+
+def test_replacement_of_a_lost_directory_applies_its_own_countdowns_to_stops(cluster, adapter):
+    place_order(adapter, adapter.market)
+    place_order(adapter, adapter.market, **STOP)
+    set_countdown(adapter, None, 3_600_000)
+    adapter.kill()
+    shutil.rmtree(adapter.state_directory)
+    adapter.restart()
+    # The lost countdown must not remove the stop, so only the quote's switch stays.
+    path = f"/accounts/{adapter.market}/sessions"
+    wait_until(lambda: len(cluster.client.get_json(path)["switches"]) == 1)
+    assert len(list_markets(adapter)) == 2
+    set_countdown(adapter, None, 3000)
+    adapter.kill()
+    wait_until(lambda: not list_markets(adapter))
+
+
+def test_countdown_cancels_the_quotes_of_an_earlier_key(cluster, adapter):
+    adapter.extra_arguments = "--cancel-after-s 0"
+    adapter.restart()
+    place_order(adapter, adapter.market)
+    key, adapter.key_file = SigningKey.generate(), adapter.key_file.with_name("second.key")
+    key.write_file(adapter.key_file)
+    adapter.owner.execute_operation(TradingKey(key.public_key))
+    cluster.client.wait_for_matchers()
+    adapter.restart()
+    assert list_markets(adapter) == [adapter.market]
+    set_countdown(adapter, None, 1000)
+    wait_until(lambda: not list_markets(adapter))
 
 
 @pytest.mark.parametrize("is_down", [False, True])

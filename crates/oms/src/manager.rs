@@ -17,6 +17,7 @@ use crate::{
     history::RunCache,
     orders::OrderStore,
     sequencer::{Sequencer, Slot},
+    session_id::derive_stop_session_id,
     submitter::Submitter,
     time::{convert_to_log_time, get_time_us},
     tracker::FillReader,
@@ -138,12 +139,14 @@ impl OrderManager {
         self.gateway.get_json(&path).await
     }
 
-    /// Returns the orders and the switch of the adapter's session. It needs rules with sessions.
+    /// Returns the orders of both of the adapter's sessions, and the quotes' switch. It needs rules
+    /// with sessions.
     pub(crate) async fn get_session(&self) -> OrderResult<SessionList> {
         let mut list: SessionList =
             self.gateway.get_json(&format!("/accounts/{}/sessions", self.account)).await?;
         let session_id = self.submitter.session_id.0;
-        list.orders.retain(|order| order.session_id.0 == session_id);
+        let session_ids = [session_id, derive_stop_session_id(self.submitter.session_id).0];
+        list.orders.retain(|order| session_ids.contains(&order.session_id.0));
         list.switches.retain(|switch| switch.session_id.0 == session_id);
         Ok(list)
     }

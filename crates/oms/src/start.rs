@@ -83,6 +83,9 @@ impl OrderManager {
             None => {
                 let scope = (keys.account, derive_prefix(public_key, &options.state_directory));
                 let session = select_session(&client, scope, options.cancel_timeout).await;
+                if session.is_resumed {
+                    CancelSwitch::store_unknown_stop_switch(&orders);
+                }
                 orders.store_session_id(session.session_id).await;
                 session
             }

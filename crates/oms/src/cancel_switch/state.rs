@@ -1,6 +1,9 @@
 //! The switch's state, which the renewals, the orders and the clients' countdowns share.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -8,7 +11,7 @@ use tokio::sync::watch;
 use super::{schedule::Schedule, stops::StopSwitch, symbols::EndingCountdowns};
 use crate::{
     error::OrderResult,
-    orders::{OrderStore, StoreResult},
+    orders::{OrderKey, OrderStore, StoreResult},
     time::get_time_us,
 };
 
@@ -24,6 +27,8 @@ pub struct CancelSwitch {
     pub(super) schedule: Mutex<Schedule>,
     /// Its holder submits, and waits for the outcome.
     pub(super) stop_switch: tokio::sync::Mutex<StopSwitch>,
+    /// The quotes that an earlier process left. If it had another key, the switch does not cover them.
+    pub(super) inherited_quote_keys: BTreeSet<OrderKey>,
     /// The outcome of the last renewal, for the order that waits for it.
     pub(super) renewal_outcome: watch::Sender<OrderResult<()>>,
     /// By name, as last requested. It is held for the whole of each change to a countdown.
@@ -35,6 +40,11 @@ pub struct CancelSwitch {
 }
 
 impl CancelSwitch {
+    /// Precedes `load` in a directory that continues the session of a lost one.
+    pub fn store_unknown_stop_switch(orders: &OrderStore) {
+        orders.set_metadata(STOP_SWITCH_KEY, &true);
+    }
+
     pub fn load(orders: &OrderStore, timeout: Option<Duration>) -> StoreResult<Self> {
         let stored: Option<Schedule> = orders.find_metadata(SCHEDULE_KEY)?;
         let ending: Option<EndingCountdowns> = orders.find_metadata(ENDING_COUNTDOWNS_KEY)?;
@@ -43,7 +53,9 @@ impl CancelSwitch {
             Some(true) => StopSwitch::Unknown,
             _ => StopSwitch::Unset,
         };
+        let quotes = orders.list_open_records()?.into_iter().filter(|it| it.is_own_quote());
         Ok(Self {
+            inherited_quote_keys: quotes.map(|record| record.key).collect(),
             timeout,
             schedule: Schedule::restore(stored).into(),
             renewal_outcome: watch::Sender::new(Ok(())),

@@ -93,7 +93,8 @@ pub async fn update_stop_switch(manager: &OrderManager, expires_at_us: u64) -> O
     Ok(())
 }
 
-/// Cancels the stops of the countdowns that have ended, in case their switch has not covered them.
+/// Cancels the stops and the inherited quotes of the countdowns that have ended, in case no switch
+/// has covered them.
 async fn cancel_ended_stops(manager: &OrderManager) -> OrderResult<()> {
     let names = manager.switch.schedule.lock().ended_names.clone();
     if names.is_empty() {
@@ -104,7 +105,11 @@ async fn cancel_ended_stops(manager: &OrderManager) -> OrderResult<()> {
         markets.extend(list_covered_markets(manager, name)?);
     }
     let envelope = manager.submitter.create_envelope(manager.compute_expiry_us(u64::MAX));
-    let is_selected = |it: &OrderRecord| it.is_own_stop() && markets.contains(&it.key.0);
+    let is_selected = |it: &OrderRecord| {
+        let is_inherited =
+            it.is_own_quote() && manager.switch.inherited_quote_keys.contains(&it.key);
+        (it.is_own_stop() || is_inherited) && markets.contains(&it.key.0)
+    };
     cancel_own_orders(manager, envelope, is_selected).await?;
     let mut schedule = manager.switch.schedule.lock();
     schedule.ended_names.retain(|name| !names.contains(name));
