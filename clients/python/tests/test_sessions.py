@@ -348,6 +348,18 @@ def test_trading_key_cannot_remove_the_owners_scheduled_cancel(cluster, market):
     assert client.get_account(market).cancel_all_time_us
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the schedule records no signer")
+def test_revocation_ends_the_keys_scheduled_cancel(cluster, market):
+    (client, owner), key = create_trader(cluster, market), SigningKey.generate()
+    owner.execute_operation(bexley.TradingKey(key.public_key))
+    client.wait_for_matchers()
+    schedule = bexley.ScheduleCancelAll(client.get_log_time() + bexley.DAY_US)
+    Trader(client, market, key).submit_action(schedule)
+    owner.execute_operation(bexley.RevokeTradingKey(key.public_key))
+    owner.submit_action(CancelAll(None))
+    assert not client.get_account(market).cancel_all_time_us
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="both clocks are within 2 s")
 def test_restart_after_a_small_clock_step_signs_above_the_earlier_process(gateway, monkeypatch):
     key, now, sequences = SigningKey.generate(), bexley.UnixTime.now(), []
