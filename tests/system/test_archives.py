@@ -106,6 +106,23 @@ def test_exports_and_audit_read_the_new_archives(start_cluster):
         assert json.loads(run_command(f"audit --json {option}").splitlines()[0])["fill_count"] == 5
 
 
+def test_export_needs_only_an_archive_of_a_large_network(start_cluster, firewall, tmp_path):
+    """The status queries to the silent nodes outlast the export's timeout for a new block."""
+    cluster, group_id = start_cluster("--archive-validators 1 --gateways 0"), 4_001
+    create_fills(cluster, 1)
+    directory = tmp_path / "auditor"
+    directory.mkdir()
+    for name in ["genesis.json", "genesis.snapshot"]:
+        shutil.copy(cluster.directory / name, directory)
+    manifest = json.loads((cluster.directory / "cluster.json").read_text())
+    manifest["nodes"] += [cluster.nodes["validator-3"] | {"name": f"n{it}"} for it in range(1_100)]
+    (directory / "cluster.json").write_text(json.dumps(manifest))
+    firewall.block_nodes(group_id, cluster, list(cluster.nodes.keys() - {"validator-0"}))
+    arguments = f"export fills --output fills.csv --directory {directory}"
+    result = cluster.try_command(arguments, group=group_id)
+    assert "Wrote 1 row" in result.stdout, result.stderr
+
+
 @pytest.mark.slow
 def test_only_reads_of_old_fills_fail_while_every_history_store_is_down(start_cluster):
     archive = "validator-0"

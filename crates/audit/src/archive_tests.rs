@@ -198,6 +198,11 @@ fn fails_while_only_a_vote_log_holds_a_final_transaction() {
     let report = fixture.audit_from(4, &[&fixture.states[2]]).unwrap();
     assert!(report.passed, "{report}");
 
+    let record = VoteRecord::Vote(proof.certificate.vote);
+    fixture.vote_records.push(ChainRecord::Consensus { epoch: Epoch(0), record });
+    let report = fixture.audit_from(4, &[&fixture.states[2]]).unwrap();
+    assert!(report.to_string().contains("holds block 7, which may be final"), "{report}");
+
     let record = VoteRecord::Certificate(proof.certificate);
     fixture.vote_records.push(ChainRecord::Consensus { epoch: Epoch(0), record });
     let report = fixture.audit_from(4, &[&fixture.states[2]]).unwrap();

@@ -17,7 +17,7 @@ use futures_util::{StreamExt, stream};
 use rayon::prelude::*;
 use tokio::time::timeout;
 
-use super::{ChainPayload, find_last_stored_block, vote_logs::find_logged_height};
+use super::{ChainPayload, find_last_stored_block, vote_logs::VoteLogs};
 use crate::crypto::create_crypto;
 
 const PROOF_TIMEOUT: Duration = Duration::from_secs(10);
@@ -45,22 +45,18 @@ pub(super) struct SettlementEnd {
 /// The nodes whose heights count toward a chain's end.
 pub struct Witnesses {
     node_keys: HashSet<NodeKey>,
-    /// The highest of `find_logged_height`, for the nodes that are stopped or syncing.
-    logged_height: Option<BlockHeight>,
+    vote_logs: VoteLogs,
 }
 
 impl Witnesses {
     fn new(cluster: &Cluster, node_keys: HashSet<NodeKey>, unready_nodes: &[&NodeEntry]) -> Self {
-        let heights = unready_nodes.par_iter().filter_map(|node| find_logged_height(cluster, node));
-        Self { node_keys, logged_height: heights.max() }
+        Self { node_keys, vote_logs: VoteLogs::read(cluster, unready_nodes) }
     }
 
     /// The other `members` cannot finalize a block without one of a quorum, so a quorum's
     /// `end_height` is current even if the chain has halted.
     pub fn check_end(&self, members: &[Member], end_height: BlockHeight) -> Result<()> {
-        if let Some(height) = self.logged_height.filter(|height| *height > end_height) {
-            bail!("only a vote log holds the final block {height}; start the nodes to restore it");
-        }
+        self.vote_logs.check_end(members, end_height)?;
         let witness_count =
             members.iter().filter(|it| self.node_keys.contains(&it.node_key)).count();
         let (member_count, quorum_size) = (members.len(), compute_quorum_size(members.len()));

@@ -2,6 +2,7 @@
 
 use std::{
     cmp::Reverse,
+    mem::take,
     sync::Arc,
     thread,
     time::{Duration, Instant},
@@ -41,6 +42,8 @@ impl ChainSources {
         freshness: Freshness,
     ) -> Result<Self> {
         let (start, mut detector) = (Instant::now(), NewBlockDetector::start());
+        // A new block shows only in a second round, and silent nodes can make the first one long.
+        let mut is_first_round = true;
         loop {
             let end = find_settlement_end(cluster)?;
             let height = end.as_ref().map(|end| end.height).unwrap_or_default();
@@ -55,7 +58,8 @@ impl ChainSources {
                      serves a block that the known validators did not finalize"
                 )),
             };
-            if result.is_ok() || !is_answering || start.elapsed() >= CATCH_UP_TIMEOUT {
+            let is_last_round = !take(&mut is_first_round) && start.elapsed() >= CATCH_UP_TIMEOUT;
+            if result.is_ok() || !is_answering || is_last_round {
                 sources.lag_error = result.err().or(sources.lag_error);
                 return Ok(sources);
             }

@@ -73,3 +73,20 @@ fn a_disk_is_required_if_the_other_archive_lists_blocks_that_it_has_lost() {
     fs::write(&path, "").unwrap();
     test.assert_call_failure(arguments, "no other running archive has supplied heights 1 to");
 }
+
+/// A known issue: the archive answers from its cache, and the command cannot read its store.
+#[test]
+#[should_panic(expected = "the disk is called dispensable")]
+fn a_disk_is_required_if_an_archive_on_another_host_has_just_lost_its_store() {
+    let test = TestCluster::start("--archive-validators 2 --checkpoint-interval-ms 1000");
+    test.place_order(0, "sell", 1);
+    test.buy_and_prove();
+    move_blocks(&test);
+    let path = get_data_path(&test, "validator-0", "history");
+    fs::remove_file(test.get_path("net/nodes/validator-0/config.toml")).unwrap();
+    let arguments = "admin check-disks --nodes validator-1";
+    wait_until("the other archive has every block", || test.is_call_successful(arguments));
+    fs::rename(&path, test.get_path("removed")).unwrap();
+    fs::write(&path, "").unwrap();
+    assert!(!test.is_call_successful(arguments), "the disk is called dispensable");
+}
