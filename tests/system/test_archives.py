@@ -170,3 +170,14 @@ def test_only_reads_of_old_fills_fail_while_every_history_store_is_down(start_cl
         create_fills(cluster, 1)
     assert new_read.result().returncode == 0
     assert "settled" in new_read.result().stdout
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="only the anchor or a node supplies a handover")
+def test_audit_of_stopped_disks_needs_no_anchor_after_a_validator_rotation(start_cluster):
+    cluster = start_cluster("--standby-validators 1 --gateways 0")
+    cluster.run_command("admin rotate-validators")
+    cluster.stop_nodes()
+    for path in cluster.directory.glob("anchor-*.json"):
+        path.unlink()
+    audit = cluster.try_command("audit")
+    assert audit.returncode == 0, audit.stderr
