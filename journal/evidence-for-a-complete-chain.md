@@ -18,7 +18,8 @@ Only the chosen options were built, and no time was measured on a long history.
 The audit and the exports accept either of the last two. An export of a network that has lost its quorum for good must remain possible, so `--allow-stale` asks for the old behavior.
 A statement with `--to` needs neither, because a later final block proves its period complete. Nor does the rematch need a current order log: it must reach every settled batch.
 
-A quorum's block logs are not enough after a power loss, which leaves the last seconds in the vote logs. So a stopped node's vote log must not show a later final block.
+A quorum's block logs are not enough after a power loss, which leaves the last seconds in the vote logs. So a stopped node's vote log must not show a later final block,
+nor finalize votes that may have had a quorum: counting only finalizations [missed the last block in 3 of 4 trials](bugs/export-omits-last-block-after-power-loss.md).
 Blocks without transactions, receipts or requests are ignored there, because an ordinary stop can leave one, and no export depends on it.
 
 `check-disks` precedes an erasure, so it requires both: a quorum that votes without the named nodes, and a new block. That also settles the vote logs without reading them, which it cannot do on another host.
@@ -32,6 +33,5 @@ The check now reads through the audit's `Archive`, and therefore moved to that c
 ## What remains
 
 - An archive on another host answers from its cache for up to 30 s after the loss of its store.
-- A vote log shows a block as final only if it holds a finalization. After a power loss, the last final block may have none on any disk, and release 0.4.0 rarely logged one.
-  An audit of those disks then ends early without an error, until the nodes have run again.
+- Only the anchor or a running node supplies a handover. So the disks of a stopped network do not show its newest validators, and an audit without that anchor fails, which it did not in 0.4.0.
 - `check-disks` sees a closed generation's blocks only once the node has moved them from its vote log to its block log.
