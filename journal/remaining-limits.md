@@ -2,7 +2,8 @@
 
 Each limit in [the guarantees](../docs/guarantees.md#what-is-not-promised) was checked for a fix. The arguments are a model's, from the
 code; none is a formal proof. Rules version 4 later removed several that this page calls impossible, by changing what they assumed: see the [ledger lease](ledger-lease.md), [sessions](signed-sessions.md),
-[idempotency keys](ledger-idempotency-keys.md), the [order history](order-history.md) and [Python's anchor](python-sessions-and-payments.md).
+[idempotency keys](ledger-idempotency-keys.md), the [order history](order-history.md) and [Python's anchor](python-sessions-and-payments.md). Rules version 5 and its clients removed more, as their rows say.
+Open bugs are in the [known issues](../docs/known-issues.md).
 
 ## No fix is possible
 
@@ -13,7 +14,7 @@ code; none is a formal proof. Rules version 4 later removed several that this pa
 | A client that reaches no honest validator trusts a retired set. | A partition and a validator outage give it the same messages, and cancels must work in an outage. |
 | A quorum of retired validator keys can forge that epoch's blocks. | The forgery has the signatures that a true block has. Erasing the keys and keeping an anchor narrow it. |
 | Python's anchor does not expire. | The client writes it by itself, so a released program would refuse to start, even to cancel, after 30 idle days. Deleting the file would make it trust the older genesis. |
-| Equal deposits with one chosen sequence and no distinct reference are credited once. | The second has [the inputs of a retry](bugs/equal-deposits-merge.md#the-limit-that-remains). |
+| Equal deposits with one chosen sequence and no distinct reference are credited once. | The second has [the inputs of a retry](bugs/equal-deposits-merge.md#the-limit-that-remains). From another machine or Python process, it [now fails as ambiguous](bugs/equal-deposits-with-one-sequence-credit-once.md) instead of succeeding. |
 | Beyond f lost keys or vote logs, or f false matchers, a tier halts or needs governance. | Two quorums then need not share an honest member, so any rule that continues can fork. |
 | Successive Byzantine leaders lengthen the timeouts, and split votes cost several. | A slow honest leader looks the same, and liveness needs timeouts that grow. They are bounded at 30 s. |
 | Many addresses or accounts can take a node's capacity. | Identities cost nothing. Members and configured followers have their own share. |
@@ -25,7 +26,7 @@ code; none is a formal proof. Rules version 4 later removed several that this pa
 | A gateway that reaches no validator [serves accounts and lists](bugs/tier-partition-hides-final-withdrawal.md) of its last block. | Cancels and the adapter's switch need them in a validator outage. Each answer states its height, and none denies a record. |
 | If log time is ahead of its clock, a gateway can miss that it lags, and [refuse a request that another has relayed](bugs/lagging-gateway-refuses-executed-request.md). | A lag and a smaller lead give the same timestamps. The sender of both copies knows of the first, and the shipped clients then report an unknown outcome. |
 | The adapter cannot list [an order that only its fills show](bugs/adapter-denies-order-of-listed-trade.md). | Fills state neither its quantity nor its price. |
-| A [repeated lock](bugs/lock-with-other-duration-reported-executed.md) matches a deadline that is up to 60 s shorter. | A transaction does not record when it was signed. |
+| A [repeated lock](bugs/lock-with-other-duration-reported-executed.md) matches a deadline that is up to 10 s shorter. | A transaction does not record when it was signed. The tolerance [was 60 s](bugs/equal-deposits-with-one-sequence-credit-once.md). |
 | A connection's requests wait behind an unanswered one whose [key may become valid](bugs/invalid-key-request-executes-late.md). | That request can execute until it expires, so passing it would reorder them. Another connection can cancel. |
 | A market without a stated price, a fill or close quotes has no price band. | No price is known to center it on. Governance can state one. |
 | Damage to the vote log's last commit can look like a torn write. | Both leave the same bytes. A second synced record would then be the last commit itself. |
@@ -36,6 +37,7 @@ code; none is a formal proof. Rules version 4 later removed several that this pa
 | A long archive outage stops pruning, and then orders. | The alternative is to delete blocks that too few disks hold. |
 | Certified fills expire in a long partition between the tiers, and a forced closure voids some. | The validators cannot tell dead matchers from unreachable ones, and must refund locked funds. |
 | Refunds wait during a validator outage. | A clock that ran meanwhile would expire certified fills. |
+| A forced closure loses a key suspension or a scheduled cancel whose receipt is void. | The ledger is then the same as in a run without that action. [Rules version 5](safeguards-on-the-ledger.md) keeps the others. |
 | A false matcher quorum can misprice locked funds. | Validators settle without rerunning the match, by design. The audit detects it. |
 | A restart from R survivors loses a final block if R − f of them are false. | A quorum that finalized it shares only R − f members with the survivors. |
 | Old blocks need one honest archive. | Nothing proves that a disk will keep a block. More confirming archives are a setting. |
@@ -53,19 +55,19 @@ A fix is possible for these. A row links to its fix if one has been built since.
 
 | Limit | What it would take |
 |---|---|
-| A stolen trading key can trade funds away within the price band. | A budget for each key, or an outside price. |
+| A stolen trading key can trade funds away within the price band. | A budget for each key, or an outside price. From rules version 5, an auction [loses no faster than the band](bugs/trading-key-halves-price-in-auctions.md). |
 | The ledger does not compare a refund with its withdrawal. | It would store every open withdrawal, without bound, or verify a proof in each refund. The issuer can mint anyway; the feed and the audit report a mismatch. [Fixed in rules version 4](open-withdrawals.md). |
 | An issuer's resolved withdrawals form at most 1,024 runs. | The same unbounded state. [Fixed in rules version 4](open-withdrawals.md). |
-| Mass cancels can use up a block's removals, and closed orders stay in the depth for some blocks. | Unbounded work in one block. [Closed orders now leave the depth at once](deferred-closes.md). |
+| Mass cancels can use up a block's removals, and closed orders stay in the depth for some blocks. | Unbounded work in one block. [Closed orders now leave the depth at once](deferred-closes.md), and from rules version 5 [hide no price and hold back no funds](limits-on-work.md). |
 | A Byzantine matcher can reorder one account's requests. | Each request would sign its predecessor, which changes a signed format. [Fixed in rules version 4](signed-sessions.md). |
 | Under rules version 1, equal concurrent payments of two clients [merge](bugs/equal-payments-merge-under-rules-1.md). | Randomized signatures, which the libraries in use lack. The released format has no other free field, and with equal bytes no client can know that it is the second. |
-| An account has one scheduled cancel, which its clients share. | A schedule for each key, and an owning key for each order. A dead adapter can cancel nothing itself, and the account's cancel is the only timer that covers many orders. An expiry on each order cannot be renewed without losing its queue position. Cancels that are signed in advance would need a third party that outlives the adapter, and they expire within 60 s. Expected failure: `test_switch_leaves_the_order_of_another_client`. |
+| An account has one scheduled cancel, which its clients share. | A schedule for each key, and an owning key for each order. A dead adapter can cancel nothing itself, and the account's cancel is the only timer that covers many orders. An expiry on each order cannot be renewed without losing its queue position. Cancels that are signed in advance would need a third party that outlives the adapter, and they expire within 60 s. Since rules version 4, each session has [its own switch](adapter-session-switch.md), which version 5 [binds to its key](session-identity-and-clocks.md). The account's schedule is still shared, and [outlasts a revocation](bugs/scheduled-cancel-outlasts-revocation.md). |
 | A Byzantine matcher that forges batches [delays final fills](bad-receipt-isolation.md) by a pull, measured as 8 to 16% of p99. A relay that drops a batch, or forwards a false certificate, costs one retry. | Redundant relays for each batch and vote, which multiply every validator's traffic. |
 | One address can read 50 MB/s from a node, and 100 colluding accounts [slow acks](flood-latency.md). | Fees, or identities that cost something. Any fixed limit is either below an honest bulk reader's need or above a small link's capacity. |
 | The ledger accepts [a validator record with another's node key](bugs/member-record-claims-another-node-key.md), if a threshold of governors signs it. | A second signature in the released proposal format. Those governors can remove that validator anyway. |
 | A restart forgets the debts of [allowances](../docs/limits.md#allowances). | Debts in the replicated state, which is a change of execution. |
 | A seal or a closure that invalidates one batch defers the other batches of that block. | A change of execution. |
-| The adapter's `cancelReplace` is not atomic, and one URL must not balance over several gateways. | An action that replaces an order; and a height on every answer that the adapter combines. |
+| The adapter's `cancelReplace` is not atomic, and one URL must not balance over several gateways. | An action that replaces an order, which [rules version 4 has](stop-orders.md), though some calls still take two requests; and a height on every answer that the adapter combines. |
 | The gateway, adapter and metrics have no TLS, and key files are not encrypted. | New features. A reverse proxy and disk encryption supply them. |
 | A gateway's index keeps every fill by default. | Statements and the adapter's trade history need them all. `fill_retention_hours` bounds it. |
 | A repeated `revoke-key` [finds only a recent revocation](bugs/repeated-key-commands-report-failure.md). | An index of old transactions on each node. The error says that the key is absent, which is true. |
