@@ -365,6 +365,8 @@ impl<A: Application> Chain<A> {
             &verified,
         ) {
             self.backlog.record_final_height(final_height);
+            // The block shows no contact with the committee.
+            self.synchronizer.raise_fallback_height(Some(block.get_header().height));
         }
     }
 
@@ -573,7 +575,7 @@ impl<A: Application> Chain<A> {
         self.synchronizer.request_history(context, &self.state, from_height, final_height);
     }
 
-    /// Returns whether one of `ChainState::fallback_peers` supplied the committed block.
+    /// Returns whether one of `ChainState::fallback_peers`, or `add_verified_block`, supplied the committed block.
     pub fn is_tip_from_fallback(&self) -> bool {
         self.synchronizer.get_fallback_height() >= Some(self.state.get_height())
     }

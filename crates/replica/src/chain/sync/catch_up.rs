@@ -81,7 +81,7 @@ pub(super) struct CatchUp {
     pub contact_time: Option<MonotonicTime>,
     /// The committed height at the last request, and the number of requests at that height.
     requests_at_height: (BlockHeight, u32),
-    /// The highest verified height that a fallback peer has supplied.
+    /// The highest verified height that a fallback peer, or this node's own order log, has supplied.
     pub fallback_height: Option<BlockHeight>,
 }
 

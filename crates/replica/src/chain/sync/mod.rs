@@ -223,6 +223,10 @@ impl<A: Application> Synchronizer<A> {
         }
     }
 
+    pub fn raise_fallback_height(&mut self, height: Option<BlockHeight>) {
+        self.catch_up.fallback_height = self.catch_up.fallback_height.max(height);
+    }
+
     pub fn get_fallback_height(&self) -> Option<BlockHeight> {
         self.catch_up.fallback_height
     }
@@ -433,8 +437,7 @@ impl<A: Application> Synchronizer<A> {
                 let last_height = blocks.last().map(|(last, _)| get_height(last));
                 let tip_height = tip.as_ref().map(get_height);
                 if state.fallback_peers.contains(&sender) {
-                    let height = &mut self.catch_up.fallback_height;
-                    *height = last_height.max(tip_height).max(*height);
+                    self.raise_fallback_height(last_height.max(tip_height));
                 }
                 self.catch_up.finish_verification(
                     context.now,
