@@ -229,3 +229,14 @@ Both failed once in a CI run whose code had passed the run before. No assertion 
 - `test_exports_and_audit_read_the_new_archives` gave a new archive an ephemeral port, and that node logged `Address already in use`. It now takes ports from a reserved block.
 - `executes_a_burst_in_trace_order_across_a_failover` requires that its first order executes, but the order's adjacent cancel executed first, which a session permits. Simulator seeds were loading the machine. Only the final cancel-all
   removes that order now.
+
+## A first order that a cancel-all could supersede
+
+`executes_a_burst_in_trace_order_across_a_failover` failed once in four runs at a load average of about 118: all 15,000 orders got `Superseded`, so the first one, for which the test waits, never executed. The whole trace is due at once, and by
+reading, its final cancel-all was queued before the first order had left. The SDK then drops the orders that it covers. The first order is now in another market, and the second is the one that only the cancel-all removes. The test still requires that
+the first order executes, but no longer before every cancel, which `check_execution_order` never required. The failure was not reproduced.
+
+## An order before the matchers had its market
+
+`one_proposal_lists_a_thousand_markets_and_another_retires_them` got "market 5999 is not listed" at a load average of about 500. `governance submit` returns when the validators have finalized the proposal, and the order log embeds that block later.
+The test now waits for the market's book, and still requires its one order to succeed. In the same run, `replays_audits_and_exports_a_trace` saw a cancel pass its order, which the SDK permits after 250 ms without an ack. That test is unchanged, and still assumes a machine that is not overloaded.

@@ -165,11 +165,12 @@ fn executes_a_burst_in_trace_order_across_a_failover() {
                      quantity_lots\n"
         .to_owned();
     for id in 1..=ORDER_COUNT {
-        // The first quantity is above a generated market's default limit.
-        let quantity_lots = if id == 1 { 1_000_001 } else { 1 };
-        trace += &format!("0,0,place,{id},0,buy,gtc,1,{quantity_lots}\n");
-        // The first order must execute, and an adjacent cancel can supersede it.
-        if id > 1 {
+        // The first order must execute, so it is in a market that no cancel names. Its quantity is
+        // above a generated market's default limit.
+        let (market, quantity_lots) = if id == 1 { (1, 1_000_001) } else { (0, 1) };
+        trace += &format!("0,0,place,{id},{market},buy,gtc,1,{quantity_lots}\n");
+        // Only the cancel-all removes the second.
+        if id > 2 {
             trace += &format!("0,0,cancel,{id},0,,,,\n");
         }
     }
@@ -197,6 +198,6 @@ fn executes_a_burst_in_trace_order_across_a_failover() {
     let accepted: Vec<_> =
         submitted.iter().filter(|row| executed_set.contains(row)).cloned().collect();
     assert_eq!(check_execution_order(&executed, &accepted), Ok(()), "{bench}");
-    assert_eq!(executed[0], submitted[0]);
+    assert_eq!(accepted[0], submitted[0]);
     assert_eq!(test.call("market book --market 0")["bids"], json!([]), "{bench}");
 }

@@ -51,6 +51,10 @@ fn one_proposal_lists_a_thousand_markets_and_another_retires_them() {
     assert!(execute_changes(&test, "listing", lines).to_string().contains("USD per NEW6000"));
     let order =
         "order place --account 0 --market 5999 --side buy --price-ticks 1 --quantity-lots 1";
+    // The proposal is final before the order log has it.
+    crate::support::wait_until("the matchers list the market", || {
+        test.is_call_successful("market book --market 5999")
+    });
     test.call(order);
     let page = test.call("ledger --from-id 5999 --limit 10");
     assert_eq!(
