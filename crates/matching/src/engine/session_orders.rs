@@ -31,13 +31,14 @@ impl MatchingEngine {
         &mut self,
         (account, market): (AccountId, Option<MarketId>),
     ) -> Result<Option<ActionEffect>, ActionError> {
-        if !self.request_session.is_some_and(|session| session.is_late && !session.is_resuming) {
+        let Some(session) = self.request_session.filter(|it| it.is_late && !it.is_resuming) else {
             return Ok(None);
-        }
+        };
+        let key = (account, session.key.2);
         let (budget, rules_version) =
             (&self.risk.scan_budget, self.risk.ledger.get_rules_version());
         let is_exact = rules_version.get_config().spares_all_newer_orders;
-        let scan_limit = match is_exact && budget.has_account_budget(account) {
+        let scan_limit = match is_exact && budget.has_cancel_budget(key) {
             true => self.books.count_account_orders(account) as usize,
             false => budget.get_scan_limit(rules_version, account),
         };
@@ -45,6 +46,7 @@ impl MatchingEngine {
         let (newer_slots, slots): (Vec<_>, Vec<_>) = slots.partition(|it| self.is_newer_order(*it));
         let visit_count = newer_slots.len() + slots.len();
         self.events.push(MatchEvent::ScanFailed { account, visit_count });
+        self.risk.scan_budget.record_cancel_scan(key, visit_count);
         if is_exact && visit_count > scan_limit {
             return Err(ActionError::ScanLimitExceeded);
         }

@@ -157,6 +157,35 @@ fn a_late_cancel_all_never_cancels_a_newer_order() {
 }
 
 #[test]
+fn no_other_keys_search_refuses_a_late_cancel_all() {
+    let mut exchange = Exchange::new();
+    let public_key = exchange.chain.genesis.issuer.get_public_key();
+    exchange
+        .commit_command(ALICE, OwnerOperation::AddTradingKey(TradingKey::new(public_key, None)));
+    let now = exchange.get_log_time().0;
+    let sign_with_key = |exchange: &mut Exchange, sequence, actions: &[Action]| Request {
+        public_key,
+        ..exchange.sign_in_session(create_header(1, sequence), actions)
+    };
+    exchange.submit_in_session(create_header(1, now), create_bids(0..9_000));
+    exchange.submit_in_session(create_header(1, now + 2), create_bids(9_000..9_001));
+    // The trading key's cancels search a market that has only its own newer orders.
+    let market = MarketId(1);
+    let orders = Vec::from_iter(
+        (10_000..10_200).map(|id| NewOrder { market, ..create_bid(id, 1, 1) }.to_action()),
+    );
+    let requests = vec![
+        sign_with_key(&mut exchange, now + 2, &orders),
+        sign_with_key(&mut exchange, now + 1, &[Action::CancelAll { market: Some(market) }; 100]),
+        exchange.sign_in_session(create_header(1, now + 1), &[CANCEL_ALL]),
+    ];
+    let acks = Vec::from_iter(exchange.submit_requests(requests).into_iter().map(Result::unwrap));
+    assert_eq!(acks[1].results[99], Err(ActionError::ScanLimitExceeded));
+    let effect = ActionEffect::CancelledOlder { order_count: 9_200, spared_count: 1 };
+    assert_eq!(acks[2].results, [Ok(effect)]);
+}
+
+#[test]
 fn a_switch_closes_only_its_sessions_orders_at_once_and_no_renewal_revives_them() {
     let mut exchange =
         Exchange::with_config(|config| config.parameters.max_open_orders_per_account = 20_000);

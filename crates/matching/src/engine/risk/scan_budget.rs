@@ -6,6 +6,8 @@ use std::collections::BTreeMap;
 
 use bexley_types::{AccountId, RulesVersion};
 
+use crate::book::SignerId;
+
 /// Any check may make this many visits, and its failure is not counted.
 const SHORT_SCAN_LENGTH: usize = 64;
 /// The first failed check of an account in a block whose budget others have spent.
@@ -19,6 +21,8 @@ const MAX_FAILED_VISITS_PER_BLOCK: usize = 16_384;
 pub struct ScanBudget {
     visits_by_account: BTreeMap<AccountId, usize>,
     total_visit_count: usize,
+    /// Those of late cancel-alls, which no other key's search may refuse.
+    cancel_visits_by_key: BTreeMap<(AccountId, SignerId), usize>,
 }
 
 impl ScanBudget {
@@ -39,6 +43,17 @@ impl ScanBudget {
         self.visits_by_account
             .get(&account)
             .is_none_or(|count| *count < MAX_FAILED_VISITS_PER_BLOCK)
+    }
+
+    /// Returns whether a late cancel-all of `key` may search all of its account's orders.
+    pub fn has_cancel_budget(&self, key: (AccountId, SignerId)) -> bool {
+        self.cancel_visits_by_key.get(&key).is_none_or(|count| *count < MAX_FAILED_VISITS_PER_BLOCK)
+    }
+
+    pub fn record_cancel_scan(&mut self, key: (AccountId, SignerId), visit_count: usize) {
+        if visit_count > SHORT_SCAN_LENGTH {
+            *self.cancel_visits_by_key.entry(key).or_default() += visit_count;
+        }
     }
 
     pub fn record_failed_scan(&mut self, account: AccountId, visit_count: usize) {
