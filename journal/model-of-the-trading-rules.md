@@ -27,4 +27,7 @@ The first model differed in six ways. None was a fault of the engine:
 | A step's check of the quotes lapsed while settlement was behind | The page was ambiguous. It now says that the check waits. |
 | Stops fired after the block's settlement, which could end a backlog | The page was ambiguous. It now says that they precede it. |
 
+One of the project test's first 14 runs failed: the engine rejected an action that the model accepted, and the run kept no data. Reading found two possible causes. The model let an amend to the same quantity count as a reduction, against the page.
+And the fill of a new paired order refuses a stop in its block, although it cancels the stop that it waits for; the page leaves that open, so the test's requests now have their stops first. The next 76 runs passed.
+
 The page does not order an action's errors, so the test compares only whether an action is rejected. The model omits funds, families, quote amounts and the limits on work.

@@ -251,7 +251,7 @@ class Market:
     def amend_order(self, order: Order, price_ticks: int, lots: int, is_owner_key: bool) -> Order:
         if order.partner or order.status != "Resting":
             raise RejectionError("OrderNotAmendable")
-        if price_ticks == order.price_ticks and lots <= order.lots:
+        if price_ticks == order.price_ticks and lots < order.lots:
             order.lots = lots
             return order
         changes = {"price_ticks": price_ticks, "lots": lots, "is_owner_key": is_owner_key}

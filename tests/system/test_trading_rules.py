@@ -123,6 +123,11 @@ class Workload:
         price_ticks = self.market.reference_ticks * (1 + percent / 100)
         return round(price_ticks / 4) * 4 + self.random.choice([0, 0, 0, 1])
 
+    def create_actions(self, account, action_count):
+        """Stops come first: the manual omits whether a fill waits for a stop that it cancels."""
+        actions = [self.create_action(account) for _ in range(action_count)]
+        return sorted(actions, key=lambda it: not it.value.get("options", {}).get("trigger"))
+
     def create_action(self, account):
         choose, uniform = self.random.choice, self.random.uniform
         if uniform(0, 1) < 0.02:
@@ -167,7 +172,7 @@ def summarize_result(result):
 async def compare_with_model(cluster, trading_keys):
     chain_id, entry = cluster.client.chain_id, cluster.nodes["matcher-0"]
     node = SimpleNamespace(**entry | {"node_key": bytes.fromhex(entry["node_key"])})
-    replay, ids, acks, samples = Replay(), itertools.count(1), {}, []
+    replay, ids, acks, samples = Replay(), itertools.count(1), [], []
 
     async def read_response(connection):
         return decode_value("Response", (await connection.read_response())[1])
@@ -191,12 +196,12 @@ async def compare_with_model(cluster, trading_keys):
                 request = {"book_generation": 0, "account": account, "request_id": next(ids)}
                 request["public_key"] = key.public_key
                 request["expires_at"] = int((time.time() + 50) * SECOND_US)
-                request["actions"] = [workload.create_action(account) for _ in range(action_count)]
+                request["actions"] = workload.create_actions(account, action_count)
                 borsh = encode_value("Request", request)
                 signature = key.sign_borsh(SigningDomain.REQUEST, chain_id, borsh)
                 signed = {"request": request, "signature": signature}
                 ack = (await send_query(connection, "SubmitRequest", signed)).value
-                acks[request["request_id"]] = list(map(summarize_result, ack["results"]))
+                acks.append((request, ack["results"]))
                 fields = {
                     "market": market_id,
                     "max_level_count": 1,
@@ -216,8 +221,9 @@ async def compare_with_model(cluster, trading_keys):
         while not traffic.done() or max(it[0]["log_height"] for it in samples) not in replay.states:
             replay.execute_block((await read_response(connection)).value)
         await traffic
-    for request_id, results in acks.items():
-        assert results == replay.results[request_id], f"{request_id=}"
+    for request, results in acks:
+        expected = replay.results[request["request_id"]]
+        assert list(map(summarize_result, results)) == expected, f"{results=}, {request=}"
     for position, market_id, index, value in samples:
         assert value == replay.states[position["log_height"]][market_id][index], position
     for market, fills in zip(replay.markets, replay.settled_fills, strict=True):
