@@ -75,7 +75,8 @@ pub(crate) fn allow_data_loss<T>(result: Result<T>) -> Result<Option<T>> {
 pub(crate) fn exit_on_error<T>(result: Result<T>) -> T {
     result.unwrap_or_else(|error| {
         // Standard error may be a file on the disk that failed.
-        let _ = writeln!(io::stderr(), "fatal storage error: {error}");
+        // One write keeps other threads' output out of the line.
+        let _ = io::stderr().write_all(format!("fatal storage error: {error}\n").as_bytes());
         std::process::exit(STORAGE_FAILURE_EXIT_CODE)
     })
 }
