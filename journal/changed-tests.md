@@ -240,3 +240,8 @@ the first order executes, but no longer before every cancel, which `check_execut
 
 `one_proposal_lists_a_thousand_markets_and_another_retires_them` got "market 5999 is not listed" at a load average of about 500. `governance submit` returns when the validators have finalized the proposal, and the order log embeds that block later.
 The test now waits for the market's book, and still requires its one order to succeed. In the same run, `replays_audits_and_exports_a_trace` saw a cancel pass its order, which the SDK permits after 250 ms without an ack. That test is unchanged, and still assumes a machine that is not overloaded.
+
+## A count that the fault test's model lacked
+
+`--size sessions` failed in two of two runs under rules version 5: a gateway's ack of a late cancel-all has `spared_count`, which the model, recorded over wire version 2, lacked. Ignoring the field would have been looser. The model now counts the
+orders that each cancel-all leaves, and a mutation changes that count. The second run's history, with 3,059 such acks, then passed.

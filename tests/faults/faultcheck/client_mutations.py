@@ -27,6 +27,14 @@ def supersede_cancel(history: History) -> Change:
     return ack, {"results": [{"type": "error", "reason": "superseded"}]}
 
 
+@expect_violation("session_answers")
+def miscount_spared_orders(history: History) -> Change:
+    answers = (event["body"]["data"] for event in history.events["session answer"])
+    results = (row["results"][0] for row in answers if "results" in row)
+    result = next(row for row in results if row["type"] == "cancelled")
+    return result, {"spared_count": result.get("spared_count", 0) + 1}
+
+
 @expect_violation("program_payments")
 def pay_twice(history: History) -> Change:
     height = int(find_confirmed_call(history, "transfer")["result"]["height"])

@@ -46,6 +46,8 @@ class MatchingModel:
             market: BookModel() for market in history.setup["markets"]
         }
         self.acks: dict[tuple[int, int], Struct] = {}
+        # By request, the orders that its cancel-all left. Only a gateway's ack has that count.
+        self.spared_counts: dict[tuple[int, int], int] = {}
         self.unlocks: list[tuple[int, ...]] = []
         self.order_retention_ends: dict[tuple[int, int], int] = {}
         self.cancel_triggers: dict[int, int] = {}
@@ -224,7 +226,15 @@ class MatchingModel:
                 results.append(self.apply_action(account, action, header))
             if order:
                 self.placements.append((account, order, results[-1]))
+            is_bound = rules_version >= FIRST_RULES_VERSION_WITH_BOUND_SESSIONS
+            if is_bound and action.name in ("CancelAll", "FenceAccount"):
+                market = action.value["market"] if action.name == "CancelAll" else None
+                self.spared_counts[key] = self.count_orders(account, market)
         self.acks[key] = {"log_height": self.height, "results": results}
+
+    def count_orders(self, account: int, market: int | None) -> int:
+        books = [book for key, book in self.books.items() if market in (None, key)]
+        return sum(order.account == account for book in books for order in book.orders)
 
     def bind_session(self, account: int, header: Struct, key: bytes) -> Struct:
         """Return header with an ID that only key has. The first key keeps the unbound one."""

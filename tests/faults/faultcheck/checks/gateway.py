@@ -200,7 +200,8 @@ def check_gateway_void_fills(history: History) -> Iterator[str]:
 def parse_result(result: Struct, expected: Variant | None) -> Variant:
     """Return an ActionResult in the SDK's form. An error has only its reason to compare."""
     if result["type"] != "error":
-        fields = {name: int(value) for name, value in result.items() if name != "type"}
+        names = result.keys() - {"type", "spared_count"}
+        fields = {name: int(result[name]) for name in names}
         return Variant("Ok", Variant(EFFECT_NAMES[result["type"]], fields))
     name = result["reason"].title().replace("_", "")
     return Variant("Err", Variant(name, expected and expected.value.value))
@@ -215,6 +216,10 @@ def iterate_ack_errors(
     results = [parse_result(result, first_result) for result in body["results"]]
     ack = {"log_height": int(body["log_height"]), "results": results}
     yield from comparer.iterate_errors(node, key, ack)
+    spared_count = body["results"][0].get("spared_count", 0)
+    expected_count = comparer.model.spared_counts.get(key, 0)
+    if expected and spared_count != expected_count:
+        yield f"{node}, (account, request_id) {key}: {spared_count=}, expected {expected_count}"
 
 
 def check_gateway_requests(history: History) -> Iterator[str]:
