@@ -29,6 +29,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [open-withdrawals](open-withdrawals.md) | Why the ledger stores unresolved withdrawals |
 | [private-destinations](private-destinations.md) | Encrypting a withdrawal's destination |
 | [ledger-lease](ledger-lease.md) | How the age of the matchers' ledger is bounded |
+| [safeguards-on-the-ledger](safeguards-on-the-ledger.md) | How suspensions and scheduled cancels survive a forced closure |
 
 ## Matching
 
@@ -54,11 +55,14 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [late-voters](late-voters.md) | Slow leaders set the ack's tail, and are now skipped |
 | [order-path-model](order-path-model.md) | Twelve matchers and the SDK on simulated time, and the packet variants |
 | [signed-sessions](signed-sessions.md) | How the engine keeps a client's order |
+| [session-identity-and-clocks](session-identity-and-clocks.md) | Why a session belongs to one key, and its order across clocks and restarts |
 | [engine-stages](engine-stages.md) | The engine's stages and its event stream |
 | [deferred-closes](deferred-closes.md) | Closed orders that await removal |
 | [price-band-gaps](price-band-gaps.md) | Market orders in a price gap |
 | [stop-orders](stop-orders.md) | What fires a stop; pairs, replacements and quote amounts |
 | [auctions](auctions.md) | Call auctions and the circuit breaker |
+| [stops-and-auctions-in-version-5](stops-and-auctions-in-version-5.md) | Stops and auctions in an outage, in a family, and against a stolen key |
+| [limits-on-work](limits-on-work.md) | How a limit on work is kept from changing a result |
 
 ## Consensus and cryptography
 
@@ -109,6 +113,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [history-store](history-store.md) | Old blocks in an object store, and audits in ranges |
 | [snapshot-sections](snapshot-sections.md) | Why snapshots have tagged sections |
 | [dispensable-disks](dispensable-disks.md) | Which disks a rotation leaves dispensable |
+| [evidence-for-a-complete-chain](evidence-for-a-complete-chain.md) | What shows that a tool has seen the whole chain |
 | [settled-batches-as-trust-anchors](settled-batches-as-trust-anchors.md) | How an archive repairs a sealed epoch's blocks below a lost one |
 | [omitted-proposal-options](omitted-proposal-options.md) | Why an omitted proposal option keeps its value |
 
@@ -121,6 +126,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [executor-ownership](executor-ownership.md) | Which thread owns each chain's state |
 | [consensus-components](consensus-components.md) | How the consensus core is divided |
 | [storage-layout](storage-layout.md) | The vote log, block segments and disk syncs |
+| [final-blocks-in-vote-logs](final-blocks-in-vote-logs.md) | Recovering the final blocks that only the vote logs hold |
 | [transport](transport.md) | TLS connections between nodes |
 | [client-service](client-service.md) | How responses leave the replica thread |
 | [peer-budgets](peer-budgets.md) | Limits on the work that one peer or host can cause |
@@ -191,22 +197,27 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [adapter-conformance](adapter-conformance.md) | Where the adapter differed from Binance's documents |
 | [adapter-market-making](adapter-market-making.md) | The dead-man's switch, failover between gateways, and requoting |
 | [web-outcomes](web-outcomes.md) | What the trading page may claim |
+| [page-payments](page-payments.md) | How the page ties a withdrawal to its unlock |
 | [typescript-client](typescript-client.md) | The TypeScript client: its libraries, clocks and outcomes, and the page on top of it |
 | [web-explorer](web-explorer.md) | Demo accounts, members that are down, and lists that hold still |
 | [client-session](client-session.md) | The client's side of signed sessions |
 | [payment-identity](payment-identity.md) | One rule for repeating a payment |
+| [payment-outcome-model](payment-outcome-model.md) | One model of a payment's identity and outcome in every client |
 | [transaction-backoff](transaction-backoff.md) | A client's transactions under pressure |
 | [order-lookup-answers](order-lookup-answers.md) | Found, never executed and unknown |
 | [default-anchor](default-anchor.md) | Why the SDK keeps an anchor by default |
 | [order-history](order-history.md) | The gateway's order history |
 | [order-history-tables](order-history-tables.md) | The order history at 300,000 actions a second |
+| [order-history-repairs](order-history-repairs.md) | Keeping the order history whole through halts, gaps, closures and damage |
 | [index-at-10000-markets](index-at-10000-markets.md) | The gateway's index and lists with 10,000 markets |
 | [public-gateways](public-gateways.md) | Proxies, other origins and probes |
 | [order-level-feed](order-level-feed.md) | The book by order, and the streams of balances and statuses |
 | [relays](relays.md) | Relays for 100,000 subscribers |
+| [height-cursors](height-cursors.md) | A fill topic's first cursor |
 | [gateway-lag](gateway-lag.md) | How an overloaded gateway reports it |
 | [python-sessions-and-payments](python-sessions-and-payments.md) | Sessions and payments in the Python client |
 | [adapter-session-switch](adapter-session-switch.md) | Why the adapter's switch belongs to its session |
+| [countdowns-and-stops](countdowns-and-stops.md) | How the adapter's countdown cancels its stops |
 | [adapter-answers-from-records](adapter-answers-from-records.md) | How the adapter reads the gateway's records |
 | [adapter-binance-forms](adapter-binance-forms.md) | The adapter's numbers, limits and cancels against Binance's specification |
 
@@ -218,6 +229,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [fault-test-design](fault-test-design.md) | The black-box fault test |
 | [system-test-harness](system-test-harness.md) | One harness for the system tests |
 | [black-box-sessions](black-box-sessions.md) | Checking sessions from outside |
+| [model-of-the-trading-rules](model-of-the-trading-rules.md) | Comparing a cluster with a model of the trading rules |
 | [upgrade-under-load](upgrade-under-load.md) | Checking an upgrade under load |
 | [final-regressions](final-regressions.md) | Regressions and upgrades on the final code |
 | [fuzzing](fuzzing.md) | Fuzz targets, and what they found |
@@ -239,6 +251,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [reader-trial](reader-trial.md) | Models follow the bot and launch tutorials and add an order flag, and what stopped them |
 | [unexplained-failures](unexplained-failures.md) | Attempts to repeat failures whose cause was unknown |
 | [cost-of-rules-version-4](cost-of-rules-version-4.md) | What sessions and the order history cost, and what the transaction backoff gained |
+| [cost-of-rules-version-5](cost-of-rules-version-5.md) | What rules version 5 costs plain traffic |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes of 0.3.0 cost on the order path |
 | [releases](releases.md) | Every change and fix of releases 0.2.0 to 0.3.3 |
 | [remaining-limits](remaining-limits.md) | Why each stated limit remains |
