@@ -15,6 +15,7 @@ use std::{
 use anyhow::{Context, Result, anyhow, ensure};
 use bexley_client::NodeConnection;
 use bexley_cluster::{Cluster, NodeEntry, query_statuses};
+use bexley_history::MAX_FRAME_AGE;
 use bexley_node::NodeRole;
 use bexley_terminal::{block_on, progress::create_spinner};
 use bexley_types::{
@@ -194,7 +195,8 @@ fn read_heights<P: ChainPayload>(
     read_timeout: Duration,
 ) -> Result<()> {
     let (cluster, chain_id) = (Arc::new(cluster.clone()), cluster.genesis.compute_chain_id());
-    let (start_time, mut progress_time) = (Instant::now(), Instant::now());
+    let (mut start_time, mut progress_time) = (Instant::now(), Instant::now());
+    let cache_expiry_time = start_time + MAX_FRAME_AGE;
     while !unread.is_empty() {
         let is_last_round = progress_time.elapsed() >= ARCHIVE_TIMEOUT;
         let answers = query_stored_heights(&cluster, P::TIER, archives)?;
@@ -209,6 +211,12 @@ fn read_heights<P: ChainPayload>(
             let status = block_on(query_chain_status(node, chain_id, P::TIER));
             let archive = Archive::for_node(&cluster, node, P::TIER, status);
             let Some(archive) = archive.ok().filter(|it| it.is_serving) else { continue };
+            if !archive.is_stored_locally(P::TIER, &runs) {
+                // Until then, the node may answer with a frame that it cached before the check.
+                let delay = cache_expiry_time.saturating_duration_since(Instant::now());
+                thread::sleep(delay);
+                start_time += delay;
+            }
             for mut run in runs {
                 // The block at which a read fails stays in `unread`, for another archive.
                 let _ = archive.read_blocks::<P>(run.start, &mut |block| {

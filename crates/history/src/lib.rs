@@ -24,6 +24,6 @@ mod tiered_store;
 pub use error::HistoryError;
 pub use listing::StoredCheckpoint;
 pub use mover::{Mover, MoverOptions, MoverStatistics};
-pub use reader::History;
+pub use reader::{History, MAX_FRAME_AGE};
 pub use settings::{HistorySettings, S3Settings};
 pub use tiered_store::TieredStore;

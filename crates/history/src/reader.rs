@@ -28,7 +28,7 @@ const FAILURE_BACKOFF: Duration = Duration::from_secs(5);
 /// About 64 MiB.
 const CACHED_FRAME_COUNT: usize = 16;
 /// A cached frame hides the loss of its object from whoever checks the archive by reading it.
-const MAX_FRAME_AGE: Duration = Duration::from_secs(30);
+pub const MAX_FRAME_AGE: Duration = Duration::from_secs(30);
 const NICE_INCREMENT: i32 = 15;
 
 struct Frame {

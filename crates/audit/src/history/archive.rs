@@ -2,6 +2,7 @@
 //! directory. Those that have moved come from its history store, if its configuration is here.
 
 use std::{
+    ops::Range,
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
@@ -266,6 +267,13 @@ impl Archive {
             return Err(error);
         }
         self.stream_node_blocks(endpoint, from_height, handle_block)
+    }
+
+    /// Returns whether its data directory is on this host and lists all of `runs`, so that
+    /// `read_blocks` takes the moved blocks from the store, and not from the node's cache.
+    pub(crate) fn is_stored_locally(&self, tier: Tier, runs: &[Range<BlockHeight>]) -> bool {
+        self.open_stored_blocks(tier)
+            .is_ok_and(|(_, heights)| runs.iter().all(|run| heights.gaps(run).next().is_none()))
     }
 
     fn has_local_block(&self, tier: Tier, height: BlockHeight) -> Result<bool> {

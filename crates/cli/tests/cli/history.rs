@@ -74,9 +74,8 @@ fn a_disk_is_required_if_the_other_archive_lists_blocks_that_it_has_lost() {
     test.assert_call_failure(arguments, "no other running archive has supplied heights 1 to");
 }
 
-/// A known issue: the archive answers from its cache, and the command cannot read its store.
+/// The archive has the blocks in its cache, and the command cannot read its store.
 #[test]
-#[should_panic(expected = "the disk is called dispensable")]
 fn a_disk_is_required_if_an_archive_on_another_host_has_just_lost_its_store() {
     let test = TestCluster::start("--archive-validators 2 --checkpoint-interval-ms 1000");
     test.place_order(0, "sell", 1);
@@ -88,5 +87,5 @@ fn a_disk_is_required_if_an_archive_on_another_host_has_just_lost_its_store() {
     wait_until("the other archive has every block", || test.is_call_successful(arguments));
     fs::rename(&path, test.get_path("removed")).unwrap();
     fs::write(&path, "").unwrap();
-    assert!(!test.is_call_successful(arguments), "the disk is called dispensable");
+    test.assert_call_failure(arguments, "no other running archive has supplied heights 1 to");
 }
