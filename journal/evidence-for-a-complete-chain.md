@@ -32,6 +32,5 @@ The check now reads through the audit's `Archive`, and therefore moved to that c
 
 ## What remains
 
-- An archive on another host answers from its cache for up to 30 s after the loss of its store.
-- Only the anchor or a running node supplies a handover. So the disks of a stopped network do not show its newest validators, and an audit without that anchor fails, which it did not in 0.4.0.
+- An archive of release 0.4.0 on another host answers from its cache after the loss of its store. For a newer one, the check [waits until its cache has expired](bugs/check-disks-trusts-cached-blocks.md).
 - `check-disks` sees a closed generation's blocks only once the node has moved them from its vote log to its block log.

@@ -172,7 +172,6 @@ def test_only_reads_of_old_fills_fail_while_every_history_store_is_down(start_cl
     assert "settled" in new_read.result().stdout
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="only the anchor or a node supplies a handover")
 def test_audit_of_stopped_disks_needs_no_anchor_after_a_validator_rotation(start_cluster):
     cluster = start_cluster("--standby-validators 1 --gateways 0")
     cluster.run_command("admin rotate-validators")

@@ -1,6 +1,6 @@
 //! Finds a height that each chain has reached, without taking an archive's word for it.
 
-use std::{cmp::Reverse, collections::HashSet, time::Duration};
+use std::{cmp::Reverse, collections::HashSet, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bexley_client::{NodeConnection, get_wall_time};
@@ -17,7 +17,10 @@ use futures_util::{StreamExt, stream};
 use rayon::prelude::*;
 use tokio::time::timeout;
 
-use super::{ChainPayload, find_last_stored_block, vote_logs::VoteLogs};
+use super::{
+    ChainPayload, ChainReader, VerifiedChain, find_last_stored_block, sources::locate_archives,
+    vote_logs::VoteLogs,
+};
 use crate::crypto::create_crypto;
 
 const PROOF_TIMEOUT: Duration = Duration::from_secs(10);
@@ -98,7 +101,10 @@ pub fn load_anchored_validators(cluster: &Cluster) -> Result<ValidatorHistory> {
 /// Returns the highest settlement height that a node proves final, that the disk of a stopped or
 /// syncing validator holds, or that the anchor implies. It is `None` if neither a node nor a disk
 /// shows a block.
-pub(super) fn find_settlement_end(cluster: &Cluster) -> Result<Option<SettlementEnd>> {
+pub(super) fn find_settlement_end(
+    cluster: &Cluster,
+    freshness: Freshness,
+) -> Result<Option<SettlementEnd>> {
     let validators = load_anchored_validators(cluster)?;
     let nodes = [NodeRole::Validator, NodeRole::Matcher].map(|role| cluster.list_nodes(role));
     let nodes: Vec<_> = nodes.into_iter().flatten().collect();
@@ -135,9 +141,15 @@ pub(super) fn find_settlement_end(cluster: &Cluster) -> Result<Option<Settlement
         })
         .collect();
     witness_keys.extend(stored_headers.iter().map(|(node_key, _)| *node_key));
-    let (proven_header, validators) = proven.map_or((None, validators), |it| (Some(it.0), it.1));
+    let (proven_header, mut validators) =
+        proven.map_or((None, validators), |it| (Some(it.0), it.1));
     let headers = stored_headers.iter().map(|(_, header)| header).chain(&proven_header);
     let Some(header) = headers.max_by_key(|header| header.height) else { return Ok(None) };
+    let mut handover_result = Ok(());
+    if freshness == Freshness::Current && header.epoch > validators.get_newest().get_epoch() {
+        handover_result =
+            read_stored_validators(cluster, &validators, header).map(|it| validators = it);
+    }
     // A handover is a transaction in the first block of the next epoch.
     let last_handover = validators.get_handovers(Epoch(0)).last();
     let last_end = last_handover.and_then(|handover| handover.proof.header.get_epoch_end());
@@ -146,13 +158,32 @@ pub(super) fn find_settlement_end(cluster: &Cluster) -> Result<Option<Settlement
     let committee = validators.get_newest();
     let epoch = committee.get_epoch();
     // Retired validators show nothing about their successors' blocks.
-    let quorum_result = if header.epoch > epoch || (header.epoch == epoch && header.ends_epoch()) {
+    let quorum_result = if let Err(error) = handover_result {
+        Err(anyhow!("the validators after epoch {epoch} are unknown: {error:#}"))
+    } else if header.epoch > epoch || (header.epoch == epoch && header.ends_epoch()) {
         Err(anyhow!("the validators after epoch {epoch} are unknown"))
     } else {
         Witnesses::new(cluster, witness_keys, &unready_nodes)
             .check_end(committee.get_members(), height)
     };
     Ok(Some(SettlementEnd { height, proven_header, quorum_result }))
+}
+
+/// Returns the validators up to the epoch of `header`, from the handovers in the stored chain, which
+/// must agree with those of `known`. Each handover has its own certificate.
+fn read_stored_validators(
+    cluster: &Cluster,
+    known: &ValidatorHistory,
+    header: &BlockHeader,
+) -> Result<ValidatorHistory> {
+    let (archives, _) = locate_archives::<ReceiptBatch>(&Arc::new(cluster.clone()), true)?;
+    let blocks = ChainReader::open_range(&archives, BlockHeight(0), header.height)
+        .with_progress("Reading the handovers");
+    let mut chain = VerifiedChain::new(&cluster.genesis, known.get_handovers(Epoch(0)), blocks)?;
+    while chain.get_validators().get_newest().get_epoch() < header.epoch {
+        chain.read_block()?.context("the stored chain lacks a handover")?;
+    }
+    Ok(chain.get_validators().clone())
 }
 
 /// Returns the header of the final block `height`, and the validators up to its epoch, if `node`

@@ -45,7 +45,7 @@ impl ChainSources {
         // A new block shows only in a second round, and silent nodes can make the first one long.
         let mut is_first_round = true;
         loop {
-            let end = find_settlement_end(cluster)?;
+            let end = find_settlement_end(cluster, freshness)?;
             let height = end.as_ref().map(|end| end.height).unwrap_or_default();
             let mut sources = Self::new::<ReceiptBatch>(cluster, claimed_height, height)?;
             let is_answering = sources.archives.iter().any(Archive::is_answering);
@@ -122,7 +122,7 @@ fn check_current_end(end: SettlementEnd, detector: &mut NewBlockDetector) -> Res
 }
 
 /// Also returns the names of the nodes that cannot be read.
-fn locate_archives<P: ChainPayload>(
+pub(super) fn locate_archives<P: ChainPayload>(
     cluster: &Arc<Cluster>,
     includes_members: bool,
 ) -> Result<(Vec<Archive>, Vec<String>)> {
