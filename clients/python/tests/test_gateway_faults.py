@@ -909,6 +909,53 @@ def test_subscription_starts_at_the_current_cursor_and_tries_each_gateway_that_m
     assert (caught.value.code, cursors) == ("fill_pruned", ["current"] * 2)
 
 
+HEIGHT_CURSOR = "4294967295-0-7"
+
+
+@pytest.mark.parametrize(
+    ("fill_heights", "first_fill_height", "indexed_height", "expected"),
+    [
+        ([6, 7, 8, 9, 9], 1, 9, "0-0-2"),
+        ([8], 8, 9, "start"),
+        ([9], 9, 9, "fill_pruned"),
+        ([6], 1, 6, "unknown_cursor"),
+    ],
+)
+def test_subscription_converts_a_height_cursor_for_a_gateway_of_release_0_4_0(
+    gateway, genesis, monkeypatch, fill_heights, first_fill_height, indexed_height, expected
+):
+    fills = [{"id": f"0-0-{n}", "height": str(it)} for n, it in enumerate(fill_heights, 1)]
+    path, older_fills = "/accounts/0/fills?limit=1000", fills[:-2]
+    heights = {"first_fill_height": str(first_fill_height), "indexed_height": str(indexed_height)}
+    pages = {
+        path: {"fills": fills[-2:], "next_cursor": fills[-2]["id"] if older_fills else None},
+        f"{path}&before=0-0-4": {"fills": older_fills, "next_cursor": None},
+    }
+    call_url, results = bexley.gateways.Gateways._call_url, []
+
+    def read_url(self, url, *arguments):
+        page = pages.get(url.partition("/v1")[2])
+        return page or call_url(self, url, *arguments) | heights
+
+    def refuse_height_cursor(connection):
+        cursor = json.loads(connection.recv())["after"]
+        if cursor == HEIGHT_CURSOR:
+            connection.send(json.dumps({"type": "error", "data": create_error("unknown_cursor")}))
+        else:
+            results.append(cursor)
+            connection.send(json.dumps({"type": "subscribed", "cursor": None, "data": None}))
+
+    monkeypatch.setattr(bexley.gateways.Gateways, "_call_url", read_url)
+    timeout_s = 2 if expected == "unknown_cursor" else TIMEOUT_S
+    with run_mock_stream(monkeypatch, refuse_height_cursor):
+        try:
+            with Client(gateway.url, genesis, timeout_s).subscribe("fills:0", HEIGHT_CURSOR) as it:
+                assert it.cursor == HEIGHT_CURSOR
+        except bexley.GatewayError as error:
+            results.append(error.code)
+    assert results == [expected]
+
+
 def test_large_snapshot_arrives_or_is_refused(client, monkeypatch):
     handler = create_stream_handler(lambda: [("subscribed", None), ("snapshot", "x" * (17 << 20))])
     with run_mock_stream(monkeypatch, handler):

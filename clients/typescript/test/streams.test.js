@@ -117,6 +117,35 @@ test("starts at the current cursor, and asks the next gateway after fill_pruned"
   assert.deepEqual(cursors, [cursors[0], cursors[0]]);
 });
 
+test("converts a height cursor for a gateway of release 0.4.0", async (context) => {
+  const client = cluster.createClient();
+  const { send } = WebSocket.prototype;
+  const cursors = [];
+  context.mock.method(WebSocket.prototype, "send", function (text) {
+    const { topic, after } = JSON.parse(text);
+    if (!after?.startsWith("4294967295-")) {
+      if (after) cursors.push(after);
+      return send.call(this, text);
+    }
+    const data = { code: "unknown_cursor", message: "" };
+    queueMicrotask(() => this.onmessage({ data: JSON.stringify({ topic, type: "error", data }) }));
+  });
+  const createFinalFill = async () => {
+    const id = await cluster.createFill(client);
+    await client.getVerifiedFill(id);
+    return id;
+  };
+  const previousId = await createFinalFill();
+  const { fills } = await client.listFills({ market: 0 }, { limit: 1 });
+  const id = await createFinalFill();
+  const after = `4294967295-0-${fills[0].height}`;
+  const subscription = await client.subscribe("trades:0", { after });
+  context.after(subscription.close);
+  assert.deepEqual(await readFinalIds(subscription[Symbol.asyncIterator](), id), [id]);
+  (await client.subscribe("fills:9")).close();
+  assert.deepEqual(cursors, [previousId, "start"]);
+});
+
 test("a slow reader leaves its topic, and resumes from its cursor", async () => {
   const events = [];
   const attach = ({ receivedCursor }) => {

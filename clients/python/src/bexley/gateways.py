@@ -14,6 +14,7 @@ from typing import Any, TypeVar
 from . import views
 from .codec import decode_json
 from .errors import CodecError, GatewayError
+from .height_cursors import convert_height_cursor
 from .sockets import create_opener
 from .threads import start_call
 
@@ -113,6 +114,10 @@ class Gateways:
         """`timeout_s` can only shorten `attempt_timeout_s`."""
         return self.run_attempt(lambda url: self._call_url(url + path, body, timeout_s), timeout_s)
 
+    def convert_cursor(self, url: str, topic: str, cursor: str | None) -> str | None:
+        """Returns a replacement for a `cursor` that `url` has refused as unknown, if one exists."""
+        return convert_height_cursor(lambda it: self._call_url(url + it, None, None), topic, cursor)
+
     def select_gateway(
         self, timeout_s: float | None = None, needs_ledger: bool = True
     ) -> views.Status:
@@ -210,6 +215,9 @@ class Gateways:
 
 class Relays(Gateways):
     """Servers of the streams only."""
+
+    def convert_cursor(self, url: str, topic: str, cursor: str | None) -> str | None:
+        return None
 
     def _check_chain(self, url: str, timeout_s: float | None) -> None:
         status = self._fetch_status(url, timeout_s)

@@ -114,8 +114,20 @@ class Subscription:
             time.sleep(RETRY_INTERVAL_S)
 
     def _subscribe(self, url: str) -> ClientConnection:
-        request = {"op": "subscribe", "topic": self._topic, "after": self.cursor}
         self._url = url
+        try:
+            return self._subscribe_after(url, self.cursor)
+        except GatewayError as error:
+            if error.code != "unknown_cursor":
+                raise
+            self.close()
+            cursor = self._gateways.convert_cursor(url, self._topic, self.cursor)
+            if cursor is None:
+                raise
+        return self._subscribe_after(url, cursor)
+
+    def _subscribe_after(self, url: str, cursor: str | None) -> ClientConnection:
+        request = {"op": "subscribe", "topic": self._topic, "after": cursor}
         try:
             self._connection = connect_stream(url, self._gateways.attempt_timeout_s)
             self._connection.send(json.dumps(request))

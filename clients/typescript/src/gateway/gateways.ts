@@ -142,6 +142,11 @@ export class Gateways {
     return this.runAttempt((url) => this.#callUrl(url + path, parse, options), options);
   }
 
+  /** One `GET` from the gateway `url`, without a failover. */
+  readFrom<T>(url: string, path: string, parse: Parser<T>, options: CallOptions) {
+    return this.#callUrl(url + path, parse, options);
+  }
+
   /** A `GET` that retries temporary errors and `extraCodes`. */
   read<T>(path: string, parse: Parser<T>, options: CallOptions = {}, extraCodes: string[] = []) {
     return this.retryCall((options) => this.callOnce(path, parse, options), options, extraCodes);

@@ -9,6 +9,7 @@ import {
   getRetryDelay,
   getRemainingMs,
 } from "./gateways.js";
+import { convertHeightCursor, parseHeightCursor } from "./height-cursors.js";
 import { option, string, struct } from "./json.js";
 import { Subscription } from "./subscription.js";
 import { MessageBody } from "./views.js";
@@ -39,6 +40,8 @@ class Connection {
   readonly #endingTopics = new Set<string>();
   /** The gateways that have answered a subscription's current cursor with `fill_pruned`. */
   readonly #prunedUrls = new WeakMap<Subscription, Set<string>>();
+  /** The subscriptions whose last request had a converted cursor. */
+  readonly #convertedSubscriptions = new WeakSet<Subscription>();
   #socket?: WebSocket;
   #url = "";
   /** Aborts the current attempt to connect. */
@@ -145,14 +148,38 @@ class Connection {
     } else if (!subscription || this.#endingTopics.has(topic)) {
       if (message.type === "error" && !topic) this.lastError = new GatewayError(message.data);
     } else if (message.type === "error") {
-      this.#handleError(subscription, new GatewayError(message.data));
+      const isConverted = this.#convertedSubscriptions.delete(subscription);
+      const height = parseHeightCursor(subscription.receivedCursor);
+      if (message.data.code === "unknown_cursor" && height !== undefined && !isConverted)
+        void this.#subscribeAfterHeight(subscription, height);
+      else this.#handleError(subscription, new GatewayError(message.data));
     } else if (message.type === "subscribed") {
       subscription.isLive = true;
       this.#prunedUrls.delete(subscription);
+      this.#convertedSubscriptions.delete(subscription);
       subscription.onChange();
       if ([...this.subscriptions.values()].every(({ isLive }) => isLive)) this.#failureCount = 0;
     } else {
       subscription.addMessage(message);
+    }
+  }
+
+  async #subscribeAfterHeight(subscription: Subscription, height: bigint) {
+    const [{ topic }, { signal }, url] = [subscription, this.#controller, this.#url];
+    const isCurrent = () => !signal.aborted && this.subscriptions.get(topic) === subscription;
+    subscription.isLive = false;
+    try {
+      const after = await convertHeightCursor(
+        (path, parse) => this.gateways.readFrom(url, path, parse, { signal }),
+        topic,
+        height,
+      );
+      if (isCurrent() && this.#send({ op: "subscribe", topic, after }))
+        this.#convertedSubscriptions.add(subscription);
+    } catch (error) {
+      if (!isCurrent()) return;
+      if (error instanceof GatewayError) this.#handleError(subscription, error);
+      else this.#handleFailure(`the cursor's conversion failed: ${(error as Error).message}`);
     }
   }
 
