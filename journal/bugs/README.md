@@ -39,6 +39,7 @@
 | [audit-fails-on-restarting-archive](audit-fails-on-restarting-archive.md) | The audit reported a hole in an intact archive |
 | [audit-fails-on-stale-catalog](audit-fails-on-stale-catalog.md) | The audit reported a block that the archive held |
 | [audit-ignores-anchor](audit-ignores-anchor.md) | Audit and exports accepted a chain that retired keys extended |
+| [audit-of-stopped-disks-needs-anchor](audit-of-stopped-disks-needs-anchor.md) | An audit of stopped disks failed after a validator rotation |
 | [audit-passes-unreadable-store](audit-passes-unreadable-store.md) | The audit passed an archive that it could not read |
 | [audit-shares-signature-code](audit-shares-signature-code.md) | The audit verified signatures with the nodes' own code |
 | [backward-page-skips-on-lagging-gateway](backward-page-skips-on-lagging-gateway.md) | Backward pages skipped items after a failover |
@@ -59,6 +60,7 @@
 | [ccxt-user-stream-hangs-after-refusal](ccxt-user-stream-hangs-after-refusal.md) | ccxt's user stream hung after a refused subscription |
 | [certified-fill-absent-after-gateway-restart](certified-fill-absent-after-gateway-restart.md) | A restarted gateway denied a certified fill |
 | [check-disks-takes-stale-archive-as-current](check-disks-takes-stale-archive-as-current.md) | `check-disks` took a cut-off archive's height as the chain's end |
+| [check-disks-trusts-cached-blocks](check-disks-trusts-cached-blocks.md) | `check-disks` trusted the cache of an archive that had lost its history store |
 | [check-disks-trusts-lost-history-store](check-disks-trusts-lost-history-store.md) | `check-disks` called the only copy of final blocks dispensable |
 | [checkpoint-stalls-settlement-without-a-region](checkpoint-stalls-settlement-without-a-region.md) | A checkpoint stalled settlement while a region was down |
 | [chunked-order-weighs-161](chunked-order-weighs-161.md) | A chunked order had the weight of 161 |
@@ -167,6 +169,7 @@
 | [halt-and-reopen-in-one-block](halt-and-reopen-in-one-block.md) | A short halt cancelled no order, or all of them in one block |
 | [halted-orders-block-new-orders](halted-orders-block-new-orders.md) | Orders that a halt had cancelled counted against an account's limit |
 | [handover-stops-cancels-without-validators](handover-stops-cancels-without-validators.md) | A handover that started during a validator outage stopped all cancels |
+| [height-cursor-fails-on-old-gateway](height-cursor-fails-on-old-gateway.md) | A fill subscription did not fail over to a gateway of release 0.4.0 |
 | [history-store-checks](history-store-checks.md) | The checks of the history store had gaps |
 | [http-connections-exhaust-descriptors](http-connections-exhaust-descriptors.md) | HTTP connections made a gateway exit |
 | [hummingbot-abandons-order-with-unknown-outcome](hummingbot-abandons-order-with-unknown-outcome.md) | Hummingbot forgot an order with an unknown outcome, and kept a stale book |
