@@ -49,5 +49,5 @@ earlier of the two applies. Its limit of 65,536 is gone instead of becoming a qu
 
 ## Cost
 
-A changed schedule costs one receipt of at most 31 bytes for each block in which it changes, and one write on each validator. Triggers are now public on the settlement chain.
+A changed schedule costs one receipt of at most 31 bytes, or 63 with [its key](a-schedule-for-each-key.md), for each block in which it changes, and one write on each validator. Triggers are now public on the settlement chain.
 A generation's first block visits every recorded trigger. I did not measure throughput.

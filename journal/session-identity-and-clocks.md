@@ -26,7 +26,7 @@ The state of version 4 has no key, and running programs must not notice the acti
 - An old order is behind every key's switch with its ID, and no new cancel spares it. Any key can cancel it anyway.
 - Old floors and tombstones still apply until they expire.
 
-The account's one `ScheduleCancelAll` stays shared, as the manual says: programs rely on one key replacing another's schedule.
+I left the account's one `ScheduleCancelAll` shared, because programs rely on one key replacing another's schedule. That broke the same rule, so [each key now has its own](a-schedule-for-each-key.md).
 
 ## Order
 

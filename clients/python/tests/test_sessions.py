@@ -338,7 +338,6 @@ def test_cancel_commands_remove_an_order_with_a_higher_sequence(tmp_path, rules_
                 trader.submit_action(bexley.Cancel(1, 0))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="all keys share the schedule")
 def test_trading_key_cannot_remove_the_owners_scheduled_cancel(cluster, market):
     (client, owner), key = create_trader(cluster, market), SigningKey.generate()
     owner.execute_operation(bexley.TradingKey(key.public_key))
@@ -348,7 +347,6 @@ def test_trading_key_cannot_remove_the_owners_scheduled_cancel(cluster, market):
     assert client.get_account(market).cancel_all_time_us
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the schedule records no signer")
 def test_revocation_ends_the_keys_scheduled_cancel(cluster, market):
     (client, owner), key = create_trader(cluster, market), SigningKey.generate()
     owner.execute_operation(bexley.TradingKey(key.public_key))

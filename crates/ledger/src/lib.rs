@@ -55,6 +55,7 @@ pub use fee_tiers::FeeTiers;
 pub use genesis::GenesisLedgerBuilder;
 pub use ledger::{KeyRole, Ledger};
 pub use replay_record::{ReplayPosition, ReplayRecord};
+pub use safeguards::ScheduleKey;
 pub use snapshot::{
     ACCOUNTS_PER_CHUNK, LedgerRestorer, decode_account_from_chunk, find_account_chunk,
     get_account_chunk_index, is_sectioned_snapshot,

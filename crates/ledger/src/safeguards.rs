@@ -1,17 +1,20 @@
 //! The scheduled cancels and key suspensions that the matchers have reported in receipts. A forced
 //! closure restores them. See `journal/safeguards-on-the-ledger.md`.
 //!
-//! The matchers may be compromised. So an account has at most one entry for its schedule and one for
-//! each of its trading keys, and only its owner's transactions end a suspension.
+//! The matchers may be compromised. So an account has at most one shared schedule, and one schedule
+//! and one suspension for each of its keys. Only its owner's transactions end a suspension.
 
 use bexley_types::{AccountId, Ed25519PublicKey, Safeguard, Timestamp};
 
 use crate::{Ledger, tracked_map::TrackedMap};
 
+/// An account, and the key that signed its schedule. `None` is the schedule that any key can replace.
+pub type ScheduleKey = (AccountId, Option<Ed25519PublicKey>);
+
 #[derive(Clone, Default)]
 pub(crate) struct Safeguards {
     /// A trigger stays after it has fired.
-    pub cancel_triggers: TrackedMap<AccountId, Timestamp>,
+    pub cancel_triggers: TrackedMap<ScheduleKey, Timestamp>,
     pub suspended_keys: TrackedMap<(AccountId, Ed25519PublicKey), ()>,
 }
 
@@ -28,6 +31,13 @@ impl Safeguards {
         }
     }
 
+    /// Follows the revocation of `public_key`.
+    pub fn remove_schedule(&mut self, account: AccountId, public_key: Ed25519PublicKey) {
+        if self.cancel_triggers.get(&(account, Some(public_key))).is_some() {
+            self.cancel_triggers.set((account, Some(public_key)), None);
+        }
+    }
+
     pub fn flush_writes(&mut self, bytes: &mut Vec<u8>) {
         self.cancel_triggers.flush_writes(bytes);
         self.suspended_keys.flush_writes(bytes);
@@ -41,8 +51,13 @@ impl Ledger {
         let Some(account_nonce) = self.get_next_nonce(account) else { return };
         match safeguard {
             Safeguard::Schedule { trigger_at_us } => {
-                let trigger_at = (trigger_at_us > 0).then_some(Timestamp(trigger_at_us));
-                self.globals.safeguards.cancel_triggers.set(account, trigger_at);
+                self.record_trigger((account, None), trigger_at_us);
+            }
+            Safeguard::KeySchedule { public_key, trigger_at_us } => {
+                let public_key = Ed25519PublicKey(public_key);
+                if self.iter_account_keys(account).any(|key| key == public_key) {
+                    self.record_trigger((account, Some(public_key)), trigger_at_us);
+                }
             }
             Safeguard::Suspension { public_key, next_nonce } => {
                 let public_key = Ed25519PublicKey(public_key);
@@ -55,18 +70,23 @@ impl Ledger {
         }
     }
 
+    fn record_trigger(&mut self, key: ScheduleKey, trigger_at_us: u64) {
+        let trigger_at = (trigger_at_us > 0).then_some(Timestamp(trigger_at_us));
+        self.globals.safeguards.cancel_triggers.set(key, trigger_at);
+    }
+
     /// Returns `None` if the account does not exist. It includes speculative blocks.
     pub fn get_next_nonce(&self, account: AccountId) -> Option<u64> {
         Some(self.accounts.get_row(account)?.get_next_nonce())
     }
 
-    pub fn get_recorded_trigger(&self, account: AccountId) -> Option<Timestamp> {
-        self.globals.safeguards.cancel_triggers.get(&account).copied()
+    pub fn get_recorded_trigger(&self, key: ScheduleKey) -> Option<Timestamp> {
+        self.globals.safeguards.cancel_triggers.get(&key).copied()
     }
 
-    pub fn iter_recorded_triggers(&self) -> impl Iterator<Item = (AccountId, Timestamp)> {
+    pub fn iter_recorded_triggers(&self) -> impl Iterator<Item = (ScheduleKey, Timestamp)> {
         let entries = self.globals.safeguards.cancel_triggers.get_entries();
-        entries.iter().map(|(account, trigger_at)| (*account, *trigger_at))
+        entries.iter().map(|(key, trigger_at)| (*key, *trigger_at))
     }
 
     pub fn has_recorded_suspension(&self, key: (AccountId, Ed25519PublicKey)) -> bool {

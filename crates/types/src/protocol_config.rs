@@ -80,6 +80,8 @@ define_protocol_config! {
     voids_queued_proposals: bool = false, 5 => true;
     /// Receipts copy scheduled cancels and key suspensions to the ledger, for a forced closure.
     records_safeguards: bool = false, 5 => true;
+    /// Each key has its own `ScheduleCancelAll`, which ends at its revocation. The owner key replaces all.
+    binds_schedules_to_keys: bool = false, 5 => true;
     /// Every account can have a `SetCancelAfterClosure`, not only the first `MAX_CLOSURE_CANCEL_COUNT`.
     allows_all_closure_cancels: bool = false, 5 => true;
 

@@ -53,10 +53,12 @@ pub enum ReceiptBody {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Safeguard {
-    /// The log time of the scheduled cancel-all, or 0 without one.
+    /// The log time of the scheduled cancel-all that has no signer, or 0 without one.
     Schedule { trigger_at_us: u64 },
     /// `next_nonce` is the account's, in the matchers' copy of the ledger.
     Suspension { public_key: [u8; 32], next_nonce: u64 },
+    /// Like `Schedule`, for the one that `public_key` signed.
+    KeySchedule { public_key: [u8; 32], trigger_at_us: u64 },
 }
 
 wire_types! {

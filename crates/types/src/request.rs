@@ -93,7 +93,7 @@ framed_enum! {
         /// `None` selects every market.
         CancelAll { market: Option<MarketId> },
         /// Cancels all of the account's orders when log time passes `trigger_at`. It replaces the
-        /// previous schedule; `None` removes it.
+        /// signing key's schedule, and with the owner key every key's; `None` removes it.
         ScheduleCancelAll { trigger_at: Option<Timestamp> },
         /// Releases unreserved locked funds through a receipt. It needs the owner's key.
         Unlock { asset: AssetId, amount: Amount },

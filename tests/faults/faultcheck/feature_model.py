@@ -73,7 +73,6 @@ class FeatureModel(MatchingModel):
         self.debited_fill_counts: Counter[int] = Counter()
         self.suspended_keys: set[tuple[int, bytes]] = set()
         self.orders: dict[tuple[int, int], FeatureOrder] = {}
-        self.signer_key = b""
         self.is_block_marked = False
 
     def get_account(self, account: int) -> Struct | None:
@@ -99,7 +98,10 @@ class FeatureModel(MatchingModel):
         ):
             if timeout_us := state["cancel_after_closure_us"]:
                 end = self.log_time + timeout_us
-                self.cancel_triggers[account] = min(end, self.cancel_triggers.get(account, end))
+                shared_key = account, None
+                self.cancel_triggers[shared_key] = min(
+                    end, self.cancel_triggers.get(shared_key, end)
+                )
             self.suspended_keys |= {(account, key) for key in state["suspended_keys"]}
 
     def apply_changes(self, height: int) -> None:
@@ -139,6 +141,9 @@ class FeatureModel(MatchingModel):
             for account, key in self.suspended_keys
             if key not in (self.get_account(account) or {})["revoked_keys"]
         }
+        for account, key in list(self.cancel_triggers):
+            if (state := self.get_account(account)) and key in state["revoked_keys"]:
+                del self.cancel_triggers[account, key]
         for (account, _), session in self.sessions.items():
             state = self.get_account(account)
             if state and session.trigger_at and session.signer_key in state["revoked_keys"]:
@@ -199,7 +204,7 @@ class FeatureModel(MatchingModel):
 
     def apply_request(self, request: Struct) -> None:
         account, key = request["account"], request["public_key"]
-        self.signer_key, state = key, self.get_account(account)
+        state = self.get_account(account)
         is_unlisted = state and key not in (state["owner_key"], *state["trading_keys"])
         if is_unlisted or (account, key) in self.suspended_keys:
             self.counts["logged request of a refused key"] += 1
@@ -207,7 +212,8 @@ class FeatureModel(MatchingModel):
             super().apply_request(request)
 
     def is_owner_signed(self, account: int) -> bool:
-        return bool(self.signer_key == (self.get_account(account) or {})["owner_key"])
+        state = self.get_account(account)
+        return not state or bool(self.signer_key == state["owner_key"])
 
     def find_session_error(self, account: int, header: Struct, action: Variant) -> Variant | None:
         error = super().find_session_error(account, header, action)

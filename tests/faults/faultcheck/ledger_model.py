@@ -30,8 +30,8 @@ class AccountModel:
     parent: int | None = None
     name: str = ""
     cancel_after_closure_us: int | None = None
-    # The safeguards that receipts have recorded. A trigger of 0 is none.
-    cancel_trigger_at: int = 0
+    # The safeguards that receipts have recorded. Triggers are by signing key, and 0 is none.
+    cancel_triggers: dict[bytes | None, int] = field(default_factory=dict)
     suspended_keys: frozenset[bytes] = frozenset()
     # What final receipts of any outcome state as debits, by (book_generation, asset).
     resolved_debits: Counter[tuple[int, int]] = field(default_factory=Counter)
@@ -189,6 +189,7 @@ class LedgerModel:
         elif name == "RevokeTradingKey":
             account.trading_keys.remove(fields["public_key"])
             account.revoked_keys |= {fields["public_key"]}
+            account.cancel_triggers.pop(fields["public_key"], None)
             account.suspended_keys -= {fields["public_key"]}
         elif name == "CreateSubaccount":
             subaccount = self.accounts[outcome.value.value["account"]] = AccountModel(
@@ -201,7 +202,8 @@ class LedgerModel:
         if not (account := self.accounts.get(account_id)):
             return
         if "schedule" in receipt:
-            account.cancel_trigger_at = values[0]
+            if values[0] in (None, account.owner_key, *account.trading_keys):
+                account.cancel_triggers[values[0]] = values[1]
         elif values[0] in account.trading_keys and values[1] == account.next_nonce:
             account.suspended_keys |= {values[0]}
 

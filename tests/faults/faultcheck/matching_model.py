@@ -22,7 +22,7 @@ from .session_model import (
 MAX_REQUEST_LIFETIME_US = 60 * SECOND_US
 CANCEL_ACTIONS = ("Cancel", "CancelAll", "FenceAccount", "SuspendKey", *SCHEDULE_ACTIONS)
 FIRST_RULES_VERSION_WITH_LEASE = FIRST_RULES_VERSION_WITH_SESSIONS = 4
-FIRST_RULES_VERSION_WITH_BOUND_SESSIONS = 5
+FIRST_RULES_VERSION_WITH_BOUND_SESSIONS = FIRST_RULES_VERSION_WITH_BOUND_SCHEDULES = 5
 DEFAULT_LEASE_US = 10 * SECOND_US
 RULES_VERSION_WITH_LEDGER_AGE = 3
 MAX_AGE_WINDOW_US = 5_000_000
@@ -50,7 +50,9 @@ class MatchingModel:
         self.spared_counts: dict[tuple[int, int], int] = {}
         self.unlocks: list[tuple[int, ...]] = []
         self.order_retention_ends: dict[tuple[int, int], int] = {}
-        self.cancel_triggers: dict[int, int] = {}
+        # By account and signing key. Any key replaces the entry of None.
+        self.cancel_triggers: dict[tuple[int, bytes | None], int] = {}
+        self.signer_key = b""
         self.sessions: dict[tuple[int, int], SessionModel] = defaultdict(SessionModel)
         self.fences: Counter[int] = Counter()
         self.placements: list[tuple[int, Struct, Variant]] = []
@@ -71,9 +73,10 @@ class MatchingModel:
                 "timestamp": ledger.timestamp,
                 "deadlines": {key: row.lock_deadline for key, row in ledger.accounts.items()},
                 "triggers": {
-                    key: row.cancel_trigger_at
-                    for key, row in ledger.accounts.items()
-                    if row.cancel_trigger_at
+                    (account, key): trigger_at
+                    for account, row in ledger.accounts.items()
+                    for key, trigger_at in row.cancel_triggers.items()
+                    if trigger_at
                 },
             }
         # (settlement height, deadline, log time) of each batch, by the log block that closed it.
@@ -130,9 +133,9 @@ class MatchingModel:
         self.ledger_age = current_at, start_time, started_at
 
     def fire_cancel_triggers(self) -> None:
-        for account, trigger_at in list(self.cancel_triggers.items()):
+        for (account, signer_key), trigger_at in list(self.cancel_triggers.items()):
             if trigger_at < self.log_time:
-                del self.cancel_triggers[account]
+                del self.cancel_triggers[account, signer_key]
                 for book in self.books.values():
                     book.cancel_all_orders(account)
         for key, session in self.sessions.items():
@@ -147,13 +150,25 @@ class MatchingModel:
         session.trigger_at = trigger_at
         return Variant("Ok", Variant("CancelScheduled"))
 
+    def is_owner_signed(self, account: int) -> bool:
+        """Only the accounts of `FeatureModel` have trading keys."""
+        return True
+
+    def find_cancel_trigger(self, account: int) -> int | None:
+        triggers = (at for key, at in self.cancel_triggers.items() if key[0] == account)
+        return min(triggers, default=None)
+
     def schedule_cancel(self, account: int, trigger_at: int | None) -> Variant:
-        if trigger_at is None:
-            self.cancel_triggers.pop(account, None)
-        elif trigger_at <= self.log_time:
+        if trigger_at is not None and trigger_at <= self.log_time:
             return create_error("TimeInPast")
-        else:
-            self.cancel_triggers[account] = trigger_at
+        rules_version = self.get_ledger_state()["rules_version"]
+        is_bound = rules_version >= FIRST_RULES_VERSION_WITH_BOUND_SCHEDULES
+        signer_key = self.signer_key if is_bound else None
+        for key in [key for key in self.cancel_triggers if key[0] == account]:
+            if key[1] in (None, signer_key) or self.is_owner_signed(account):
+                del self.cancel_triggers[key]
+        if trigger_at is not None:
+            self.cancel_triggers[account, signer_key] = trigger_at
         return Variant("Ok", Variant("CancelScheduled"))
 
     def has_applied(self, log_height: int) -> bool:
@@ -193,7 +208,7 @@ class MatchingModel:
 
     def apply_request(self, request: Struct) -> None:
         account, (actions, header) = request["account"], split_header(request)
-        key = account, request["request_id"]
+        key, self.signer_key = (account, request["request_id"]), request["public_key"]
         lifetime_us = request["expires_at"] - self.log_time
         if key in self.acks or not 0 <= lifetime_us <= MAX_REQUEST_LIFETIME_US:
             return

@@ -159,12 +159,13 @@ def decode_receipt(data: bytes, *, includes_fills: bool) -> Struct:
     market, sequence, variant = next(values), next(values), next(values)
     receipt: Struct = {"market": market, "sequence": sequence, "fills": [], "unlock": None}
     if variant == SAFEGUARD_VARIANT:
-        account, is_suspension = next(values), next(values)
-        if not is_suspension:
-            return receipt | {"schedule": (account, next(values))}
+        account, safeguard_variant = next(values), next(values)
+        if not safeguard_variant:
+            return receipt | {"schedule": (account, None, next(values))}
         start = sum(len(encode_varint(value)) for value in (market, sequence, account)) + 2
-        next_nonce = next(iterate_varints(data[start + 32 :]))
-        return receipt | {"suspension": (account, data[start : start + 32], next_nonce)}
+        name = "suspension" if safeguard_variant == 1 else "schedule"
+        nonce_or_trigger = next(iterate_varints(data[start + 32 :]))
+        return receipt | {name: (account, data[start : start + 32], nonce_or_trigger)}
     if variant:  # A move has its recipient after its account.
         return receipt | {"unlock": tuple(values)}
     for name in ("first_fill_sequence", "maker_ppm", "taker_ppm", "fill_count"):

@@ -40,8 +40,13 @@ impl Executor<'_> {
         }
         let children = self.globals.subaccounts.iter_children(parent).map(|(account, _)| account);
         for account in Vec::from_iter(std::iter::once(parent).chain(children)) {
-            for key in self.writes.get_accounts().get_keys().get_trading_keys(account).as_slice() {
-                self.globals.safeguards.end_suspension(account, key.public_key);
+            let keys = self.writes.get_accounts().get_keys();
+            let trading_keys = keys.get_trading_keys(account).as_slice().iter();
+            for public_key in
+                trading_keys.map(|key| key.public_key).chain(keys.get_owner_key(account))
+            {
+                self.globals.safeguards.end_suspension(account, public_key);
+                self.globals.safeguards.remove_schedule(account, public_key);
             }
             self.update_credentials(account, |credentials| {
                 (credentials.owner_key, credentials.trading_keys) =

@@ -425,6 +425,9 @@ impl Executor<'_> {
             credentials.trading_keys = TradingKeys::new(keys)
         });
         self.globals.safeguards.end_suspension(account, *public_key);
+        if replacement.is_none() {
+            self.globals.safeguards.remove_schedule(account, *public_key);
+        }
         Ok(())
     }
 }

@@ -27,6 +27,10 @@ fn create_suspension(public_key: Ed25519PublicKey, next_nonce: u64) -> Safeguard
     Safeguard::Suspension { public_key: public_key.0, next_nonce }
 }
 
+fn create_key_schedule(public_key: Ed25519PublicKey) -> Safeguard {
+    Safeguard::KeySchedule { public_key: public_key.0, trigger_at_us: 8 }
+}
+
 #[test]
 fn preexecution_and_a_snapshot_keep_the_safeguards_of_existing_accounts_and_keys() {
     let digests = [false, true].map(|preexecutes| {
@@ -37,6 +41,8 @@ fn preexecution_and_a_snapshot_keep_the_safeguards_of_existing_accounts_and_keys
             (BUYER, create_suspension(Ed25519PublicKey([1; 32]), 1)),
             (SELLER, create_suspension(public_key, 0)),
             (BUYER, schedule),
+            (BUYER, create_key_schedule(public_key)),
+            (SELLER, create_key_schedule(public_key)),
             (AccountId(u32::MAX), schedule),
         ];
         let batch = create_batch(&mut chain, &safeguards);
@@ -46,7 +52,10 @@ fn preexecution_and_a_snapshot_keep_the_safeguards_of_existing_accounts_and_keys
         chain.commit_block(0, &[], &[batch]).unwrap();
         let ledger = chain.genesis.restore_ledger(encode_state(&chain.ledger)).unwrap();
         assert_eq!(Vec::from_iter(ledger.iter_recorded_suspensions()), [(BUYER, public_key)]);
-        assert_eq!(Vec::from_iter(ledger.iter_recorded_triggers()), [(BUYER, Timestamp(7))]);
+        assert_eq!(
+            Vec::from_iter(ledger.iter_recorded_triggers()),
+            [((BUYER, None), Timestamp(7)), ((BUYER, Some(public_key)), Timestamp(8))]
+        );
         ledger.get_view().state_digest
     });
     assert_eq!(digests[0], digests[1]);
@@ -56,7 +65,10 @@ fn preexecution_and_a_snapshot_keep_the_safeguards_of_existing_accounts_and_keys
 fn each_change_of_a_key_removes_its_suspension() {
     for index in 0..3 {
         let (mut chain, public_key) = create_chain(RulesVersion::V5);
-        let batch = create_batch(&mut chain, &[(BUYER, create_suspension(public_key, 1))]);
+        let batch = create_batch(
+            &mut chain,
+            &[(BUYER, create_suspension(public_key, 1)), (BUYER, create_key_schedule(public_key))],
+        );
         chain.commit_block(0, &[], &[batch]).unwrap();
         assert!(chain.ledger.has_recorded_suspension((BUYER, public_key)));
         let transaction = match index {
@@ -72,6 +84,8 @@ fn each_change_of_a_key_removes_its_suspension() {
         };
         assert_eq!(chain.commit_transaction(transaction), APPLIED);
         assert!(!chain.ledger.has_recorded_suspension((BUYER, public_key)));
+        // Only the repeated addition keeps the key's schedule.
+        assert_eq!(chain.ledger.iter_recorded_triggers().count(), usize::from(index == 1));
     }
 }
 

@@ -68,7 +68,7 @@ impl MatchingEngine {
             Action::CancelAll { market } => self.cancel_all_orders(account, market),
             Action::ScheduleCancelAll { trigger_at } => {
                 self.risk.check_future_time(trigger_at)?;
-                self.risk.schedule_cancel(account, trigger_at);
+                self.risk.schedule_cancel(account, key, trigger_at);
                 Ok(ActionEffect::CancelScheduled)
             }
             Action::Unlock { .. } | Action::MoveLocked { .. } | Action::SuspendKey { .. }

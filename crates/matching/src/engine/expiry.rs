@@ -127,9 +127,7 @@ impl MatchingEngine {
     /// The account has no open order. It keeps its lock timer while a closed one awaits removal.
     fn clear_due_timers(&mut self, account: AccountId) {
         let risk = &mut self.risk;
-        let trigger_at = risk.timers.get_account(account).cancel_all_trigger_at;
-        let future_trigger_at = trigger_at.filter(|time| *time >= risk.get_log_time());
-        risk.timers.set_trigger(account, future_trigger_at);
+        risk.remove_due_schedules(account);
         if self.books.count_account_orders(account) == 0 {
             risk.timers.set_lock(account, None);
         }

@@ -26,6 +26,7 @@ mod restore;
 mod results;
 mod risk;
 mod safeguards;
+mod schedules;
 mod sequencer;
 mod session_orders;
 mod sessions;
@@ -357,10 +358,14 @@ impl MatchingEngine {
         let lock_period = risk.ledger.get_lock_period();
         let previous_market_count = risk.ledger.get_markets().len();
         let had_paused_market = risk.ledger.has_paused_market();
-        let had_safeguards = risk.ledger.get_protocol_config().records_safeguards;
+        let previous_config = risk.ledger.get_protocol_config();
         risk.ledger.apply_finalized_block(settlement)?;
-        if risk.ledger.get_protocol_config().records_safeguards && !had_safeguards {
-            risk.mark_all_safeguards();
+        let config = risk.ledger.get_protocol_config();
+        if config.records_safeguards && !previous_config.records_safeguards {
+            risk.mark_all_suspensions();
+        }
+        if config.binds_schedules_to_keys && !previous_config.binds_schedules_to_keys {
+            risk.share_unbound_schedules();
         }
         if risk.ledger.get_protocol_config().tracks_ledger_age {
             self.ledger_age.get_or_insert(LedgerAge::new(parent_timestamp, log_time)).record_block(

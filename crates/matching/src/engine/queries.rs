@@ -80,7 +80,7 @@ impl MatchingEngine {
         Some(TradingAccountView {
             funds,
             open_orders,
-            cancel_all_trigger_at: self.risk.timers.get_account(account).cancel_all_trigger_at,
+            cancel_all_trigger_at: self.risk.find_next_trigger(account),
             fee_tier: self.risk.ledger.find_fee_tier(account),
         })
     }

@@ -4,7 +4,8 @@
 //! A change only marks its entry, and the end of a block issues a receipt with the current value. So
 //! a cancel never fails for lack of settlement capacity, and an outage adds no receipt for a renewal.
 
-use bexley_types::{AccountId, Safeguard, Timestamp};
+use bexley_ledger::ScheduleKey;
+use bexley_types::{AccountId, Ed25519PublicKey, Safeguard};
 
 use super::{
     MatchingEngine,
@@ -22,14 +23,11 @@ impl PreTradeRisk {
         }
     }
 
-    /// Executes a `ScheduleCancelAll`.
-    pub(super) fn schedule_cancel(&mut self, account: AccountId, trigger_at: Option<Timestamp>) {
-        if self.timers.get_account(account).cancel_all_trigger_at != trigger_at
-            || self.ledger.get_recorded_trigger(account) != trigger_at
-        {
-            self.mark_safeguard(SafeguardKey::Schedule(account));
-        }
-        self.timers.set_trigger(account, trigger_at);
+    /// Follows a change of the entry `key` of `Sessions::schedules`.
+    pub(super) fn mark_schedule(&mut self, key: ScheduleKey) {
+        let is_removal = !self.sessions.schedules.contains_key(&key);
+        self.sessions.unreported.remove(&SafeguardKey::Schedule { is_removal: !is_removal, key });
+        self.mark_safeguard(SafeguardKey::Schedule { is_removal, key });
     }
 
     fn is_suspension_unrecorded(&self, key @ (account, public_key): SuspendedKey) -> bool {
@@ -53,11 +51,7 @@ impl PreTradeRisk {
     }
 
     /// Follows the activation of `records_safeguards`.
-    pub(super) fn mark_all_safeguards(&mut self) {
-        let times = self.get_log_time()..Timestamp::MAX;
-        for account in Vec::from_iter(self.timers.iter_triggered_accounts(times)) {
-            self.mark_safeguard(SafeguardKey::Schedule(account));
-        }
+    pub(super) fn mark_all_suspensions(&mut self) {
         for (key, _) in self.sessions.suspensions.get_suspended_keys() {
             self.mark_suspension(key);
         }
@@ -70,26 +64,17 @@ impl PreTradeRisk {
         }
     }
 
-    /// Starts a generation's first block. An account gets the earlier of its recorded trigger, unless
-    /// that has passed, and the end of its `SetCancelAfterClosure` timeout.
-    pub(super) fn restore_scheduled_cancels(&mut self) {
-        let Self { ledger, timers, template, .. } = self;
-        let recorded = ledger.iter_recorded_triggers().filter(|it| it.1 >= template.log_time);
-        let requested = (ledger.iter_closure_cancels())
-            .map(|(account, timeout_us)| (account, template.log_time.add_us(timeout_us)));
-        for (account, trigger_at) in recorded.chain(requested) {
-            if timers.get_account(account).cancel_all_trigger_at.is_none_or(|it| trigger_at < it) {
-                timers.set_trigger(account, Some(trigger_at));
-            }
-        }
-    }
-
     fn create_safeguard(&self, key: SafeguardKey) -> Option<(AccountId, Safeguard)> {
         match key {
-            SafeguardKey::Schedule(account) => {
-                let trigger_at = self.timers.get_account(account).cancel_all_trigger_at;
-                let trigger_at_us = trigger_at.map_or(0, |time| time.0);
-                Some((account, Safeguard::Schedule { trigger_at_us }))
+            SafeguardKey::Schedule { key: key @ (account, signer), .. } => {
+                let trigger_at_us = self.sessions.schedules.get(&key).map_or(0, |time| time.0);
+                let safeguard = match signer {
+                    Some(Ed25519PublicKey(public_key)) => {
+                        Safeguard::KeySchedule { public_key, trigger_at_us }
+                    }
+                    None => Safeguard::Schedule { trigger_at_us },
+                };
+                Some((account, safeguard))
             }
             SafeguardKey::Suspension(key @ (account, public_key)) => {
                 let next_nonce = self.ledger.get_next_nonce(account)?;
@@ -107,7 +92,9 @@ impl MatchingEngine {
         let key = *self.risk.sessions.unreported.get_min()?;
         match key {
             SafeguardKey::Suspension(_) => self.post_trade.batcher.compute_fill_capacity() > 0,
-            SafeguardKey::Schedule(_) => Some(self.risk.get_log_time()) <= self.get_backlog_time(),
+            SafeguardKey::Schedule { .. } => {
+                Some(self.risk.get_log_time()) <= self.get_backlog_time()
+            }
         }
         .then_some(key)
     }

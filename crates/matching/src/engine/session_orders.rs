@@ -113,17 +113,22 @@ impl MatchingEngine {
         for executed in settlement.block.get_transactions() {
             let transaction = &executed.transaction;
             let Some((account, operation)) = transaction.get_owner_operation() else { continue };
-            let (ledger, Sessions { switches, suspensions, .. }) =
-                (&self.risk.ledger, &mut self.risk.sessions);
             if let OwnerOperation::AddTradingKey(key) = operation
                 && executed.outcome.is_ok()
             {
                 let nonce = transaction.get_sender_sequence().expect("a key change has a nonce");
-                suspensions.record_addition((account, key.public_key), nonce, log_time);
+                self.risk.sessions.suspensions.record_addition(
+                    (account, key.public_key),
+                    nonce,
+                    log_time,
+                );
             }
-            for account in ledger.list_rekeyed_accounts(account, operation) {
+            for account in self.risk.ledger.list_rekeyed_accounts(account, operation) {
+                let (ledger, Sessions { switches, suspensions, .. }) =
+                    (&self.risk.ledger, &mut self.risk.sessions);
                 suspensions.remove_revoked_keys(ledger, account);
                 switches.expire_revoked_switches(ledger, account, log_time);
+                self.risk.remove_revoked_schedules(account);
             }
             self.risk.mark_account_suspensions(account);
         }

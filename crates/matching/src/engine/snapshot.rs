@@ -63,6 +63,7 @@ pub enum Section {
     AuctionStops = 33,
     AuctionPause = 34,
     UnreportedSafeguards = 35,
+    Schedules = 36,
 }
 
 impl Section {
@@ -133,7 +134,7 @@ impl MatchingEngine {
             open_receipts,
         };
         let reference_prices = Some(risk.reference_prices.clone()).filter(|it| !it.is_empty());
-        let Sessions { switches, suspensions, unreported, .. } = &risk.sessions;
+        let Sessions { switches, suspensions, schedules, unreported, .. } = &risk.sessions;
         let Sequencer { results, sessions: SessionSequences { marks, tombstones, .. } } =
             self.get_sequencer();
         let (legacy_orders, orders) = post_trade.closed_orders.read_log(|log| {
@@ -179,6 +180,7 @@ impl MatchingEngine {
             (Section::AuctionStops, encode_items(risk.phases.capture_auction_stops())),
             (Section::AuctionPause, encode_items(Some(risk.phases.paused_us).filter(|it| *it > 0))),
             (Section::UnreportedSafeguards, encode_items(unreported.clone())),
+            (Section::Schedules, encode_items(schedules.clone())),
         ]
     }
 }

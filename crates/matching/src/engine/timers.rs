@@ -110,6 +110,10 @@ impl Timers {
         self.triggers.first().copied()
     }
 
+    pub fn iter_triggers(&self) -> impl Iterator<Item = (Timestamp, AccountId)> {
+        self.triggers.iter().copied()
+    }
+
     /// Yields the accounts whose `cancel_all_trigger_at` is in `times`.
     pub fn iter_triggered_accounts(
         &self,

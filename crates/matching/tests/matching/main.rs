@@ -8,6 +8,7 @@ mod expiry;
 mod funds;
 mod golden;
 mod harness;
+mod key_schedules;
 mod lease;
 mod many_markets;
 mod order_events;

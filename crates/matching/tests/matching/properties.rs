@@ -278,7 +278,8 @@ impl Comparison {
                 });
             compare_values("open orders", actual, expected.collect())?;
             let actual = view.cancel_all_trigger_at.filter(|time| !is_pending || *time >= log_time);
-            compare_values("trigger", actual, self.reference.triggers.get(&account).copied())?;
+            let triggers = self.reference.triggers.iter().filter(|(key, _)| key.0 == account);
+            compare_values("trigger", actual, triggers.map(|(_, time)| *time).min())?;
         }
         Ok(())
     }
@@ -413,10 +414,13 @@ fn every_receipt_settles_or_expires() {
             let (engine, ledger) = (&exchange.engine, &exchange.chain.ledger);
             let view = engine.get_trading_account(account).unwrap();
             if ledger.get_protocol_config().records_safeguards {
-                let [recorded, scheduled] =
-                    [ledger.get_recorded_trigger(account), view.cancel_all_trigger_at].map(
-                        |trigger_at| trigger_at.filter(|time| *time >= exchange.get_log_time()),
-                    );
+                let log_time = exchange.get_log_time();
+                let recorded = (ledger.iter_recorded_triggers())
+                    .filter_map(|(key, time)| {
+                        (key.0 == account && time >= log_time).then_some(time)
+                    })
+                    .min();
+                let scheduled = view.cancel_all_trigger_at.filter(|time| *time >= log_time);
                 assert_eq!(recorded, scheduled, "seed {seed}");
                 let mut expected_keys = engine.get_sessions(account).unwrap().suspended_keys;
                 expected_keys.retain(|key| ledger.find_trading_key(account, key).is_some());

@@ -72,7 +72,7 @@ pub struct Reference {
     /// Oldest first.
     pub orders: Vec<ReferenceOrder>,
     pub fills: BTreeMap<MarketId, Vec<Fill>>,
-    pub triggers: BTreeMap<AccountId, Timestamp>,
+    pub triggers: BTreeMap<(AccountId, Ed25519PublicKey), Timestamp>,
     pub prices: Vec<ReferencePrice>,
     debits: Vec<Debit>,
     pub unlock_count: u64,
@@ -81,6 +81,7 @@ pub struct Reference {
     /// That of the executing request.
     header: Option<SessionHeader>,
     pub is_owner_request: bool,
+    signer_key: Ed25519PublicKey,
     pub due_causes: DueCauses,
     pub phases: Vec<ReferencePhase>,
     order_count: u64,
@@ -106,6 +107,7 @@ impl Reference {
             keys,
             header,
             is_owner_request: false,
+            signer_key: Ed25519PublicKey([0; 32]),
             due_causes: DueCauses::new(),
             order_count: 0,
         }
@@ -127,9 +129,9 @@ impl Reference {
             TimeInForce::GoodTillTime { expires_at } => log_time <= expires_at,
             _ => true,
         });
-        self.orders
-            .retain(|order| self.triggers.get(&order.account).is_none_or(|at| log_time <= *at));
-        self.triggers.retain(|_, trigger_at| log_time <= *trigger_at);
+        for ((account, _), _) in self.triggers.extract_if(.., |_, time| *time < log_time) {
+            self.orders.retain(|order| order.account != account);
+        }
         for (account, session_id) in self.sessions.fire_switches(log_time) {
             self.orders.retain(|order| {
                 let is_own = order.header.is_some_and(|header| header.session_id == session_id);
@@ -157,6 +159,9 @@ impl Reference {
     pub fn apply_settlement(&mut self, block: &SettlementBlock) {
         self.ledger.apply_finalized_block(block).unwrap();
         self.sessions.expire_revoked_switches(&self.ledger, self.log_time);
+        self.triggers.retain(|(account, public_key), _| {
+            self.ledger.iter_account_keys(*account).any(|key| key == *public_key)
+        });
         for executed in block.block.get_transactions() {
             if self.mutation != Some(Mutation::SuspensionNeverEnds) {
                 self.keys.record_transaction(executed, self.log_time);
@@ -231,6 +236,7 @@ impl Reference {
             session_id: bind_session_id(header.session_id, request.public_key),
             ..*header
         });
+        self.signer_key = request.public_key;
         self.is_owner_request = self.is_owner_key(account, request.public_key);
         if let Some(header) = self.header
             && self.sessions.record_action(account, header, action, self.log_time)
@@ -347,9 +353,12 @@ impl Reference {
             Action::ScheduleCancelAll { trigger_at } => {
                 match trigger_at {
                     Some(time) if time <= self.log_time => return Err(ActionError::TimeInPast),
-                    Some(time) => self.triggers.insert(account, time),
-                    None => self.triggers.remove(&account),
+                    Some(time) => self.triggers.insert((account, self.signer_key), time),
+                    None => self.triggers.remove(&(account, self.signer_key)),
                 };
+                if self.is_owner_request {
+                    self.triggers.retain(|key, _| key.0 != account || key.1 == self.signer_key);
+                }
                 Ok(ActionEffect::CancelScheduled)
             }
             Action::Unlock { amount: Amount::ZERO, .. } => Err(ActionError::InvalidAmount),

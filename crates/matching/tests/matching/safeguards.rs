@@ -11,12 +11,12 @@ fn schedule_cancel(exchange: &mut Exchange, account: AccountId, trigger_at: Opti
     exchange.submit_action(account, Action::ScheduleCancelAll { trigger_at }).unwrap();
 }
 
-fn get_trigger(exchange: &Exchange, account: AccountId) -> Option<Timestamp> {
+pub fn get_trigger(exchange: &Exchange, account: AccountId) -> Option<Timestamp> {
     exchange.engine.get_trading_account(account).unwrap().cancel_all_trigger_at
 }
 
 /// Settles the receipts, among them those that settlement makes due, and then closes the epoch.
-fn settle_and_close(exchange: &mut Exchange) {
+pub fn settle_and_close(exchange: &mut Exchange) {
     exchange.renew_lease();
     exchange.start_second_generation();
     exchange.execute_block(1, Vec::new());
@@ -128,7 +128,7 @@ fn a_settlement_outage_delays_renewals_but_no_suspension() {
     assert_eq!(exchange.chain.ledger.iter_recorded_suspensions().count(), 1);
     exchange.renew_lease();
     exchange.renew_lease();
-    assert_eq!(exchange.chain.ledger.get_recorded_trigger(ALICE), trigger_at);
+    assert!(exchange.chain.ledger.iter_recorded_triggers().map(|it| it.1).eq(trigger_at));
 }
 
 #[test]

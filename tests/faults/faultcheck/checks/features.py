@@ -60,7 +60,7 @@ def compare_trading_account(
         return
     funds = [row for row in view["funds"] if row["locked"] or row["reserved"] or row["pending"]]
     yield funds, model.list_funds(account)
-    yield view["cancel_all_trigger_at"], model.cancel_triggers.get(account)
+    yield view["cancel_all_trigger_at"], model.find_cancel_trigger(account)
     actual = {
         row["order"]["client_order_id"]: (
             row["status"].name,

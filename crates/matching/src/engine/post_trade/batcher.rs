@@ -289,7 +289,8 @@ impl Batcher {
     ) {
         let key_byte_count = match safeguard {
             Safeguard::Schedule { .. } => 0,
-            Safeguard::Suspension { public_key, .. } => public_key.len(),
+            Safeguard::Suspension { public_key, .. }
+            | Safeguard::KeySchedule { public_key, .. } => public_key.len(),
         };
         let body = ReceiptBody::Safeguard { account, safeguard };
         self.append_account_receipt(context, body, key_byte_count);

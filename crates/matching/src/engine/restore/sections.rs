@@ -2,8 +2,10 @@
 
 use std::{collections::BTreeMap, io};
 
-use bexley_ledger::{Ledger, SnapshotError};
-use bexley_types::{AccountId, MarketId, Receipt, ReceiptBatch, Side, sections::decode_items};
+use bexley_ledger::{Ledger, ScheduleKey, SnapshotError};
+use bexley_types::{
+    AccountId, MarketId, Receipt, ReceiptBatch, Side, Timestamp, sections::decode_items,
+};
 use borsh::BorshDeserialize;
 
 use super::{RestoreError, create_error};
@@ -120,6 +122,7 @@ pub fn restore_engine(
         BoundSessionTriggers,
         BoundFiredSwitches,
         UnreportedSafeguards,
+        Schedules,
     ]);
     let ((engine, sessions), (results, closed_orders)) = run_both(
         || {
@@ -168,6 +171,7 @@ fn restore_sessions(
         sessions.suspensions.set_suspension(key, Some(next_nonce));
     }
     sessions.unreported.extend(bodies.take_items::<SafeguardKey>(Section::UnreportedSafeguards)?);
+    sessions.schedules.extend(bodies.take_items::<(ScheduleKey, Timestamp)>(Section::Schedules)?);
     Ok((sessions, sequences))
 }
 

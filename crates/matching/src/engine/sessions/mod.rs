@@ -8,6 +8,7 @@ mod marks;
 mod switches;
 mod tombstones;
 
+use bexley_ledger::ScheduleKey;
 use bexley_types::{
     AccountId, Action, ClientOrderId, MAX_REQUEST_LIFETIME_US, MarketId, OrderSession,
     ProtocolConfig, Request, SessionHeader, SessionId, Timestamp,
@@ -84,7 +85,7 @@ fn get_schedule_index(schedule: &Action) -> usize {
 }
 
 /// Inserts or removes the entry, and returns its previous value.
-fn replace_value<K: Ord + Clone, V: Clone>(
+pub fn replace_value<K: Ord + Clone, V: Clone>(
     map: &mut OrdMap<K, V>,
     key: K,
     value: Option<V>,
@@ -141,11 +142,12 @@ impl RequestSession {
     }
 }
 
-/// Suspensions sort first, because they do not wait for settlement.
+/// Suspensions sort first, because they do not wait for settlement. A schedule's removal sorts last, so
+/// that a forced closure between two batches cannot keep it and void the schedule that replaced it.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum SafeguardKey {
     Suspension(SuspendedKey),
-    Schedule(AccountId),
+    Schedule { is_removal: bool, key: ScheduleKey },
 }
 
 /// The state that actions change.
@@ -153,6 +155,10 @@ pub enum SafeguardKey {
 pub struct Sessions {
     pub switches: Switches,
     pub suspensions: KeySuspensions,
+    /// The triggers of `ScheduleCancelAll`, from rules version 5.
+    pub schedules: OrdMap<ScheduleKey, Timestamp>,
+    /// `schedules` before the speculative block.
+    saved_schedules: OrdMap<ScheduleKey, Timestamp>,
     /// The safeguards that need a receipt.
     pub unreported: OrdSet<SafeguardKey>,
     /// `unreported` before the speculative block.
@@ -161,7 +167,15 @@ pub struct Sessions {
 
 impl Sessions {
     pub fn start_speculation(&mut self) {
-        let Self { switches, suspensions, unreported, saved_unreported } = self;
+        let Self {
+            switches,
+            suspensions,
+            schedules,
+            saved_schedules,
+            unreported,
+            saved_unreported,
+        } = self;
+        *saved_schedules = schedules.clone();
         *saved_unreported = unreported.clone();
         switches.start_speculation();
         suspensions.start_speculation();
@@ -171,6 +185,7 @@ impl Sessions {
         self.switches.finish_speculation(reverts);
         self.suspensions.finish_speculation(reverts);
         if reverts {
+            self.schedules = self.saved_schedules.clone();
             self.unreported = self.saved_unreported.clone();
         }
     }
