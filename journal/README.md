@@ -30,6 +30,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [private-destinations](private-destinations.md) | Encrypting a withdrawal's destination |
 | [ledger-lease](ledger-lease.md) | How the age of the matchers' ledger is bounded |
 | [safeguards-on-the-ledger](safeguards-on-the-ledger.md) | How suspensions and scheduled cancels survive a forced closure |
+| [a-schedule-for-each-key](a-schedule-for-each-key.md) | Why each key has its own scheduled cancel-all |
 
 ## Matching
 

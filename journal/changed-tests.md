@@ -234,7 +234,9 @@ Both failed once in a CI run whose code had passed the run before. No assertion 
 
 `executes_a_burst_in_trace_order_across_a_failover` failed once in four runs at a load average of about 118: all 15,000 orders got `Superseded`, so the first one, for which the test waits, never executed. The whole trace is due at once, and by
 reading, its final cancel-all was queued before the first order had left. The SDK then drops the orders that it covers. The first order is now in another market, and the second is the one that only the cancel-all removes. The test still requires that
-the first order executes, but no longer before every cancel, which `check_execution_order` never required. The failure was not reproduced.
+the first order executes, but no longer before every cancel, which `check_execution_order` never required. The next CI run showed that the reading was right: the cancel-all passed
+the first order, now of the other market, and `may_overtake` called that an error, although the SDK documents it. That function now lets one market's cancel-all pass another market's rows. Nobody else reviewed this change. Why the first order sometimes
+waits for seconds is not known, and such a run does not test the failover.
 
 ## An order before the matchers had its market
 

@@ -61,7 +61,7 @@ A fix is possible for these. A row links to its fix if one has been built since.
 | Mass cancels can use up a block's removals, and closed orders stay in the depth for some blocks. | Unbounded work in one block. [Closed orders now leave the depth at once](deferred-closes.md), and from rules version 5 [hide no price and hold back no funds](limits-on-work.md). |
 | A Byzantine matcher can reorder one account's requests. | Each request would sign its predecessor, which changes a signed format. [Fixed in rules version 4](signed-sessions.md). |
 | Under rules version 1, equal concurrent payments of two clients [merge](bugs/equal-payments-merge-under-rules-1.md). | Randomized signatures, which the libraries in use lack. The released format has no other free field, and with equal bytes no client can know that it is the second. |
-| An account has one scheduled cancel, which its clients share. | A schedule for each key, and an owning key for each order. A dead adapter can cancel nothing itself, and the account's cancel is the only timer that covers many orders. An expiry on each order cannot be renewed without losing its queue position. Cancels that are signed in advance would need a third party that outlives the adapter, and they expire within 60 s. Since rules version 4, each session has [its own switch](adapter-session-switch.md), which version 5 [binds to its key](session-identity-and-clocks.md). The account's schedule is still shared, and [outlasts a revocation](bugs/scheduled-cancel-outlasts-revocation.md). |
+| An account has one scheduled cancel, which its clients share. | A schedule for each key, and an owning key for each order. A dead adapter can cancel nothing itself, and the account's cancel is the only timer that covers many orders. An expiry on each order cannot be renewed without losing its queue position. Cancels that are signed in advance would need a third party that outlives the adapter, and they expire within 60 s. Since rules version 4, each session has [its own switch](adapter-session-switch.md), which version 5 [binds to its key](session-identity-and-clocks.md). Version 5 also gives [each key its own schedule](a-schedule-for-each-key.md). |
 | A Byzantine matcher that forges batches [delays final fills](bad-receipt-isolation.md) by a pull, measured as 8 to 16% of p99. A relay that drops a batch, or forwards a false certificate, costs one retry. | Redundant relays for each batch and vote, which multiply every validator's traffic. |
 | One address can read 50 MB/s from a node, and 100 colluding accounts [slow acks](flood-latency.md). | Fees, or identities that cost something. Any fixed limit is either below an honest bulk reader's need or above a small link's capacity. |
 | The ledger accepts [a validator record with another's node key](bugs/member-record-claims-another-node-key.md), if a threshold of governors signs it. | A second signature in the released proposal format. Those governors can remove that validator anyway. |

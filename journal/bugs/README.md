@@ -460,6 +460,7 @@
 | [trading-key-disarms-adapter-switch](trading-key-disarms-adapter-switch.md) | Another trading key removed the adapter's switch |
 | [trading-key-halves-price-in-auctions](trading-key-halves-price-in-auctions.md) | A stolen trading key could halve a price in each auction |
 | [trading-key-orders-survive-owner-cancels](trading-key-orders-survive-owner-cancels.md) | A revoked key's order survived the owner's cancel, cancel-all and fence |
+| [trading-key-removes-scheduled-cancel](trading-key-removes-scheduled-cancel.md) | A trading key removes another key's scheduled cancel |
 | [trading-key-takes-payment-unlock-id](trading-key-takes-payment-unlock-id.md) | A trading key took the `request_id` of a payment's unlock |
 | [transient-eio-deletes-blocks](transient-eio-deletes-blocks.md) | One failed read let pruning delete an intact block |
 | [truncated-fill-log-served-as-ready](truncated-fill-log-served-as-ready.md) | A gateway was ready with a truncated fill log |

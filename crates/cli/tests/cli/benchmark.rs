@@ -36,6 +36,7 @@ fn may_overtake(row: &str, earlier_row: &str) -> bool {
     row[0] != earlier_row[0]
         || matches!((row[1], earlier_row[1]), ("cancel" | "cancel_all", "cancel" | "cancel_all"))
         || (row[1] == "cancel" && row[2] != earlier_row[2])
+        || (row[1] == "cancel_all" && !row[3].is_empty() && row[3] != earlier_row[3])
 }
 
 /// Fails unless `executed_rows` are exactly `sent_rows`, in an order that `docs/sdk.md` permits.
@@ -54,8 +55,14 @@ fn check_execution_order(executed_rows: &[String], sent_rows: &[String]) -> Resu
 
 #[test]
 fn order_check_permits_only_a_cancel_to_run_ahead_of_other_orders() {
-    let sent_rows =
-        ["0,place,1", "0,amend,1", "0,cancel,2", "0,cancel,1", "0,cancel_all,", "0,place,3"];
+    let sent_rows = [
+        "0,place,1,0",
+        "0,amend,1,0",
+        "0,cancel,2,0",
+        "0,cancel,1,0",
+        "0,cancel_all,,0",
+        "0,place,3,0",
+    ];
     let is_permitted = |indexes: &[usize]| {
         let executed_rows: Vec<_> = indexes.iter().map(|index| sent_rows[*index].into()).collect();
         check_execution_order(&executed_rows, &sent_rows.map(String::from)).is_ok()
@@ -71,6 +78,8 @@ fn order_check_permits_only_a_cancel_to_run_ahead_of_other_orders() {
     ] {
         assert!(!is_permitted(indexes), "{indexes:?}");
     }
+    assert!(may_overtake("0,cancel_all,,1", "0,place,1,0"));
+    assert!(!may_overtake("0,cancel_all,,", "0,place,1,0"));
 }
 
 #[test]
