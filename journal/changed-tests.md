@@ -247,3 +247,9 @@ The test now waits for the market's book, and still requires its one order to su
 
 `--size sessions` failed in two of two runs under rules version 5: a gateway's ack of a late cancel-all has `spared_count`, which the model, recorded over wire version 2, lacked. Ignoring the field would have been looser. The model now counts the
 orders that each cancel-all leaves, and a mutation changes that count. The second run's history, with 3,059 such acks, then passed.
+
+## The order of CI's timed suites
+
+`cancel_on_disconnect_keeps_orders_only_while_it_is_held` failed again, with `SwitchNotArmed` for its first order. This time the nodes' stall log showed a delay: the order log made nine blocks in 7 s, with stalls of 1 to 2 s, against a switch
+of 4 s. The Rust tests had won the race for CI's lock, and so ran at normal priority beside the other suites' builds, at a load average of about 150. In the two runs before, the system tests had won, and this test passed. They now always take the lock first.
+The test is unchanged. That the builds caused the stalls is inferred.
