@@ -253,3 +253,10 @@ orders that each cancel-all leaves, and a mutation changes that count. The secon
 `cancel_on_disconnect_keeps_orders_only_while_it_is_held` failed again, with `SwitchNotArmed` for its first order. This time the nodes' stall log showed a delay: the order log made nine blocks in 7 s, with stalls of 1 to 2 s, against a switch
 of 4 s. The Rust tests had won the race for CI's lock, and so ran at normal priority beside the other suites' builds, at a load average of about 150. In the two runs before, the system tests had won, and this test passed. They now always take the lock first.
 The test is unchanged. That the builds caused the stalls is inferred.
+
+## A CI run on a starved machine
+
+The first run in that order failed, and was stopped. Nodes of an interrupted earlier run still held ports, so most Python clusters logged `Address already in use`. Eight of the commands' tests failed too, while the host took 44 to 49% of the
+machine's processor time. On the same starved machine, `replays_audits_and_exports_a_trace` then failed once more. It needs a real fix, because it forbids a cancel to pass its order, which the SDK permits after 250 ms.
+
+A model reviewer also found the changed burst test looser: no order of market 0 has to execute, so its checks of the order and of the empty book can pass without testing anything. It should require some across the failover.

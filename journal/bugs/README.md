@@ -371,6 +371,7 @@
 | [restart-in-a-retired-epoch](restart-in-a-retired-epoch.md) | The restart option also applied to retired epochs |
 | [restart-with-pending-change-halts-again](restart-with-pending-change-halts-again.md) | A restart with a pending validator change halted again |
 | [restarted-follower-needs-matchers](restarted-follower-needs-matchers.md) | A follower that restarted without matchers served no settlement block |
+| [restarted-gateway-is-briefly-ready](restarted-gateway-is-briefly-ready.md) | A gateway that restarted without validators was briefly ready (open) |
 | [restarted-gateway-needs-matchers](restarted-gateway-needs-matchers.md) | A gateway that restarted without a matcher quorum served no account |
 | [restored-archive-replays-whole-store](restored-archive-replays-whole-store.md) | After a lost disk, an archive replayed its whole history store |
 | [restored-key-trusts-recreated-log](restored-key-trusts-recreated-log.md) | A restored key trusted the vote log of a recreated key |
