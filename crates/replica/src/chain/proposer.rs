@@ -295,6 +295,7 @@ impl<A: Application> ProposalInputs<'_, A> {
             return verdict;
         }
         let Some(complete) = complete else { return Verdict::Pending("the proposal's payloads") };
+        tracing::trace!(tier = ?A::TIER, "fetched {}", header.view);
         match self.application.verify_block(context, &branch, &complete) {
             Verdict::Valid => {
                 (self.application.find_omission(context, &complete, request.arrived_at)).map_or(
