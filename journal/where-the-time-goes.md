@@ -320,3 +320,8 @@ In the median run, order to final is 3.2 times faster at p50 and 4.3 times at p9
 
 **The cost: the ack's p50 rose from 16 to 38 ms**, and a validator uses about 1.8 times the CPU. The 100 validators take 8 more of the cores that they share with the matchers, which
 [probably explains the ack](delay-based-pacing.md#the-ratio-was-too-low-for-one-shared-machine); these runs do not isolate that. The worst seconds of the release's two slower runs were between the 49th and the 53rd, with a slow ack too. That is not diagnosed.
+
+## Before the flow control: fetching or executing?
+
+**Question for the cluster.** In a `crash`, does a validator wait for a large block's batches, or for their execution? Does the new publication of checkpoints hold with 1,000 validators while Frankfurt is cut off? And what do
+5,000 transactions a second do to the pacer there? One machine has neither 720 remote voters nor the cost of a packet. The smallest cluster that answers it is the target's own, with 313 cores.
