@@ -16,10 +16,13 @@ const ROUND_TRIPS_MS: [[u64; 5]; 5] = [
 const VALIDATOR_PERCENTS: [usize; 5] = [28, 30, 15, 17, 10];
 
 /// An index into `ROUND_TRIPS_MS`. The default is Virginia.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Region(usize);
 
 impl Region {
+    #[cfg(test)]
+    #[allow(dead_code, reason = "the consensus harness names no region")]
+    pub const VIRGINIA: Self = Self(0);
     #[cfg(test)]
     #[allow(dead_code, reason = "the consensus harness names no region")]
     pub const FRANKFURT: Self = Self(1);

@@ -15,7 +15,7 @@ use crate::{
     Coverage, Options, Report,
     byzantine::Adversary,
     checkers::Checkers,
-    cluster::{Node, NodeId, ProcessEvent},
+    cluster::{Bottleneck, Node, NodeId, ProcessEvent, SharedQueue},
     convergence::Convergence,
     event_queue::EventQueue,
     faults::Conditions,
@@ -40,6 +40,7 @@ pub(crate) enum Event {
     StartNode(NodeId),
     /// Closes broken links and redials persistent ones: those of one node, or of all.
     RefreshLinks(Option<NodeId>),
+    DrainBottleneck(Bottleneck),
     InjectFault,
     CrashNodes(Vec<NodeId>),
     PauseNodes {
@@ -74,6 +75,8 @@ pub(crate) struct Simulation {
     /// The first archive of each tier is honest. Another takes its position before it loses its disk.
     pub archives: BTreeMap<Tier, Vec<NodeId>>,
     pub conditions: Conditions,
+    /// It has an entry for each bottleneck that has had a limit.
+    pub bottlenecks: BTreeMap<Bottleneck, SharedQueue>,
     pub adversary: Adversary,
     pub clients: Clients,
     pub session_clients: SessionClients,
@@ -137,6 +140,7 @@ impl Simulation {
             nodes_by_key: BTreeMap::new(),
             archives: BTreeMap::new(),
             conditions: Conditions::default(),
+            bottlenecks: BTreeMap::new(),
             adversary: Adversary::default(),
             clients: Clients::default(),
             session_clients: SessionClients::default(),
@@ -175,6 +179,7 @@ impl Simulation {
             Event::StartNode(node) => self.start_node(node)?,
             Event::RefreshLinks(Some(node)) => self.refresh_links(node),
             Event::RefreshLinks(None) => (0..self.nodes.len()).for_each(|n| self.refresh_links(n)),
+            Event::DrainBottleneck(bottleneck) => self.drain_bottleneck(bottleneck),
             Event::InjectFault => self.inject_fault(),
             Event::CrashNodes(nodes) => self.crash_nodes(&nodes),
             Event::PauseNodes { nodes, until_us } => self.pause_nodes(&nodes, until_us),

@@ -41,6 +41,12 @@ impl ReceiptChecker {
         self.fills.get(id)
     }
 
+    /// Returns the number of final fills in `market`.
+    #[cfg(test)]
+    pub fn count_fills(&self, market: MarketId) -> u64 {
+        self.fill_counts.iter().filter(|((_, it), _)| *it == market).map(|(_, count)| count).sum()
+    }
+
     pub fn check_block(
         &mut self,
         block: &SettlementBlock,

@@ -1,5 +1,6 @@
 //! The machines of a run: their disks, keys, clocks, processes and links.
 
+mod bandwidth;
 mod disk;
 mod driver;
 mod network;
@@ -17,6 +18,7 @@ use bexley_types::{Epoch, NodeKey, Tier};
 
 use self::network::Link;
 pub(crate) use self::{
+    bandwidth::{Bottleneck, SharedQueue},
     disk::{Disk, DiskContents, ReadErrors},
     driver::{Process, ProcessEvent},
 };

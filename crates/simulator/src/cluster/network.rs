@@ -140,6 +140,9 @@ impl Simulation {
 
     fn set_link_state(&mut self, node: NodeId, peer: NodeId, is_connected: bool) {
         self.get_link(node, peer).is_open = is_connected;
+        if !is_connected {
+            self.drop_queued_frames(|connection| *connection == (node, peer));
+        }
         let input = Input::LinkChanged { peer: self.nodes[peer].key, is_connected, source: None };
         self.deliver_in_order(node, peer, input);
     }
@@ -203,44 +206,46 @@ impl Simulation {
     }
 
     pub fn transmit_frame(&mut self, sender: NodeId, recipient_key: &NodeKey, frame: &Bytes) {
-        let now_us = self.get_now_us();
         for recipient in self.list_key_holders(recipient_key) {
-            if !self.dial_peer(sender, recipient)
-                || !self.retransmit_frame(sender, recipient, frame)
-                || !self.is_paired(sender, recipient)
-                || !self.is_paired(recipient, sender)
-            {
-                continue;
+            if self.dial_peer(sender, recipient) {
+                self.forward_frame(None, (sender, recipient), frame);
             }
-            let sender_key = self.nodes[sender].key;
-            if let Some(delay_us) = self.nodes[recipient].chunk_delay_us
-                && let Some(frame) = keep_first_chunk(frame)
-            {
-                let input = Input::FrameReceived { sender: sender_key, frame };
-                let event = ProcessEvent::Input(input.into());
-                self.schedule_process_event(recipient, now_us + delay_us, event);
-                continue;
-            }
-            let input = Input::FrameReceived { sender: sender_key, frame: frame.clone() };
-            if self.conditions.loss_percent.draw_bool(now_us, &mut self.random) {
-                self.coverage.record_path("network.frame_lost");
-            } else if self.conditions.reordering_percent.draw_bool(now_us, &mut self.random) {
-                self.coverage.record_path("network.frame_reordered");
-                let arrival_us = now_us
-                    + self.get_region_delay_us(sender, recipient)
-                    + self.random.draw_duration(0..400);
-                self.schedule_process_event(
-                    recipient,
-                    arrival_us,
-                    ProcessEvent::Input(input.into()),
-                );
-            } else {
-                let dequeued_at_us = self.nodes[recipient].downlink.enqueue_frame(now_us, frame);
-                let link = self.get_link(recipient, sender);
-                let dequeued_at_us = link.queue.enqueue_frame(dequeued_at_us, frame);
-                link.last_arrival_us = link.last_arrival_us.max(dequeued_at_us);
-                self.deliver_in_order(recipient, sender, input);
-            }
+        }
+    }
+
+    /// `frame` has passed the sender's bandwidth limits.
+    pub(super) fn propagate_frame(&mut self, sender: NodeId, recipient: NodeId, frame: &Bytes) {
+        let now_us = self.get_now_us();
+        if !self.retransmit_frame(sender, recipient, frame)
+            || !self.is_paired(sender, recipient)
+            || !self.is_paired(recipient, sender)
+        {
+            return;
+        }
+        let sender_key = self.nodes[sender].key;
+        if let Some(delay_us) = self.nodes[recipient].chunk_delay_us
+            && let Some(frame) = keep_first_chunk(frame)
+        {
+            let input = Input::FrameReceived { sender: sender_key, frame };
+            let event = ProcessEvent::Input(input.into());
+            self.schedule_process_event(recipient, now_us + delay_us, event);
+            return;
+        }
+        let input = Input::FrameReceived { sender: sender_key, frame: frame.clone() };
+        if self.conditions.loss_percent.draw_bool(now_us, &mut self.random) {
+            self.coverage.record_path("network.frame_lost");
+        } else if self.conditions.reordering_percent.draw_bool(now_us, &mut self.random) {
+            self.coverage.record_path("network.frame_reordered");
+            let arrival_us = now_us
+                + self.get_region_delay_us(sender, recipient)
+                + self.random.draw_duration(0..400);
+            self.schedule_process_event(recipient, arrival_us, ProcessEvent::Input(input.into()));
+        } else {
+            let dequeued_at_us = self.nodes[recipient].downlink.enqueue_frame(now_us, frame);
+            let link = self.get_link(recipient, sender);
+            let dequeued_at_us = link.queue.enqueue_frame(dequeued_at_us, frame);
+            link.last_arrival_us = link.last_arrival_us.max(dequeued_at_us);
+            self.deliver_in_order(recipient, sender, input);
         }
     }
 
@@ -260,6 +265,7 @@ impl Simulation {
     /// After a power loss, the peers notice only later.
     pub(super) fn drop_links(&mut self, node: NodeId, is_power_loss: bool) {
         self.nodes[node].links.clear();
+        self.drop_queued_frames(|(sender, recipient)| [*sender, *recipient].contains(&node));
         let delay_us = if is_power_loss { self.random.draw_duration(300..3_000) } else { 0 };
         self.events.schedule_after(delay_us, Event::RefreshLinks(Some(node)));
     }

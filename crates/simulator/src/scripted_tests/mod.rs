@@ -1,6 +1,7 @@
 //! Regression tests that script their faults, so that no change of the schedule can bypass them.
 //! Every checker runs, and each script ends with the convergence goals.
 
+mod bandwidth;
 mod catch_up;
 mod checkpoints;
 mod history;
@@ -17,7 +18,9 @@ mod validators;
 use std::{fmt::Debug, str::FromStr};
 
 use bexley_replica::Role;
-use bexley_types::{Epoch, EpochStatus, GovernanceOperation, RulesVersion, SECOND_US, Tier};
+use bexley_types::{
+    Epoch, EpochStatus, GovernanceOperation, MILLISECOND_US, RulesVersion, SECOND_US, Tier,
+};
 
 use crate::{Options, cluster::NodeId, scenario::Scenario, simulation::Simulation};
 
@@ -103,6 +106,22 @@ impl Simulation {
             );
             self.advance_time(STEP_US);
         }
+    }
+
+    /// Lets `duration_us` pass. Returns the longest part of it without a new final settlement block.
+    fn measure_finality_gap_ms(&mut self, duration_us: u64) -> u64 {
+        let get_height = |it: &Self| it.checkers.chains.get_tip(Tier::Settlement).height;
+        let (mut final_at_us, mut max_gap_us) = (self.get_now_us(), 0);
+        let end_us = final_at_us + duration_us;
+        while self.get_now_us() < end_us {
+            let height = get_height(self);
+            self.advance_time(MILLISECOND_US);
+            max_gap_us = max_gap_us.max(self.get_now_us() - final_at_us);
+            if get_height(self) > height {
+                final_at_us = self.get_now_us();
+            }
+        }
+        max_gap_us / MILLISECOND_US
     }
 
     fn add_matchers(&mut self) -> Vec<NodeId> {

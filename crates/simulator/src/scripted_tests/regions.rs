@@ -52,7 +52,7 @@ pub(super) fn run_regional_script(
 
 impl Simulation {
     /// Returns the median and the longest time from order to final, for the orders during `script`.
-    fn measure_script_latency_ms(&mut self, script: impl FnOnce(&mut Self)) -> [u64; 2] {
+    pub(super) fn measure_script_latency_ms(&mut self, script: impl FnOnce(&mut Self)) -> [u64; 2] {
         let (start_us, observer) = (self.get_now_us(), self.list_active_members()[0]);
         self.latency.as_mut().unwrap().restart_measurement(start_us..u64::MAX, observer);
         script(self);
@@ -71,15 +71,15 @@ impl Simulation {
         latency_ms
     }
 
-    fn measure_latency_ms(&mut self, duration_us: u64) -> [u64; 2] {
+    pub(super) fn measure_latency_ms(&mut self, duration_us: u64) -> [u64; 2] {
         self.measure_script_latency_ms(|it| it.advance_time(duration_us))
     }
 
-    fn list_region(&self, region: Region) -> Vec<NodeId> {
+    pub(super) fn list_region(&self, region: Region) -> Vec<NodeId> {
         self.list_nodes(|node| node.region == region)
     }
 
-    fn cut_off_nodes(&mut self, nodes: &[NodeId], duration_us: u64) {
+    pub(super) fn cut_off_nodes(&mut self, nodes: &[NodeId], duration_us: u64) {
         nodes.iter().for_each(|node| self.nodes[*node].partition_side = 1);
         self.conditions.partition_until_us = self.get_now_us() + duration_us;
         for delay_us in [duration_us / 2, duration_us] {

@@ -1,6 +1,8 @@
 //! The clients and the operator. They read nonces and epochs from the final chains, and send each
 //! call to a random honest node, whatever its state.
 
+#[cfg(test)]
+mod bursts;
 mod clients;
 mod families;
 mod keyed_commands;
