@@ -29,4 +29,5 @@ A gateway that starts 3 s behind and stays there is ready: that cannot be told f
 ## Tests
 
 `overloaded-gateway-stays-ready` gives a gateway a shrinking share of one core. In its first run, on a machine with a load average near 70, `/health` named
-`order_log_behind` at a lag of 3.5 s. The unit tests of `FollowerLag` cover clocks, pauses and slow chains.
+`order_log_behind` at a lag of 3.5 s. The system test of that design was a race, and now [delays the follower's thread](changed-tests.md#a-throttle-with-a-floor) instead.
+The unit tests of `FollowerLag` cover clocks, pauses and slow chains.

@@ -1,22 +1,21 @@
 """A gateway tells the truth about itself while it is behind, cut off or has a wrong clock."""
 
+import contextlib
 import json
-import os
 import shutil
-import signal
 import subprocess
-import threading
 import time
+from pathlib import Path
 
 import pytest
 from harness import list_names, require, wait_until
 from harness.firewall import get_port, respawn_nodes
+from harness.polling import poll_http
 
 from bexley import CancelAll, GatewayError, Side, SigningKey, Trader, Transfer
 from bexley.codec import encode_borsh
 
 GATEWAY = "gateway-0"
-THROTTLE_PERIOD_S = 0.05
 
 
 def test_serves_and_relays_with_a_fast_clock(start_cluster):
@@ -90,6 +89,29 @@ def test_is_not_ready_while_cut_off_from_the_validators(start_cluster, firewall)
     cluster.wait_for_gateway()
 
 
+def test_is_never_ready_after_a_restart_without_validators(start_cluster, firewall):
+    cluster, group_id = start_cluster(), 60000
+    firewall.block_nodes(group_id, cluster, list_names("validator"))
+
+    def has_caught_up():
+        status = poll_http(f"{cluster.gateway_urls[0]}/v1/status")[1]
+        assert not (isinstance(status, dict) and status.get("is_ready"))
+        health = cluster.get_health(GATEWAY)
+        assert not health.get("is_ready")
+        return health.get("unready_causes") == ["settlement_stale"]
+
+    cluster.stop_nodes(GATEWAY)
+    for _ in range(4):
+        with cluster.spawn_node(GATEWAY, group=group_id) as process:
+            try:
+                wait_until(has_caught_up, interval_s=0.01)
+            finally:
+                process.terminate()
+    firewall.remove_rules()
+    cluster.start_nodes(GATEWAY)
+    cluster.wait_for_gateway()
+
+
 def test_is_not_healthy_while_it_rebuilds_its_index(start_cluster):
     """The settlement archive is down, which keeps the rebuild in progress."""
     cluster = start_cluster("--archive-validators 1 --checkpoint-interval-ms 2000")
@@ -115,32 +137,23 @@ def test_lists_the_largest_number_of_assets(start_cluster):
     assert len(cluster.read_gateway("/assets")) == 65_535
 
 
-def throttle_process(pid, stop_signal, is_behind):
-    """Gives the process one core for a share of each period, which shrinks by a tenth each second
-    until it `is_behind`. With a smaller share it could answer no call."""
-
-    def set_affinity(cores):
-        for thread_id in os.listdir(f"/proc/{pid}/task"):
-            os.sched_setaffinity(int(thread_id), cores)
-
-    set_affinity({min(os.sched_getaffinity(0))})
-    start_time, share = time.monotonic(), 1.0
-    while not stop_signal.is_set():
-        if not is_behind():
-            share = 0.9 ** (time.monotonic() - start_time)
-        os.kill(pid, signal.SIGSTOP)
-        time.sleep(THROTTLE_PERIOD_S)
-        os.kill(pid, signal.SIGCONT)
-        time.sleep(THROTTLE_PERIOD_S * share)
-    set_affinity(os.sched_getaffinity(0))
+@contextlib.contextmanager
+def throttle_follower(pid):
+    """Stops the thread that commits blocks for 1 s in each iteration of its loop. A block needs
+    several iterations, so it is late at any machine speed. The other threads still answer calls."""
+    tasks = Path(f"/proc/{pid}/task").iterdir()
+    (thread_id,) = [task.name for task in tasks if (task / "comm").read_text() == "replica\n"]
+    calls = "/^epoll_p?wait"
+    options = f"-qq -o /dev/null -p {thread_id} -e trace={calls} -e inject={calls}:delay_exit=1s"
+    with subprocess.Popen(["strace", *options.split()]) as tracer:
+        try:
+            yield
+        finally:
+            tracer.terminate()
 
 
-@pytest.mark.slow
 def test_reports_that_it_lacks_the_processor_time_to_follow(start_cluster):
-    cluster, cause, stop_signal = start_cluster(), "order_log_behind", threading.Event()
-    arguments = [cluster.get_pid(GATEWAY), stop_signal, lambda: cause in cluster.read_log(GATEWAY)]
-    throttle = threading.Thread(target=throttle_process, args=arguments)
-    throttle.start()
+    cluster, cause = start_cluster(), "order_log_behind"
 
     def is_reported():
         health = cluster.get_health(GATEWAY)
@@ -150,10 +163,7 @@ def test_reports_that_it_lacks_the_processor_time_to_follow(start_cluster):
         metrics = cluster.call_metrics_server(GATEWAY, "/metrics")[1]
         return f'bexley_unready{{cause="{cause}"}} 1' in metrics
 
-    try:
+    with throttle_follower(cluster.get_pid(GATEWAY)):
         wait_until(is_reported, 90, interval_s=0.1)
-    finally:
-        stop_signal.set()
-        throttle.join()
     wait_until(lambda: cluster.is_current(GATEWAY), 60)
     assert cause in cluster.read_log(GATEWAY)

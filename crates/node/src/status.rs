@@ -95,6 +95,8 @@ struct StatusReport {
     settlement: ChainProgress,
     /// Like `settlement`, but without the blocks that came from matchers.
     direct_settlement: ChainProgress,
+    /// Whether settlement has been direct at any time since the start.
+    has_reached_validator: bool,
     order_log: ChainProgress,
 }
 
@@ -149,6 +151,7 @@ impl SharedStatus {
             next_obstacle_log_at: None,
             settlement: ChainProgress::new(&config.settlement),
             direct_settlement: ChainProgress::new(&config.settlement),
+            has_reached_validator: false,
             order_log: ChainProgress::new(&config.order_log),
         }))
     }
@@ -171,6 +174,7 @@ impl SharedStatus {
         (report.sync_requested_at, report.is_log_loading) = (sync_requested_at, false);
         let previous = std::mem::replace(&mut report.status, status.clone());
         (report.readiness, report.updated_at) = (readiness, now);
+        report.has_reached_validator |= !readiness.is_settlement_indirect;
         if previous.settlement.height != status.settlement.height {
             report.settlement.record_change(now);
             if !readiness.is_settlement_indirect {
@@ -259,7 +263,8 @@ impl SharedStatus {
         let log_time = report.status.log_position.map(|it| it.log_time.add_us(log_clock_lead_us));
         let block_time = report.status.settlement.timestamp.add_us(settlement_clock_lead_us);
         // A node that reaches no validator cannot relay a transaction.
-        let is_settlement_stale = report.direct_settlement.is_stale(block_time);
+        let is_settlement_stale = report.direct_settlement.is_stale(block_time)
+            || (report.readiness.is_settlement_indirect && !report.has_reached_validator);
         Staleness {
             is_settlement_stale,
             is_settlement_indirect: is_settlement_stale && !report.settlement.is_stale(block_time),
@@ -302,6 +307,24 @@ mod tests {
             let shared = SharedStatus::new(&genesis.header, &config);
             assert_eq!(shared.get_staleness().is_log_stale, is_expected, "{role:?}");
         }
+    }
+
+    #[test]
+    fn settlement_is_stale_after_a_start_until_a_validator_supplies_a_block() {
+        let genesis = TestGenesis::new(NativeCrypto::new_shared(), TestConfig::default());
+        let address = "127.0.0.1:0".parse().unwrap();
+        let mut config = NodeConfig::new("gateway", NodeRole::Gateway, address, address);
+        config.settlement.idle_block_interval_us = 3_600 * SECOND_US;
+        let shared = SharedStatus::new(&genesis.header, &config);
+        let mut status = shared.get_status();
+        status.settlement.timestamp = Timestamp(u64::MAX / 2);
+        let commit_block = |is_settlement_indirect| {
+            status.settlement.height = status.settlement.height.next();
+            let readiness = Readiness { is_settlement_indirect, ..Readiness::default() };
+            shared.set_status(status.clone(), readiness, None);
+            shared.get_staleness().is_settlement_stale
+        };
+        assert_eq!([true, true, false, true].map(commit_block), [true, true, false, false]);
     }
 
     #[test]

@@ -193,7 +193,8 @@ pub struct Readiness {
     pub is_settlement_ready: bool,
     /// On a validator, it equals `is_settlement_ready`.
     pub is_log_ready: bool,
-    /// The last settlement block came from a matcher, so the validators may be unreachable.
+    /// The last settlement block came from a matcher or precedes the catch-up's end, so the validators
+    /// may be unreachable.
     pub is_settlement_indirect: bool,
     /// How far this node's clock is ahead of the settlement chain, as f + 1 validators have confirmed.
     pub settlement_clock_lead_us: u64,

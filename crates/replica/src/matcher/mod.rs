@@ -331,7 +331,7 @@ impl RoleLogic for Matcher {
                 || settlement.check_readable(settlement_application, BlockHeight(0)).is_ok(),
             is_log_ready: order_log.check_readable(order_log_application, BlockHeight(0)).is_ok()
                 || self.get_status().is_ready,
-            is_settlement_indirect: settlement.is_tip_from_fallback(),
+            is_settlement_indirect: settlement.is_tip_from_fallback() || !settlement.is_ready(),
             settlement_clock_lead_us: settlement.get_clock_lead_us(),
             log_clock_lead_us: order_log.get_clock_lead_us(),
             voting_obstacle: order_log.find_voting_obstacle().or(self.membership.joining_obstacle),
