@@ -260,3 +260,37 @@ The first run in that order failed, and was stopped. Nodes of an interrupted ear
 machine's processor time. On the same starved machine, `replays_audits_and_exports_a_trace` then failed once more. It needs a real fix, because it forbids a cancel to pass its order, which the SDK permits after 250 ms.
 
 A model reviewer also found the changed burst test looser: no order of market 0 has to execute, so its checks of the order and of the empty book can pass without testing anything. It should require some across the failover.
+
+## A throttle with a floor
+
+`test_reports_that_it_lacks_the_processor_time_to_follow` timed out in CI, which kept no samples. The gateway's detector had not changed since 0.4.0. The test stopped the whole process for 50 ms at a time, and shrank the time between two stops by a tenth each second.
+It had two races:
+
+- An idle gateway needs so little time that only the shortest possible sleep starves it. In seven runs at a load average near 100, the cause appeared after 36, 44 and 54 s with 0.4.0, and after 36, 61, 64 and 79 s with later builds, against a timeout of 90 s.
+  From 60 s on, the requested window is below 0.1 ms, so only the scheduler decides the real one.
+- The share stopped shrinking once the log named the cause. In a failed run's samples, a stall of the chain did that for half a second, and the gateway kept up for the remaining 60 s.
+
+`strace` now stops only the thread that commits blocks, for 1 s in each iteration of its loop. Delays of 1, 1.5, 2 and 3 s gave the cause after 6, 9, 10 and 15 s, and it stayed. The assertions are unchanged, and 0.4.0 passes too.
+A network delay was the other candidate, but the kernel lacks `netem`.
+
+## Rows that an export omits
+
+`replays_audits_and_exports_a_trace` reported "place 64 executed before amend 14" on a starved machine. The guess was supersession, or a real reordering. Pausing one matcher for 1 s lost the same row, and the history showed neither.
+The amend executed in order and got `OrderNotResting`. A cancel of another order had passed it in the failover, and `export actions` omits a late request that found no order, as in 0.4.0. The check called every missing row a reordering.
+"Cancel 22 executed before its place" is its message for a missing place, which a cancel may supersede after 250 ms.
+
+The test now reads each row's ack. A row may be missing only if it got `Superseded` or `OrderNotResting`, and a later cancel of its account executed no later. For `Superseded`, that cancel must cover it, and some ack must have taken 250 ms.
+A superseded row must be missing. Three runs with random pauses of 0.8 s passed.
+
+## A burst that hardly executed
+
+In eight runs of the trace of `executes_a_burst_in_trace_order_across_a_failover`, four of them with 0.4.0, the burst ended within 0.65 s, and 1 to 513 of its 15,000 orders executed. The test started two processes before it stopped the matcher, so the stop could easily miss it.
+In one run, the first order was the 15,000th request sent. If a client's task first runs 30 ms after the burst was queued, the client is congested, and sends every cancel first. That is why the first order can wait.
+
+The burst now also has 1,500 orders that no cancel names, and 4,000 more follow over 4 s. The test signals the matcher itself, at the first resting order. An order of market 0 rests before the burst, so the cancel-all always has one to remove.
+Executed orders must have gone to two matchers, and each missing row needs a failed request or an ack that explains it. Before, any row could be missing.
+
+## A switch that was shorter than a stall
+
+`cancel_on_disconnect_keeps_orders_only_while_it_is_held` needed every ack within about 2 s, because its switch of 4 s is renewed 1 s after the previous ack. Its last failure logged stalls of that length. The switch now lasts 20 s, and the test still waits
+beyond it twice, with unchanged assertions. It takes about 50 s longer.

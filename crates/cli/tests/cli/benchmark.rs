@@ -1,17 +1,20 @@
 //! `workload`, `bench`, `audit` and `export`.
 
 use std::{
-    collections::{HashSet, VecDeque},
+    collections::{HashMap, HashSet, VecDeque},
     fs, thread,
 };
 
 use bexley_client::get_wall_time;
+use bexley_cluster::{NodeFilter, Signal, stop_cluster};
 use bexley_types::SECOND_US;
 use serde_json::{Value, json};
 
 use crate::support::{TestCluster, Workspace, wait_until};
 
 const BENCH: &str = "bench --trace trace.csv --timeout-seconds 50";
+/// How long the SDK keeps a cancel behind the order that it removes.
+const MAX_CANCEL_DELAY_MS: f64 = 250.0;
 
 /// Returns the cluster and the row count of its `trace.csv`.
 fn start_for_trace(profile: &str, init_options: &str) -> (TestCluster, Value) {
@@ -53,6 +56,68 @@ fn check_execution_order(executed_rows: &[String], sent_rows: &[String]) -> Resu
     pending_rows.front().map_or(Ok(()), |row| Err(format!("{row} did not execute")))
 }
 
+fn read_history(test: &TestCluster) -> Vec<Value> {
+    let text = fs::read_to_string(test.get_path("history.jsonl")).unwrap();
+    text.lines().map(|line| line.parse().unwrap()).collect()
+}
+
+/// Returns each row's ack, which is null if its request failed. Each request must have one row.
+fn list_acks(events: &[Value]) -> Vec<&Value> {
+    let select_events = |name| events.iter().filter(move |event| event["event"] == name);
+    let acks: HashMap<_, _> =
+        select_events("outcome").map(|it| (&it["key"]["request_id"], &it["ack"])).collect();
+    select_events("request").map(|event| acks[&event["request"]["request_id"]]).collect()
+}
+
+fn has_error(ack: &Value, name: &str) -> bool {
+    !ack["results"][0]["Err"][name].is_null()
+}
+
+/// Returns the `sent_rows` that `export actions` must list. It omits a row that had no effect after a
+/// later cancel had passed it: one that the cancel superseded, or one that found no resting order.
+fn list_expected_rows(
+    executed_rows: &[String],
+    sent_rows: &[String],
+    acks: &[&Value],
+) -> Vec<String> {
+    let executed_set: HashSet<_> = executed_rows.iter().collect();
+    let may_be_omitted = |index: usize| {
+        let (row, ack) = (&sent_rows[index], acks[index]);
+        let is_superseded = has_error(ack, "superseded");
+        let has_passed = |(later_row, later_ack): (&String, &&Value)| {
+            later_row.split(',').next() == row.split(',').next()
+                && later_row.contains(",cancel")
+                && later_ack["log_height"].as_u64() <= ack["log_height"].as_u64()
+                && !(is_superseded && may_overtake(later_row, row))
+        };
+        ack.is_null()
+            || ((is_superseded || has_error(ack, "order_not_resting"))
+                && sent_rows.iter().zip(acks).skip(index + 1).any(has_passed))
+    };
+    let is_expected = |index: &usize| match executed_set.contains(&sent_rows[*index]) {
+        true => !has_error(acks[*index], "superseded"),
+        false => !may_be_omitted(*index),
+    };
+    (0..sent_rows.len()).filter(is_expected).map(|index| sent_rows[index].clone()).collect()
+}
+
+#[test]
+fn a_row_may_be_omitted_only_if_a_cancel_has_passed_it_and_it_had_no_effect() {
+    let is_omitted = |row: &str, error: &str, later_row: &str, later_height: u64| {
+        let ack = json!({ "log_height": 5, "results": [{ "Err": { error: {} } }] });
+        let acks = [&ack, &json!({ "log_height": later_height })];
+        let sent_rows = [row, later_row].map(String::from);
+        list_expected_rows(&sent_rows[1..], &sent_rows, &acks) == sent_rows[1..]
+    };
+    assert!(is_omitted("0,place,1,0", "superseded", "0,cancel,1,0", 5));
+    assert!(is_omitted("0,amend,1,0", "order_not_resting", "0,cancel,2,0", 4));
+    assert!(!is_omitted("0,place,1,0", "superseded", "0,cancel,1,0", 6));
+    assert!(!is_omitted("0,place,1,0", "superseded", "0,cancel,2,0", 5));
+    assert!(!is_omitted("0,place,1,0", "superseded", "0,place,2,0", 5));
+    assert!(!is_omitted("0,amend,1,0", "order_not_resting", "1,cancel,1,0", 5));
+    assert!(!is_omitted("0,place,1,0", "post_only_would_cross", "0,cancel,1,0", 5));
+}
+
 #[test]
 fn order_check_permits_only_a_cancel_to_run_ahead_of_other_orders() {
     let sent_rows = [
@@ -90,11 +155,16 @@ fn replays_audits_and_exports_a_trace() {
     for latency in ["ack_ms", "cancel_ack_ms", "final_ms"] {
         assert!(bench[latency]["max"].is_number(), "{bench}");
     }
-    let history = fs::read_to_string(test.get_path("history.jsonl")).unwrap();
-    let events: Vec<Value> = history.lines().map(|line| line.parse().unwrap()).collect();
+    let events = read_history(&test);
     for name in ["request", "outcome"] {
         assert_eq!(events.iter().filter(|event| event["event"] == name).count(), row_count);
     }
+    let acks = list_acks(&events);
+    assert!(
+        bench["ack_ms"]["max"].as_f64().unwrap() >= MAX_CANCEL_DELAY_MS
+            || !acks.iter().any(|ack| has_error(ack, "superseded")),
+        "{bench}"
+    );
 
     for state in ["running", "stopped"] {
         let audit = test.call("audit --rematch");
@@ -104,7 +174,7 @@ fn replays_audits_and_exports_a_trace() {
         assert_eq!(test.call("export fills --output fills.csv")["row_count"], bench["fill_count"]);
         test.call("export actions --output actions.csv");
         let [executed, sent] = ["actions.csv", "trace.csv"].map(|name| read_actions(&test, name));
-        check_execution_order(&executed, &sent).unwrap();
+        check_execution_order(&executed, &list_expected_rows(&executed, &sent, &acks)).unwrap();
         test.call("cluster stop");
     }
 }
@@ -166,47 +236,65 @@ fn rematches_across_a_rotation_and_a_forced_closure() {
     assert_eq!(test.call("export actions --output actions.csv")["row_count"], 6);
 }
 
-#[test]
-fn executes_a_burst_in_trace_order_across_a_failover() {
+/// A congested client lets the cancels pass, which may supersede every order of the burst in market 0.
+/// So the burst also has orders in market 1, which no cancel names, and more of those follow it.
+fn create_burst_trace() -> String {
     const ORDER_COUNT: usize = 15_000;
-    let workspace = Workspace::new();
+    const LATER_ORDER_COUNT: usize = 4_000;
     let mut trace = "time_us,account,action,client_order_id,market,side,time_in_force,price_ticks,\
                      quantity_lots\n"
         .to_owned();
-    for id in 1..=ORDER_COUNT {
-        // The first order must execute, so it is in a market that no cancel names. Its quantity is
-        // above a generated market's default limit.
-        let (market, quantity_lots) = if id == 1 { (1, 1_000_001) } else { (0, 1) };
-        trace += &format!("0,0,place,{id},{market},buy,gtc,1,{quantity_lots}\n");
-        // Only the cancel-all removes the second.
-        if id > 2 {
-            trace += &format!("0,0,cancel,{id},0,,,,\n");
+    // The first quantity is above a generated market's default limit.
+    trace += "0,0,place,1,1,buy,gtc,1,1000001\n";
+    // Only the cancel-all removes this order.
+    trace += "0,0,place,2,0,buy,gtc,1,1\n";
+    for id in 3..=ORDER_COUNT {
+        trace += &format!("0,0,place,{id},0,buy,gtc,1,1\n0,0,cancel,{id},0,,,,\n");
+        if id % 10 == 0 {
+            trace += &format!("0,0,place,{},1,buy,gtc,1,1\n", ORDER_COUNT + id);
         }
     }
     trace += "0,0,cancel_all,,0,,,,\n";
-    fs::write(workspace.get_path("trace.csv"), trace).unwrap();
+    for index in 1..=LATER_ORDER_COUNT {
+        trace += &format!("{},0,place,{},1,buy,gtc,1,1\n", 1_000 * index, 2 * ORDER_COUNT + index);
+    }
+    trace
+}
+
+#[test]
+fn executes_a_burst_in_trace_order_across_a_failover() {
+    let workspace = Workspace::new();
+    fs::write(workspace.get_path("trace.csv"), create_burst_trace()).unwrap();
     let test = TestCluster::start_in(workspace, "--trace trace.csv");
+    // This order rests before the burst, so the cancel-all always has one to remove.
+    test.call(
+        "order place --account 0 --market 0 --side buy --price-ticks 1 --quantity-lots 1 \
+         --client-order-id 99999",
+    );
     let bench = thread::scope(|scope| {
-        let bench = scope.spawn(|| {
-            let report = test.call(BENCH);
-            eprintln!("{report}");
-            report
+        let bench = scope.spawn(|| test.call(&format!("{BENCH} --history history.jsonl")));
+        wait_until("an order of the burst rests", || {
+            let text = fs::read_to_string(test.get_path("history.jsonl"));
+            bench.is_finished() || text.is_ok_and(|text| text.contains("resting_lots"))
         });
         // Account 0 uses `matcher-0`.
-        wait_until("the burst has started", || {
-            test.is_call_successful("order show --account 0 --client-order-id 1")
-        });
-        test.call("cluster stop --node matcher-0");
+        let filter = NodeFilter { node_names: vec!["matcher-0".into()], host: None };
+        stop_cluster(&test.cluster, &filter, Signal::TERM).unwrap();
         bench.join().unwrap()
     });
     test.call("export actions --output actions.csv");
-    let (executed, submitted) =
-        (read_actions(&test, "actions.csv"), read_actions(&test, "trace.csv"));
+    let [executed, sent] = ["actions.csv", "trace.csv"].map(|name| read_actions(&test, name));
+    let events = read_history(&test);
+    assert_eq!(executed[0], "0,place,99999,0,buy,gtc,1,1");
     // A slow machine may refuse some rows. All rows differ.
-    let executed_set: HashSet<_> = executed.iter().collect();
-    let accepted: Vec<_> =
-        submitted.iter().filter(|row| executed_set.contains(row)).cloned().collect();
-    assert_eq!(check_execution_order(&executed, &accepted), Ok(()), "{bench}");
-    assert_eq!(accepted[0], submitted[0]);
+    let expected = list_expected_rows(&executed, &sent, &list_acks(&events));
+    assert_eq!(check_execution_order(&executed[1..], &expected), Ok(()), "{bench}");
+    assert_eq!(expected[0], sent[0]);
+    let placements = events.iter().filter(|it| it["ack"]["results"][0]["Ok"]["order"].is_object());
+    let placed_keys: HashSet<_> = placements.map(|event| &event["key"]).collect();
+    let attempts =
+        events.iter().filter(|it| it["event"] == "sent" && placed_keys.contains(&it["key"]));
+    let matchers: HashSet<_> = attempts.map(|event| &event["matcher"]).collect();
+    assert!(matchers.len() > 1, "every executed order was sent to one matcher: {bench}");
     assert_eq!(test.call("market book --market 0")["bids"], json!([]), "{bench}");
 }

@@ -136,7 +136,8 @@ fn the_switch_command_cancels_only_its_sessions_orders() {
 
 #[test]
 fn cancel_on_disconnect_keeps_orders_only_while_it_is_held() {
-    const TIMEOUT: Duration = Duration::from_secs(4);
+    // A stall of three quarters of it fires the switch by design.
+    const TIMEOUT: Duration = Duration::from_secs(20);
     let test = TestCluster::start("");
     let Sdk { trader, runtime, client, .. } = &Sdk::connect(&test);
     test.call(&format!("{PLACE} --client-order-id 1"));
