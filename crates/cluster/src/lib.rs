@@ -31,6 +31,7 @@ pub use manifest::{Cluster, ClusterManifest, NodeEntry};
 pub use options::InitOptions;
 pub use ports::{PortReservation, reserve_ports};
 pub use process::{Launcher, NodeProcess, Signal, read_log_tail};
+pub use readiness::has_loaded_state;
 pub use status::{ClusterStatus, NodeReport, NodeState, get_cluster_status, query_statuses};
 
 pub const DIRECTORY_VARIABLE: &str = "BEXLEY_DIRECTORY";

@@ -18,6 +18,11 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a cluster that can trade waits for the rest of this machine's nodes to catch up.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(20);
 
+/// While it loads, a node reports the genesis block, whose view is 0.
+pub fn has_loaded_state(status: &NodeStatus) -> bool {
+    status.is_ready || status.order_log.is_some() || status.settlement.view.0 > 0
+}
+
 pub struct Startup<'a> {
     cluster: &'a Cluster,
     processes: Vec<(&'a NodeEntry, NodeProcess)>,
@@ -36,11 +41,7 @@ impl<'a> Startup<'a> {
 
     /// Returns when each process has loaded its state and answers.
     pub async fn wait_for_answers(&self) -> Result<()> {
-        // While it loads, a node reports the genesis block, whose view is 0.
-        let has_loaded = |status: &NodeStatus| {
-            status.is_ready || status.order_log.is_some() || status.settlement.view.0 > 0
-        };
-        self.wait_for_nodes("Loading state", self.list_nodes(), 0, has_loaded).await
+        self.wait_for_nodes("Loading state", self.list_nodes(), 0, has_loaded_state).await
     }
 
     /// Returns when a quorum of validators votes and a quorum of matchers accepts requests.

@@ -1,6 +1,7 @@
 //! Runs the small size of each scenario, one at a time.
 
 use std::{
+    fs,
     io::{BufRead, BufReader},
     path::PathBuf,
     process::{Command, Stdio},
@@ -116,6 +117,43 @@ fn rotation_and_bad_receipts_pass_on_one_existing_cluster() {
     for name in ["rotation", "bad-receipts"] {
         assert!(assert_success(&["run", name, &directory]).contains("ok   Audit passed"));
     }
+}
+
+#[test]
+fn replay_passes_on_an_existing_cluster_whose_operator_follows_the_steps() {
+    let (cluster, ports) =
+        (ExistingCluster(tempfile::tempdir().unwrap()), reserve_ports(8).unwrap());
+    let directory = format!("--directory={}", cluster.0.path().display());
+    let base_port = format!("--base-port={}", ports.base_port);
+    let sizes = ["--gateways=0", "--matchers=4", "--accounts=1000", "--markets=4"];
+    let pruning = ["--archive-validators=2", "--checkpoint-interval-ms=4000"];
+    assert_success(&[&["cluster", "init", &directory, &base_port], &sizes[..], &pruning].concat());
+    assert_success(&["cluster", "start", &directory]);
+
+    let _guard = CLUSTER_LOCK.lock().unwrap_or_else(PoisonError::into_inner);
+    let mut command = create_command(&["run", "replay", &directory]);
+    let mut child = command.stdout(Stdio::piped()).spawn().unwrap();
+    let mut step_count = 0;
+    for line in BufReader::new(child.stdout.take().unwrap()).lines().map(Result::unwrap) {
+        println!("{line}");
+        if !line.contains("STEP") {
+            continue;
+        }
+        step_count += 1;
+        let is_erasure = line.contains("kill validator-3 on");
+        let filter = if is_erasure { &["--node=validator-3"][..] } else { &[] };
+        let run_command = |arguments: &[&str]| {
+            let mut command = create_command(arguments);
+            assert!(command.arg(&directory).args(filter).status().unwrap().success());
+        };
+        run_command(&["cluster", "stop", "--kill"]);
+        if is_erasure {
+            fs::remove_dir_all(cluster.0.path().join("nodes/validator-3/data")).unwrap();
+        }
+        run_command(&["cluster", "start"]);
+    }
+    assert!(child.wait().unwrap().success());
+    assert_eq!(step_count, 3);
 }
 
 #[test]

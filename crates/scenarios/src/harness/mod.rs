@@ -5,6 +5,7 @@ mod faults;
 mod load;
 mod probes;
 mod report;
+mod restarts;
 mod rotation;
 mod timing;
 
@@ -27,6 +28,7 @@ pub use self::{
     deployment::Deployment,
     load::{OrderSender, PRICE_TICKS, create_order},
     report::Report,
+    restarts::RestartDisk,
 };
 use crate::history::{History, OrderLog};
 
@@ -178,10 +180,11 @@ impl Harness {
         let (history, orders) = (self.lock_history(), self.lock_orders());
         let counts = orders.check_fills(&history, self.start_height, generation)?;
         let claim = format_args!(
-            "each of {} acked orders executed once, and {} without an ack at most once; their \
-             fills are final in match order: {} settled, {} expired, {} void",
+            "each of {} acked orders executed once, and {} without an ack at most once; {} failed \
+             for a backlog or a deadline; the fills are final in match order: {} settled, {} expired, {} void",
             orders.acked_count,
             orders.count_unacked_orders(),
+            orders.failed_count,
             counts.settled_count,
             counts.expired_count,
             counts.void_count

@@ -22,6 +22,11 @@ impl Report {
         self.print_line("", text);
     }
 
+    /// Asks the operator to act.
+    pub fn print_step(&self, text: impl Display) {
+        self.print_line("STEP", text);
+    }
+
     pub fn check_claim(&self, is_true: bool, claim: impl Display) {
         self.failure_count.set(self.failure_count.get() + u32::from(!is_true));
         self.print_line(if is_true { "ok" } else { "FAIL" }, claim);

@@ -29,6 +29,8 @@ pub struct OrderLog {
     error_counts: BTreeMap<String, BTreeMap<u64, u64>>,
     pending: BTreeSet<(ClientOrderId, AccountId)>,
     pub acked_count: u64,
+    /// The acked orders that failed with `SettlementBacklog` or `LockDeadlineTooNear`.
+    pub failed_count: u64,
     first_error: Option<String>,
 }
 
@@ -75,7 +77,9 @@ impl OrderLog {
                     |fill_sequence| FillId { book_generation, market: order.market, fill_sequence };
                 self.acked_fills.extend(sequences.map(|sequence| (create_id(sequence), key)));
             }
-            Ok((_, [Err(ActionError::SettlementBacklog | ActionError::LockDeadlineTooNear)])) => {}
+            Ok((_, [Err(ActionError::SettlementBacklog | ActionError::LockDeadlineTooNear)])) => {
+                self.failed_count += 1;
+            }
             Ok(_) | Err(SubmitError::Rejected(_)) => {
                 self.first_error.get_or_insert(format!("the valid order {key:?} got {outcome:?}"));
             }

@@ -63,6 +63,15 @@ pub struct FaultReport {
     pub certified_end: u64,
     pub oldest_unresolved: Option<CertifiedBatch>,
     pub counts: ForgeryCounts,
+    pub process: ProcessStart,
+}
+
+/// Lets a scenario confirm a restart on another host.
+#[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ProcessStart {
+    pub started_at: Timestamp,
+    /// Whether the process found no vote log record and no settlement block.
+    pub had_empty_disk: bool,
 }
 
 /// Counted within a `ForgeryPlan`'s windows.

@@ -9,7 +9,7 @@ use bexley_replica::{BatchDelivery, ChainMessage, Event, Output, PeerMessage};
 use bexley_types::{CertifiedBatch, NodeKey, Timestamp, decode_value, encode_value};
 
 use super::{
-    control::FaultReport,
+    control::{FaultReport, ProcessStart},
     forger::{Forger, encode_delivery},
     rewriter::Rewriter,
 };
@@ -59,11 +59,12 @@ impl DeliveryFilter {
         }
     }
 
-    pub fn create_report(&self) -> FaultReport {
+    pub fn create_report(&self, process: ProcessStart) -> FaultReport {
         FaultReport {
             certified_end: self.certified_end.max(self.resolved_end),
             oldest_unresolved: self.unresolved.get(&self.resolved_end).cloned(),
             counts: self.forger.counts,
+            process,
         }
     }
 

@@ -17,10 +17,15 @@ use bexley_node::{NodeConfig, NodeOptions, read_genesis};
 use bexley_replica::{
     Input, MatcherMessage, Now, Output, PeerMessage, Replica, ReplicaSetup, Role, create_replica,
 };
-use bexley_types::{Epoch, MonotonicTime, client_protocol::NodeStatus, decode_value, encode_value};
+use bexley_types::{
+    Epoch, MonotonicTime, Tier, client_protocol::NodeStatus, decode_value, encode_value,
+};
 
 use self::{
-    control::FaultCommand, deliveries::DeliveryFilter, reorderer::Reorderer, rewriter::Rewriter,
+    control::{FaultCommand, ProcessStart},
+    deliveries::DeliveryFilter,
+    reorderer::Reorderer,
+    rewriter::Rewriter,
 };
 pub use self::{
     crash::HandoverStep, reorderer::MAX_COPY_DELAY_US, rewriter::FILLS_PER_ADDED_RECEIPT,
@@ -36,6 +41,7 @@ struct FaultyReplica {
     replica: Box<dyn Replica>,
     node_directory: PathBuf,
     is_matcher: bool,
+    process: ProcessStart,
     deliveries: DeliveryFilter,
     reorderer: Option<Reorderer>,
     crash_step: Option<(HandoverStep, Epoch)>,
@@ -50,7 +56,7 @@ pub fn run_node(command: NodeCommand) -> Result<()> {
         "chain {chain_name:?} is not from `cluster init`, and any client can inject faults into this node"
     );
     let node_directory = command.config.parent().context("--config has no parent")?.to_owned();
-    command.run_command(NodeOptions::new(move |setup: ReplicaSetup, now, outputs| {
+    command.run_command(NodeOptions::new(move |setup: ReplicaSetup, now: Now, outputs| {
         let hold_bytes = fs::read(node_directory.join(HOLD_FILE)).unwrap_or_default();
         let deliveries = DeliveryFilter::new(
             setup.node_signer.get_public_key(),
@@ -58,12 +64,16 @@ pub fn run_node(command: NodeCommand) -> Result<()> {
             decode_value(&hold_bytes).unwrap_or_default(),
         );
         let is_matcher = setup.config.role == Role::Matcher;
+        let had_empty_disk = setup.vote_records.is_empty()
+            && setup.store.list_block_ranges(Tier::Settlement).is_empty();
+        let process = ProcessStart { started_at: now.wall, had_empty_disk };
         create_replica(setup, now, outputs).map(|replica| -> Box<dyn Replica> {
             Box::new(FaultyReplica {
                 replica,
                 reorderer: node_directory.join(REORDER_FILE).exists().then(Reorderer::default),
                 node_directory,
                 is_matcher,
+                process,
                 deliveries,
                 crash_step: None,
                 should_crash: false,
@@ -142,7 +152,7 @@ impl Replica for FaultyReplica {
         {
             let output = match self.apply_command(now, command, outputs) {
                 Ok(()) => {
-                    let response = self.deliveries.create_report().to_response();
+                    let response = self.deliveries.create_report(self.process).to_response();
                     Output::Respond { caller: *caller, response }
                 }
                 Err(error) => Output::Stop { reason: format!("a fault command failed: {error:#}") },

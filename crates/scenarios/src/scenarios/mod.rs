@@ -77,7 +77,7 @@ pub struct RunArguments {
     /// In `flood`, give each matcher, the validators, the gateway and the honest client their own cores
     #[arg(long, conflicts_with = "directory")]
     pin_nodes: bool,
-    /// Run `rotation`, `rotate-validators`, `bad-receipts` or `flood` on this generated cluster, which `bexley-scenario cluster
+    /// Run `rotation`, `rotate-validators`, `bad-receipts`, `replay` or `flood` on this generated cluster, which `bexley-scenario cluster
     /// start` has started on each of its hosts
     #[arg(long, value_name = "DIR")]
     directory: Option<PathBuf>,
@@ -136,6 +136,7 @@ async fn start_harness(arguments: RunArguments) -> Result<Harness> {
             Scenario::RotateValidators
                 | Scenario::Rotation
                 | Scenario::BadReceipts
+                | Scenario::Replay
                 | Scenario::Flood
         );
         ensure!(is_supported, "{name:?} kills nodes, so it cannot use --directory");

@@ -1,6 +1,6 @@
 //! Settled batches of every age are resubmitted after each event that could lose the replay record.
 
-use std::fs;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bexley_client::ClientError;
@@ -13,17 +13,23 @@ use bexley_types::{
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use super::Size;
-use crate::{harness::Harness, node::control::FaultCommand};
+use crate::{
+    harness::{Harness, RestartDisk},
+    node::control::FaultCommand,
+};
 
-const CONCURRENT_SUBMISSION_COUNT: usize = 8;
+const CONCURRENT_SUBMISSION_COUNT: usize = 32;
+const CONCURRENT_NODE_COUNT: usize = 64;
+/// Each poll makes a validator read its first blocks.
+const PRUNING_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 pub fn configure_cluster(options: &mut InitOptions, size: Size) {
     options.parameters.checkpoint_interval_ms = Some(size.select_value(4_000, 15_000));
 }
 
 pub async fn run_checks(harness: &Harness) -> Result<()> {
-    let (matchers, validators) =
-        (harness.list_nodes(NodeRole::Matcher), harness.list_nodes(NodeRole::Validator));
+    let (matchers, _) = harness.split_matchers(&harness.get_active_set().await?);
+    let validators = harness.list_nodes(NodeRole::Validator);
     harness.wait_for_blocks(20).await?;
     check_replays(harness, "on the running cluster").await?;
     harness.wait_for_settlement_of(&harness.rotate_matchers(&matchers).await?).await?;
@@ -32,9 +38,8 @@ pub async fn run_checks(harness: &Harness) -> Result<()> {
     check_replays(harness, "after kill -9 of all nodes").await?;
 
     let pruning_nodes: Vec<_> = validators.into_iter().filter(|node| !node.is_archive).collect();
-    for node in &pruning_nodes {
-        wait_for_missing_history(harness, node).await?;
-    }
+    let waits = stream::iter(&pruning_nodes).map(|node| wait_for_missing_history(harness, node));
+    waits.buffer_unordered(CONCURRENT_NODE_COUNT).try_collect::<Vec<_>>().await?;
     check_replays(harness, &format!("after {} validators pruned", pruning_nodes.len())).await?;
     restart_all_nodes(harness).await?;
     check_replays(harness, "after kill -9 of all nodes, which restart from snapshots").await?;
@@ -52,9 +57,15 @@ pub async fn run_checks(harness: &Harness) -> Result<()> {
 
 async fn restart_all_nodes(harness: &Harness) -> Result<()> {
     let nodes: Vec<_> = harness.get_cluster().manifest.nodes.iter().collect();
-    harness.kill_nodes(&nodes)?;
-    harness.start_nodes(&nodes).await?;
-    harness.wait_for_fill(harness.create_probe_fill().await?).await.map(drop)
+    let started_at = harness.restart_nodes(&nodes, RestartDisk::Intact).await?;
+    let load_duration = started_at.elapsed();
+    harness.wait_for_fill(harness.create_probe_fill().await?).await?;
+    harness.report.print_note(format_args!(
+        "all nodes had loaded their state {load_duration:.1?} after the first start, and a new \
+         order's fill was final after {:.1?}",
+        started_at.elapsed()
+    ));
+    Ok(())
 }
 
 /// Returns the height at which the node's history starts, once that is above 1.
@@ -64,16 +75,17 @@ async fn wait_for_missing_history(harness: &Harness, node: &NodeEntry) -> Result
         let subscription = Subscription::Blocks { from_height: BlockHeight(1) };
         match connection.subscribe(subscription).await.ok()?.recv().await {
             Err(ClientError::Call(CallError::Pruned { first_height })) => Some(first_height),
-            _ => None,
+            _ => {
+                tokio::time::sleep(PRUNING_POLL_INTERVAL).await;
+                None
+            }
         }
     };
     harness.wait_for(&format!("{} to drop block 1", node.name), find_first_height).await
 }
 
 async fn restore_from_peers(harness: &Harness, node: &NodeEntry) -> Result<BlockHeight> {
-    harness.kill_nodes(&[node])?;
-    fs::remove_dir_all(harness.get_cluster().load_node_config(node)?.data_directory)?;
-    harness.start_nodes(&[node]).await?;
+    harness.restart_nodes(&[node], RestartDisk::Erased).await?;
     harness.connect_validators().await?;
     wait_for_missing_history(harness, node).await
 }

@@ -19,7 +19,7 @@ const RESTING_ORDER_COUNT: usize = 4;
 pub async fn run_checks(harness: &Harness, size: Size, keeps_default_lease: bool) -> Result<()> {
     let receipt_count = size.select_value(100, 200_000);
     match keeps_default_lease {
-        true => default_lease::check_rotation(harness, receipt_count).await?,
+        true => default_lease::check_rotation(harness, size, receipt_count).await?,
         false => check_rotations(harness, receipt_count).await?,
     }
     harness.finish_load().await?;
@@ -28,9 +28,9 @@ pub async fn run_checks(harness: &Harness, size: Size, keeps_default_lease: bool
         .report
         .check_claim(expired_count == 0, format_args!("{expired_count} receipts expired"));
     let unacked_count = harness.lock_orders().count_unacked_orders();
-    harness
-        .report
-        .check_timing(unacked_count == 0, format_args!("{unacked_count} orders got no ack"));
+    let failed_count = harness.lock_orders().failed_count;
+    let claim = format_args!("{unacked_count} orders got no ack, and {failed_count} failed");
+    harness.report.check_timing((unacked_count, failed_count) == (0, 0), claim);
     harness.check_audit(true).await
 }
 
