@@ -48,6 +48,16 @@ impl MatchingEngine {
         self.ledger_lease.map(|lease| lease.confirmed_at.add_us(self.get_lease_duration_us()))
     }
 
+    /// Returns how long before the lease's end a matcher stops admitting orders, so that those which it
+    /// has admitted still execute. It is no consensus rule.
+    pub(super) fn get_admission_margin_us(&self) -> u64 {
+        self.ledger_lease.map_or(0, |_| self.get_renewal_interval_us())
+    }
+
+    fn get_renewal_interval_us(&self) -> u64 {
+        (self.get_lease_duration_us() / MAX_PENDING_RENEWAL_COUNT).clamp(1, MAX_RENEWAL_INTERVAL_US)
+    }
+
     fn get_lease_duration_us(&self) -> u64 {
         let ledger = &self.risk.ledger;
         ledger.get_ledger_lease_us().min(ledger.get_parameters().receipt_ttl_us / 2)
@@ -56,8 +66,7 @@ impl MatchingEngine {
     /// Returns the log time from which a block closes a batch even without a receipt.
     pub fn get_renewal_time(&self) -> Option<Timestamp> {
         let (lease, batcher) = (self.ledger_lease?, &self.post_trade.batcher);
-        let interval_us = (self.get_lease_duration_us() / MAX_PENDING_RENEWAL_COUNT)
-            .clamp(1, MAX_RENEWAL_INTERVAL_US);
+        let interval_us = self.get_renewal_interval_us();
         let due_at = batcher.get_last_close_time().max(lease.confirmed_at).add_us(interval_us);
         let oldest_at = batcher.get_unresolved_batches().front().map(|it| it.get_header().log_time);
         oldest_at

@@ -62,7 +62,7 @@ impl MatchingEngine {
             rules_version: self.risk.ledger.get_rules_version(),
             log_time: self.risk.get_log_time(),
             settlement_height: self.risk.ledger.get_height(),
-            backlogged_after: self.get_backlog_time(),
+            backlogged_after: self.get_admission_end(),
         }
     }
 
@@ -75,7 +75,7 @@ impl MatchingEngine {
             Admission::Refused(error) => Err(error),
             // Only the log can end a superseded request for a client that has an unanswered attempt.
             Admission::New { .. }
-                if Some(now.max(log_time)) > self.get_backlog_time()
+                if Some(now.max(log_time)) > self.get_admission_end()
                     && !has_cancel(request)
                     && !self
                         .get_sequencer()
@@ -262,6 +262,11 @@ impl MatchingEngine {
             });
         let current_at = self.ledger_age.map_or(ledger.get_timestamp(), |age| age.current_at);
         (!is_backlogged).then(|| self.get_lease_end().unwrap_or(current_at.add_us(half_ttl_us)))
+    }
+
+    fn get_admission_end(&self) -> Option<Timestamp> {
+        let margin_us = self.get_admission_margin_us();
+        self.get_backlog_time().map(|time| Timestamp(time.0.saturating_sub(margin_us)))
     }
 
     fn has_settlement_capacity(&self) -> bool {

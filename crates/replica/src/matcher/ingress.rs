@@ -614,7 +614,7 @@ mod tests {
             ingress.validate_requests(context, |_| true);
             ingress.start_checks(context, true);
             ingress.send_new_batches(context, &mut pool, &[], false);
-            let proposable = pool.iter_proposable(Default::default(), 4, has_orders);
+            let proposable = pool.iter_proposable(Default::default(), 4, |it, _| has_orders(it));
             assert_eq!(proposable.count(), expected_count);
             fixture.now = now.add_us(MAX_CANCEL_DELAY_US);
         }
@@ -669,7 +669,7 @@ mod tests {
             ingress.start_checks(context, true);
             ingress.send_new_batches(context, &mut pool, &[], false);
             assert_eq!(
-                pool.iter_proposable(Default::default(), 4, has_orders).count(),
+                pool.iter_proposable(Default::default(), 4, |it, _| has_orders(it)).count(),
                 expected_count
             );
             fixture.now = now.add_us(MAX_HOLD_US);

@@ -100,7 +100,8 @@ impl Matcher {
         self.speculate_next_block(context);
         self.inspect_requests(context);
         let refusal = self.availability.poll(context, &self.chains, &self.membership);
-        if self.availability.is_ledger_stale() {
+        let has_lease_ended = self.chains.order_log_application.has_lease_ended(context.wall_time);
+        if self.availability.is_ledger_stale() || has_lease_ended {
             self.ingress.abandon_held_orders(context);
         }
         let (leader, pool) = (

@@ -59,6 +59,8 @@ struct Entry {
     /// The other matchers that claim the batch. If there is one, `previous` may be false.
     contenders: BTreeSet<NodeKey>,
     received_at: MonotonicTime,
+    /// When a matcher last sent it.
+    offered_at: MonotonicTime,
 }
 
 impl Entry {
@@ -165,7 +167,9 @@ impl RequestPool {
         {
             return;
         }
-        match self.entries.get_mut(&digest) {
+        let mut entry = self.entries.get_mut(&digest);
+        entry.iter_mut().for_each(|entry| entry.offered_at = now);
+        match entry {
             Some(entry) if entry.origin == Some(origin) => entry.previous = previous,
             Some(entry) if entry.origin.is_none() => {
                 (entry.origin, entry.previous) = (Some(origin), previous);
@@ -208,6 +212,7 @@ impl RequestPool {
                 action_count,
                 contenders,
                 received_at,
+                offered_at: received_at,
             },
         );
     }
@@ -250,13 +255,13 @@ impl RequestPool {
     }
 
     /// Yields the valid batches outside `included`, each after its origin's previous one, and within
-    /// its origin's share of a set of `member_count` matchers. It omits those that `is_held` selects,
-    /// and their successors.
+    /// its origin's share of a set of `member_count` matchers. It omits those that `is_held` selects
+    /// by their content and `offered_at`, and their successors.
     pub fn iter_proposable(
         &self,
         mut included: BTreeSet<Digest>,
         member_count: usize,
-        is_held: impl Fn(&RequestBatch) -> bool,
+        is_held: impl Fn(&RequestBatch, MonotonicTime) -> bool,
     ) -> impl Iterator<Item = &RequestBatch> {
         let demands =
             self.entries.values().filter_map(|entry| Some((entry.origin?, entry.action_count)));
@@ -273,7 +278,7 @@ impl RequestPool {
             let is_ready = entry.state == CheckState::Valid
                 && is_next
                 && !included.contains(digest)
-                && !is_held(&entry.batch)
+                && !is_held(&entry.batch, entry.offered_at)
                 && shares.try_charge(entry.iter_origins(), entry.action_count);
             (is_ready && included.insert(*digest)).then_some(&entry.batch)
         })

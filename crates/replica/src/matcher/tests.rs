@@ -77,7 +77,7 @@ fn create_batches<const COUNT: usize>(fixture: &Fixture) -> [RequestBatch; COUNT
 }
 
 fn list_proposable(pool: &RequestPool) -> Vec<RequestBatch> {
-    pool.iter_proposable(BTreeSet::new(), 4, |_| false).cloned().collect()
+    pool.iter_proposable(BTreeSet::new(), 4, |_, _| false).cloned().collect()
 }
 
 #[test]
@@ -282,7 +282,7 @@ fn a_leader_gives_no_origin_much_more_than_the_median_origin() {
     let proposed = list_proposable(&pool);
     assert_eq!(proposed, Vec::from_iter((0..8).chain([100]).map(create_batch)));
     let included = proposed.iter().map(RequestBatch::get_digest).collect();
-    assert_eq!(pool.iter_proposable(included, 4, |_| false).count(), 0);
+    assert_eq!(pool.iter_proposable(included, 4, |_, _| false).count(), 0);
 
     for nonce in 200..220 {
         let origin = Ed25519PublicKey([3 + nonce as u8 % 2; 32]);
@@ -301,7 +301,8 @@ fn limits_an_origin_by_entry_count_and_by_decoded_size() {
             pool.add_batch(START, BYZANTINE, batch, None, CheckState::Valid);
         }
         assert!(
-            (1..=max_count).contains(&pool.iter_proposable(BTreeSet::new(), 1, |_| false).count())
+            (1..=max_count)
+                .contains(&pool.iter_proposable(BTreeSet::new(), 1, |_, _| false).count())
         );
     }
 }

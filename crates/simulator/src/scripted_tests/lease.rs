@@ -1,8 +1,8 @@
 //! The ledger lease bounds, in true time, how long orders execute without a final settlement block.
 
 use bexley_types::{
-    AccountId, Action, BlockHeight, MarketId, Request, RulesVersion, SECOND_US, Side, Tier,
-    client_protocol::Query, compute_fault_limit,
+    AccountId, Action, ActionError, BlockHeight, MarketId, Request, RulesVersion, SECOND_US, Side,
+    Tier, client_protocol::Query, compute_fault_limit,
 };
 
 use super::{ARCHIVE, FIRST_SET, STEP_US, run_configured_script};
@@ -206,6 +206,59 @@ fn a_matcher_stall_within_the_lease_holds_no_order() {
         simulation.advance_time(3 * SECOND_US);
         let [_, order_count] = simulation.count_executions(&requotes);
         assert!(order_count >= 15, "{order_count} of 20 orders executed");
+    });
+}
+
+/// Sends one order per step, and returns each one's request.
+fn send_orders(simulation: &mut Simulation, duration_us: u64, step_us: u64) -> Vec<Request> {
+    let send_order = |_| {
+        let order = simulation.create_order(MarketId(0), Side::Buy, 1_000);
+        let mut signed = simulation.sign_request(AccountId(1), vec![Action::Place(order)]);
+        signed.request.expires_at = simulation.get_wall_time().add_us(3 * LEASE_US);
+        let message = signed.request.create_signing_message(&simulation.genesis.chain_id);
+        signed.signature = simulation.genesis.create_owner(AccountId(1)).sign_message(&message);
+        (0..4).for_each(|_| simulation.send_query(Query::SubmitRequest(signed.clone())));
+        simulation.advance_time(step_us);
+        signed.request
+    };
+    (0..duration_us / step_us).map(send_order).collect()
+}
+
+#[track_caller]
+fn check_no_order_failed_for_backlog(simulation: &Simulation, requests: &[Request]) {
+    let acks = requests.iter().filter_map(|it| simulation.checkers.order_log.find_result(it));
+    let results = Vec::from_iter(acks.map(|ack| ack.results[0]));
+    assert!(results.len() >= 5, "only {} orders reached the log", results.len());
+    assert!(!results.contains(&Err(ActionError::SettlementBacklog)), "{results:?}");
+}
+
+#[test]
+fn an_order_that_a_stall_delays_beyond_the_lease_executes_after_the_renewal() {
+    // A paused matcher receives the batches only after the lease has ended.
+    for paused_nodes in [&[][..], &FIRST_SET[..2], &FIRST_SET[2..]] {
+        run_lease_script(|simulation| {
+            simulation.advance_time(2 * SECOND_US);
+            let until_us = simulation.get_now_us() + LEASE_US + SECOND_US;
+            match paused_nodes.is_empty() {
+                true => simulation.delay_syncs(&FIRST_SET, until_us),
+                false => simulation.pause_nodes(paused_nodes, until_us),
+            }
+            let requests = send_orders(simulation, 2 * SECOND_US, STEP_US);
+            simulation.advance_time(LEASE_US + 4 * SECOND_US);
+            check_no_order_failed_for_backlog(simulation, &requests);
+        });
+    }
+}
+
+#[test]
+fn no_order_is_admitted_so_late_that_it_misses_the_lease() {
+    run_lease_script(|simulation| {
+        simulation.advance_time(2 * SECOND_US);
+        simulation.isolate_validators(2 * LEASE_US);
+        simulation.advance_time(LEASE_US - 3 * SECOND_US);
+        let requests = send_orders(simulation, 4 * SECOND_US, STEP_US / 50);
+        simulation.advance_time(2 * SECOND_US);
+        check_no_order_failed_for_backlog(simulation, &requests);
     });
 }
 

@@ -83,6 +83,9 @@ pub(crate) struct OrderLogApplication {
     /// The heights in `settlement_blocks` whose block came from a proposal.
     proposed_heights: BTreeSet<BlockHeight>,
     ledger_freshness: LedgerFreshness,
+    /// When this node first executed a block beyond the lease's end. Any batch from before a stall had
+    /// arrived by then. `None` while the lease runs.
+    lease_ended_at: Option<MonotonicTime>,
     /// Of the last committed blocks, oldest first.
     recent_timestamps: VecDeque<Timestamp>,
     /// The settlement block that was last sent for verification, and the view that proposed it.
@@ -126,6 +129,7 @@ impl OrderLogApplication {
             settlement_blocks: BTreeMap::new(),
             proposed_heights: BTreeSet::new(),
             ledger_freshness: LedgerFreshness::CatchingUp { final_height: BlockHeight(0) },
+            lease_ended_at: None,
             recent_timestamps: VecDeque::new(),
             last_unverified: (Digest::ZERO, View(0)),
             last_speculated_digest: Digest::ZERO,
@@ -294,6 +298,8 @@ impl Application for OrderLogApplication {
         // A halted executor drops a speculation, and a snapshot follows.
         self.is_speculating &=
             !matches!(outcome, EngineOutcome::Speculated | EngineOutcome::Installed(_));
+        let has_lease_ended = self.has_lease_ended(self.get_view().position.log_time);
+        self.lease_ended_at = has_lease_ended.then(|| self.lease_ended_at.unwrap_or(context.now));
         match outcome {
             EngineOutcome::Speculated => tracing::trace!("block speculated"),
             EngineOutcome::RequestsExecuted {

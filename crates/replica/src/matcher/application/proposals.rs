@@ -61,6 +61,12 @@ impl OrderLogApplication {
         self.is_ledger_stale(context, self.get_view().position.settlement_height, VOTER_LAG_FACTOR)
     }
 
+    /// Returns whether the engine's lease has ended by `time`, or by the log's time if that is later.
+    pub fn has_lease_ended(&self, time: Timestamp) -> bool {
+        let view = self.get_view();
+        view.lease_end.is_some_and(|lease_end| time.max(view.position.log_time) > lease_end)
+    }
+
     /// Returns whether `batch` has an action that nodes without the next rules cannot decode. The
     /// engine's rules are final, so every later block has them too.
     fn has_inactive_action(&self, batch: &RequestBatch) -> bool {
@@ -117,8 +123,10 @@ impl OrderLogApplication {
         }
         let parent = branch.parent.get_header();
         let is_after_end = is_after_end(parent, &header);
-        let mut payloads =
-            if is_after_end { Vec::new() } else { self.select_payloads(context, branch) };
+        let mut payloads = match is_after_end {
+            true => Vec::new(),
+            false => self.select_payloads(context, branch, header.timestamp),
+        };
         let is_marked = !is_after_end && self.needs_refusal_marker(context, parent, &payloads);
         // A block that awaits execution may already serve the due time. In a marked one, due stops would stay due.
         let due_in_us = (self.get_view().next_due_time)
@@ -183,6 +191,7 @@ impl OrderLogApplication {
         &self,
         context: &mut Context<'_>,
         branch: &Branch<LogPayload>,
+        timestamp: Timestamp,
     ) -> Vec<LogPayload> {
         // The other matchers need time to verify a settlement block that just arrived.
         let verification_delay_us = context.environment.config.order_log.min_block_interval_us;
@@ -200,10 +209,15 @@ impl OrderLogApplication {
             .flat_map(|ancestor| ancestor.block.get_header().payload_digests.iter().copied())
             .collect();
         let member_count = self.committees.values().last().map_or(0, |set| set.get_members().len());
+        // The orders of a batch that a stall has delayed beyond the lease would fail for good, so it waits
+        // for a renewal. A batch that is offered after `lease_ended_at` is meant to fail, or to cancel.
+        let has_missed_lease = |offered_at| {
+            self.has_lease_ended(timestamp) && self.lease_ended_at.is_none_or(|at| offered_at <= at)
+        };
         let requests = self
             .requests
-            .iter_proposable(included, member_count, |batch| {
-                (is_stale && has_orders(batch))
+            .iter_proposable(included, member_count, |batch, offered_at| {
+                ((is_stale || has_missed_lease(offered_at)) && has_orders(batch))
                     || self.has_inactive_action(batch)
                     || batch.is_refusal_marker()
             })
