@@ -1,13 +1,12 @@
 //! Kills and restarts nodes. On an existing cluster the operator does that, and the scenario prints
 //! the step and confirms its effect.
 
-use std::{
-    fs,
-    time::{Duration, Instant},
-};
+use std::{fs, time::Duration};
 
 use anyhow::{Context, Result, ensure};
+use bexley_client::get_wall_time;
 use bexley_cluster::{NodeEntry, has_loaded_state};
+use bexley_types::Timestamp;
 use futures_util::future::{join_all, try_join_all};
 
 use super::Harness;
@@ -26,15 +25,18 @@ pub enum RestartDisk {
 
 struct ObservedRestart {
     /// The old process answered a query that was sent at this time.
-    old_answer_at: Instant,
-    new_answer_at: Instant,
+    old_answer_at: Timestamp,
     process: ProcessStart,
 }
 
 impl Harness {
     /// All `nodes` are down at one time. Returns the time of the first start, once each node has
     /// loaded its state.
-    pub async fn restart_nodes(&self, nodes: &[&NodeEntry], disk: RestartDisk) -> Result<Instant> {
+    pub async fn restart_nodes(
+        &self,
+        nodes: &[&NodeEntry],
+        disk: RestartDisk,
+    ) -> Result<Timestamp> {
         if !self.deployment.owns_processes() {
             return self.wait_for_restart(nodes, disk).await;
         }
@@ -42,11 +44,11 @@ impl Harness {
         for node in nodes.iter().filter(|_| disk == RestartDisk::Erased) {
             fs::remove_dir_all(self.get_cluster().load_node_config(node)?.data_directory)?;
         }
-        let started_at = Instant::now();
+        let started_at = get_wall_time();
         self.start_nodes(nodes).await.map(|()| started_at)
     }
 
-    async fn wait_for_restart(&self, nodes: &[&NodeEntry], disk: RestartDisk) -> Result<Instant> {
+    async fn wait_for_restart(&self, nodes: &[&NodeEntry], disk: RestartDisk) -> Result<Timestamp> {
         let read_process = async |node: &&NodeEntry| {
             let send_query = async || {
                 let connection = self.open_connection(node);
@@ -67,7 +69,8 @@ impl Harness {
             nodes.iter().zip(old_processes).map(|(node, old)| self.observe_restart(node, old));
         let restarts = (tokio::time::timeout(OPERATOR_TIMEOUT, join_all(observations)).await)
             .with_context(|| format!("no restart of {targets} within {OPERATOR_TIMEOUT:?}"))?;
-        let started_at = restarts.iter().map(|it| it.new_answer_at).min().context("no nodes")?;
+        let started_at =
+            restarts.iter().map(|it| it.process.started_at).min().context("no nodes")?;
         for (node, restart) in nodes.iter().zip(restarts) {
             let name = &node.name;
             ensure!(restart.old_answer_at < started_at, "{name} still ran after the first start");
@@ -86,21 +89,20 @@ impl Harness {
         node: &NodeEntry,
         old_process: ProcessStart,
     ) -> ObservedRestart {
-        let (mut old_answer_at, mut new_answer_at) = (Instant::now(), None);
+        let mut old_answer_at = get_wall_time();
         let mut connection = self.open_connection(node);
         loop {
-            let sent_at = Instant::now();
+            let sent_at = get_wall_time();
             let query = connection.query(FaultCommand::GetReport.to_query());
             let response = connection.run_with_timeout(QUERY_TIMEOUT, query).await.ok();
             match response.and_then(|it| FaultReport::from_response(it).ok()) {
                 None => connection = self.open_connection(node),
                 Some(report) if report.process == old_process => old_answer_at = sent_at,
                 Some(FaultReport { process, .. }) => {
-                    let new_answer_at = *new_answer_at.get_or_insert_with(Instant::now);
                     let status =
                         connection.run_with_timeout(QUERY_TIMEOUT, connection.get_status());
                     if status.await.is_ok_and(|status| has_loaded_state(&status)) {
-                        return ObservedRestart { old_answer_at, new_answer_at, process };
+                        return ObservedRestart { old_answer_at, process };
                     }
                 }
             }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use bexley_client::ClientError;
+use bexley_client::{ClientError, get_wall_time};
 use bexley_cluster::{InitOptions, NodeEntry};
 use bexley_node::NodeRole;
 use bexley_types::{
@@ -58,12 +58,13 @@ pub async fn run_checks(harness: &Harness) -> Result<()> {
 async fn restart_all_nodes(harness: &Harness) -> Result<()> {
     let nodes: Vec<_> = harness.get_cluster().manifest.nodes.iter().collect();
     let started_at = harness.restart_nodes(&nodes, RestartDisk::Intact).await?;
-    let load_duration = started_at.elapsed();
+    let measure_elapsed = || Duration::from_micros(get_wall_time().get_us_since(started_at));
+    let load_duration = measure_elapsed();
     harness.wait_for_fill(harness.create_probe_fill().await?).await?;
     harness.report.print_note(format_args!(
         "all nodes had loaded their state {load_duration:.1?} after the first start, and a new \
          order's fill was final after {:.1?}",
-        started_at.elapsed()
+        measure_elapsed()
     ));
     Ok(())
 }
