@@ -61,6 +61,8 @@ pub async fn run_checks(harness: &Harness, size: Size, has_floods: bool) -> Resu
     report.print_note(
         "stage 2: the same, and a certified unpayable receipt in the middle of each batch",
     );
+    // A rewritten batch is not the engine's own, so it renews no lease. A compromised quorum needs none.
+    harness.raise_ledger_lease().await?;
     let (first_sequence, windows) = (harness.hold_batches().await?, Windows::for_size(size));
     let plan = create_rewrite_plan(harness, set, first_sequence, &windows)?;
     harness.send_command(&matchers, FaultCommand::Rewrite(plan)).await?;
