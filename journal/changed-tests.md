@@ -294,3 +294,15 @@ Executed orders must have gone to two matchers, and each missing row needs a fai
 
 `cancel_on_disconnect_keeps_orders_only_while_it_is_held` needed every ack within about 2 s, because its switch of 4 s is renewed 1 s after the previous ack. Its last failure logged stalls of that length. The switch now lasts 20 s, and the test still waits
 beyond it twice, with unchanged assertions. It takes about 50 s longer.
+
+## A fill in a block's second batch
+
+`proves_a_fill_and_a_balance_offline` failed in 2 of 83 runs, about half of which had random pauses of nodes. It tampered with a receipt of the block's first batch, but a proof has only the fill's receipt, which can be in a later batch. The test now finds that batch.
+
+## Two failures whose tests are unchanged
+
+`test_countdown_of_a_symbol_spares_the_others_unless_the_adapter_is_down` fails if the adapter or the matchers are paused for 1.8 s across the countdown's last second, and passes with a pause of 0.9 s that starts at the same time. The manual documents that fallback, and
+the lead of 1 s has no option. So CI now runs the Python tests at the system tests' priority, and the lints at the lowest. The effect on CI was not measured.
+
+`test_revoked_key_blocks_no_cancel_at_a_stale_gateway` once got no ack for a cancel within its 10 s, with one matcher paused. It passed in 3 runs on one contended core, and in 14 with repeated pauses of up to 6 s of matchers, validators or the gateway.
+In the failed CI run, another cluster's order log made 26 blocks in 25 s with all its matchers, so a stall is likely, but not shown.

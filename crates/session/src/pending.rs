@@ -16,6 +16,9 @@ use crate::{
 
 /// The time after `expires_at` in which a last ack may arrive.
 const EXPIRY_GRACE: Duration = Duration::from_secs(1);
+/// The time before the deadline that a refused request's last retry leaves for its answers. Without
+/// them, its outcome would be unknown.
+const LAST_RETRY_MARGIN: Duration = Duration::from_millis(750);
 /// Above the longest valid lifetime, which the matchers enforce.
 const MAX_LIFETIME: Duration = Duration::from_secs(120);
 /// Under sustained overload the oldest waiting request is about to expire. Sending it would leave
@@ -323,6 +326,11 @@ impl<Caller> PendingRequest<Caller> {
         );
         self.last_refusal = Some(Refusal { reason, is_waivable });
         self.retry_at = now + compute_backoff(MIN_RETRY_DELAY, self.delay_count, MAX_RETRY_DELAY);
+        let last_retry_at =
+            MonotonicTime(self.deadline.0.saturating_sub(LAST_RETRY_MARGIN.as_micros() as u64));
+        if now < last_retry_at {
+            self.retry_at = self.retry_at.min(last_retry_at);
+        }
         self.delay_count = self.delay_count.saturating_add(1);
     }
 

@@ -386,3 +386,25 @@ fn an_unanswered_order_ends_at_its_expiry_once_a_stalled_log_has_resumed() {
     fixture.run_for_ms(4_000, |_| None);
     assert_eq!(fixture.find_outcome(order), Some(Err(SubmitError::Timeout)));
 }
+
+#[test]
+fn an_order_that_is_refused_until_its_expiry_has_a_definite_outcome() {
+    for latency_ms in (20..=200).step_by(20) {
+        let mut fixture = Fixture::new();
+        let order = fixture.add_request(ORDER, true);
+        while fixture.find_outcome(order).is_none() {
+            fixture.start_submissions();
+            let log_time = START.add_us(fixture.now.0);
+            let error = match fixture.now.0 > 50 * SECOND_US {
+                true => RequestError::Expired { log_time },
+                false => RequestError::SettlementBacklog,
+            };
+            if !fixture.client.get_driver_mut().unanswered.is_empty() {
+                fixture.run_for_ms(latency_ms, |_| None);
+            }
+            fixture.run_for_ms(20, |_| Some(create_refusal(error)));
+        }
+        let outcome = fixture.find_outcome(order);
+        assert!(matches!(outcome, Some(Err(SubmitError::Refused(_)))), "{latency_ms}: {outcome:?}");
+    }
+}

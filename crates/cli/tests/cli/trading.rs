@@ -80,10 +80,15 @@ fn proves_a_fill_and_a_balance_offline() {
     assert_eq!(proof["account"]["balances"], expected_balances);
     assert_tampering_fails(&test, "fill.json", "/fill/fill_id/fill_sequence", increment_integer);
     assert_tampering_fails(&test, "fill.json", "/fill/block/header/timestamp", increment_integer);
+    // The proof lists every batch of the block, but only the fill's receipt.
+    let file: Value =
+        serde_json::from_slice(&fs::read(test.get_path("fill.json")).unwrap()).unwrap();
+    let batches = file["fill"]["block"]["batches"].as_array().unwrap();
+    let batch_index = batches.iter().position(|batch| batch["receipts"][0].is_object()).unwrap();
     assert_tampering_fails(
         &test,
         "fill.json",
-        "/fill/block/batches/0/receipts/0/receipt",
+        &format!("/fill/block/batches/{batch_index}/receipts/0/receipt"),
         change_last_hex_digit,
     );
     assert_tampering_fails(&test, "balance.json", "/balance/chunk", change_last_hex_digit);
