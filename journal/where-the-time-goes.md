@@ -325,3 +325,6 @@ In the median run, order to final is 3.2 times faster at p50 and 4.3 times at p9
 
 **Question for the cluster.** In a `crash`, does a validator wait for a large block's batches, or for their execution? Does the new publication of checkpoints hold with 1,000 validators while Frankfurt is cut off? And what do
 5,000 transactions a second do to the pacer there? One machine has neither 720 remote voters nor the cost of a packet. The smallest cluster that answers it is the target's own, with 313 cores.
+
+**Question for the cluster.** Two choices depend on real contention for cores, and one machine has misled us on both before. Which fixed block interval gives the least latency today? And do other scheduling attributes of a validator's
+threads shorten a block? Each run changes its setting every few seconds, so that all variants share the same machines and minutes.
