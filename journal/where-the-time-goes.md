@@ -326,5 +326,44 @@ In the median run, order to final is 3.2 times faster at p50 and 4.3 times at p9
 **Question for the cluster.** In a `crash`, does a validator wait for a large block's batches, or for their execution? Does the new publication of checkpoints hold with 1,000 validators while Frankfurt is cut off? And what do
 5,000 transactions a second do to the pacer there? One machine has neither 720 remote voters nor the cost of a packet. The smallest cluster that answers it is the target's own, with 313 cores.
 
+One run each of "Trace when a voter has a proposal's payloads", on one set of machines with IFMA. All seven archives were in Virginia. The hosts took 6% to 10% of the validators' time, and 11% to 16% of the matchers'.
+No order was refused, no settlement view was skipped, and every audit passed. The limit is still about 160 ms.
+
+| ms | `crash` | 5,000 transactions/s | Frankfurt cut off, 3 matchers killed |
+|---|--:|--:|--:|
+| **Order to final, p50 / p99** | **496 / 1,589** | **512 / 1,196** | **459 / 905** |
+| Ack, p50 / p99 | 32 / 98 | 26 / 61 | 59 / 387 |
+| Longest gap between final fills | 743 | 932 | **641** |
+| Failed transactions | | **5.1%** | |
+| Blocks a second | 7.4 | 5.9 | 6.9 |
+| Means: wait for a proposal; finalize | 77; 235 | 116; 393 | 73; 282 |
+| Validators' machines: user; kernel; idle, % | 21; 20; 49 | 42; 23; 29 | 27; 20; 46 |
+| A validator's execution thread: running; waiting for a core, % | 2.1; 10.8 | 6.8; 31.8 | 2.7; 12.5 |
+
+| `crash`: ms after the leader built the block; median / p99 block | 50% | 67% | 90% | Last |
+|---|--:|--:|--:|--:|
+| Proposal received | 51 / 76 | 58 / 91 | 110 / 133 | 374 / 1,902 |
+| Payloads fetched | 51 / **79** | 59 / 98 | 109 / 161 | 211 / 1,595 |
+| Block validated | 55 / **196** | 64 / 249 | 113 / 357 | 208 / 1,246 |
+| Notarization received | 140 / 414 | 147 / 419 | 177 / 433 | 287 / 1,637 |
+| Finalization received | 262 / 611 | 268 / 613 | 320 / 657 | 489 / 2,062 |
+| Committed | 265 / 667 | 277 / 694 | 325 / 734 | 1,129 / 17,477 |
+
+Until 90% had committed, a validator waited for messages for 92% of the time, computed for 7%, and waited for its disk for 1%. Singapore was 82% of the last tenth, and one machine there, whose host took 69%, was last in 89% of the blocks.
+
+- **A large block waits for execution, not for its batches.** During the burst, the kernel took 39% of the execution threads' samples on one machine, mostly to clear new pages.
+- **Half of the crash's p99 comes before the proposal.** The slowest blocks were committed after 667 ms, but the first second's fills took 1,696, and the backlog needed 5 s to drain.
+- **The checkpoint no longer costs a vote.** One was hashed and due for publication during the cut, which had stopped finality for 5.7 and 11 s in the release.
+- With nine matchers, the slowest is in every quorum: the ack's p50 rose to 150 to 240 ms in five seconds. After the heal, one validator served so many others that it uploaded 17 MB/s over the run, against a mean of 1.1.
+
 **Question for the cluster.** Two choices depend on real contention for cores, and one machine has misled us on both before. Which fixed block interval gives the least latency today? And do other scheduling attributes of a validator's
 threads shorten a block? Each run changes its setting every few seconds, so that all variants share the same machines and minutes.
+
+These are two runs on quieter machines, without a refusal, and both audits passed. The first had a one-line patch that fixed the interval by the wall clock, for 5 s each. Each cell is the median of twelve seconds, without the first and last of each slot.
+
+| Block interval, ms | 60 | 80 | 100 | 125 | 150 | 190 |
+|---|--:|--:|--:|--:|--:|--:|
+| A second's final p50 | 354 | 338 | **327** | 333 | 349 | 355 |
+| Its p99 | 470 | 424 | **409** | 420 | 469 | 457 |
+
+The optimum is flat, and worth about 25 ms against the pacer, which chose 140 ms in the second run, for 354 / 606 over the whole run.
