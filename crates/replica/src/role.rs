@@ -182,8 +182,9 @@ impl Replica for RoleReplica {
                     Some(PeerMessage::Ping { nonce }) => {
                         context.send_message([sender], &PeerMessage::Pong { nonce });
                     }
-                    Some(PeerMessage::Pong { nonce }) => {
+                    Some(message @ PeerMessage::Pong { nonce }) => {
                         self.region_monitor.handle_pong(context, sender, nonce);
+                        self.role.handle_message(context, sender, message);
                     }
                     Some(message) => self.role.handle_message(context, sender, message),
                     None => {}

@@ -52,6 +52,14 @@ impl BatchRoutes {
         self.topology.committee.get_epoch()
     }
 
+    pub fn is_wide_area(&self) -> bool {
+        self.topology.regions.is_wide_area()
+    }
+
+    pub fn get_quorum_size(&self) -> usize {
+        self.topology.committee.get_quorum_size()
+    }
+
     /// Ignores a block of another committee, or one that is not above the last.
     pub fn observe_block(&mut self, ProvenBlock { block, proof }: &ProvenBlock) {
         let header = block.get_header();
@@ -74,15 +82,15 @@ impl BatchRoutes {
         self.leaders.map(|leader| self.topology.committee.get_node_key(leader))
     }
 
-    /// Returns one of the latest signers in each group. `offset` selects among them, and grows by
-    /// `sender.member_count` between two batches of one matcher.
+    /// Returns one of the latest signers in each group, with the group's size. `offset` selects among
+    /// them, and grows by `sender.member_count` between two batches of one matcher.
     pub fn select_relays(
         &self,
         context: &mut Context<'_>,
         sender: SenderRank,
         offset: usize,
-    ) -> Vec<NodeKey> {
-        let is_wide_area = self.topology.regions.is_wide_area();
+    ) -> Vec<(NodeKey, usize)> {
+        let is_wide_area = self.is_wide_area();
         let tolerated_count = if is_wide_area { MAX_MISSED_COUNT } else { 0 };
         let stable_count = STABLE_LINK_COUNT.div_ceil(sender.member_count);
         let select_relay = |group: &Vec<MemberIndex>| {
@@ -98,7 +106,7 @@ impl BatchRoutes {
             relays.retain(|(count, _)| *count == min_count);
             let index =
                 if is_wide_area { offset / sender.member_count % stable_count } else { offset };
-            Some(relays[index % relays.len()].1)
+            Some((relays[index % relays.len()].1, group.len()))
         };
         self.groups.iter().filter_map(select_relay).collect()
     }
@@ -146,7 +154,8 @@ mod tests {
         let sender = SenderRank { member_index: 1, member_count: 4 };
         for offset in 0..8 {
             let expected = rows.iter().enumerate().map(|(row_index, row)| {
-                validators.get_node_key(row[offset % 4 + if row_index == 0 { 0 } else { 2 }])
+                let relay = row[offset % 4 + if row_index == 0 { 0 } else { 2 }];
+(validators.get_node_key(relay), row.len())
             });
             let relays = routes.select_relays(&mut fixture.create_context(), sender, offset);
             assert_eq!(relays, Vec::from_iter(expected));

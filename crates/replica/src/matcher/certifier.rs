@@ -237,9 +237,10 @@ impl Certifier {
         iter_rotation(matchers, batch_sequence).filter(is_live).take(DISSEMINATOR_COUNT).collect()
     }
 
-    /// Returns whether `member` has signed a batch after `batch_sequence`.
-    pub fn has_later_share(&self, member: &NodeKey, batch_sequence: u64) -> bool {
-        self.last_share_sequences.get(member).is_some_and(|last| *last > batch_sequence)
+    /// Returns the matchers that have signed a batch after `batch_sequence`.
+    pub fn list_later_signers(&self, batch_sequence: u64) -> Vec<NodeKey> {
+        let signers = self.last_share_sequences.iter().filter(|(_, last)| **last > batch_sequence);
+        signers.map(|(member, _)| *member).collect()
     }
 
     fn find_open_slot(&mut self, batch_sequence: u64) -> Option<&mut Slot> {

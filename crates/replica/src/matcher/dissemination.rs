@@ -4,9 +4,11 @@
 //! it to its row. A second matcher sends it to the leader and its successor, and to the rows if the
 //! first is late. Whichever sends it to the rows notifies the other with its certificate. A leader
 //! pulls a batch that still does not reach it. All matchers together resend a backlog.
+//!
+//! Across regions, new batches, resends and the answers to pulls all keep to one `DeliveryWindow`.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     ops::Range,
     sync::Arc,
 };
@@ -16,11 +18,13 @@ use bexley_crypto::Committee;
 use bexley_types::{
     CertifiedBatch, MILLISECOND_US, MonotonicTime, NodeKey, Payload, RulesVersion, Timestamp,
 };
+use rand::Rng;
 
 use super::{
     batch_routes::{BatchRoutes, SenderRank},
     certifier::{Certifier, EpochCommittees, iter_rotation},
     chains::Chains,
+    delivery_window::DeliveryWindow,
 };
 use crate::{
     BatchDelivery, MAX_PULLED_BATCH_COUNT, MatcherMessage, PeerMessage, budget::Budget,
@@ -55,6 +59,18 @@ pub(super) struct Disseminator {
     notified_sequences: BTreeMap<NodeKey, u64>,
     /// Oldest first.
     hedges: VecDeque<Hedge>,
+    /// The certified batches that `window` has had no capacity for, by sequence.
+    queue: BTreeMap<u64, QueuedBatch>,
+    window: DeliveryWindow,
+    /// Of the last batch that this node sent to the rows.
+    last_relay_offset: u64,
+}
+
+struct QueuedBatch {
+    /// The matchers that claim to have sent it to the rows.
+    notifiers: BTreeSet<NodeKey>,
+    /// The matchers that had signed a later batch when this node certified it, so that this node lags.
+    later_signers: Vec<NodeKey>,
 }
 
 /// A batch that this node sends to the rows at `due_at`, unless `first_sender` has.
@@ -83,6 +99,9 @@ impl Disseminator {
             pulled_bytes: Budget::new(PULLED_BYTES_PER_SECOND),
             notified_sequences: BTreeMap::new(),
             hedges: VecDeque::new(),
+            queue: BTreeMap::new(),
+            window: DeliveryWindow::default(),
+            last_relay_offset: 0,
         }
     }
 
@@ -93,19 +112,52 @@ impl Disseminator {
         }
     }
 
-    /// Sends a batch that has just been certified, if it is this member's turn.
-    pub fn send_new_batch(
+    /// Takes a batch that has just been certified. `send_queued_batches` follows.
+    pub fn queue_batch(&mut self, certifier: &Certifier, batch_sequence: u64) {
+        let notifiers = self.notified_sequences.iter().filter(|(_, it)| **it == batch_sequence);
+        let queued = QueuedBatch {
+            notifiers: notifiers.map(|(sender, _)| *sender).collect(),
+            later_signers: certifier.list_later_signers(batch_sequence),
+        };
+        self.queue.insert(batch_sequence, queued);
+    }
+
+    /// Releases the oldest queued batches, as far as the window allows.
+    pub fn send_queued_batches(
+        &mut self,
+        context: &mut Context<'_>,
+        (chains, epochs, certifier): (&Chains, &EpochCommittees, &Certifier),
+    ) {
+        let next_sequence = chains.settlement_application.get_next_batch_sequence();
+        self.window.record_settlement(context.now, next_sequence);
+        self.update_routes(chains);
+        let is_wide_area = self.routes.is_wide_area();
+        while let Some(entry) = self.queue.first_entry()
+            && (!is_wide_area || self.window.has_capacity(context.now, *entry.key()))
+        {
+            let (sequence, queued) = entry.remove_entry();
+            if let Some(certified) = certifier.find_certified(sequence)
+                && let Some(epoch) = epochs.get(&certified.batch.get_header().epoch)
+            {
+                let inputs = (chains, &*epoch.committee, certifier);
+                self.send_new_batch(context, inputs, &certified, &queued);
+                self.charge_window(context, &epoch.committee, &certified);
+            }
+        }
+    }
+
+    /// Sends `certified` if it is this member's turn.
+    fn send_new_batch(
         &mut self,
         context: &mut Context<'_>,
         (chains, matchers, certifier): (&Chains, &Committee, &Certifier),
         certified: &CertifiedBatch,
+        queued: &QueuedBatch,
     ) {
-        self.update_routes(chains);
-        let sequence = get_sequence(certified);
-        let disseminators = certifier.list_disseminators(context, matchers, sequence);
+        let disseminators = certifier.list_disseminators(context, matchers, get_sequence(certified));
         // An earlier release notifies nobody.
         let rules_version = chains.settlement_application.get_view().finalized.get_rules_version();
-        let is_notified_by = |sender| self.notified_sequences.get(sender) == Some(&sequence);
+        let is_notified_by = |sender| queued.notifiers.contains(sender);
         match disseminators.iter().position(|member| *member == context.environment.node_key) {
             Some(0) if !disseminators.get(1).is_some_and(is_notified_by) => {
                 self.notify_and_send(context, matchers, certified, disseminators.get(1).copied());
@@ -114,7 +166,7 @@ impl Disseminator {
                 send_directly(context, self.routes.list_leaders(), certified);
                 let is_hedged = rules_version >= RulesVersion::V4
                     && !is_notified_by(&disseminators[0])
-                    && !certifier.has_later_share(&disseminators[0], sequence);
+                    && !queued.later_signers.contains(&disseminators[0]);
                 self.hedges.extend(is_hedged.then(|| Hedge {
                     certified: certified.clone(),
                     first_sender: disseminators[0],
@@ -125,9 +177,34 @@ impl Disseminator {
         }
     }
 
+    /// Counts `certified`, which some matcher is sending to the rows now. A due probe follows this
+    /// node's last batch on its links.
+    fn charge_window(
+        &mut self,
+        context: &mut Context<'_>,
+        matchers: &Committee,
+        certified: &CertifiedBatch,
+    ) {
+        if !self.routes.is_wide_area() {
+            return;
+        }
+        self.window.record_send(context.now, get_sequence(certified), certified.batch.count_bytes());
+        if self.window.is_probe_due(context.now) {
+            let relays = self.select_relays(context, matchers, self.last_relay_offset);
+            let nonce = context.environment.rng.random();
+            context.send_message(relays.iter().map(|it| it.0), &PeerMessage::Ping { nonce });
+            self.window.record_probe(nonce, relays.into_iter().collect(), self.routes.get_quorum_size());
+        }
+    }
+
+    pub fn record_pong(&mut self, context: &Context<'_>, sender: &NodeKey, nonce: u64) {
+        self.window.record_pong(context.now, sender, nonce);
+    }
+
     /// The matcher `sender` has sent this node the certificate of `batch_sequence`.
     pub fn record_notification(&mut self, sender: NodeKey, batch_sequence: u64) {
         self.notified_sequences.insert(sender, batch_sequence);
+        self.queue.entry(batch_sequence).and_modify(|it| _ = it.notifiers.insert(sender));
         self.hedges.retain(|it| {
             (it.first_sender, get_sequence(&it.certified)) != (sender, batch_sequence)
         });
@@ -144,7 +221,7 @@ impl Disseminator {
     }
 
     fn notify_and_send(
-        &self,
+        &mut self,
         context: &mut Context<'_>,
         matchers: &Committee,
         certified: &CertifiedBatch,
@@ -172,7 +249,7 @@ impl Disseminator {
 
     /// Sends `certified` to the leader first. `relay_offset` selects each row's relay.
     fn send_to_rows(
-        &self,
+        &mut self,
         context: &mut Context<'_>,
         matchers: &Committee,
         certified: &CertifiedBatch,
@@ -181,13 +258,28 @@ impl Disseminator {
         let [leader, _] = self.routes.list_leaders();
         send_directly(context, [leader], certified);
         let delivery = BatchDelivery { should_relay: true, ..create_delivery(context, certified) };
+        let relays = self.select_relays(context, matchers, relay_offset);
+        context.send_message(relays.iter().map(|it| it.0), &PeerMessage::ReceiptBatch(delivery));
+        self.last_relay_offset = relay_offset;
+    }
+
+    fn select_relays(
+        &self,
+        context: &mut Context<'_>,
+        matchers: &Committee,
+        relay_offset: u64,
+    ) -> Vec<(NodeKey, usize)> {
         let own_index = matchers.find_member(&context.environment.node_key);
         let sender = SenderRank {
             member_index: own_index.map_or(0, |index| index.0.into()),
             member_count: matchers.get_members().len(),
         };
-        let relays = self.routes.select_relays(context, sender, relay_offset as usize);
-        context.send_message(relays, &PeerMessage::ReceiptBatch(delivery));
+        self.routes.select_relays(context, sender, relay_offset as usize)
+    }
+
+    /// Returns the first sequence that waits for the window.
+    fn get_released_end(&self) -> u64 {
+        self.queue.first_key_value().map_or(u64::MAX, |(sequence, _)| *sequence)
     }
 
     pub fn answer_pull(
@@ -197,15 +289,16 @@ impl Disseminator {
         validator: NodeKey,
         sequences: &[u64],
     ) {
+        // The voters would have to pull a batch that only the leader has.
+        let released_end = self.get_released_end();
+        let find_released =
+            |sequence: &u64| certifier.find_certified(*sequence).filter(|_| *sequence < released_end);
         // Settling part of a long backlog would restart the timeout of its resend, which is faster.
-        if sequences
-            .get(MAX_PULLED_BATCH_COUNT)
-            .is_some_and(|it| certifier.find_certified(*it).is_some())
-        {
+        if sequences.get(MAX_PULLED_BATCH_COUNT).and_then(find_released).is_some() {
             return;
         }
         let sequences = sequences.iter().take(MAX_PULLED_BATCH_COUNT);
-        for certified in sequences.filter_map(|sequence| certifier.find_certified(*sequence)) {
+        for certified in sequences.filter_map(find_released) {
             if !self.pulled_bytes.has_allowance(context.now, &validator) {
                 return;
             }
@@ -254,8 +347,10 @@ impl Disseminator {
             let [leader, _] = self.routes.list_leaders();
             send_directly(context, [leader], &oldest);
         }
+        self.charge_window(context, matchers, &oldest);
         let newest = certifier.iter_certified().last().unwrap_or_else(|| oldest.clone());
-        let remaining = get_sequence(&oldest) + 1..get_sequence(&newest) + 1;
+        let remaining =
+            get_sequence(&oldest) + 1..self.get_released_end().min(get_sequence(&newest) + 1);
         let resend = Resend { remaining, window_bytes: MIN_RESEND_WINDOW_BYTES };
         self.send_window(context, (matchers, certifier), resend, turn);
     }
@@ -282,6 +377,9 @@ impl Disseminator {
         mut resend: Resend,
         turn: u64,
     ) {
+        if self.routes.is_wide_area() {
+            resend.window_bytes = resend.window_bytes.min(self.window.compute_limit_bytes(context.now));
+        }
         let mut byte_count = 0;
         for certified in certifier.iter_certified() {
             let sequence = get_sequence(&certified);
@@ -290,6 +388,7 @@ impl Disseminator {
                 if find_own_rank(context, matchers, sequence, is_live) == Some(0) {
                     self.send_to_rows(context, matchers, &certified, turn + sequence);
                 }
+                self.charge_window(context, matchers, &certified);
                 resend.remaining.start = sequence + 1;
             }
             byte_count += certified.batch.count_bytes();

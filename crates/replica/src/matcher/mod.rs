@@ -8,6 +8,7 @@ mod availability;
 mod batch_routes;
 mod certifier;
 mod chains;
+mod delivery_window;
 mod disk_pressure;
 mod dissemination;
 mod embedded_blocks;
@@ -213,6 +214,7 @@ impl RoleLogic for Matcher {
                 order_log.handle_message(context, order_log_application, sender, message)
             }
             PeerMessage::Matcher(message) => self.handle_matcher_message(context, sender, message),
+            PeerMessage::Pong { nonce } => self.disseminator.record_pong(context, &sender, nonce),
             _ => {}
         }
     }

@@ -213,18 +213,23 @@ impl Matcher {
     ) {
         let Some(certified) = self.certifier.finish_check(context, formed) else { return };
         let header = certified.batch.get_header();
-        let committee = &self.membership.get_epochs()[&header.epoch].committee;
-        let inputs = (&self.chains, &**committee, &self.certifier);
-        self.disseminator.send_new_batch(context, inputs, &certified);
+        self.disseminator.queue_batch(&self.certifier, header.batch_sequence);
+        self.send_queued_batches(context);
         let (batch_sequence, certificate) = (header.batch_sequence, certified.certificate);
         let message = MatcherMessage::BatchCertificate { batch_sequence, certificate };
         context
             .send_message(self.chains.order_log.list_subscribers(), &PeerMessage::Matcher(message));
     }
 
-    /// Disseminate: sends the batches whose first matcher is late, and resends those that the ledger has
-    /// not resolved in time.
+    fn send_queued_batches(&mut self, context: &mut Context<'_>) {
+        let inputs = (&self.chains, self.membership.get_epochs(), &self.certifier);
+        self.disseminator.send_queued_batches(context, inputs);
+    }
+
+    /// Disseminate: sends the batches that waited for the window or whose first matcher is late, and
+    /// resends those that the ledger has not resolved in time.
     pub(super) fn resend_overdue_batches(&mut self, context: &mut Context<'_>) {
+        self.send_queued_batches(context);
         self.disseminator.send_due_hedges(context, self.membership.get_epochs());
         let book_generation = self.chains.order_log_application.get_view().position.book_generation;
         if let Some(committee) = self.membership.find_resending_committee(&self.chains)

@@ -28,6 +28,11 @@ const PROMPT_ATTEMPT_COUNT: u32 = 5;
 /// retransmission to this group's relay takes a round trip. See `journal/wide-area-links.md`.
 const REGIONAL_DELAY_US: u64 = 3 * MILLISECOND_US;
 const REGIONAL_ATTEMPT_COUNT: u32 = 3;
+/// Between the first two pulls from another region. It is above any round trip, and doubles twice.
+const DISTANT_INTERVAL_US: u64 = 250 * MILLISECOND_US;
+/// One in this many members of a batch group takes part in the first pull from another region, and
+/// four times as many in each later one. The others pull from them. See `journal/delivery-window.md`.
+const MEMBERS_PER_DISTANT_PULL: usize = 16;
 /// A payload's digest does not cover an embedded finality proof, so its size has its own limit.
 const MAX_PAYLOAD_OVERHEAD_BYTES: usize = 256 << 10;
 
@@ -40,6 +45,10 @@ struct Fetch {
     awaited_peer: Option<NodeKey>,
     regional_attempt_count: u32,
     next_regional_attempt_at: Option<MonotonicTime>,
+    /// Counts also the attempts that were other members' turn.
+    distant_attempt_count: u32,
+    next_distant_attempt_at: Option<MonotonicTime>,
+    missing_payload_count: usize,
 }
 
 impl Fetch {
@@ -59,6 +68,60 @@ impl Fetch {
             context.environment.choose_peer(holders)
         })?
     }
+
+    /// Returns a peer of another region, if a request is due and it is this node's turn. While payloads
+    /// keep arriving, the others are probably behind them on a full link, and a request would add to that.
+    fn take_distant_attempt<A: Application>(
+        &mut self,
+        context: &mut Context<'_>,
+        voter: &Voter<A>,
+        pooled: &PooledBlock<A::Payload>,
+        delay_us: u64,
+    ) -> Option<NodeKey> {
+        let (missing_count, earliest_at) =
+            (pooled.list_missing_payloads().len(), context.now.add_us(delay_us));
+        let deadline = self.next_distant_attempt_at.get_or_insert(earliest_at);
+        if std::mem::replace(&mut self.missing_payload_count, missing_count) > missing_count {
+            *deadline = earliest_at.max(*deadline);
+        }
+        let attempt_index = self.distant_attempt_count;
+        if !context.take_interval(deadline, DISTANT_INTERVAL_US << attempt_index.min(2)) {
+            return None;
+        }
+        self.distant_attempt_count += 1;
+        let pullers = list_distant_pullers(voter.list_regional_group(), pooled, attempt_index);
+        if !pullers.contains(&context.environment.node_key) {
+            return None;
+        }
+        let likely_holder = find_likely_holder(context, voter, pooled);
+        let likely_holder = likely_holder.filter(|it| voter.is_distant(it));
+        if attempt_index == 0 || (attempt_index.is_multiple_of(2) && likely_holder.is_some()) {
+            return likely_holder;
+        }
+        let mut peers = voter.get_neighbors()?.to_vec();
+        peers.retain(|it| voter.is_distant(it));
+        context.environment.choose_peer(&peers)
+    }
+}
+
+/// Returns the members of `group` that pull the payloads of `pooled` from another region.
+fn list_distant_pullers<P>(
+    group: &[NodeKey],
+    pooled: &PooledBlock<P>,
+    attempt_index: u32,
+) -> Vec<NodeKey> {
+    let puller_count = (group.len() << (2 * attempt_index.min(2))).div_ceil(MEMBERS_PER_DISTANT_PULL);
+    let first_index = pooled.block.get_header().view.0 as usize % group.len();
+    group.iter().cycle().skip(first_index).take(puller_count).copied().collect()
+}
+
+fn find_likely_holder<A: Application>(
+    context: &Context<'_>,
+    voter: &Voter<A>,
+    pooled: &PooledBlock<A::Payload>,
+) -> Option<NodeKey> {
+    (pooled.holder.or_else(|| voter.find_neighbor_toward(pooled.block.get_header().proposer)))
+        .filter(|peer| !context.environment.is_link_down(peer))
 }
 
 /// The incomplete blocks that the current poll found. A block that a poll does not require again
@@ -82,6 +145,7 @@ impl Fetcher {
         let restarted = Fetch {
             is_required: true,
             next_attempt_at: Some(MonotonicTime(0)),
+            next_distant_attempt_at: Some(MonotonicTime(0)),
             ..Fetch::default()
         };
         self.fetches.get_mut(digest).map(|fetch| *fetch = restarted).is_some()
@@ -125,6 +189,13 @@ impl Fetcher {
             {
                 request_payloads(context, application, pooled, [holder]);
             }
+            if voter.is_wide_area()
+                && let Some(pooled) = pool.get_block_mut(&digest)
+                && let Some(peer) = fetch.take_distant_attempt(context, voter, pooled, base_delay_us)
+            {
+                context.increment_counter("distant_payload_pulls_total", 1);
+                request_payloads(context, application, pooled, [peer]);
+            }
             let deadline = fetch.next_attempt_at.get_or_insert(context.now.add_us(base_delay_us));
             let attempt_index = fetch.attempt_count;
             if attempt_index == 0
@@ -148,13 +219,20 @@ impl Fetcher {
                 continue;
             };
             let proposer = pooled.block.get_header().proposer;
-            let likely_holder = (pooled.holder.or_else(|| voter.find_neighbor_toward(proposer)))
-                .filter(|peer| !context.environment.is_link_down(peer));
-            let peers = if attempt_index < prompt_count && pooled.holder.is_none() {
+            let likely_holder = find_likely_holder(context, voter, pooled);
+            let mut peers = if attempt_index < prompt_count && pooled.holder.is_none() {
                 select_grid_peers(context, state, voter, likely_holder, attempt_index)
             } else {
                 select_any_peer(context, state, voter, (likely_holder, proposer), attempt_index)
             };
+            if peers.extract_if(.., |it| voter.is_distant(it)).count() > 0 {
+                let distant_index = fetch.distant_attempt_count.saturating_sub(1);
+                let mut pullers =
+                    list_distant_pullers(voter.list_regional_group(), pooled, distant_index);
+                pullers.retain(|it| *it != context.environment.node_key && !peers.contains(it));
+                let uses_holders = pullers.is_empty() || attempt_index % 3 == 1;
+                peers.extend(context.environment.choose_peer(if uses_holders { holders } else { &pullers }));
+            }
             fetch.awaited_peer = peers.first().copied().filter(|_| peers.len() == 1);
             request_payloads(context, application, pooled, peers);
         }

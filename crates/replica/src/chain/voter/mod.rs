@@ -93,6 +93,10 @@ impl<A: Application> Voter<A> {
         self.session.as_ref().map_or(&[], |session| &session.regional_holders)
     }
 
+    pub fn list_regional_group(&self) -> &[NodeKey] {
+        self.session.as_ref().map_or(&[], |session| &session.regional_group)
+    }
+
     pub fn is_in_grid(&self) -> bool {
         self.session.as_ref().is_some_and(|session| !session.topology.grid.is_mesh())
     }

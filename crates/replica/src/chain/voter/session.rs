@@ -31,6 +31,8 @@ pub(super) struct Session {
     pub neighbors: Vec<NodeKey>,
     /// See `Topology::list_regional_batch_holders`.
     pub regional_holders: Vec<NodeKey>,
+    /// The members of this node's region in its batch group, itself among them.
+    pub regional_group: Vec<NodeKey>,
     pub topology: Arc<Topology>,
     unsynced_records: VecDeque<UnsyncedRecord>,
     synced_record_count: u64,
@@ -57,7 +59,11 @@ impl Session {
             .map(|member| member.node_key)
             .collect();
         let holders = topology.list_regional_batch_holders(member_index).into_iter();
+        let region = topology.regions.get_region(member_index);
+        let group = topology.list_batch_groups().into_iter().find(|it| it.contains(&member_index));
+        let group = group.into_iter().flatten().filter(|it| topology.regions.get_region(*it) == region);
         Self {
+            regional_group: group.map(|member| committee.get_node_key(member)).collect(),
             regional_holders: holders.map(|holder| committee.get_node_key(holder)).collect(),
             consensus,
             topology,
