@@ -12,6 +12,7 @@ use std::sync::Arc;
 use bexley_consensus::Topology;
 use bexley_types::{BlockHeight, Epoch, MemberIndex, NodeKey};
 
+use super::delivery_window::Relay;
 use crate::{ProvenBlock, context::Context};
 
 /// The links from all matchers into one group. With a batch every 10 ms, each is idle for less than
@@ -82,18 +83,18 @@ impl BatchRoutes {
         self.leaders.map(|leader| self.topology.committee.get_node_key(leader))
     }
 
-    /// Returns one of the latest signers in each group, with the group's size. `offset` selects among
-    /// them, and grows by `sender.member_count` between two batches of one matcher.
+    /// Returns one of the latest signers in each group. `offset` selects among them, and grows by
+    /// `sender.member_count` between two batches of one matcher.
     pub fn select_relays(
         &self,
         context: &mut Context<'_>,
         sender: SenderRank,
         offset: usize,
-    ) -> Vec<(NodeKey, usize)> {
+    ) -> Vec<Relay> {
         let is_wide_area = self.is_wide_area();
         let tolerated_count = if is_wide_area { MAX_MISSED_COUNT } else { 0 };
         let stable_count = STABLE_LINK_COUNT.div_ceil(sender.member_count);
-        let select_relay = |group: &Vec<MemberIndex>| {
+        let select_relay = |(group_index, group): (usize, &Vec<MemberIndex>)| {
             let start = if is_wide_area { sender.member_index * stable_count } else { 0 };
             let mut relays: Vec<_> = (group.iter().cycle().skip(start % group.len()))
                 .take(group.len())
@@ -106,9 +107,9 @@ impl BatchRoutes {
             relays.retain(|(count, _)| *count == min_count);
             let index =
                 if is_wide_area { offset / sender.member_count % stable_count } else { offset };
-            Some((relays[index % relays.len()].1, group.len()))
+            Some(Relay { node_key: relays[index % relays.len()].1, group_index, member_count: group.len() })
         };
-        self.groups.iter().filter_map(select_relay).collect()
+        self.groups.iter().enumerate().filter_map(select_relay).collect()
     }
 
     /// Returns `None` if the link to `member` is down. No batch then redials it, so it becomes persistent.
@@ -154,11 +155,10 @@ mod tests {
         let sender = SenderRank { member_index: 1, member_count: 4 };
         for offset in 0..8 {
             let expected = rows.iter().enumerate().map(|(row_index, row)| {
-                let relay = row[offset % 4 + if row_index == 0 { 0 } else { 2 }];
-(validators.get_node_key(relay), row.len())
+                validators.get_node_key(row[offset % 4 + if row_index == 0 { 0 } else { 2 }])
             });
             let relays = routes.select_relays(&mut fixture.create_context(), sender, offset);
-            assert_eq!(relays, Vec::from_iter(expected));
+            assert_eq!(Vec::from_iter(relays.iter().map(|it| it.node_key)), Vec::from_iter(expected));
         }
     }
 }

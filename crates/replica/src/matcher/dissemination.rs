@@ -24,7 +24,7 @@ use super::{
     batch_routes::{BatchRoutes, SenderRank},
     certifier::{Certifier, EpochCommittees, iter_rotation},
     chains::Chains,
-    delivery_window::DeliveryWindow,
+    delivery_window::{DeliveryWindow, Relay},
 };
 use crate::{
     BatchDelivery, MAX_PULLED_BATCH_COUNT, MatcherMessage, PeerMessage, budget::Budget,
@@ -100,7 +100,7 @@ impl Disseminator {
             notified_sequences: BTreeMap::new(),
             hedges: VecDeque::new(),
             queue: BTreeMap::new(),
-            window: DeliveryWindow::default(),
+            window: DeliveryWindow::new(),
             last_relay_offset: 0,
         }
     }
@@ -132,17 +132,25 @@ impl Disseminator {
         self.window.record_settlement(context.now, next_sequence);
         self.update_routes(chains);
         let is_wide_area = self.routes.is_wide_area();
-        while let Some(entry) = self.queue.first_entry()
-            && (!is_wide_area || self.window.has_capacity(context.now, *entry.key()))
-        {
-            let (sequence, queued) = entry.remove_entry();
-            if let Some(certified) = certifier.find_certified(sequence)
+        while let Some(entry) = self.queue.first_entry() {
+            let certified = certifier.find_certified(*entry.key());
+            let byte_count = certified.as_ref().map(|it| it.batch.count_bytes());
+            if let Some(byte_count) = byte_count.filter(|_| is_wide_area)
+                && !self.window.reserve_capacity(context.now, *entry.key(), byte_count)
+            {
+                break;
+            }
+            let queued = entry.remove();
+            if let Some(certified) = certified
                 && let Some(epoch) = epochs.get(&certified.batch.get_header().epoch)
             {
                 let inputs = (chains, &*epoch.committee, certifier);
                 self.send_new_batch(context, inputs, &certified, &queued);
-                self.charge_window(context, &epoch.committee, &certified);
+                self.charge_window(context.now, &certified);
             }
+        }
+        if let Some(epoch) = epochs.values().rfind(|epoch| epoch.signer.is_some()) {
+            self.send_due_probe(context, &epoch.committee);
         }
     }
 
@@ -177,23 +185,22 @@ impl Disseminator {
         }
     }
 
-    /// Counts `certified`, which some matcher is sending to the rows now. A due probe follows this
-    /// node's last batch on its links.
-    fn charge_window(
-        &mut self,
-        context: &mut Context<'_>,
-        matchers: &Committee,
-        certified: &CertifiedBatch,
-    ) {
-        if !self.routes.is_wide_area() {
-            return;
+    /// Counts `certified`, which some matcher is sending to the rows now.
+    fn charge_window(&mut self, now: MonotonicTime, certified: &CertifiedBatch) {
+        if self.routes.is_wide_area() {
+            self.window.record_send(now, get_sequence(certified), certified.batch.count_bytes());
         }
-        self.window.record_send(context.now, get_sequence(certified), certified.batch.count_bytes());
-        if self.window.is_probe_due(context.now) {
-            let relays = self.select_relays(context, matchers, self.last_relay_offset);
+    }
+
+    /// Pings the relays of this node's next batch. Behind its last one, the probe would also measure the
+    /// slow start of one connection.
+    fn send_due_probe(&mut self, context: &mut Context<'_>, matchers: &Committee) {
+        if self.window.get_probe_time().is_some_and(|time| context.is_due(time)) {
+            let relay_offset = self.last_relay_offset + matchers.get_members().len() as u64;
+            let relays = self.select_relays(context, matchers, relay_offset);
             let nonce = context.environment.rng.random();
-            context.send_message(relays.iter().map(|it| it.0), &PeerMessage::Ping { nonce });
-            self.window.record_probe(nonce, relays.into_iter().collect(), self.routes.get_quorum_size());
+            context.send_message(relays.iter().map(|it| it.node_key), &PeerMessage::Ping { nonce });
+            self.window.record_probe(context.now, nonce, relays, self.routes.get_quorum_size());
         }
     }
 
@@ -259,7 +266,7 @@ impl Disseminator {
         send_directly(context, [leader], certified);
         let delivery = BatchDelivery { should_relay: true, ..create_delivery(context, certified) };
         let relays = self.select_relays(context, matchers, relay_offset);
-        context.send_message(relays.iter().map(|it| it.0), &PeerMessage::ReceiptBatch(delivery));
+        context.send_message(relays.iter().map(|it| it.node_key), &PeerMessage::ReceiptBatch(delivery));
         self.last_relay_offset = relay_offset;
     }
 
@@ -268,7 +275,7 @@ impl Disseminator {
         context: &mut Context<'_>,
         matchers: &Committee,
         relay_offset: u64,
-    ) -> Vec<(NodeKey, usize)> {
+    ) -> Vec<Relay> {
         let own_index = matchers.find_member(&context.environment.node_key);
         let sender = SenderRank {
             member_index: own_index.map_or(0, |index| index.0.into()),
@@ -347,7 +354,7 @@ impl Disseminator {
             let [leader, _] = self.routes.list_leaders();
             send_directly(context, [leader], &oldest);
         }
-        self.charge_window(context, matchers, &oldest);
+        self.charge_window(context.now, &oldest);
         let newest = certifier.iter_certified().last().unwrap_or_else(|| oldest.clone());
         let remaining =
             get_sequence(&oldest) + 1..self.get_released_end().min(get_sequence(&newest) + 1);
@@ -378,7 +385,7 @@ impl Disseminator {
         turn: u64,
     ) {
         if self.routes.is_wide_area() {
-            resend.window_bytes = resend.window_bytes.min(self.window.compute_limit_bytes(context.now));
+            resend.window_bytes = resend.window_bytes.min(self.window.get_limit_bytes());
         }
         let mut byte_count = 0;
         for certified in certifier.iter_certified() {
@@ -388,7 +395,7 @@ impl Disseminator {
                 if find_own_rank(context, matchers, sequence, is_live) == Some(0) {
                     self.send_to_rows(context, matchers, &certified, turn + sequence);
                 }
-                self.charge_window(context, matchers, &certified);
+                self.charge_window(context.now, &certified);
                 resend.remaining.start = sequence + 1;
             }
             byte_count += certified.batch.count_bytes();
