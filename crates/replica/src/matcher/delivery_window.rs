@@ -74,7 +74,7 @@ pub(super) struct DeliveryWindow {
     /// The shortest round trips, by the indexes of the period and the group.
     base_round_trips_us: BTreeMap<(u64, usize), u64>,
     congested_until: MonotonicTime,
-    /// Whether a batch has waited since the window was last empty.
+    /// Whether the last `reserve_capacity` failed.
     is_limiting: bool,
 }
 
@@ -95,6 +95,11 @@ impl DeliveryWindow {
 
     pub fn get_limit_bytes(&self) -> usize {
         self.limit_bytes
+    }
+
+    /// Returns whether batches probably wait at the other matchers.
+    pub fn is_limited(&self, now: MonotonicTime) -> bool {
+        self.is_limiting || now < self.congested_until
     }
 
     fn count_bytes(&self, is_counted: impl Fn(&Transmission) -> bool) -> usize {

@@ -71,6 +71,8 @@ struct QueuedBatch {
     notifiers: BTreeSet<NodeKey>,
     /// The matchers that had signed a later batch when this node certified it, so that this node lags.
     later_signers: Vec<NodeKey>,
+    /// See `Disseminator::record_release`.
+    is_requested: bool,
 }
 
 /// A batch that this node sends to the rows at `due_at`, unless `first_sender` has.
@@ -118,6 +120,7 @@ impl Disseminator {
         let queued = QueuedBatch {
             notifiers: notifiers.map(|(sender, _)| *sender).collect(),
             later_signers: certifier.list_later_signers(batch_sequence),
+            is_requested: false,
         };
         self.queue.insert(batch_sequence, queued);
     }
@@ -131,14 +134,19 @@ impl Disseminator {
         let next_sequence = chains.settlement_application.get_next_batch_sequence();
         self.window.record_settlement(context.now, next_sequence);
         self.update_routes(chains);
-        let is_wide_area = self.routes.is_wide_area();
+        let is_limited = self.window.is_limited(context.now);
+        let mut released_sequence = None;
         while let Some(entry) = self.queue.first_entry() {
-            let certified = certifier.find_certified(*entry.key());
-            let byte_count = certified.as_ref().map(|it| it.batch.count_bytes());
-            if let Some(byte_count) = byte_count.filter(|_| is_wide_area)
-                && !self.window.reserve_capacity(context.now, *entry.key(), byte_count)
+            let sequence = *entry.key();
+            let certified = certifier.find_certified(sequence);
+            if let Some(certified) = &certified
+                && self.routes.is_wide_area()
+                && !entry.get().is_requested
             {
-                break;
+                if !self.window.reserve_capacity(context.now, sequence, certified.batch.count_bytes()) {
+                    break;
+                }
+                released_sequence = Some(sequence).filter(|_| is_limited);
             }
             let queued = entry.remove();
             if let Some(certified) = certified
@@ -149,9 +157,18 @@ impl Disseminator {
                 self.charge_window(context.now, &certified);
             }
         }
-        if let Some(epoch) = epochs.values().rfind(|epoch| epoch.signer.is_some()) {
-            self.send_due_probe(context, &epoch.committee);
+        let Some(epoch) = epochs.values().rfind(|epoch| epoch.signer.is_some()) else { return };
+        if let Some(sequence) = released_sequence {
+            let request = MatcherMessage::GetBatches { batch_sequences: vec![sequence] };
+            context.send_message(epoch.committee.iter_node_keys(), &PeerMessage::Matcher(request));
         }
+        self.send_due_probe(context, &epoch.committee);
+    }
+
+    /// Another matcher's window has admitted the batches up to `last_sequence`. All follow the first
+    /// that does, or its probes would acknowledge batches that nobody has sent.
+    pub fn record_release(&mut self, last_sequence: u64) {
+        self.queue.range_mut(..=last_sequence).for_each(|(_, queued)| queued.is_requested = true);
     }
 
     /// Sends `certified` if it is this member's turn.

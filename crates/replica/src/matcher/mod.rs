@@ -129,6 +129,9 @@ impl Matcher {
             MatcherMessage::Requests { batch, previous } => {
                 self.receive_request_batch(context, sender, batch, previous);
             }
+            MatcherMessage::GetBatches { batch_sequences } => {
+                batch_sequences.last().inspect(|last| self.disseminator.record_release(**last));
+            }
             MatcherMessage::BatchShare { batch_sequence, header_digest, share } => {
                 self.certifier.add_share(sender, batch_sequence, header_digest, share);
             }
