@@ -107,7 +107,11 @@ impl BatchRoutes {
             relays.retain(|(count, _)| *count == min_count);
             let index =
                 if is_wide_area { offset / sender.member_count % stable_count } else { offset };
-            Some(Relay { node_key: relays[index % relays.len()].1, group_index, member_count: group.len() })
+            Some(Relay {
+                node_key: relays[index % relays.len()].1,
+                group_index,
+                member_count: group.len(),
+            })
         };
         self.groups.iter().enumerate().filter_map(select_relay).collect()
     }
@@ -158,7 +162,10 @@ mod tests {
                 validators.get_node_key(row[offset % 4 + if row_index == 0 { 0 } else { 2 }])
             });
             let relays = routes.select_relays(&mut fixture.create_context(), sender, offset);
-            assert_eq!(Vec::from_iter(relays.iter().map(|it| it.node_key)), Vec::from_iter(expected));
+            assert_eq!(
+                Vec::from_iter(relays.iter().map(|it| it.node_key)),
+                Vec::from_iter(expected)
+            );
         }
     }
 }

@@ -143,7 +143,11 @@ impl Disseminator {
                 && self.routes.is_wide_area()
                 && !entry.get().is_requested
             {
-                if !self.window.reserve_capacity(context.now, sequence, certified.batch.count_bytes()) {
+                if !self.window.reserve_capacity(
+                    context.now,
+                    sequence,
+                    certified.batch.count_bytes(),
+                ) {
                     break;
                 }
                 released_sequence = Some(sequence).filter(|_| is_limited);
@@ -179,7 +183,8 @@ impl Disseminator {
         certified: &CertifiedBatch,
         queued: &QueuedBatch,
     ) {
-        let disseminators = certifier.list_disseminators(context, matchers, get_sequence(certified));
+        let disseminators =
+            certifier.list_disseminators(context, matchers, get_sequence(certified));
         // An earlier release notifies nobody.
         let rules_version = chains.settlement_application.get_view().finalized.get_rules_version();
         let is_notified_by = |sender| queued.notifiers.contains(sender);
@@ -283,7 +288,10 @@ impl Disseminator {
         send_directly(context, [leader], certified);
         let delivery = BatchDelivery { should_relay: true, ..create_delivery(context, certified) };
         let relays = self.select_relays(context, matchers, relay_offset);
-        context.send_message(relays.iter().map(|it| it.node_key), &PeerMessage::ReceiptBatch(delivery));
+        context.send_message(
+            relays.iter().map(|it| it.node_key),
+            &PeerMessage::ReceiptBatch(delivery),
+        );
         self.last_relay_offset = relay_offset;
     }
 
@@ -315,8 +323,9 @@ impl Disseminator {
     ) {
         // The voters would have to pull a batch that only the leader has.
         let released_end = self.get_released_end();
-        let find_released =
-            |sequence: &u64| certifier.find_certified(*sequence).filter(|_| *sequence < released_end);
+        let find_released = |sequence: &u64| {
+            certifier.find_certified(*sequence).filter(|_| *sequence < released_end)
+        };
         // Settling part of a long backlog would restart the timeout of its resend, which is faster.
         if sequences.get(MAX_PULLED_BATCH_COUNT).and_then(find_released).is_some() {
             return;

@@ -433,7 +433,8 @@ impl RoleLogic for Validator {
         if self.chain.is_leader() {
             let missing_sequences = self.ledger.prepare_batches(context);
             let head = &self.ledger.get_view().finalized;
-            let own_region = head.get_current_regions().validators.get(&context.environment.node_key);
+            let own_region =
+                head.get_current_regions().validators.get(&context.environment.node_key);
             let is_distant = self.chain.is_wide_area()
                 && head.find_matcher_region().is_some_and(|region| Some(region) != own_region);
             self.puller.poll(context, missing_sequences, (&self.last_set_keys, is_distant));

@@ -110,7 +110,8 @@ fn list_distant_pullers<P>(
     pooled: &PooledBlock<P>,
     attempt_index: u32,
 ) -> Vec<NodeKey> {
-    let puller_count = (group.len() << (2 * attempt_index.min(2))).div_ceil(MEMBERS_PER_DISTANT_PULL);
+    let puller_count =
+        (group.len() << (2 * attempt_index.min(2))).div_ceil(MEMBERS_PER_DISTANT_PULL);
     let first_index = pooled.block.get_header().view.0 as usize % group.len();
     group.iter().cycle().skip(first_index).take(puller_count).copied().collect()
 }
@@ -191,7 +192,8 @@ impl Fetcher {
             }
             if voter.is_wide_area()
                 && let Some(pooled) = pool.get_block_mut(&digest)
-                && let Some(peer) = fetch.take_distant_attempt(context, voter, pooled, base_delay_us)
+                && let Some(peer) =
+                    fetch.take_distant_attempt(context, voter, pooled, base_delay_us)
             {
                 context.increment_counter("distant_payload_pulls_total", 1);
                 request_payloads(context, application, pooled, [peer]);
@@ -231,7 +233,11 @@ impl Fetcher {
                     list_distant_pullers(voter.list_regional_group(), pooled, distant_index);
                 pullers.retain(|it| *it != context.environment.node_key && !peers.contains(it));
                 let uses_holders = pullers.is_empty() || attempt_index % 3 == 1;
-                peers.extend(context.environment.choose_peer(if uses_holders { holders } else { &pullers }));
+                peers.extend(context.environment.choose_peer(if uses_holders {
+                    holders
+                } else {
+                    &pullers
+                }));
             }
             fetch.awaited_peer = peers.first().copied().filter(|_| peers.len() == 1);
             request_payloads(context, application, pooled, peers);

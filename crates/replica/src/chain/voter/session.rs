@@ -61,7 +61,8 @@ impl Session {
         let holders = topology.list_regional_batch_holders(member_index).into_iter();
         let region = topology.regions.get_region(member_index);
         let group = topology.list_batch_groups().into_iter().find(|it| it.contains(&member_index));
-        let group = group.into_iter().flatten().filter(|it| topology.regions.get_region(*it) == region);
+        let group =
+            group.into_iter().flatten().filter(|it| topology.regions.get_region(*it) == region);
         Self {
             regional_group: group.map(|member| committee.get_node_key(member)).collect(),
             regional_holders: holders.map(|holder| committee.get_node_key(holder)).collect(),
