@@ -3,7 +3,7 @@
 //! A row is inline if its values are small enough, and otherwise has an `AmountTable`. No result
 //! depends on which.
 
-use std::{hint::select_unpredictable, num::NonZeroU64};
+use std::num::NonZeroU64;
 
 use bexley_types::{Amount, AssetId, LedgerTime, MAX_ASSET_COUNT, client_protocol::IdRange};
 
@@ -67,26 +67,6 @@ fn find_word(words: &[u64; INLINE_AMOUNT_COUNT], key: AmountKey) -> Result<usize
     }
     let is_held = words.get(index).is_some_and(|word| AmountKey::from_word(*word) == key);
     if is_held { Ok(index) } else { Err(index) }
-}
-
-/// A key's *window* is the `INLINE_AMOUNT_COUNT` words from its home slot, or the last of `words`.
-/// It covers an inline row, and holds most of a table's keys.
-#[inline(always)]
-fn find_window_start(words: &[u64], key: AmountKey) -> usize {
-    key.compute_home_slot(words.len()).min(words.len().saturating_sub(INLINE_AMOUNT_COUNT))
-}
-
-/// Has no branch on the content of `words`.
-#[inline(always)]
-fn find_word_in_window(words: &mut [u64], key: AmountKey) -> Option<&mut u64> {
-    let start = find_window_start(words, key);
-    let window = words.get_mut(start..start + INLINE_AMOUNT_COUNT)?;
-    let mut found_index = INLINE_AMOUNT_COUNT;
-    for index in 0..INLINE_AMOUNT_COUNT {
-        let is_match = AmountKey::from_word(window[index]) == key;
-        found_index = select_unpredictable(is_match, index, found_index);
-    }
-    window.get_mut(found_index)
 }
 
 impl Default for AccountRow {
@@ -223,6 +203,7 @@ impl AccountRow {
         entries
     }
 
+    #[inline]
     pub fn get_amount(&self, key: AmountKey) -> Amount {
         match self {
             Self::Inline { words, .. } => find_word(words, key).map(|it| split_word(words[it]).1),
@@ -239,38 +220,37 @@ impl AccountRow {
         key: AmountKey,
         update: impl FnOnce(Amount) -> Option<Amount>,
     ) -> Option<(Amount, Amount)> {
-        let words = match self {
-            Self::Inline { words, .. } => words,
-            Self::Spilled { table, .. } => table.get_narrow_words_mut(),
-        };
-        let Some(word) = find_word_in_window(words, key) else {
-            let old_amount = self.get_amount(key);
-            let amount = update(old_amount)?;
-            self.set_amount(key, amount);
-            return Some((old_amount, amount));
-        };
-        let old_amount = split_word(*word).1;
-        let amount = update(old_amount)?;
-        if (1..=MAX_NARROW_AMOUNT.0).contains(&amount.0) {
-            *word = key.create_word(amount);
-        } else {
-            self.set_amount(key, amount);
+        let (old_amount, amount);
+        match self {
+            Self::Inline { words, .. } => {
+                let position = find_word(words, key);
+                old_amount = if let Ok(index) = position {
+                    split_word(words[index]).1
+                } else {
+                    Amount::ZERO
+                };
+                amount = update(old_amount)?;
+                match position {
+                    Ok(index) if (1..=MAX_NARROW_AMOUNT.0).contains(&amount.0) => {
+                        words[index] = key.create_word(amount);
+                    }
+                    _ => self.replace_entry(position, (key, amount)),
+                }
+            }
+            Self::Spilled { table, .. } => {
+                let position = table.find_slot(key);
+                old_amount =
+                    if let Ok(slot) = position { table.read_slot(slot).1 } else { Amount::ZERO };
+                amount = update(old_amount)?;
+                match position {
+                    Ok(slot) if amount != Amount::ZERO && table.fits_amount(amount) => {
+                        table.write_slot(slot, (key, amount));
+                    }
+                    _ => self.replace_entry(position, (key, amount)),
+                }
+            }
         }
         Some((old_amount, amount))
-    }
-
-    #[inline(never)]
-    fn set_amount(&mut self, key: AmountKey, amount: Amount) {
-        let position = match self {
-            Self::Inline { words, .. } => find_word(words, key),
-            Self::Spilled { table, .. } => match table.find_slot(key) {
-                Ok(slot) if amount != Amount::ZERO && table.fits_amount(amount) => {
-                    return table.write_slot(slot, (key, amount));
-                }
-                position => position,
-            },
-        };
-        self.replace_entry(position, (key, amount));
     }
 
     /// Inserts, removes or widens the entry whose search returned `position`.
@@ -313,20 +293,14 @@ impl AccountRow {
         }
     }
 
-    /// Returns the first and the last word that a search for each of `assets` is likely to read, and
-    /// whether those are outside the row. A branch on the variant would be mispredicted.
-    #[inline(always)]
-    pub fn locate_locked_amounts(&self, assets: [AssetId; 2]) -> ([[*const u64; 2]; 2], bool) {
-        let (words, is_spilled) = match self {
-            Self::Inline { words, .. } => (&words[..], false),
-            Self::Spilled { table, .. } => (table.get_words(), true),
-        };
-        let locate_amount = |asset| {
-            let start = find_window_start(words, AmountKey::new(BalanceKind::Locked, asset));
-            let first_word = words.as_ptr().wrapping_add(start);
-            [first_word, first_word.wrapping_add(INLINE_AMOUNT_COUNT - 1)]
-        };
-        ([locate_amount(assets[0]), locate_amount(assets[1])], is_spilled)
+    /// Starts loading the locked amounts of `assets`, if they are outside the row.
+    #[inline]
+    pub fn prefetch_locked_amounts(&self, assets: [AssetId; 2]) {
+        if let Self::Spilled { table, .. } = self {
+            assets
+                .into_iter()
+                .for_each(|it| table.prefetch_key(AmountKey::new(BalanceKind::Locked, it)));
+        }
     }
 
     #[inline]

@@ -6,7 +6,6 @@
 
 use bexley_types::{
     AccountId, Amount, AssetId, Ed25519PublicKey, OverlayVector, client_protocol::IdRange,
-    prefetch_address, prefetch_value,
 };
 use borsh::BorshSerialize;
 
@@ -342,39 +341,7 @@ impl AccountStore {
     #[inline]
     pub fn prefetch_locked_amounts(&self, account: AccountId, assets: [AssetId; 2]) {
         if let Some(row) = self.get_row(account) {
-            row.locate_locked_amounts(assets).0.into_iter().flatten().for_each(prefetch_address);
-        }
-    }
-
-    /// Starts loading the rows of the accounts of `trades`, and their locked amounts of its assets.
-    ///
-    /// Each stage lists its addresses before it prefetches any. A prefetch that misses the TLB does not
-    /// retire until its page walk ends, so only adjacent prefetches overlap. See `journal/cost-per-fill.md`.
-    pub fn prefetch_trades(&self, trades: &[(AccountId, [AssetId; 2])]) {
-        const CHUNK_LENGTH: usize = 256;
-        let mut rows = [std::ptr::null(); CHUNK_LENGTH];
-        let mut amounts = [[[std::ptr::null(); 2]; 2]; CHUNK_LENGTH];
-        for trades in trades.chunks(CHUNK_LENGTH) {
-            for (row, (account, _)) in rows.iter_mut().zip(trades) {
-                *row = self.rows.locate_base_element(account.0 as usize);
-            }
-            for row in &rows[..trades.len()] {
-                prefetch_value(*row);
-            }
-            if self.rows.has_overlay() {
-                trades.iter().for_each(|(account, _)| self.prefetch_row(*account));
-                trades.iter().for_each(|(account, _)| self.prefetch_overlay_row(*account));
-            }
-            let mut spilled_count = 0;
-            for &(account, assets) in trades {
-                let Some(row) = self.get_row(account) else { continue };
-                let is_spilled;
-                (amounts[spilled_count], is_spilled) = row.locate_locked_amounts(assets);
-                spilled_count += usize::from(is_spilled);
-            }
-            for address in amounts[..spilled_count].as_flattened().as_flattened() {
-                prefetch_address(*address);
-            }
+            row.prefetch_locked_amounts(assets);
         }
     }
 }

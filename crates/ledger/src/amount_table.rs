@@ -54,7 +54,7 @@ impl AmountKey {
 
     /// Fibonacci hashing spreads consecutive assets almost evenly.
     #[inline(always)]
-    pub fn compute_home_slot(self, slot_count: usize) -> usize {
+    fn compute_home_slot(self, slot_count: usize) -> usize {
         let hash = ((self.0 >> AMOUNT_BITS) as u32).wrapping_mul(0x9e37_79b9);
         ((u64::from(hash) * slot_count as u64) >> u32::BITS) as usize
     }
@@ -199,16 +199,12 @@ impl AmountTable {
             .map(|it| self.read_slot(it))
     }
 
+    /// Starts loading the first slots that `find_slot` reads.
     #[inline(always)]
-    pub fn get_words(&self) -> &[u64] {
-        &self.0
-    }
-
-    /// Returns the slots, or none if the table is wide.
-    #[inline(always)]
-    pub fn get_narrow_words_mut(&mut self) -> &mut [u64] {
-        let length = if self.get_shift() == 0 { self.0.len() } else { 0 };
-        &mut self.0[..length]
+    pub fn prefetch_key(&self, key: AmountKey) {
+        let index = key.compute_home_slot(self.count_slots()) << self.get_shift();
+        prefetch_address(self.0.as_ptr().wrapping_add(index));
+        prefetch_address(self.0.as_ptr().wrapping_add((index + 7).min(self.0.len() - 1)));
     }
 
     pub fn prefetch_start(&self) {

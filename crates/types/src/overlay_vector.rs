@@ -4,10 +4,7 @@
 //! clone has released the segment moves the overlay back. Under Zipf traffic a snapshot then
 //! duplicates the accounts that trade, not every page with one such account.
 
-use std::{
-    ops::{Index, IndexMut},
-    ptr,
-};
+use std::ops::{Index, IndexMut};
 
 // Unlike the standard `Arc`, it has no weak count, so a uniqueness check is a plain load.
 use triomphe::Arc;
@@ -184,17 +181,6 @@ impl<T: Clone, const SEGMENT_LENGTH: usize> OverlayVector<T, SEGMENT_LENGTH> {
         if let Some(element) = overlay.and_then(|overlay| overlay.get(index % SEGMENT_LENGTH)) {
             prefetch_value(element);
         }
-    }
-
-    pub fn has_overlay(&self) -> bool {
-        self.segments.iter().any(|segment| segment.overlay.is_some())
-    }
-
-    /// Returns the address of an element outside any overlay, for a prefetch. It accepts any index.
-    #[inline(always)]
-    pub fn locate_base_element(&self, index: usize) -> *const T {
-        let Some(segment) = self.segments.get(index / SEGMENT_LENGTH) else { return ptr::null() };
-        segment.base.as_slice().as_ptr().wrapping_add(index % SEGMENT_LENGTH)
     }
 
     /// Starts loading an element. It accepts any index and never stalls.

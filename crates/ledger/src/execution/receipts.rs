@@ -21,7 +21,7 @@ use crate::{
 };
 
 /// Receipts are decoded until they have this many fills, whose cache misses then overlap.
-const PREFETCH_FILL_COUNT: usize = 96;
+const PREFETCH_FILL_COUNT: usize = 64;
 
 struct DecodedReceipt<'a> {
     bytes: &'a [u8],
@@ -35,8 +35,6 @@ struct DecodedReceipt<'a> {
 struct ReceiptGroup<'a> {
     receipts: Vec<DecodedReceipt<'a>>,
     fills: Vec<Fill>,
-    /// Each account of each fill, with the assets of its market.
-    trades: Vec<(AccountId, [AssetId; 2])>,
 }
 
 impl Ledger {
@@ -150,7 +148,7 @@ impl Settlement<'_> {
         let (mut receipts, mut receipt_index) = (batch.get_body().iter(), 0);
         while receipt_index < batch.get_header().receipt_count {
             self.decode_group(&mut receipts, group);
-            self.writes.get_accounts().prefetch_trades(&group.trades);
+            self.prefetch_amounts(group);
             for receipt in &group.receipts {
                 let fills = &group.fills[receipt.fill_range.clone()];
                 let outcome = (self.resolve_receipt(receipt, fills, batch.get_header().deadline))
@@ -163,7 +161,7 @@ impl Settlement<'_> {
         }
     }
 
-    /// Replaces `group` with the next receipts.
+    /// Replaces `group` with the next receipts, and starts loading their accounts' rows.
     fn decode_group<'a>(
         &self,
         receipts: impl Iterator<Item = &'a [u8]>,
@@ -171,17 +169,12 @@ impl Settlement<'_> {
     ) {
         group.receipts.clear();
         group.fills.clear();
-        group.trades.clear();
-        let markets = &self.listings.markets;
         for bytes in receipts.take(PREFETCH_FILL_COUNT) {
             let start = group.fills.len();
             let receipt = Receipt::decode_into(bytes, &mut group.fills);
-            let market = receipt.as_ref().and_then(|it| markets.get(usize::from(it.market.0)));
-            if let Some(&Market { base_asset, quote_asset, .. }) = market {
-                for fill in &group.fills[start..] {
-                    group.trades.push((fill.maker_account, [base_asset, quote_asset]));
-                    group.trades.push((fill.taker_account, [base_asset, quote_asset]));
-                }
+            for fill in &group.fills[start..] {
+                self.writes.get_accounts().prefetch_row(fill.maker_account);
+                self.writes.get_accounts().prefetch_row(fill.taker_account);
             }
             group.receipts.push(DecodedReceipt {
                 bytes,
@@ -190,6 +183,24 @@ impl Settlement<'_> {
             });
             if group.fills.len() >= PREFETCH_FILL_COUNT {
                 break;
+            }
+        }
+    }
+
+    fn prefetch_amounts(&self, group: &ReceiptGroup<'_>) {
+        let (accounts, markets) = (self.writes.get_accounts(), &self.listings.markets);
+        for fill in &group.fills {
+            accounts.prefetch_overlay_row(fill.maker_account);
+            accounts.prefetch_overlay_row(fill.taker_account);
+        }
+        for DecodedReceipt { receipt, fill_range, .. } in &group.receipts {
+            let market =
+                receipt.as_ref().and_then(|receipt| markets.get(usize::from(receipt.market.0)));
+            let Some(market) = market else { continue };
+            let assets = [market.base_asset, market.quote_asset];
+            for fill in &group.fills[fill_range.clone()] {
+                accounts.prefetch_locked_amounts(fill.maker_account, assets);
+                accounts.prefetch_locked_amounts(fill.taker_account, assets);
             }
         }
     }
