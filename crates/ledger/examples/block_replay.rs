@@ -49,6 +49,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let ledgers = (0..options.ledgers).map(|_| restore_genesis_ledger(&options));
     let mut ledgers = ledgers.collect::<Result<Vec<_>, _>>()?;
     // As a validator does once it has loaded its state.
+    ledgers.iter_mut().for_each(Ledger::map_write_buffers);
     rustix::thread::disable_transparent_huge_pages(true)?;
     let log = BlockLogReader::open(&options.data_directory, Tier::Settlement)?;
     let [mut decoding, mut preexecution, mut completion] = [Duration::ZERO; _];

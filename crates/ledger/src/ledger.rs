@@ -23,6 +23,7 @@ use crate::{
     UnsupportedRules,
     account_store::{AccountStore, Write},
     amount_table::BalanceKind,
+    chunked_log::Chunks,
     epochs::EpochRegistry,
     execution::PreexecutedBatches,
     extended_state::{ExtendedState, append_change},
@@ -301,7 +302,7 @@ impl Globals {
 #[derive(Clone)]
 pub(crate) struct UndoFrame {
     pub parent_globals: Globals,
-    pub undo_log: Vec<Write>,
+    pub undo_log: Chunks<Write>,
     pub key_undo_log: KeyUndoLog,
 }
 
@@ -348,7 +349,7 @@ impl Ledger {
         if account.0 >= globals.account_count {
             return None;
         }
-        let undo_writes = self.undo_frames.iter().flat_map(|frame| &frame.undo_log).rev();
+        let undo_writes = self.undo_frames.iter().flat_map(|frame| &frame.undo_log).flatten().rev();
         Some(AccountSettingsView {
             cancel_after_closure_us: globals.closure_cancels.get(&account).copied(),
             has_automatic_lock: self.accounts.compute_lock(account, undo_writes)?.1,
@@ -394,7 +395,7 @@ impl Ledger {
             AccountSelector::OwnerKey(owner_key) => owner_key,
         };
         // A speculative block may have moved the key.
-        let undo_writes = self.undo_frames.iter().flat_map(|frame| &frame.undo_log);
+        let undo_writes = self.undo_frames.iter().flat_map(|frame| &frame.undo_log).flatten();
         let earlier_accounts = undo_writes.filter_map(|write| match write {
             Write::Credentials { account, credentials } if credentials.owner_key == owner_key => {
                 Some(*account)
@@ -412,8 +413,8 @@ impl Ledger {
         if account.0 >= globals.account_count {
             return None;
         }
-        let undo_writes = self.undo_frames.iter().flat_map(|frame| &frame.undo_log);
-        let undo_writes = undo_writes.chain(self.preexecuted.get_undo_log()).rev();
+        let undo_writes = self.undo_frames.iter().flat_map(|frame| &frame.undo_log).flatten();
+        let undo_writes = undo_writes.chain(self.preexecuted.iter_undo_writes()).rev();
         Some(
             self.accounts
                 .compute_record(account, assets, undo_writes)?
@@ -627,7 +628,7 @@ impl Ledger {
     /// Returns 0 if the lock has expired or the account does not exist. No batch is pre-executed.
     #[inline]
     pub fn get_locked(&self, account: AccountId, asset: AssetId) -> Amount {
-        assert!(self.preexecuted.get_undo_log().is_empty(), "a batch is pre-executed");
+        assert!(self.preexecuted.is_empty(), "a batch is pre-executed");
         match self.accounts.get_lock(account) {
             Some(lock) if !lock.is_expired(self.globals.clock) => {
                 self.accounts.get_balance(BalanceKind::Locked, account, asset)

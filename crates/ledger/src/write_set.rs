@@ -3,114 +3,86 @@
 //! Execution changes accounts only through this type, so `state_digest` and the undo log cover
 //! every change. Writes that were rolled back leave no trace in either.
 
-use std::ops::{Add, Sub};
-
-use bexley_types::{AccountId, Amount, AssetId};
-use borsh::BorshSerialize;
+use bexley_types::{AccountId, Amount, AssetId, encode_value};
 
 use crate::{
     account_store::{AccountStore, Write},
     amount_table::BalanceKind,
     asset_sums::AssetSums,
+    chunked_log::{ChunkedLog, Chunks},
 };
 
-/// A block often executes before its parent is final, so several undo logs are in use.
-const MAX_SPARE_UNDO_LOG_COUNT: usize = 3;
+const ENCODED_BALANCE_BYTES: usize = 16;
 
 pub(crate) struct WriteSet<'a> {
     accounts: &'a mut AccountStore,
     log: &'a mut WriteLog,
 }
 
-/// The buffers that a block's `WriteSet` fills.
+/// The buffers that a block's `WriteSet` fills. They are empty between two blocks or batches.
 #[derive(Clone, Default)]
 pub(crate) struct WriteLog {
-    pub encoded_writes: Vec<u8>,
-    pub undo_log: Vec<Write>,
+    pub encoded_writes: ChunkedLog<u8>,
+    pub undo_log: ChunkedLog<Write>,
+}
+
+/// Writes that have left a `WriteLog`.
+#[derive(Clone)]
+pub(crate) struct LoggedWrites {
+    encoded_writes: Chunks<u8>,
+    pub undo_log: Chunks<Write>,
 }
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct LogLength {
     byte_count: usize,
-    pub write_count: usize,
-}
-
-impl Add for LogLength {
-    type Output = Self;
-
-    fn add(self, other: Self) -> Self {
-        Self {
-            byte_count: self.byte_count + other.byte_count,
-            write_count: self.write_count + other.write_count,
-        }
-    }
-}
-
-impl Sub for LogLength {
-    type Output = Self;
-
-    fn sub(self, other: Self) -> Self {
-        Self {
-            byte_count: self.byte_count - other.byte_count,
-            write_count: self.write_count - other.write_count,
-        }
-    }
+    write_count: usize,
 }
 
 impl WriteLog {
+    #[inline]
     pub fn get_length(&self) -> LogLength {
         LogLength { byte_count: self.encoded_writes.len(), write_count: self.undo_log.len() }
     }
 
     /// Rolls back the writes after `length`.
     pub fn revert_to_length(&mut self, accounts: &mut AccountStore, length: LogLength) {
-        self.encoded_writes.truncate(length.byte_count);
-        for write in self.undo_log.drain(length.write_count..).rev() {
-            accounts.apply_write(write);
-        }
+        self.encoded_writes.truncate_with(length.byte_count, drop);
+        self.undo_log.truncate_with(length.write_count, |write| _ = accounts.apply_write(write));
     }
 
-    /// Moves the first `length` of `source` to the end of this log.
-    pub fn append_prefix(&mut self, source: &mut Self, length: LogLength) {
-        append_prefix(&mut self.encoded_writes, &mut source.encoded_writes, length.byte_count);
-        append_prefix(&mut self.undo_log, &mut source.undo_log, length.write_count);
+    pub fn take_writes(&mut self) -> LoggedWrites {
+        let encoded_writes = self.encoded_writes.take_chunks();
+        LoggedWrites { encoded_writes, undo_log: self.undo_log.take_chunks() }
     }
-}
 
-/// It swaps the buffers, because `target` is usually empty and the prefix is most of `source`.
-fn append_prefix<T>(target: &mut Vec<T>, source: &mut Vec<T>, prefix_length: usize) {
-    let final_length = target.len() + prefix_length;
-    std::mem::swap(target, source);
-    target.splice(..0, source.drain(..));
-    source.extend(target.drain(final_length..));
+    pub fn append_writes(&mut self, writes: LoggedWrites) {
+        self.encoded_writes.append_chunks(writes.encoded_writes);
+        self.undo_log.append_chunks(writes.undo_log);
+    }
+
+    /// Rolls back `writes`, and leaves this log's own.
+    pub fn revert_writes(&mut self, accounts: &mut AccountStore, writes: LoggedWrites) {
+        let length = self.get_length();
+        self.append_writes(writes);
+        self.revert_to_length(accounts, length);
+    }
+
+    /// Maps `byte_count` for later writes. Encodings get a third: they last until their block has
+    /// executed, and the undo log until it is final.
+    pub fn map_spare_chunks(&mut self, byte_count: usize) {
+        self.encoded_writes.map_spare_chunks(byte_count / 3, &u8::MAX);
+        self.undo_log.map_spare_chunks(byte_count / 3 * 2, &Write::RemoveLastAccount);
+    }
 }
 
 /// Empty buffers for later blocks, whose pages are already mapped.
 #[derive(Clone, Default)]
 pub(crate) struct SpareBuffers {
-    encoded_writes: Vec<u8>,
-    undo_logs: Vec<Vec<Write>>,
+    /// A block takes it while it executes.
+    pub log: WriteLog,
     /// Accumulates fees. Each user takes all sums before it returns.
     pub fees: AssetSums,
-}
-
-impl SpareBuffers {
-    pub fn take_log(&mut self) -> WriteLog {
-        let undo_log = self.undo_logs.pop().unwrap_or_default();
-        WriteLog { encoded_writes: std::mem::take(&mut self.encoded_writes), undo_log }
-    }
-
-    pub fn recycle_encoded_writes(&mut self, mut encoded_writes: Vec<u8>) {
-        encoded_writes.clear();
-        self.encoded_writes = encoded_writes;
-    }
-
-    pub fn recycle_undo_log(&mut self, mut undo_log: Vec<Write>) {
-        if self.undo_logs.len() < MAX_SPARE_UNDO_LOG_COUNT {
-            undo_log.clear();
-            self.undo_logs.push(undo_log);
-        }
-    }
 }
 
 impl<'a> WriteSet<'a> {
@@ -123,8 +95,9 @@ impl<'a> WriteSet<'a> {
     }
 
     pub fn apply_write(&mut self, write: Write) {
-        write.serialize(&mut self.log.encoded_writes).expect("writing to a Vec cannot fail");
-        self.log.undo_log.push(self.accounts.apply_write(write));
+        let bytes = encode_value(&write);
+        self.log.encoded_writes.reserve_space(bytes.len()).extend_from_slice(&bytes);
+        self.log.undo_log.reserve_space(1).push(self.accounts.apply_write(write));
     }
 
     /// Returns `None`, changing nothing, if the balance is below `amount`.
@@ -172,10 +145,14 @@ impl<'a> WriteSet<'a> {
     ) -> Option<()> {
         let (old_amount, amount) = self.accounts.update_balance(kind, account, asset, update)?;
         if amount != old_amount {
-            self.log
-                .encoded_writes
+            (self.log.encoded_writes.reserve_space(ENCODED_BALANCE_BYTES))
                 .extend_from_slice(&encode_balance(kind, account, asset, amount));
-            self.log.undo_log.push(Write::Balance { kind, account, asset, amount: old_amount });
+            (self.log.undo_log.reserve_space(1)).push(Write::Balance {
+                kind,
+                account,
+                asset,
+                amount: old_amount,
+            });
         }
         Some(())
     }
@@ -188,7 +165,7 @@ fn encode_balance(
     account: AccountId,
     asset: AssetId,
     amount: Amount,
-) -> [u8; 16] {
+) -> [u8; ENCODED_BALANCE_BYTES] {
     let key = (kind as u64) << 8 | u64::from(account.0) << 16 | u64::from(asset.0) << 48;
     (u128::from(key) | u128::from(amount.0) << 64).to_le_bytes()
 }

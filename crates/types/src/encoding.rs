@@ -75,6 +75,24 @@ pub fn hash_bytes(domain: HashDomain, bytes: &[u8]) -> Digest {
     Digest(*hasher.finalize().as_bytes())
 }
 
+/// Equals `hash_bytes` of the concatenated `parts`.
+pub fn hash_parts<'a>(domain: HashDomain, parts: impl IntoIterator<Item = &'a [u8]>) -> Digest {
+    /// BLAKE3 fills its lanes only within one update that starts at a multiple of its length.
+    const UPDATE_BYTES: usize = 64 * blake3::CHUNK_LEN;
+    let (mut hasher, mut buffer) = (blake3::Hasher::new(), Vec::with_capacity(UPDATE_BYTES));
+    buffer.push(domain as u8);
+    for mut part in parts {
+        while let Some((head, tail)) = part.split_at_checked(UPDATE_BYTES - buffer.len()) {
+            buffer.extend_from_slice(head);
+            hasher.update(&buffer);
+            buffer.clear();
+            part = tail;
+        }
+        buffer.extend_from_slice(part);
+    }
+    Digest(*hasher.update(&buffer).finalize().as_bytes())
+}
+
 pub fn hash_value<T: BorshSerialize + ?Sized>(domain: HashDomain, value: &T) -> Digest {
     hash_bytes(domain, &encode_value(value))
 }

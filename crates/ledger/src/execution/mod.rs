@@ -19,15 +19,17 @@ use bexley_types::{
     AssetId, BatchRun, Block, Digest, HashDomain, MAX_BLOCK_BATCH_BYTES,
     MAX_BLOCK_TRANSACTION_BYTES, MAX_PAYLOADS_PER_BLOCK, MAX_TRANSACTIONS_PER_BLOCK, Payload,
     ReceiptBatch, SettlementBlock, SettlementContent, Timestamp, Transaction, TransactionOutcome,
-    hash_bytes,
+    hash_parts,
 };
 
+pub use self::preexecution::MAX_PREEXECUTED_BATCH_COUNT;
 pub(crate) use self::preexecution::PreexecutedBatches;
 use crate::{
     BlockError, Ledger, SignatureVerifier,
+    chunked_log::ChunkedLog,
     ledger::{Globals, UndoFrame},
     snapshot::legacy,
-    write_set::WriteLog,
+    write_set::{LogLength, WriteLog},
 };
 
 #[derive(Clone, Copy)]
@@ -70,19 +72,18 @@ impl Ledger {
 
     /// Drops the newest speculative block, which must exist, and the pre-executed batches.
     pub fn revert_block(&mut self) {
-        self.truncate_preexecuted_batches(0);
+        self.revert_preexecuted_batches();
         let frame = self.undo_frames.pop_back().expect("there is a speculative block");
         self.globals = frame.parent_globals;
         self.idempotency_keys.revert_block(frame.key_undo_log);
-        for write in frame.undo_log.into_iter().rev() {
-            self.accounts.apply_write(write);
-        }
+        self.spare_buffers.log.undo_log.append_chunks(frame.undo_log);
+        self.spare_buffers.log.revert_to_length(&mut self.accounts, LogLength::default());
     }
 
     /// Makes the oldest speculative block, which must exist, final.
     pub fn finalize_block(&mut self) {
         let frame = self.undo_frames.pop_front().expect("there is a speculative block");
-        self.spare_buffers.recycle_undo_log(frame.undo_log);
+        self.spare_buffers.log.undo_log.recycle_chunks(frame.undo_log);
     }
 
     /// Executes a block whose finality the caller has verified, without signature checks. There
@@ -133,7 +134,7 @@ impl Ledger {
     }
 
     pub(crate) fn revert_speculative_blocks(&mut self) {
-        self.truncate_preexecuted_batches(0);
+        self.revert_preexecuted_batches();
         while !self.undo_frames.is_empty() {
             self.revert_block();
         }
@@ -146,15 +147,14 @@ impl Ledger {
     ) -> Result<BlockResult, BlockError> {
         check_limits(&input)?;
         let parent_globals = self.globals.clone();
-        let mut log = self.spare_buffers.take_log();
+        let mut log = std::mem::take(&mut self.spare_buffers.log);
         let result = self.run_block(input, verifier, &parent_globals, &mut log);
-        self.spare_buffers.recycle_encoded_writes(log.encoded_writes);
-        let key_undo_log = self.idempotency_keys.take_undo_log();
-        self.undo_frames.push_back(UndoFrame {
-            parent_globals,
-            undo_log: log.undo_log,
-            key_undo_log,
-        });
+        // Only an invalid block leaves any.
+        log.encoded_writes.truncate_with(0, drop);
+        let (undo_log, key_undo_log) =
+            (log.undo_log.take_chunks(), self.idempotency_keys.take_undo_log());
+        self.undo_frames.push_back(UndoFrame { parent_globals, undo_log, key_undo_log });
+        self.spare_buffers.log = log;
         result.inspect_err(|_| self.revert_block())
     }
 
@@ -171,7 +171,7 @@ impl Ledger {
         self.idempotency_keys.remove_expired_records(self.globals.clock);
         self.globals.pauses.reopen_markets(self.globals.clock, &mut self.globals.listings);
         self.end_lapsed_period(log);
-        self.revert_stale_batches(&input, parent_globals);
+        self.revert_stale_batches(&input, parent_globals, log);
         let outcomes = self.run_transactions(input.transactions, verifier.as_deref_mut(), log)?;
         self.admit_batches(input.batch_runs, input.batches, verifier)?;
         let (receipt_failures, fill_count) = self.settle_batches(input.batches, log);
@@ -181,7 +181,7 @@ impl Ledger {
         if self.get_book_generation() != parent_globals.epoch_registry.book_generation {
             self.globals.replay_record.reset_fill_sequences();
             // They were checked against the previous generation's fill sequences.
-            self.truncate_preexecuted_batches(0);
+            self.preexecuted.truncate(0, &mut self.accounts, log);
         }
         self.globals.state_digest =
             self.compute_state_digest(&mut log.encoded_writes, parent_globals);
@@ -199,9 +199,13 @@ impl Ledger {
         Ok(BlockResult { content, outcomes, fill_count })
     }
 
-    /// Hashes the account writes in `bytes`, and the block's other changes.
-    fn compute_state_digest(&mut self, bytes: &mut Vec<u8>, parent: &Globals) -> Digest {
-        let write_byte_count = bytes.len() as u64;
+    /// Hashes the block's other changes after `encoded_writes`, which it leaves empty.
+    fn compute_state_digest(
+        &mut self,
+        encoded_writes: &mut ChunkedLog<u8>,
+        parent: &Globals,
+    ) -> Digest {
+        let (write_byte_count, bytes) = (encoded_writes.len() as u64, &mut Vec::new());
         if self.get_protocol_config().hashes_changed_entries {
             self.globals.append_changes(parent, bytes);
         } else {
@@ -213,7 +217,11 @@ impl Ledger {
         }
         // The trailing length separates the writes from what follows them.
         bytes.extend(write_byte_count.to_le_bytes());
-        hash_bytes(HashDomain::StateDigest, bytes)
+        let chunks = encoded_writes.take_chunks();
+        let digest =
+            hash_parts(HashDomain::StateDigest, chunks.iter().chain([&*bytes]).map(Vec::as_slice));
+        encoded_writes.recycle_chunks(chunks);
+        digest
     }
 
     fn advance_clock(&mut self, timestamp: Timestamp) -> Result<(), BlockError> {

@@ -23,23 +23,28 @@ use super::{
 };
 use crate::{
     Ledger, ReplayPosition, ReplayRecord,
-    account_store::Write,
+    account_store::{AccountStore, Write},
     amount_table::BalanceKind::{self, Available, Locked},
     asset_sums::AssetSums,
     ledger::Globals,
-    write_set::{LogLength, WriteLog, WriteSet},
+    write_set::{LogLength, LoggedWrites, WriteLog, WriteSet},
 };
 
 /// Each holds a copy of the pages of the replay record that it changed.
-const MAX_BATCH_COUNT: usize = 64;
+pub const MAX_PREEXECUTED_BATCH_COUNT: usize = 64;
+/// 8 KiB. The accounts of 1,000 transfers set 3% of its bits.
+const FILTER_WORD_COUNT: usize = 1_024;
+/// For the writes of 0.5 s at 300,000 fills a second.
+const MAX_MAPPED_LOG_BYTES: usize = 15 << 20;
+/// A tenth of an account's own memory, so that a small ledger stays small.
+const MAPPED_LOG_BYTES_PER_ACCOUNT: usize = 8;
 
 #[derive(Clone)]
 struct PreexecutedBatch {
     digest: Digest,
     deadline: LedgerTime,
     byte_count: usize,
-    /// Its part of `PreexecutedBatches::log`.
-    log_length: LogLength,
+    writes: LoggedWrites,
     /// Its fees have left the traders' balances, and are not yet in the fee account's.
     totals: SettlementTotals,
     /// The record after this batch.
@@ -50,12 +55,16 @@ struct PreexecutedBatch {
 pub(crate) struct PreexecutedBatches {
     /// Oldest first. They extend the newest block's header chain.
     batches: Vec<PreexecutedBatch>,
-    log: WriteLog,
 }
 
 impl PreexecutedBatches {
-    pub fn get_undo_log(&self) -> &[Write] {
-        &self.log.undo_log
+    pub fn is_empty(&self) -> bool {
+        self.batches.is_empty()
+    }
+
+    /// Oldest first.
+    pub fn iter_undo_writes(&self) -> impl DoubleEndedIterator<Item = &Write> {
+        self.batches.iter().flat_map(|batch| &batch.writes.undo_log).flatten()
     }
 
     /// Adds the fees that no account holds to `fees`.
@@ -63,9 +72,16 @@ impl PreexecutedBatches {
         self.batches.iter().for_each(|batch| fees.add_sums(&batch.totals.fees));
     }
 
-    fn sum_log_lengths(&self, batch_count: usize) -> LogLength {
-        (self.batches[..batch_count].iter())
-            .fold(LogLength::default(), |sum, it| sum + it.log_length)
+    /// Reverts all but the first `batch_count` batches. `log` gets their chunks.
+    pub(super) fn truncate(
+        &mut self,
+        batch_count: usize,
+        accounts: &mut AccountStore,
+        log: &mut WriteLog,
+    ) {
+        for batch in self.batches.drain(batch_count..).rev() {
+            log.revert_writes(accounts, batch.writes);
+        }
     }
 }
 
@@ -78,17 +94,36 @@ struct Accesses {
 }
 
 impl Accesses {
-    /// `writes` are a batch's.
-    fn conflicts_with(&self, writes: &[Write]) -> bool {
-        !(self.amounts.is_empty() && self.accounts.is_empty())
-            && writes.iter().any(|write| {
+    /// Returns the index of the first of `batches` with a conflicting write.
+    fn find_conflict(&self, batches: &[PreexecutedBatch]) -> Option<usize> {
+        if self.amounts.is_empty() && self.accounts.is_empty() {
+            return None;
+        }
+        // A bit for each accessed account spares almost every write its two hash lookups.
+        let mut filter = [0_u64; FILTER_WORD_COUNT];
+        let locate_bit =
+            |AccountId(id)| ((id / u64::BITS) as usize % FILTER_WORD_COUNT, 1 << (id % u64::BITS));
+        let accounts = self.amounts.iter().map(|it| &it.0).chain(&self.accounts).copied();
+        accounts.map(locate_bit).for_each(|(index, mask)| filter[index] |= mask);
+        batches.iter().position(|batch| {
+            batch.writes.undo_log.iter().flatten().any(|write| {
                 let &Write::Balance { kind, account, asset, .. } = write else { return true };
-                self.amounts.contains(&(account, kind, asset)) || self.accounts.contains(&account)
+                let (index, mask) = locate_bit(account);
+                filter[index] & mask != 0
+                    && (self.amounts.contains(&(account, kind, asset))
+                        || self.accounts.contains(&account))
             })
+        })
     }
 }
 
 impl Ledger {
+    /// Maps memory for the speculative writes of a burst, which would otherwise wait for page faults.
+    pub fn map_write_buffers(&mut self) {
+        let byte_count = self.accounts.get_count() as usize * MAPPED_LOG_BYTES_PER_ACCOUNT;
+        self.spare_buffers.log.map_spare_chunks(byte_count.min(MAX_MAPPED_LOG_BYTES));
+    }
+
     /// Returns the end of the header chain, including the pre-executed batches.
     pub fn get_preexecuted_position(&self) -> ReplayPosition {
         self.get_preexecuted_record().get_position()
@@ -102,7 +137,8 @@ impl Ledger {
     fn has_preexecution_capacity(&self, batch: &ReceiptBatch) -> bool {
         let batches = &self.preexecuted.batches;
         let byte_count: usize = batches.iter().map(|batch| batch.byte_count).sum();
-        batches.len() < MAX_BATCH_COUNT && byte_count + batch.count_bytes() <= MAX_BLOCK_BATCH_BYTES
+        batches.len() < MAX_PREEXECUTED_BATCH_COUNT
+            && byte_count + batch.count_bytes() <= MAX_BLOCK_BATCH_BYTES
     }
 
     /// Settles `batch`, which may be forged, if it follows `get_preexecuted_position`. Returns
@@ -116,7 +152,6 @@ impl Ledger {
         {
             return false;
         }
-        let start = self.preexecuted.log.get_length();
         let parameters = self.globals.extended.settings.get_parameters(&self.chain.genesis);
         let families = self.globals.subaccounts.get_families();
         let mut settlement = Settlement::new(
@@ -124,55 +159,51 @@ impl Ledger {
             self.globals.extended.rules.version,
             &mut replay_record,
             (
-                WriteSet::new(&mut self.accounts, &mut self.preexecuted.log),
+                WriteSet::new(&mut self.accounts, &mut self.spare_buffers.log),
                 &mut self.spare_buffers.fees,
             ),
         );
         settlement.settle_batches([(batch, 0)]);
         let Some(totals) = settlement.into_reorderable_totals() else {
-            self.preexecuted.log.revert_to_length(&mut self.accounts, start);
+            self.spare_buffers.log.revert_to_length(&mut self.accounts, LogLength::default());
             return false;
         };
         self.preexecuted.batches.push(PreexecutedBatch {
             digest,
             deadline: header.deadline,
             byte_count: batch.count_bytes(),
-            log_length: self.preexecuted.log.get_length() - start,
+            writes: self.spare_buffers.log.take_writes(),
             totals,
             replay_record,
         });
         true
     }
 
-    /// Reverts all but the first `batch_count` pre-executed batches.
-    pub(crate) fn truncate_preexecuted_batches(&mut self, batch_count: usize) {
-        let length = self.preexecuted.sum_log_lengths(batch_count);
-        self.preexecuted.log.revert_to_length(&mut self.accounts, length);
-        self.preexecuted.batches.truncate(batch_count);
+    pub(crate) fn revert_preexecuted_batches(&mut self) {
+        self.preexecuted.truncate(0, &mut self.accounts, &mut self.spare_buffers.log);
     }
 
     /// Keeps the batches whose results hold in or after the block of `input`. The clock and the
     /// rules are already that block's, and its transactions have not run.
-    pub(super) fn revert_stale_batches(&mut self, input: &BlockInput<'_>, parent: &Globals) {
+    pub(super) fn revert_stale_batches(
+        &mut self,
+        input: &BlockInput<'_>,
+        parent: &Globals,
+        log: &mut WriteLog,
+    ) {
         if self.preexecuted.batches.is_empty() {
             return;
         }
         let accesses = (self.collect_accesses(input.transactions))
             .filter(|_| self.get_rules_version() == parent.extended.rules.version);
-        let Some(accesses) = accesses else { return self.truncate_preexecuted_batches(0) };
-        let mut later_writes = self.preexecuted.get_undo_log();
-        let valid_batches =
-            self.preexecuted.batches.iter().enumerate().take_while(|(index, batch)| {
-                let writes;
-                (writes, later_writes) = later_writes.split_at(batch.log_length.write_count);
-                input
-                    .batches
-                    .get(*index)
-                    .is_none_or(|included| included.get_digest() == batch.digest)
-                    && self.globals.clock <= batch.deadline
-                    && !accesses.conflicts_with(writes)
-            });
-        self.truncate_preexecuted_batches(valid_batches.count());
+        let batches = &self.preexecuted.batches;
+        let conflict_index = accesses.map_or(Some(0), |accesses| accesses.find_conflict(batches));
+        let valid_batches = batches.iter().enumerate().take_while(|(index, batch)| {
+            input.batches.get(*index).is_none_or(|included| included.get_digest() == batch.digest)
+                && self.globals.clock <= batch.deadline
+                && conflict_index != Some(*index)
+        });
+        self.preexecuted.truncate(valid_batches.count(), &mut self.accounts, log);
     }
 
     /// Returns `None` if `transactions` may change anything else that a receipt depends on.
@@ -240,11 +271,10 @@ impl Ledger {
         let batch_count = max_batch_count.min(self.preexecuted.batches.len());
         let mut fill_count = 0;
         if batch_count > 0 {
-            let length = self.preexecuted.sum_log_lengths(batch_count);
-            log.append_prefix(&mut self.preexecuted.log, length);
             let last_record = &self.preexecuted.batches[batch_count - 1].replay_record;
             self.globals.replay_record.copy_receipt_sequences(last_record);
             for batch in Vec::from_iter(self.preexecuted.batches.drain(..batch_count)) {
+                log.append_writes(batch.writes);
                 self.spare_buffers.fees.add_sums(&batch.totals.fees);
                 fill_count += batch.totals.fill_count;
                 for (account, safeguard) in batch.totals.safeguards {
