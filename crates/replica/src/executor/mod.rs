@@ -100,7 +100,6 @@ struct Queues<M: StateMachine> {
     publications: VecDeque<Publication<M>>,
     /// Present after a speculative command. Until this time, `requests` have no jobs.
     held_until: Option<MonotonicTime>,
-    awaits_background_task: bool,
     /// The number of changes of the priority. A job from before the last change runs no item.
     priority_generation: u64,
 }
@@ -186,9 +185,8 @@ impl<M: StateMachine> Shared<M> {
             is_background = matches!(request, Some(Request::BackgroundTask(_)));
             request.and_then(|request| worker.run_request(request))
         };
-        let mut queues = lock_mutex(&self.queues);
-        queues.publications.extend(publication);
-        !is_background || std::mem::take(&mut queues.awaits_background_task)
+        lock_mutex(&self.queues).publications.extend(publication);
+        !is_background
     }
 
     fn run_all_commands(&self) {
@@ -218,8 +216,7 @@ impl<M: StateMachine> Executor<M> {
         create_completion: fn(bool) -> Completion,
     ) -> Self {
         let view = machine.create_view();
-        let (commands, requests, publications, held_until, awaits_background_task) =
-            Default::default();
+        let (commands, requests, publications, held_until) = Default::default();
         let shared = Arc::new(Shared {
             worker: Mutex::new(Worker { machine, is_halted: false }),
             queues: Mutex::new(Queues {
@@ -227,7 +224,6 @@ impl<M: StateMachine> Executor<M> {
                 requests,
                 publications,
                 held_until,
-                awaits_background_task,
                 priority_generation: 0,
             }),
         });
@@ -339,7 +335,6 @@ impl<M: StateMachine> Executor<M> {
         context: &mut Context<'_>,
         task: impl FnOnce(&mut M) -> M::Outcome + Send + 'static,
     ) {
-        lock_mutex(&self.shared.queues).awaits_background_task = false;
         self.submit_request(context, Request::BackgroundTask(Box::new(task)));
     }
 
@@ -358,11 +353,6 @@ impl<M: StateMachine> Executor<M> {
                 request => queues.requests.push_back(request),
             }
         }
-    }
-
-    /// Makes the last background task wake the replica's thread, unless it has just ended.
-    pub fn await_background_task(&self) {
-        lock_mutex(&self.shared.queues).awaits_background_task = true;
     }
 
     fn submit_request(&self, context: &mut Context<'_>, request: Request<M>) {

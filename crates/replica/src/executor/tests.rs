@@ -167,17 +167,12 @@ fn an_overdue_read_reverts_the_speculation() {
 }
 
 #[test]
-fn only_a_background_task_that_is_not_awaited_wakes_nobody() {
+fn only_a_background_task_wakes_nobody() {
     let (mut fixture, executor) = (Fixture::new(), create_executor());
-    for (is_awaited, expected) in [(true, [true, true]), (false, [true, false])] {
-        executor.submit_background_task(&mut fixture.create_context(), |counter| counter.0);
-        executor.submit_commands(&mut fixture.create_context(), [Command::Run(SPECULATION)]);
-        if is_awaited {
-            executor.await_background_task();
-        }
-        let results = fixture.run_jobs().into_iter().map(|it| crate::JobResult(Box::new(it)));
-        assert_eq!(Vec::from_iter(results.map(|result| result.is_awaited())), expected);
-    }
+    executor.submit_background_task(&mut fixture.create_context(), |counter| counter.0);
+    executor.submit_commands(&mut fixture.create_context(), [Command::Run(SPECULATION)]);
+    let results = fixture.run_jobs().into_iter().map(|it| crate::JobResult(Box::new(it)));
+    assert_eq!(Vec::from_iter(results.map(|result| result.is_awaited())), [true, false]);
 }
 
 #[test]

@@ -26,7 +26,7 @@ use super::{
         LedgerMachine, LedgerOutcome, SettlementView,
     },
     omissions::{MAX_OMISSION_US, MAX_RETAINED_BACKLOG_US, ReviewedBlock},
-    preexecutor::Preexecutor,
+    preexecutor::{AttemptResult, Preexecutor},
     queries::ListingsDigestCache,
     stale_reports::StaleReportPolicy,
     unstored_checkpoints::UnstoredCheckpoints,
@@ -265,13 +265,10 @@ impl SettlementApplication {
     pub fn preexecute_batches(&mut self, context: &mut Context<'_>) {
         let view = self.executor.get_view();
         let position = view.preexecuted_position;
-        if let Some(batch) =
+        while let Some(batch) =
             self.preexecutor.select_batch(context.now, &self.batches, &view.tip, position)
         {
             self.executor.submit_background_task(context, move |it| it.preexecute_batch(&batch));
-        }
-        if self.preexecutor.is_blocked(&self.batches) {
-            self.executor.await_background_task();
         }
     }
 
@@ -439,8 +436,9 @@ impl Application for SettlementApplication {
                 self.observe_finalized_state(context, book_start);
             }
             LedgerOutcome::AccountsDiscarded | LedgerOutcome::BundleVerified => {}
-            LedgerOutcome::Preexecuted { is_kept } => {
-                self.preexecutor.finish_attempt();
+            LedgerOutcome::Preexecuted(result) => {
+                self.preexecutor.finish_attempt(result);
+                let is_kept = result == AttemptResult::Kept;
                 context.increment_counter("batches_preexecuted_total", is_kept.into());
             }
             LedgerOutcome::TransactionsChecked(checked) => {

@@ -15,6 +15,7 @@ use bexley_types::{
 };
 
 use super::{
+    preexecutor::AttemptResult,
     reported_transactions::{CheckedReport, ReportSource, ReportedTransactions},
     stale_reports::StaleReportPolicy,
     transaction_pool::{Admission, ForwardingScope, Responses, Submission, TransactionPool},
@@ -71,9 +72,7 @@ pub(crate) enum LedgerOutcome {
     },
     AccountsDiscarded,
     BundleVerified,
-    Preexecuted {
-        is_kept: bool,
-    },
+    Preexecuted(AttemptResult),
     TransactionsChecked(CheckedTransactions),
     TransactionsAdded(CheckedTransactions),
     OverdueTransactionsListed(Vec<Transaction>),
@@ -168,8 +167,7 @@ impl LedgerMachine {
             feeds_order_log,
             key_store: (!feeds_order_log).then(|| store.clone()),
         };
-        machine.move_owner_keys();
-        let outcome = machine.describe_installation();
+        let outcome = machine.finish_installation();
         (machine, outcome)
     }
 
@@ -184,7 +182,14 @@ impl LedgerMachine {
     }
 
     pub fn preexecute_batch(&mut self, batch: &ReceiptBatch) -> LedgerOutcome {
-        LedgerOutcome::Preexecuted { is_kept: self.ledger.preexecute_batch(batch) }
+        let last_digest = self.ledger.get_preexecuted_position().last_header_digest;
+        LedgerOutcome::Preexecuted(if batch.get_header().parent_digest != last_digest {
+            AttemptResult::Skipped
+        } else if self.ledger.preexecute_batch(batch) {
+            AttemptResult::Kept
+        } else {
+            AttemptResult::Reverted
+        })
     }
 
     /// Only fills the verifier's cache, so an invalid signature is the proposal's concern.
@@ -268,7 +273,12 @@ impl LedgerMachine {
         ))
     }
 
-    fn describe_installation(&self) -> LedgerOutcome {
+    fn finish_installation(&mut self) -> LedgerOutcome {
+        self.move_owner_keys();
+        // A matcher's heap has mapped headroom, and it executes only final blocks.
+        if !self.feeds_order_log {
+            self.ledger.map_write_buffers();
+        }
         let keys = self.feeds_order_log.then(|| self.ledger.create_key_directory());
         LedgerOutcome::Installed { book_start: self.find_book_start(), keys }
     }
@@ -489,8 +499,7 @@ impl StateMachine for LedgerMachine {
         (self.ledger, self.finalized_block) = (ledger, Block::from_header(header));
         self.speculative.clear();
         self.unstored_checkpoints.clear();
-        self.move_owner_keys();
-        self.describe_installation()
+        self.finish_installation()
     }
 
     fn capture_snapshot(&self) -> CapturedState {

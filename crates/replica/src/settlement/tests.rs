@@ -1,19 +1,19 @@
 use bexley_ledger::{
-    Ledger, SignatureVerifier,
+    BlockInput, Ledger, SignatureVerifier,
     fixtures::{TestChain, TestConfig, assemble_batch, create_unlock_receipt},
 };
 use bexley_types::{
-    AccountId, AssetId, BatchHeader, Digest, Ed25519PublicKey, ErrorCode, GovernanceKeys,
-    GovernanceOperation, GovernanceProposal, LedgerTime, Market, MonotonicTime, OwnerCommand,
-    OwnerOperation, PauseCommand, Payload, ReceiptBatch, RulesVersion, SECOND_US, Transaction,
-    TransactionError,
+    AccountId, AssetId, BatchHeader, BatchRun, Digest, Ed25519PublicKey, ErrorCode, GovernanceKeys,
+    GovernanceOperation, GovernanceProposal, LedgerTime, MAX_BLOCK_BATCH_BYTES, Market,
+    MonotonicTime, OwnerCommand, OwnerOperation, PauseCommand, Payload, ReceiptBatch, RulesVersion,
+    SECOND_US, Transaction, TransactionError,
     client_protocol::{CallError, Response},
 };
 
 use super::{
     BatchSource, Submission, Submitter,
     batch_pool::BatchPool,
-    preexecutor::Preexecutor,
+    preexecutor::{AttemptResult, Preexecutor},
     transaction_pool::{Admission, Forwarding, ForwardingScope, TransactionPool},
 };
 use crate::{
@@ -120,6 +120,20 @@ impl Pools {
             certificate,
             false,
         );
+    }
+
+    /// Executes a speculative block with `batches`.
+    fn execute_batches(&mut self, batches: &[ReceiptBatch]) {
+        let genesis = &self.fixture.genesis;
+        let run = BatchRun {
+            epoch: Default::default(),
+            batch_count: batches.len() as u32,
+            matcher_set_digest: genesis.header.matchers.compute_digest(),
+            certificate: genesis.matchers.certify_batch(&batches[batches.len() - 1]),
+        };
+        let timestamp = self.ledger.get_timestamp();
+        let input = BlockInput { timestamp, transactions: &[], batch_runs: &[run], batches };
+        self.ledger.execute_block(input, &mut self.verifier).unwrap();
     }
 
     /// Returns the number of certificate checks, and the run that a leader then proposes.
@@ -476,8 +490,50 @@ fn select_batch(
     elapsed_seconds: u64,
 ) -> Option<ReceiptBatch> {
     let (now, tip) = (START.add_us(elapsed_seconds * SECOND_US), pools.ledger.create_head());
-    preexecutor.finish_attempt();
-    preexecutor.select_batch(now, &pools.batches, &tip, tip.get_replay_position())
+    let batch = preexecutor.select_batch(now, &pools.batches, &tip, tip.get_replay_position());
+    batch.inspect(|_| preexecutor.finish_attempt(AttemptResult::Reverted))
+}
+
+/// Returns the sequences that `preexecutor` queues, while the executor finishes none.
+fn queue_attempts(pools: &Pools, preexecutor: &mut Preexecutor) -> Vec<u64> {
+    let (tip, position) = (pools.ledger.create_head(), pools.ledger.get_preexecuted_position());
+    std::iter::from_fn(|| preexecutor.select_batch(START, &pools.batches, &tip, position))
+        .map(|batch| batch.get_header().batch_sequence)
+        .collect()
+}
+
+/// Adds a chain of batches with `receipt_count` receipts each to the pool.
+fn add_batch_chain(pools: &mut Pools, batch_count: usize, receipt_count: u64) -> Vec<ReceiptBatch> {
+    let create_child = |parent: &_| Some(pools.create_batch(Some(parent), receipt_count));
+    let first = pools.create_batch(None, receipt_count);
+    let chain: Vec<_> =
+        std::iter::successors(Some(first), create_child).take(batch_count).collect();
+    chain.iter().for_each(|batch| pools.add_batch(1, batch, batch));
+    chain
+}
+
+#[test]
+fn a_backlog_is_preexecuted_one_block_ahead_without_waiting_for_results() {
+    let (mut pools, preexecutor) = (Pools::new(), &mut Preexecutor::new());
+    let chain = add_batch_chain(&mut pools, 12, 12_000);
+    let block_length = MAX_BLOCK_BATCH_BYTES / chain[0].count_bytes();
+    assert!((2..chain.len() - 1).contains(&block_length), "{block_length}");
+    assert_eq!(queue_attempts(&pools, preexecutor), Vec::from_iter(0..block_length as u64));
+    pools.execute_batches(&chain[..2]);
+    assert_eq!(queue_attempts(&pools, preexecutor), [0, 1].map(|it| block_length as u64 + it));
+}
+
+#[test]
+fn the_batches_behind_a_reverted_attempt_get_another_once_a_block_has_passed_it() {
+    let (mut pools, preexecutor) = (Pools::new(), &mut Preexecutor::new());
+    let chain = add_batch_chain(&mut pools, 3, 1);
+    assert_eq!(queue_attempts(&pools, preexecutor), [0, 1, 2]);
+    for result in [AttemptResult::Reverted, AttemptResult::Skipped, AttemptResult::Skipped] {
+        preexecutor.finish_attempt(result);
+    }
+    assert!(queue_attempts(&pools, preexecutor).is_empty());
+    pools.execute_batches(&chain[..1]);
+    assert_eq!(queue_attempts(&pools, preexecutor), [1, 2]);
 }
 
 #[test]
