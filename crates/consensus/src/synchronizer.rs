@@ -43,7 +43,8 @@ impl Synchronizer {
         self.regional_request_at = (simplex.find_notarization_deadline())
             .map(|time| time.max(self.next_regional_request_at));
         let view = simplex.get_view();
-        let is_lagging = context.peers.find_peer_ahead(view).is_some();
+        let is_lagging =
+            context.peers.find_peer_ahead(view).is_some() || simplex.lacks_finalization();
         let is_stalled = simplex.count_failures() >= STALLED_VIEW_COUNT;
         if !is_lagging
             && !is_stalled

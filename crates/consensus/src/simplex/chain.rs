@@ -7,8 +7,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bexley_types::{
-    BlockHeader, BlockReference, Digest, MAX_CONSENSUS_DATA_BYTES, MAX_PAYLOADS_PER_BLOCK, View,
-    Vote, VoteCertificate,
+    BlockHeader, BlockHeight, BlockReference, Digest, MAX_CONSENSUS_DATA_BYTES,
+    MAX_PAYLOADS_PER_BLOCK, View, Vote, VoteCertificate,
 };
 
 use crate::{MAX_CERTIFICATES_PER_MESSAGE, SyncRequest};
@@ -20,6 +20,8 @@ pub(crate) struct Chain {
     committed_view: View,
     /// May exceed the view of `finalization` after a start.
     finalized_view: View,
+    /// Of the block of `finalized_view`, or of the epoch's anchor.
+    finalized_height: BlockHeight,
     finalization: Option<VoteCertificate>,
     /// A notarization or a finalization.
     tip_certificate: Option<VoteCertificate>,
@@ -40,8 +42,8 @@ pub(crate) fn get_block_reference(header: &BlockHeader) -> BlockReference {
 }
 
 impl Chain {
-    pub fn new(lookahead: u64) -> Self {
-        Self { lookahead, ..Self::default() }
+    pub fn new(lookahead: u64, committed_height: BlockHeight) -> Self {
+        Self { lookahead, finalized_height: committed_height, ..Self::default() }
     }
 
     /// Returns the lowest view whose nullification covers a view above `view`.
@@ -81,6 +83,11 @@ impl Chain {
         self.finalized_view
     }
 
+    /// Returns the number of blocks up to the tip that are not known to be final.
+    pub fn get_finality_lag(&self) -> u64 {
+        self.get_tip().map_or(0, |tip| tip.height.0.saturating_sub(self.finalized_height.0))
+    }
+
     /// Returns the number of views that are finalized and not yet committed.
     pub fn get_commit_lag(&self) -> u64 {
         self.finalized_view.0 - self.committed_view.0
@@ -113,6 +120,7 @@ impl Chain {
     pub fn record_committed(&mut self, header: BlockHeader) {
         self.committed_view = self.committed_view.max(header.view);
         self.finalized_view = self.finalized_view.max(header.view);
+        self.finalized_height = self.finalized_height.max(header.height);
         self.insert_header(get_block_reference(&header), header);
     }
 
@@ -140,8 +148,9 @@ impl Chain {
         let (vote, view) = (certificate.vote, certificate.vote.get_view());
         assert!(self.needs_certificate(&vote), "the chain does not need a certificate of {vote:?}");
         self.unpersisted_votes.insert(vote);
-        if let Vote::Finalize(_) = vote {
+        if let Vote::Finalize(block) = vote {
             self.finalized_view = self.finalized_view.max(view);
+            self.finalized_height = self.finalized_height.max(block.height);
             self.finalization = Some(certificate.clone());
         }
         if let Vote::Nullify(_) = vote {

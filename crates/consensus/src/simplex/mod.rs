@@ -7,6 +7,7 @@
 
 mod chain;
 mod contested_views;
+mod finality_lag;
 mod leaders;
 mod pipeline;
 mod proposals;
@@ -114,7 +115,7 @@ impl Simplex {
             (VIEW_WINDOW_BUDGET / context.get_member_count()).clamp(4, 64) + 2 * lookahead as usize;
         let mut simplex = Self {
             voter: Voter::new(context, &records),
-            chain: Chain::new(lookahead),
+            chain: Chain::new(lookahead, context.config.committed.height),
             proposals: ProposalStore::new(view_window),
             topology: context.topology.clone(),
             term: Term::default(),
@@ -503,7 +504,8 @@ impl Simplex {
     pub fn get_proposal_deadline(&self, context: &Context) -> MonotonicTime {
         let is_due = self.get_next_leader() == context.get_own_index()
             && !self.pipeline.has_requested_block
-            && self.can_propose();
+            && self.can_propose()
+            && self.is_proposal_within_lag();
         if is_due { self.next_proposal_at } else { MonotonicTime::MAX }
     }
 
@@ -549,7 +551,7 @@ impl Simplex {
         let consensus_data = self.topology.leader_schedule.create_consensus_data(
             *term,
             is_last_block,
-            self.matcher_region,
+            self.matcher_region.filter(|_| !self.must_release_region()),
             is_absent,
             is_slow,
         );
@@ -704,6 +706,9 @@ impl Simplex {
             || self.retains_wrong_region(context, block.get_header())
         {
             self.pipeline.review = Review::Refused(block.get_reference());
+            return;
+        }
+        if !self.is_vote_within_lag(block.get_header()) {
             return;
         }
         self.pipeline.review = Review::Verifying(block.get_reference());

@@ -3,6 +3,7 @@
 mod byzantine;
 mod checker;
 mod failover;
+mod finality_lag;
 mod harness;
 mod liveness;
 mod model;
