@@ -52,7 +52,7 @@ impl LatencyReport {
     }
 
     fn add_sample(&mut self, stage: Stage, start_us: u64, end_us: u64) {
-        self.samples_us.entry(stage).or_default().push(end_us - start_us);
+        self.samples_us.entry(stage).or_default().push(end_us.saturating_sub(start_us));
     }
 }
 

@@ -18,6 +18,7 @@ mod voter;
 
 use std::{
     collections::{BTreeSet, VecDeque},
+    ops::Range,
     sync::Arc,
 };
 
@@ -101,6 +102,10 @@ pub(crate) struct Simplex {
     /// See `contested_views.rs`.
     contested_views: BTreeSet<View>,
     timeouts: Timeouts,
+    /// The last view that timed out, and the views that its nullify vote covers.
+    timed_out_views: Range<View>,
+    /// No view times out earlier. See `postpone_timeout`.
+    min_timeout_at: MonotonicTime,
     /// The last two views that ended with their notarization, and when. The newest is last.
     notarization_times: [(View, MonotonicTime); 2],
     next_proposal_at: MonotonicTime,
@@ -128,6 +133,8 @@ impl Simplex {
             view_state: ViewState::new(context.now, 0),
             contested_views: BTreeSet::new(),
             timeouts: Timeouts::new(&context.config),
+            timed_out_views: View(0)..View(0),
+            min_timeout_at: context.now,
             notarization_times: Default::default(),
             next_proposal_at: context.now,
             events: VecDeque::new(),
@@ -254,10 +261,8 @@ impl Simplex {
     pub fn get_deadline(&self, context: &Context) -> MonotonicTime {
         match self.voter.has_unsigned_vote() {
             true => MonotonicTime(0),
-            false => self
-                .view_state
-                .timeout_at
-                .min(self.view_state.leader_check_at)
+            false => (self.view_state.timeout_at.min(self.view_state.leader_check_at))
+                .max(self.get_min_timeout_time())
                 .min(self.get_proposal_deadline(context)),
         }
     }
@@ -273,6 +278,12 @@ impl Simplex {
     pub fn accept_certificate(&mut self, context: &mut Context, certificate: VoteCertificate) {
         let (previous_view, previous_tip) = (self.get_view(), self.chain.get_tip());
         let ends_current_view = certificate.vote.get_view() == previous_view;
+        if let Vote::Notarize(block) = certificate.vote
+            && self.timed_out_views.contains(&block.view)
+            && let Some(stored) = self.proposals.find_proposal(&block.digest)
+        {
+            self.timeouts.record_late_notarization(context.now.get_us_since(stored.received_at));
+        }
         if ends_current_view {
             self.adapt_timeouts(context, &certificate.vote);
         } else if self.topology.regions.is_wide_area() {
@@ -453,7 +464,22 @@ impl Simplex {
         self.view_state.is_shortened = true;
     }
 
+    /// This node's vote has left `delay_us` after its cause. The other members' disks, links and cores may be
+    /// as slow, so they get as long again, and at most a view timeout.
+    fn postpone_timeout(&mut self, context: &Context, delay_us: u64) {
+        let time = context.now.add_us(delay_us.min(self.timeouts.get_view_timeout_us()));
+        self.min_timeout_at = self.min_timeout_at.max(time);
+    }
+
+    /// A nullify vote could not leave before the earlier votes are durable.
+    fn get_min_timeout_time(&self) -> MonotonicTime {
+        if self.voter.has_unsynced_vote() { MonotonicTime::MAX } else { self.min_timeout_at }
+    }
+
     pub fn poll_view_timer(&mut self, context: &Context) {
+        if context.now < self.get_min_timeout_time() {
+            return;
+        }
         if context.now >= self.view_state.leader_check_at {
             self.view_state.leader_check_at = MonotonicTime::MAX;
             let voted_view = context.peers.get_voted_view(self.get_leader());
@@ -467,6 +493,8 @@ impl Simplex {
         if context.now >= self.view_state.timeout_at {
             self.view_state.timeout_at = MonotonicTime::MAX;
             self.view_state.has_timed_out = true;
+            let view = self.get_view();
+            self.timed_out_views = view..View(view.next().0 + self.topology.lookahead);
             self.abandon_view();
         }
     }
@@ -832,7 +860,13 @@ impl Simplex {
             let signature = context.config.node_signer.sign_message(&message);
             self.events.push_back(Event::ProposalReleased(Proposal { block, signature }));
         }
-        while let Some(signed) = self.voter.take_durable_vote() {
+        while let Some((signed, cast_at)) = self.voter.take_durable_vote() {
+            let proposal = match signed.vote {
+                Vote::Notarize(block) => self.proposals.find_proposal(&block.digest),
+                Vote::Nullify(_) | Vote::Finalize(_) => None,
+            };
+            let started_at = proposal.map_or(cast_at, |stored| stored.received_at);
+            self.postpone_timeout(context, context.now.get_us_since(started_at));
             self.events.push_back(Event::VoteReleased(signed));
         }
     }

@@ -8,13 +8,14 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use bexley_types::{Block, BlockReference, Tier, View, Vote};
+use bexley_types::{Block, BlockReference, MonotonicTime, Tier, View, Vote};
 
 use super::{MemberState, VoteKind, VotingRules, compute_proposal_limit};
 use crate::{Output, SignedVote, VoteRecord, VoteSignature, context::Context, create_vote_message};
 
 struct PendingVote {
     vote: Vote,
+    cast_at: MonotonicTime,
     /// The number of records that must be durable first.
     record_count: u64,
     /// Made while the log syncs.
@@ -157,6 +158,7 @@ impl Voter {
         let (record_count, is_withheld) = (self.persisted_count, self.is_unverified(&vote));
         self.pending_votes.push_back(PendingVote {
             vote,
+            cast_at: context.now,
             record_count,
             signature: None,
             proposal,
@@ -173,6 +175,10 @@ impl Voter {
         self.synced_count = self.synced_count.max(record_count);
         let durable = self.pending_votes.iter().filter(|it| it.record_count <= record_count);
         self.durable_view = durable.map(|it| it.vote.get_view()).fold(self.durable_view, View::max);
+    }
+
+    pub fn has_unsynced_vote(&self) -> bool {
+        self.pending_votes.iter().any(|pending| pending.record_count > self.synced_count)
     }
 
     pub fn has_unsigned_vote(&self) -> bool {
@@ -201,13 +207,13 @@ impl Voter {
         pending.proposal.take_if(|block| block.get_header().view <= max_view)
     }
 
-    /// Returns the oldest pending vote that is not withheld, if it is signed and durable.
-    pub fn take_durable_vote(&mut self) -> Option<SignedVote> {
+    /// Returns the oldest pending vote that is not withheld, if it is signed and durable, and when it was cast.
+    pub fn take_durable_vote(&mut self) -> Option<(SignedVote, MonotonicTime)> {
         let index = self.pending_votes.iter().position(|pending| !pending.is_withheld)?;
-        let PendingVote { vote, record_count, signature, .. } = self.pending_votes[index];
+        let PendingVote { vote, cast_at, record_count, signature, .. } = self.pending_votes[index];
         let signature = signature.filter(|_| record_count <= self.synced_count)?;
         self.pending_votes.remove(index);
-        Some(SignedVote { vote, signature })
+        Some((SignedVote { vote, signature }, cast_at))
     }
 
     pub fn apply_answers(
