@@ -18,7 +18,6 @@ mod voter;
 
 use std::{
     collections::{BTreeSet, VecDeque},
-    ops::Range,
     sync::Arc,
 };
 
@@ -102,8 +101,6 @@ pub(crate) struct Simplex {
     /// See `contested_views.rs`.
     contested_views: BTreeSet<View>,
     timeouts: Timeouts,
-    /// The last view that timed out, and the views that its nullify vote covers.
-    timed_out_views: Range<View>,
     /// No view times out earlier. See `postpone_timeout`.
     min_timeout_at: MonotonicTime,
     /// The last two views that ended with their notarization, and when. The newest is last.
@@ -133,7 +130,6 @@ impl Simplex {
             view_state: ViewState::new(context.now, 0),
             contested_views: BTreeSet::new(),
             timeouts: Timeouts::new(&context.config),
-            timed_out_views: View(0)..View(0),
             min_timeout_at: context.now,
             notarization_times: Default::default(),
             next_proposal_at: context.now,
@@ -278,12 +274,6 @@ impl Simplex {
     pub fn accept_certificate(&mut self, context: &mut Context, certificate: VoteCertificate) {
         let (previous_view, previous_tip) = (self.get_view(), self.chain.get_tip());
         let ends_current_view = certificate.vote.get_view() == previous_view;
-        if let Vote::Notarize(block) = certificate.vote
-            && self.timed_out_views.contains(&block.view)
-            && let Some(stored) = self.proposals.find_proposal(&block.digest)
-        {
-            self.timeouts.record_late_notarization(context.now.get_us_since(stored.received_at));
-        }
         if ends_current_view {
             self.adapt_timeouts(context, &certificate.vote);
         } else if self.topology.regions.is_wide_area() {
@@ -493,8 +483,6 @@ impl Simplex {
         if context.now >= self.view_state.timeout_at {
             self.view_state.timeout_at = MonotonicTime::MAX;
             self.view_state.has_timed_out = true;
-            let view = self.get_view();
-            self.timed_out_views = view..View(view.next().0 + self.topology.lookahead);
             self.abandon_view();
         }
     }
@@ -836,6 +824,7 @@ impl Simplex {
         }
         let proposal = block.filter(|block| block.get_header().proposer == context.get_own_index());
         self.persist_vote(context, vote, proposal);
+        self.voter.mark_new_vote();
     }
 
     fn persist_vote(&mut self, context: &mut Context, vote: Vote, proposal: Option<Block>) {

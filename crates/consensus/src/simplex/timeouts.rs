@@ -20,8 +20,6 @@ const MAX_WIDENING_DELAY_US: u64 = SECOND_US;
 /// An absent leader says little about timeouts, but a Byzantine root can make one look absent.
 const ABSENT_LEADERS_PER_LEVEL: u32 = 4;
 const MAX_BACKOFF_LEVEL: u32 = 12;
-/// The most levels that a late notarization adds. It may have waited for the end of an outage.
-const MAX_LATE_LEVEL_COUNT: u32 = 4;
 /// No estimate exceeds twice the slowest of this many newest samples.
 const RECENT_SAMPLE_COUNT: usize = 3;
 /// Before any sample: 1,000 members that share a machine take about half a second per round.
@@ -71,8 +69,6 @@ pub(crate) struct Timeouts {
     unconfirmed_round_us: Option<u64>,
     /// Since the last round.
     absent_leader_count: u32,
-    /// In the current term.
-    has_late_notarization: bool,
 }
 
 impl Timeouts {
@@ -98,12 +94,11 @@ impl Timeouts {
             backoff_level: 0,
             unconfirmed_round_us: None,
             absent_leader_count: 0,
-            has_late_notarization: false,
         }
     }
 
     pub fn record_term_start(&mut self) {
-        (self.samples_before_term_us, self.has_late_notarization) = (self.samples_us, false);
+        self.samples_before_term_us = self.samples_us;
         self.max_sample_us = (self.get_base_timeout_us() / 2).min(MAX_TIMEOUT_US / 4);
     }
 
@@ -160,19 +155,6 @@ impl Timeouts {
         self.samples_us = self.samples_before_term_us;
         self.update_round_estimates();
         self.backoff_level = (self.backoff_level + 1).min(MAX_BACKOFF_LEVEL);
-    }
-
-    /// A block was notarized `round_us` after its proposal, although this node had timed out. Its nullify
-    /// vote withholds finalize votes, so the timeout must outlast such a round. A leader can delay a
-    /// notarization until the nullification forms, so only the first one of a term counts.
-    pub fn record_late_notarization(&mut self, round_us: u64) {
-        if std::mem::replace(&mut self.has_late_notarization, true) {
-            return;
-        }
-        let max_level = (self.backoff_level + MAX_LATE_LEVEL_COUNT).min(MAX_BACKOFF_LEVEL);
-        while self.backoff_level < max_level && self.get_view_timeout_us() < 2 * round_us {
-            self.backoff_level += 1;
-        }
     }
 
     pub fn record_absent_leader(&mut self) {

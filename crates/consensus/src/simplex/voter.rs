@@ -35,6 +35,8 @@ pub(super) struct Voter {
     pending_votes: VecDeque<PendingVote>,
     persisted_count: u64,
     synced_count: u64,
+    /// The records up to this process's last new vote.
+    new_vote_record_count: u64,
     /// Of the last vote whose sync this instance has seen, or 0.
     durable_view: View,
     /// Notarize votes that are persisted up to this view are withheld, or 0. A crash can keep a view's mark and lose
@@ -55,6 +57,7 @@ impl Voter {
             pending_votes: VecDeque::new(),
             persisted_count: 0,
             synced_count: 0,
+            new_vote_record_count: 0,
             durable_view: View(0),
             unverified_view: View(0),
         };
@@ -166,6 +169,11 @@ impl Voter {
         });
     }
 
+    /// Follows the `persist_vote` of a vote that is not from an earlier process.
+    pub fn mark_new_vote(&mut self) {
+        self.new_vote_record_count = self.persisted_count;
+    }
+
     pub fn record_sync(&mut self, record_count: u64) {
         let persisted_count = self.persisted_count;
         assert!(
@@ -177,8 +185,9 @@ impl Voter {
         self.durable_view = durable.map(|it| it.vote.get_view()).fold(self.durable_view, View::max);
     }
 
+    /// Returns whether a vote that this process has cast waits for the disk.
     pub fn has_unsynced_vote(&self) -> bool {
-        self.pending_votes.iter().any(|pending| pending.record_count > self.synced_count)
+        self.synced_count < self.new_vote_record_count
     }
 
     pub fn has_unsigned_vote(&self) -> bool {
