@@ -46,7 +46,7 @@ impl Simplex {
             let (state, timeout_us) = (&mut self.view_state, self.timeouts.get_view_timeout_us());
             let limit = stored
                 .received_at
-                .add_us(timeout_us / 2)
+                .add_us(self.timeouts.get_min_vote_timeout_us().max(timeout_us / 2))
                 .max(state.entered_at.add_us(timeout_us / 4));
             state.timeout_at = state.timeout_at.min(limit);
             state.max_timeout_at = state.timeout_at;

@@ -31,7 +31,7 @@ use self::{
     chain::get_block_reference,
     leaders::Term,
     pipeline::{Pipeline, Review},
-    timeouts::Pace,
+    timeouts::{MAX_TIMEOUTS_PER_ROUND, Pace},
     view_state::ViewState,
     voter::Voter,
 };
@@ -50,9 +50,6 @@ use crate::{
 /// Divided by the member count, this is the distance from the current view within which votes
 /// and proposals are kept: 64 views for 12 members, and 4 for 1,000. Twice the lookahead adds to it.
 const VIEW_WINDOW_BUDGET: usize = 1_024;
-
-/// A leader that keeps repeating its proposal gets at most this many view timeouts for its votes.
-const MAX_TIMEOUTS_PER_ROUND: u64 = 3;
 
 /// After near leaders have lost the lead by nullified views, this node marks their region's members as
 /// absent for so long.
@@ -274,6 +271,7 @@ impl Simplex {
     pub fn accept_certificate(&mut self, context: &mut Context, certificate: VoteCertificate) {
         let (previous_view, previous_tip) = (self.get_view(), self.chain.get_tip());
         let ends_current_view = certificate.vote.get_view() == previous_view;
+        self.measure_last_round(context, &certificate.vote);
         if ends_current_view {
             self.adapt_timeouts(context, &certificate.vote);
         } else if self.topology.regions.is_wide_area() {
@@ -317,6 +315,22 @@ impl Simplex {
         }
         self.voter.record_certificate(&certificate.vote);
         self.chain.insert_certificate(certificate);
+    }
+
+    /// A nullify round counts too, because no notarization forms while the timeout is too short.
+    fn measure_last_round(&mut self, context: &Context, vote: &Vote) {
+        let started_at = match vote {
+            Vote::Notarize(block) => {
+                self.proposals.find_proposal(&block.digest).map(|stored| stored.received_at)
+            }
+            Vote::Nullify(view) => {
+                self.view_state.timed_out_at.filter(|_| *view == self.get_view())
+            }
+            Vote::Finalize(_) => None,
+        };
+        if let Some(started_at) = started_at {
+            self.timeouts.record_last_round(context.now.get_us_since(started_at));
+        }
     }
 
     /// `vote` is that of the certificate that ends the current view.
@@ -420,7 +434,8 @@ impl Simplex {
     fn start_vote_timer(&mut self, context: &Context) {
         if !self.view_state.has_timed_out {
             let timeout_us = self.timeouts.get_view_timeout_us();
-            self.view_state.timeout_at = context.now.add_us(timeout_us);
+            self.view_state.timeout_at =
+                context.now.add_us(timeout_us.max(self.timeouts.get_min_vote_timeout_us()));
             self.view_state.max_timeout_at =
                 context.now.add_us(MAX_TIMEOUTS_PER_ROUND * timeout_us);
             self.view_state.is_shortened = false;
@@ -483,6 +498,7 @@ impl Simplex {
         if context.now >= self.view_state.timeout_at {
             self.view_state.timeout_at = MonotonicTime::MAX;
             self.view_state.has_timed_out = true;
+            self.view_state.timed_out_at = Some(context.now);
             self.abandon_view();
         }
     }

@@ -14,6 +14,8 @@ use bexley_types::{BlockHeader, MILLISECOND_US, SECOND_US};
 
 use crate::ConsensusConfig;
 
+/// A leader that keeps repeating its proposal gets at most this many view timeouts for its votes.
+pub(super) const MAX_TIMEOUTS_PER_ROUND: u64 = 3;
 const SAMPLE_COUNT: usize = 8;
 const MAX_TIMEOUT_US: u64 = 30 * SECOND_US;
 const MAX_WIDENING_DELAY_US: u64 = SECOND_US;
@@ -69,6 +71,8 @@ pub(crate) struct Timeouts {
     unconfirmed_round_us: Option<u64>,
     /// Since the last round.
     absent_leader_count: u32,
+    /// Of any kind of vote, and without a limit.
+    last_round_us: u64,
 }
 
 impl Timeouts {
@@ -94,6 +98,7 @@ impl Timeouts {
             backoff_level: 0,
             unconfirmed_round_us: None,
             absent_leader_count: 0,
+            last_round_us: 0,
         }
     }
 
@@ -155,6 +160,16 @@ impl Timeouts {
         self.samples_us = self.samples_before_term_us;
         self.update_round_estimates();
         self.backoff_level = (self.backoff_level + 1).min(MAX_BACKOFF_LEVEL);
+    }
+
+    pub fn record_last_round(&mut self, round_us: u64) {
+        self.last_round_us = round_us;
+    }
+
+    /// The least wait for the notarization of a proposal. It follows a sudden slowdown at once, and gives
+    /// a Byzantine leader no more time than its repeats would.
+    pub fn get_min_vote_timeout_us(&self) -> u64 {
+        (self.last_round_us * 3 / 2).min(MAX_TIMEOUTS_PER_ROUND * self.get_view_timeout_us())
     }
 
     pub fn record_absent_leader(&mut self) {

@@ -14,6 +14,7 @@ pub(crate) struct ViewState {
     /// The latest time to which repeats of the proposal may move `timeout_at`.
     pub max_timeout_at: MonotonicTime,
     pub has_timed_out: bool,
+    pub timed_out_at: Option<MonotonicTime>,
     /// The expiry of a shortened timer does not show that timeouts are too short.
     pub is_shortened: bool,
     /// Set by a timeout, an invalid proposal or a disconnected leader.
@@ -30,6 +31,7 @@ impl ViewState {
             has_absent_leader: false,
             max_timeout_at: MonotonicTime(0),
             has_timed_out: false,
+            timed_out_at: None,
             is_shortened: false,
             is_abandoned: false,
         }
