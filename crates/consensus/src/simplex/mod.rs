@@ -395,14 +395,6 @@ impl Simplex {
         } else if self.topology.lookahead > 0 {
             self.deduct_notarization_delay(context);
         }
-        // After a slow round, the leader receives its notarization and syncs its vote late too.
-        let min_timeout_us = self.timeouts.get_min_vote_timeout_us();
-        if self.get_pace() != Pace::Immediate
-            && min_timeout_us > self.timeouts.get_view_timeout_us()
-        {
-            let timeout_at = &mut self.view_state.timeout_at;
-            *timeout_at = context.now.add_us(min_timeout_us).max(*timeout_at);
-        }
         if let Some(region) = self.term.find_failed_region() {
             self.suspension = Some((region, context.now.add_us(NEAR_SUSPENSION_US)));
         }
