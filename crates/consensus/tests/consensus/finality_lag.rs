@@ -1,7 +1,7 @@
 //! Blocks that are notarized and do not become final.
 
-use bexley_consensus::Message;
-use bexley_types::{MILLISECOND_US, SECOND_US, Tier, Vote};
+use bexley_consensus::{Broadcast, Message};
+use bexley_types::{MILLISECOND_US, SECOND_US, Tier, Vote, VoteCertificate};
 
 use crate::{harness::Cluster, near_leaders::create_wide_area_cluster};
 
@@ -35,16 +35,13 @@ fn a_chain_without_finalize_votes_stops_growing_and_resumes() {
         println!("max_depth is {max_depth}");
         assert!((16..40).contains(&max_depth), "max_depth is {max_depth}");
         cluster.filter = Box::new(|_, _, _| true);
-        let healed_at_us = cluster.now_us;
         cluster.wait_for_blocks(100);
-        println!("100 blocks take {} us", cluster.now_us - healed_at_us);
     }
 }
 
-/// The leader and the finalizing root are both near, so the near members alone decide whether a
-/// finalization forms.
+/// The leader and the finalizing root are both near, so no finalization forms without the near members.
 #[test]
-fn near_leaders_that_withhold_finalizations_lose_the_lead() {
+fn near_leaders_that_form_no_finalization_lose_the_lead() {
     let mut cluster = create_wide_area_cluster(36, 0);
     let (topology, height) = (cluster.topology.clone(), cluster.get_height());
     cluster.filter = Box::new(move |_, recipient, message| {
@@ -56,5 +53,34 @@ fn near_leaders_that_withhold_finalizations_lose_the_lead() {
     cluster.wait_for_blocks(1);
     let gap_ms = cluster.find_longest_gap_us(height) / MILLISECOND_US;
     println!("max_depth is {max_depth}, gap {gap_ms} ms");
-    assert!(max_depth < 40 && gap_ms < 10_000);
+    assert!(max_depth < 40 && gap_ms < 4_000);
+}
+
+/// The near leaders hold each finalization, so only the voters' limit stops them.
+#[test]
+fn near_leaders_that_withhold_finalizations_lose_the_lead() {
+    let mut cluster = create_wide_area_cluster(36, 0);
+    let topology = cluster.topology.clone();
+    let is_near = move |member| topology.regions.is_near_matchers(member);
+    let observer = cluster.nodes.iter().position(|node| !is_near(node.member)).unwrap();
+    cluster.filter = Box::new(move |sender, recipient, message| {
+        let is_finalization = |it: &VoteCertificate| matches!(it.vote, Vote::Finalize(_));
+        match message {
+            _ if !is_near(sender) || is_near(recipient) => {}
+            Message::Broadcast { content: Broadcast::Certificate(certificate), .. } => {
+                return !is_finalization(certificate);
+            }
+            Message::SyncResponse { certificates, .. } => {
+                certificates.retain(|it| !is_finalization(it));
+            }
+            _ => {}
+        }
+        true
+    });
+    let measure_lag = |_| {
+        cluster.run_for_us(50 * MILLISECOND_US);
+        cluster.get_height() - cluster.nodes[observer].disk.committed_height
+    };
+    let max_lag = (0..400).map(measure_lag).max().unwrap();
+    assert!((16..45).contains(&max_lag), "max_lag is {max_lag}");
 }

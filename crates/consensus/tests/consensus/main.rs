@@ -17,4 +17,5 @@ mod recovery;
 mod regional_roots;
 mod restart;
 mod single_node;
+mod slowdowns;
 mod topology;
