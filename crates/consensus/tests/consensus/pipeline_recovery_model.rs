@@ -9,6 +9,9 @@
 //! certificates than can exist: any that covers no view beyond the votes of two honest members. The
 //! other members notarize all that they can when they enter a view, which covers as many views as a
 //! nullify vote, and only adds certificates.
+//!
+//! At the production lookahead, that has billions of states. `Peers::Minimal` removes the other members'
+//! steps, and keeps every case that is worst for member 0.
 
 use bexley_consensus::{MemberState, VoteKind, VotingRules, WIDE_AREA_LOOKAHEAD};
 use bexley_types::View;
@@ -43,6 +46,19 @@ enum Fault {
     /// Rule 11. Members 1 and 2 are the survivors, and nullify their current view before they answer. A conflict is then allowed only between a nullify
     /// vote and a lost finalize vote, in a view that both survivors' nullify votes cover.
     OperatorRestart,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Peers {
+    /// Members 1 and 2 take their own steps.
+    Independent,
+    /// Member 0 may learn any certificate. One other honest member signed it, by symmetry member 1, which is
+    /// then in the lowest view that allows that vote. A peer that is further ahead only raises the floor,
+    /// except in an operator's restart, where the peers answer with member 0's view if that is higher.
+    ///
+    /// A rollback follows the remembered vote at once, because later votes are lost too and only advance
+    /// member 1. Between the backup and that vote, member 0 only notarizes, as in the other faults.
+    Minimal,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -86,6 +102,7 @@ enum Action {
 
 struct RecoveryModel {
     lookahead: u64,
+    peers: Peers,
     fault: Fault,
     restart_counts: [u8; HONEST_COUNT],
     bug: Option<PlantedBug>,
@@ -131,6 +148,25 @@ impl RecoveryModel {
         }
         if !self.has_bug(PlantedBug::VoteBeforeSync) {
             member.disk.record_vote(kind, view);
+        }
+    }
+
+    /// Enters `view`, and notarizes all that it can.
+    fn enter_view(&self, member: &mut Member, view: View) {
+        member.rules.record_certificate(View(view.0 - 1));
+        for view in self.iter_views() {
+            if member.rules.can_sign(VoteKind::Notarize, view) {
+                self.sign_vote(member, VoteKind::Notarize, view);
+            }
+        }
+    }
+
+    /// Moves `member` to the lowest view in which its votes cover `certified_view`.
+    fn advance_signer(&self, member: &mut Member, certified_view: View) {
+        for view in self.iter_views() {
+            if member.covered_view < certified_view && view >= member.rules.get_view() {
+                self.enter_view(member, view);
+            }
         }
     }
 
@@ -237,8 +273,18 @@ impl Model for RecoveryModel {
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Self::Action>) {
-        let last_view = state.get_certifiable_view().next();
-        for (index, member) in state.members.iter().enumerate() {
+        let (last_view, member_count) = match self.peers {
+            Peers::Independent => (state.get_certifiable_view().next(), HONEST_COUNT),
+            Peers::Minimal => (self.get_last_view(), 1),
+        };
+        let is_minimal_rollback = self.peers == Peers::Minimal && self.fault == Fault::Rollback;
+        if is_minimal_rollback
+            && state.remembered_vote.is_some()
+            && state.members[0].remaining_restart_count > 0
+        {
+            return actions.extend(self.list_restarts(state, 0).into_iter().map(|it| (0, it)));
+        }
+        for (index, member) in state.members.iter().enumerate().take(member_count) {
             let Member { rules, answers, remaining_restart_count, .. } = member;
             let mut own = Vec::new();
             for view in self.iter_views().filter(|it| (rules.get_view()..=last_view).contains(it)) {
@@ -252,7 +298,9 @@ impl Model for RecoveryModel {
             for (kind, view) in self.iter_allowed_votes(rules) {
                 if index == 0 && *remaining_restart_count > 0 {
                     // Notarize votes cover as many views as any others, and forbid the fewest.
-                    let is_modeled = kind == VoteKind::Notarize || self.fault == Fault::Rollback;
+                    let is_modeled = kind == VoteKind::Notarize
+                        || self.fault == Fault::Rollback
+                            && !(is_minimal_rollback && state.backup.is_some());
                     own.extend(is_modeled.then_some(Action::Sign {
                         kind,
                         view,
@@ -290,19 +338,21 @@ impl Model for RecoveryModel {
                 state.remembered_vote =
                     state.remembered_vote.or(is_remembered.then_some((kind, view)));
             }
-            Action::EnterView(view) => {
-                member.rules.record_certificate(View(view.0 - 1));
-                for view in self.iter_views() {
-                    if member.rules.can_sign(VoteKind::Notarize, view) {
-                        self.sign_vote(member, VoteKind::Notarize, view);
-                    }
+            Action::EnterView(view) => self.enter_view(member, view),
+            Action::LearnCertificate(view) => {
+                member.rules.record_certificate(view);
+                if self.peers == Peers::Minimal && member.remaining_restart_count > 0 {
+                    self.advance_signer(&mut state.members[1], view);
                 }
             }
-            Action::LearnCertificate(view) => member.rules.record_certificate(view),
             Action::Restart { loses_disk } => self.restart_member(&mut state, index, loses_disk),
             Action::TakeBackup => state.backup = Some(member.disk.clone()),
             Action::ReceiveAnswer { sender } => {
-                member.answers[sender] = Some(self.create_answer(&previous.members[sender]));
+                let mut peer = previous.members[sender].clone();
+                if self.peers == Peers::Minimal && self.fault == Fault::OperatorRestart {
+                    peer.rules.record_certificate(member.rules.get_state().certified_view);
+                }
+                member.answers[sender] = Some(self.create_answer(&peer));
             }
             Action::DetectStall => {}
         }
@@ -330,9 +380,9 @@ impl Model for RecoveryModel {
     }
 }
 
-fn check_models(lookahead: u64, cases: &[(Fault, [u8; HONEST_COUNT])]) {
+fn check_models(lookahead: u64, peers: Peers, cases: &[(Fault, [u8; HONEST_COUNT])]) {
     for &(fault, restart_counts) in cases {
-        let model = RecoveryModel { lookahead, fault, restart_counts, bug: None };
+        let model = RecoveryModel { lookahead, peers, fault, restart_counts, bug: None };
         let checker = model.checker().threads(4).spawn_dfs().join();
         let state_count = checker.unique_state_count();
         println!("lookahead {lookahead}, {fault:?}, {restart_counts:?}: {state_count} states");
@@ -348,25 +398,41 @@ const SINGLE_FAULTS: [(Fault, [u8; HONEST_COUNT]); 3] = [
 
 #[test]
 fn no_restart_causes_conflicting_pipelined_votes() {
-    check_models(1, &SINGLE_FAULTS);
+    check_models(1, Peers::Independent, &SINGLE_FAULTS);
 }
 
 #[test]
 #[ignore = "it takes minutes"]
 fn neither_two_restarts_nor_a_longer_lookahead_cause_conflicting_votes() {
-    check_models(1, &[(Fault::DiskLoss, [2, 0, 0]), (Fault::DiskLoss, [1, 1, 0])]);
-    check_models(2, &SINGLE_FAULTS);
+    check_models(
+        1,
+        Peers::Independent,
+        &[(Fault::DiskLoss, [2, 0, 0]), (Fault::DiskLoss, [1, 1, 0])],
+    );
+    check_models(2, Peers::Independent, &SINGLE_FAULTS);
+}
+
+#[test]
+fn no_restart_causes_conflicting_votes_with_the_production_lookahead() {
+    check_models(WIDE_AREA_LOOKAHEAD, Peers::Minimal, &SINGLE_FAULTS);
+    check_models(WIDE_AREA_LOOKAHEAD, Peers::Minimal, &[(Fault::DiskLoss, [2, 0, 0])]);
 }
 
 #[test]
 #[ignore = "it takes minutes"]
-fn no_restart_causes_conflicting_votes_with_the_production_lookahead() {
+fn independent_peers_cause_no_conflicting_votes_with_the_production_lookahead() {
     let [disk_loss, _, operator_restart] = SINGLE_FAULTS;
-    check_models(WIDE_AREA_LOOKAHEAD, &[disk_loss, operator_restart]);
+    check_models(WIDE_AREA_LOOKAHEAD, Peers::Independent, &[disk_loss, operator_restart]);
 }
 
-fn find_planted_bug(bug: PlantedBug, fault: Fault, restart_counts: [u8; HONEST_COUNT]) {
-    let model = RecoveryModel { lookahead: 1, fault, restart_counts, bug: Some(bug) };
+fn find_planted_bug(
+    bug: PlantedBug,
+    peers: Peers,
+    fault: Fault,
+    restart_counts: [u8; HONEST_COUNT],
+) {
+    let lookahead = if peers == Peers::Minimal { WIDE_AREA_LOOKAHEAD } else { 1 };
+    let model = RecoveryModel { lookahead, peers, fault, restart_counts, bug: Some(bug) };
     let checker = model.checker().threads(4).spawn_dfs().join();
     println!("{bug:?}: {} states", checker.unique_state_count());
     checker.assert_any_discovery(NO_CONFLICT);
@@ -381,7 +447,8 @@ fn pipeline_recovery_model_finds_each_planted_bug() {
         (PlantedBug::AnyHigherVoteShowsGap, Fault::Rollback),
         (PlantedBug::RestartBeforeNullify, Fault::OperatorRestart),
     ] {
-        find_planted_bug(bug, fault, [1, 0, 0]);
+        find_planted_bug(bug, Peers::Independent, fault, [1, 0, 0]);
+        find_planted_bug(bug, Peers::Minimal, fault, [1, 0, 0]);
     }
 }
 
@@ -389,6 +456,6 @@ fn pipeline_recovery_model_finds_each_planted_bug() {
 #[ignore = "it takes minutes"]
 fn pipeline_recovery_model_finds_each_planted_bug_that_needs_two_restarts() {
     for bug in [PlantedBug::RecoveringNodeClaimsToVote, PlantedBug::CertificateIsNotLogged] {
-        find_planted_bug(bug, Fault::DiskLoss, [1, 1, 0]);
+        find_planted_bug(bug, Peers::Independent, Fault::DiskLoss, [1, 1, 0]);
     }
 }
