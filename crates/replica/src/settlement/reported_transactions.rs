@@ -65,8 +65,13 @@ fn iter_answered(block: &Block) -> impl Iterator<Item = Digest> {
     answered.map(|it| it.transaction.compute_digest())
 }
 
-fn has_succeeded_in(block: &Block, transaction: &Transaction) -> bool {
-    block.get_transactions().iter().any(|it| it.outcome.is_ok() && it.transaction == *transaction)
+/// Returns whether `transaction` has succeeded, if it is in one of `blocks`.
+fn find_success<'a>(
+    blocks: impl Iterator<Item = &'a Block>,
+    transaction: &Transaction,
+) -> Option<bool> {
+    let executed = blocks.flat_map(Block::get_transactions);
+    executed.filter(|it| it.transaction == *transaction).map(|it| it.outcome.is_ok()).max()
 }
 
 /// Returns the first `max_count` of `transactions`, as far as they fit in `max_bytes`.
@@ -131,8 +136,10 @@ impl ReportedTransactions {
                     break;
                 }
                 entries.push(Entry { transaction, digest, reported_at: now });
-            } else if speculative.clone().any(|block| has_succeeded_in(block, &transaction)) {
-                // Its signature is verified. If the block is reverted, voters that lacked it expect it.
+            } else if let Some(has_succeeded) = find_success(speculative.clone(), &transaction)
+                && (has_succeeded || verifier.verify_transaction(ledger, &transaction).is_ok())
+            {
+                // A failure can use its nonce too. If the block is reverted, voters that lacked it expect it.
                 entries.push(Entry { transaction, digest, reported_at: now });
             }
         }
@@ -209,6 +216,7 @@ mod tests {
     use bexley_ledger::fixtures::TestChain;
     use bexley_types::{
         AccountId, Amount, AssetId, Deposit, ErrorCode, ExecutedTransaction, GovernanceOperation,
+        OwnerCommand, OwnerOperation,
     };
 
     use super::*;
@@ -276,6 +284,28 @@ mod tests {
         reported.insert_report(now, state, speculative.iter(), source, vec![deposit.clone()]);
         assert_eq!(reported.find_oldest(&chain.ledger, speculative.iter()), None);
         assert_eq!(reported.prepend_to(&reverted_ledger, [].iter(), Vec::new()), [deposit]);
+    }
+
+    #[test]
+    fn a_report_that_arrives_after_its_speculative_failure_outlasts_the_reversion() {
+        let mut chain = TestChain::from_genesis(Fixture::new().genesis);
+        let operation = OwnerOperation::Transfer {
+            recipient: AccountId(0),
+            asset: AssetId(0),
+            amount: Amount(u64::MAX / 2),
+        };
+        let transfer = chain.genesis.sign_command(OwnerCommand::new(AccountId(1), 0, operation));
+        let reverted_ledger = chain.ledger.clone();
+        let block = chain.commit_block(1, std::slice::from_ref(&transfer), &[]).unwrap().block;
+        assert!(block.get_transactions()[0].outcome.is_err());
+        let genesis = &chain.genesis;
+        let mut verifier = SignatureVerifier::new(genesis.crypto.clone(), genesis.chain_id);
+        let (mut reported, sender) = (ReportedTransactions::default(), NodeKey::ZERO);
+        let (state, source) =
+            ((&chain.ledger, &mut verifier), ReportSource { sender, origin: sender });
+        let report = vec![transfer.clone()];
+        reported.insert_report(MonotonicTime(0), state, [block].iter(), source, report);
+        assert_eq!(reported.prepend_to(&reverted_ledger, [].iter(), Vec::new()), [transfer]);
     }
 
     #[test]
