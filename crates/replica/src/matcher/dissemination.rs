@@ -3,7 +3,7 @@
 //! One matcher per batch sends it to the leader and to one validator in each grid row, which relays
 //! it to its row. A second matcher sends it to the leader and its successor, and to the rows if the
 //! first is late. Whichever sends it to the rows notifies the other with its certificate. A leader
-//! pulls a batch that still does not reach it. All matchers together resend a backlog.
+//! pulls a batch that still does not reach it, and asks a third matcher to send one that misses the rows. All matchers together resend a backlog.
 //!
 //! Across regions, new batches, resends and the answers to pulls all keep to one `DeliveryWindow`.
 
@@ -28,7 +28,7 @@ use super::{
 };
 use crate::{
     BatchDelivery, MAX_PULLED_BATCH_COUNT, MatcherMessage, PeerMessage, budget::Budget,
-    context::Context,
+    context::Context, validator::parse_relay_request,
 };
 
 /// The second matcher's wait for the first. The leader may already have proposed its copy, and no
@@ -43,6 +43,8 @@ const MAX_RESEND_WINDOW_BYTES: usize = 2 << 20;
 const RESEND_WINDOW_GROWTH_FACTOR: usize = 8;
 /// For each validator. Together the matchers can supply a leader with every batch of the peak load.
 const PULLED_BYTES_PER_SECOND: u64 = 512 << 10;
+/// What a leader can have sent to the rows again, by all matchers together.
+const REQUESTED_RELAY_BYTES_PER_SECOND: u64 = 1 << 20;
 
 pub(super) struct Disseminator {
     routes: BatchRoutes,
@@ -55,6 +57,9 @@ pub(super) struct Disseminator {
     earliest_resend_at: MonotonicTime,
     resend: Option<Resend>,
     pulled_bytes: Budget<NodeKey>,
+    /// The sequences that the leader has asked this node to send to the rows.
+    relay_requests: BTreeSet<u64>,
+    requested_relay_bytes: Budget<()>,
     /// By matcher: the last batch that it claims to have sent to the rows.
     notified_sequences: BTreeMap<NodeKey, u64>,
     /// Oldest first.
@@ -99,6 +104,8 @@ impl Disseminator {
             earliest_resend_at: MonotonicTime(0),
             resend: None,
             pulled_bytes: Budget::new(PULLED_BYTES_PER_SECOND),
+            relay_requests: BTreeSet::new(),
+            requested_relay_bytes: Budget::new(REQUESTED_RELAY_BYTES_PER_SECOND),
             notified_sequences: BTreeMap::new(),
             hedges: VecDeque::new(),
             queue: BTreeMap::new(),
@@ -161,12 +168,34 @@ impl Disseminator {
                 self.charge_window(context.now, &certified);
             }
         }
+        self.answer_relay_requests(context, epochs, certifier);
         let Some(epoch) = epochs.values().rfind(|epoch| epoch.signer.is_some()) else { return };
         if let Some(sequence) = released_sequence {
             let request = MatcherMessage::GetBatches { batch_sequences: vec![sequence] };
             context.send_message(epoch.committee.iter_node_keys(), &PeerMessage::Matcher(request));
         }
         self.send_due_probe(context, &epoch.committee);
+    }
+
+    /// Sends no batch that waits for the window, and charges the others to it.
+    fn answer_relay_requests(
+        &mut self,
+        context: &mut Context<'_>,
+        epochs: &EpochCommittees,
+        certifier: &Certifier,
+    ) {
+        while let Some(sequence) = self.relay_requests.pop_first() {
+            if sequence < self.get_released_end()
+                && self.requested_relay_bytes.has_allowance(context.now, &())
+                && let Some(certified) = certifier.find_certified(sequence)
+                && let Some(epoch) = epochs.get(&certified.batch.get_header().epoch)
+            {
+                let cost = certified.batch.count_bytes() * epoch.committee.get_members().len();
+                self.requested_relay_bytes.charge_sender(context.now, (), cost);
+                self.send_to_rows(context, &epoch.committee, &certified, sequence);
+                self.charge_window(context.now, &certified);
+            }
+        }
     }
 
     /// Another matcher's window has admitted the batches up to `last_sequence`. All follow the first
@@ -321,6 +350,10 @@ impl Disseminator {
         validator: NodeKey,
         sequences: &[u64],
     ) {
+        if let Some(sequence) = parse_relay_request(sequences) {
+            let is_leader = self.routes.list_leaders().contains(&validator);
+            return self.relay_requests.extend(is_leader.then_some(sequence));
+        }
         // The voters would have to pull a batch that only the leader has.
         let released_end = self.get_released_end();
         let find_released = |sequence: &u64| {

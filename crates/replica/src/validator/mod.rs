@@ -3,6 +3,7 @@
 mod bundle_exchange;
 mod membership;
 mod omission_reports;
+mod relay_monitor;
 mod retired_keys;
 mod submission_queue;
 mod submissions;
@@ -20,12 +21,14 @@ use self::{
     bundle_exchange::BundleExchange,
     membership::Membership,
     omission_reports::OmissionReporter,
+    relay_monitor::RelayMonitor,
     retired_keys::KeyEraser,
     submission_queue::SubmissionQueue,
     submissions::{INVALID_SUBMISSIONS_PER_SECOND, TOTAL_INVALID_SUBMISSIONS_PER_SECOND},
 };
 pub(crate) use self::{
-    submissions::SubmissionChecked, transaction_signatures::VerifiedTransactions,
+    relay_monitor::parse_relay_request, submissions::SubmissionChecked,
+    transaction_signatures::VerifiedTransactions,
 };
 use crate::{
     BatchDelivery, Caller, ChainMessage, ChainRecord, JobPriority, PeerMessage, Readiness,
@@ -60,6 +63,7 @@ pub(crate) struct Validator {
     current_matchers: Vec<NodeKey>,
     order_log_archives: Vec<NodeKey>,
     puller: BatchPuller,
+    relay_monitor: RelayMonitor,
     bundle_exchange: BundleExchange,
     omission_reporter: OmissionReporter,
     relayed_bytes: Budget<NodeKey>,
@@ -95,6 +99,7 @@ impl Validator {
             matchers: BTreeSet::new(),
             last_set_keys: Vec::new(),
             puller: BatchPuller::default(),
+            relay_monitor: RelayMonitor::default(),
             bundle_exchange: BundleExchange::new(),
             omission_reporter: OmissionReporter::new(),
             relayed_bytes: Budget::new(RELAYED_BYTES_PER_SECOND),
@@ -236,6 +241,11 @@ impl Validator {
         let sequence = batch.get_header().batch_sequence;
         tracing::trace!(delivery.should_relay, duration_us, "batch {sequence}");
         let source = BatchSource { is_indirect: !self.matchers.contains(&sender), sender, origin };
+        if self.chain.is_leader() && self.matchers.contains(&origin) {
+            let route = (origin, source.is_indirect || delivery.should_relay);
+            let next_sequence = self.ledger.get_next_batch_sequence();
+            self.relay_monitor.record_copy(context.now, next_sequence, route, batch);
+        }
         self.add_batch(context, source, delivery.certified, false);
     }
 
@@ -438,6 +448,10 @@ impl RoleLogic for Validator {
             let is_distant = self.chain.is_wide_area()
                 && head.find_matcher_region().is_some_and(|region| Some(region) != own_region);
             self.puller.poll(context, missing_sequences, (&self.last_set_keys, is_distant));
+            let next_sequence = self.ledger.get_next_batch_sequence();
+            self.relay_monitor.poll(context, next_sequence, &self.last_set_keys);
+        } else {
+            self.relay_monitor.clear();
         }
         if self.chain.is_wide_area() {
             self.omission_reporter.poll(context, &self.ledger);

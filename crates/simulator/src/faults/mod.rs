@@ -131,6 +131,8 @@ pub(crate) struct Conditions {
     /// in a million that are lost between regions.
     pub packet_loss_ppm: Option<u64>,
     pub receipts_held_until_us: u64,
+    /// Its batches reach the leader, but no relay.
+    pub withholding_matcher: Option<NodeId>,
     /// The validators in the matchers' region receive no message for which it returns `true`.
     pub near_validator_filter: Option<fn(&PeerMessage) -> bool>,
     /// Added to their `JobPriority::Execution` jobs, as on saturated cores.
@@ -447,8 +449,10 @@ impl Simulation {
                 held.extend(recipients.iter().filter(|_| !encoded_blocks.is_empty()));
                 return !recipients.iter().any(|recipient| held.contains(recipient));
             }
-            PeerMessage::ReceiptBatch(_) => {
-                return self.get_now_us() >= self.conditions.receipts_held_until_us;
+            PeerMessage::ReceiptBatch(delivery) => {
+                let is_withheld =
+                    delivery.should_relay && self.conditions.withholding_matcher == Some(sender);
+                return !is_withheld && self.get_now_us() >= self.conditions.receipts_held_until_us;
             }
             PeerMessage::Matcher(MatcherMessage::CaughtUp { .. }) => 0,
             PeerMessage::Matcher(MatcherMessage::ReadyForSeal { .. }) => 1,

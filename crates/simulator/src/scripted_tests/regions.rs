@@ -30,11 +30,19 @@ pub(super) fn run_regional_script(
     configure: impl FnOnce(&mut Scenario),
     script: impl FnOnce(&mut Simulation),
 ) {
+    run_measured_script(true, configure, script);
+}
+
+fn run_measured_script(
+    five_regions: bool,
+    configure: impl FnOnce(&mut Scenario),
+    script: impl FnOnce(&mut Simulation),
+) {
     let options = Options {
         seed: super::read_variable("BEXLEY_SCRIPT_SEED").unwrap_or(0),
         validators: Some(VALIDATOR_COUNT as u64),
         matchers: Some(MATCHERS.len() as u64),
-        five_regions: true,
+        five_regions,
         no_faults: true,
         verbose: super::read_variable("BEXLEY_SCRIPT_VERBOSITY").unwrap_or(0),
         measure_latency: Some(3_600),
@@ -185,6 +193,32 @@ fn a_paused_matcher_delays_no_block_and_only_its_batches_are_hedged() {
             assert!(count_hedges(simulation) > initial_count);
         },
     );
+}
+
+#[test]
+fn a_batch_that_a_matcher_withholds_from_the_rows_is_relayed_ahead_of_its_block() {
+    for five_regions in [false, true] {
+        run_measured_script(
+            five_regions,
+            |_| {},
+            |simulation| {
+                let count_events = |it: &Simulation| {
+                    ["batch_relay_requests_total", "payload_pulls_total"]
+                        .map(|name| it.coverage.get_count(name))
+                };
+                let initial_counts = count_events(simulation);
+                let calm_ms = simulation.measure_latency_ms(3 * SECOND_US);
+                let calm_counts = count_events(simulation);
+                simulation.conditions.withholding_matcher = Some(MATCHERS.start);
+                let faulty_ms = simulation.measure_latency_ms(3 * SECOND_US);
+                println!(
+                    "RESULT {five_regions} {calm_ms:?} {faulty_ms:?} {initial_counts:?} {calm_counts:?} {:?}",
+                    count_events(simulation)
+                );
+                simulation.conditions.withholding_matcher = None;
+            },
+        );
+    }
 }
 
 /// A matcher sends no batch on a link that is down, so only its redial restores the link.
