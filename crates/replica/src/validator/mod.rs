@@ -241,7 +241,7 @@ impl Validator {
         let sequence = batch.get_header().batch_sequence;
         tracing::trace!(delivery.should_relay, duration_us, "batch {sequence}");
         let source = BatchSource { is_indirect: !self.matchers.contains(&sender), sender, origin };
-        if self.chain.is_leader() && self.matchers.contains(&origin) {
+        if self.matchers.contains(&origin) {
             let route = (origin, source.is_indirect || delivery.should_relay);
             let next_sequence = self.ledger.get_next_batch_sequence();
             self.relay_monitor.record_copy(context.now, next_sequence, route, batch);
@@ -448,10 +448,11 @@ impl RoleLogic for Validator {
             let is_distant = self.chain.is_wide_area()
                 && head.find_matcher_region().is_some_and(|region| Some(region) != own_region);
             self.puller.poll(context, missing_sequences, (&self.last_set_keys, is_distant));
-            let next_sequence = self.ledger.get_next_batch_sequence();
-            self.relay_monitor.poll(context, next_sequence, &self.last_set_keys);
-        } else {
-            self.relay_monitor.clear();
+        }
+        self.relay_monitor.discard_resolved(self.ledger.get_next_batch_sequence());
+        // A leader's last proposal may hold a batch whose request falls due after its term.
+        if self.chain.is_leader() || self.ledger.is_recent_leader(context) {
+            self.relay_monitor.request_relays(context, &self.last_set_keys);
         }
         if self.chain.is_wide_area() {
             self.omission_reporter.poll(context, &self.ledger);

@@ -73,7 +73,7 @@ pub(super) struct RelayMonitor {
 }
 
 impl RelayMonitor {
-    /// `batch` came from the matcher `origin`, either through a relay or as the leader's own copy.
+    /// `batch` came from the matcher `origin`, through a relay or directly. Any validator may lead next.
     pub fn record_copy(
         &mut self,
         now: MonotonicTime,
@@ -101,14 +101,15 @@ impl RelayMonitor {
         }
     }
 
-    pub fn clear(&mut self) {
-        self.batches.clear();
+    pub fn discard_resolved(&mut self, next_sequence: u64) {
+        while let Some(entry) = self.batches.first_entry().filter(|it| *it.key() < next_sequence) {
+            entry.remove();
+        }
     }
 
     /// A batch counts as missing only once a later or a different one has been relayed. If all are late, the relays are
     /// slow, and a repetition would make them slower.
-    pub fn poll(&mut self, context: &mut Context<'_>, next_sequence: u64, matchers: &[NodeKey]) {
-        self.batches = self.batches.split_off(&next_sequence);
+    pub fn request_relays(&mut self, context: &mut Context<'_>, matchers: &[NodeKey]) {
         let newest_relayed = self.batches.iter().rfind(|(_, copies)| !copies.relayed.is_empty());
         let Some((&end_sequence, _)) = newest_relayed else { return };
         for (&batch_sequence, copies) in self.batches.range_mut(..=end_sequence) {

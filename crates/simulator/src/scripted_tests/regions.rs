@@ -202,18 +202,17 @@ fn a_batch_that_a_matcher_withholds_from_the_rows_is_relayed_ahead_of_its_block(
             five_regions,
             |_| {},
             |simulation| {
-                let count_events = |it: &Simulation| {
-                    ["batch_relay_requests_total", "payload_pulls_total"]
-                        .map(|name| it.coverage.get_count(name))
-                };
-                let initial_counts = count_events(simulation);
-                let calm_ms = simulation.measure_latency_ms(3 * SECOND_US);
-                let calm_counts = count_events(simulation);
+                let count_requests =
+                    |it: &Simulation| it.coverage.get_count("batch_relay_requests_total");
+                let initial_count = count_requests(simulation);
+                let [calm_median_ms, _] = simulation.measure_latency_ms(3 * SECOND_US);
+                // Of about 280 batches.
+                assert!(count_requests(simulation) - initial_count <= 5);
                 simulation.conditions.withholding_matcher = Some(MATCHERS.start);
-                let faulty_ms = simulation.measure_latency_ms(3 * SECOND_US);
-                println!(
-                    "RESULT {five_regions} {calm_ms:?} {faulty_ms:?} {initial_counts:?} {calm_counts:?} {:?}",
-                    count_events(simulation)
+                let [median_ms, _] = simulation.measure_latency_ms(3 * SECOND_US);
+                assert!(
+                    median_ms <= calm_median_ms + 10,
+                    "{median_ms} against {calm_median_ms} ms"
                 );
                 simulation.conditions.withholding_matcher = None;
             },
