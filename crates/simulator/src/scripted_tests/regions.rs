@@ -205,11 +205,12 @@ fn a_batch_that_a_matcher_withholds_from_the_rows_is_relayed_ahead_of_its_block(
                 let count_requests =
                     |it: &Simulation| it.coverage.get_count("batch_relay_requests_total");
                 let initial_count = count_requests(simulation);
-                let [calm_median_ms, _] = simulation.measure_latency_ms(3 * SECOND_US);
+                let [calm_median_ms, calm_max_ms] = simulation.measure_latency_ms(3 * SECOND_US);
                 // Of about 280 batches.
                 assert!(count_requests(simulation) - initial_count <= 5);
                 simulation.conditions.withholding_matcher = Some(MATCHERS.start);
-                let [median_ms, _] = simulation.measure_latency_ms(3 * SECOND_US);
+                let [median_ms, max_ms] = simulation.measure_latency_ms(3 * SECOND_US);
+                assert!(max_ms <= calm_max_ms + 60, "{max_ms} against {calm_max_ms} ms");
                 assert!(
                     median_ms <= calm_median_ms + 10,
                     "{median_ms} against {calm_median_ms} ms"
