@@ -97,10 +97,11 @@ impl<A: Application> Chain<A> {
                 !self.history.append_block(context, application, &finalized, is_trusted);
             context.increment_counter(A::METRIC_NAMES.blocks, 1);
             context.increment_counter(A::METRIC_NAMES.skipped_views, count_failed_views(header));
+            let interval_us = header.timestamp.get_us_since(self.state.get_header().timestamp);
             if !finalized.payloads.is_empty() {
-                self.pacer
-                    .record_block(header.timestamp.get_us_since(self.state.get_header().timestamp));
+                self.pacer.record_block(interval_us);
             }
+            self.pacer.record_transactions(interval_us, finalized.block.get_transactions().len());
             self.state.pace =
                 self.pacer.compute_pace(&self.state.config, self.voter.is_wide_area());
         } else {

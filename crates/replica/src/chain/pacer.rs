@@ -7,7 +7,7 @@
 
 use std::collections::VecDeque;
 
-use bexley_types::{MonotonicTime, View, Vote};
+use bexley_types::{MAX_TRANSACTIONS_PER_BLOCK, MILLISECOND_US, MonotonicTime, View, Vote};
 
 use crate::ChainConfig;
 
@@ -42,6 +42,12 @@ const USUAL_INTERVAL_PERCENTILE: usize = 25;
 const INTERVAL_SAMPLE_COUNT: usize = 256;
 /// A leader on a slow machine exceeds the chain's recent intervals by at most this fraction.
 const MAX_EXCESS_DIVISOR: u64 = 10;
+/// At the recent rate of transactions, an interval collects at most this many.
+const TARGET_TRANSACTION_COUNT: u64 = MAX_TRANSACTIONS_PER_BLOCK as u64 * 5 / 8;
+const RATE_SAMPLE_COUNT: usize = 8;
+/// Transactions shorten the interval to this at most: 16,000 a second drain a stall's backlog in half of the
+/// stall's time, and a flood still leaves the members time for fills. See `journal/transaction-headroom.md`.
+const BACKLOG_INTERVAL_US: u64 = 64 * MILLISECOND_US;
 
 /// A percentile of the newest `SAMPLE_COUNT` samples, or 0 without any.
 #[derive(Default)]
@@ -114,6 +120,16 @@ pub(super) struct Pace {
     pub finality_wait_us: u64,
 }
 
+impl Pace {
+    /// Returns the interval that follows a block with `transaction_count` transactions.
+    pub fn get_interval_after_us(&self, transaction_count: usize) -> u64 {
+        match transaction_count {
+            MAX_TRANSACTIONS_PER_BLOCK => (self.block_interval_us / 2).min(BACKLOG_INTERVAL_US),
+            _ => self.block_interval_us,
+        }
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Pacer {
     checks: MovingMedian<CHECK_SAMPLE_COUNT>,
@@ -123,6 +139,8 @@ pub(super) struct Pacer {
     /// The last notarized views, oldest first, and when their certificates arrived.
     notarizations: VecDeque<(View, MonotonicTime)>,
     delays: DelayController,
+    /// The interval and the transaction count of the last final blocks, oldest first.
+    transaction_samples: VecDeque<(u64, u64)>,
 }
 
 impl Pacer {
@@ -163,18 +181,37 @@ impl Pacer {
         self.intervals.record_sample(interval_us);
     }
 
+    /// `interval_us` separates the timestamps of a final block and its parent.
+    pub fn record_transactions(&mut self, interval_us: u64, transaction_count: usize) {
+        if self.transaction_samples.len() == RATE_SAMPLE_COUNT {
+            self.transaction_samples.pop_front();
+        }
+        self.transaction_samples.push_back((interval_us, transaction_count as u64));
+    }
+
+    /// Returns the longest interval that leaves a block room for a rise in the rate of transactions.
+    fn compute_max_interval_us(&self) -> u64 {
+        let samples = self.transaction_samples.iter();
+        let duration_us = samples.clone().fold(0, |sum_us: u64, it| sum_us.saturating_add(it.0));
+        let transaction_count = samples.map(|it| it.1).sum();
+        (duration_us.saturating_mul(TARGET_TRANSACTION_COUNT).checked_div(transaction_count))
+            .map_or(u64::MAX, |interval_us| interval_us.max(BACKLOG_INTERVAL_US))
+    }
+
     /// A mesh has no samples, so it keeps the values of `config`.
     pub fn compute_pace(&self, config: &ChainConfig, is_wide_area: bool) -> Pace {
+        let max_us = self.compute_max_interval_us();
         let (recent_us, check_us) = (self.intervals.value_us, self.checks.value_us);
         if is_wide_area {
             let block_interval_us = (self.delays.interval_us)
                 .max(WIDE_AREA_CHECKS_PER_INTERVAL * check_us)
+                .min(max_us)
                 .max(config.min_block_interval_us);
             return Pace { block_interval_us, finality_wait_us: 0 };
         }
         let own_us = (CHECKS_PER_INTERVAL * check_us).max(config.min_block_interval_us);
         let limit_us = recent_us.saturating_add(recent_us / MAX_EXCESS_DIVISOR);
-        let block_interval_us = own_us.min(limit_us).max(config.min_block_interval_us);
+        let block_interval_us = own_us.min(limit_us).min(max_us).max(config.min_block_interval_us);
         // Such a round waits for the network, so the cores are free for the next block.
         let overlaps_rounds = self.finalize_rounds.value_us > own_us;
         let finality_wait_us = if overlaps_rounds { 0 } else { config.max_finality_wait_us };
@@ -271,6 +308,23 @@ mod tests {
             _ => compute_loaded_latency_us(index, interval_us, 30_000),
         });
         assert!(max_ms < min_ms * 3 / 2, "min_ms {min_ms}, max_ms {max_ms}");
+    }
+
+    #[test]
+    fn transactions_shorten_a_long_interval_until_a_block_has_room() {
+        let (mut pacer, config) = (Pacer::default(), ChainConfig::for_settlement());
+        for view in 1..100 {
+            pacer.record_latency(View(view), if view % 10 == 1 { 400_000 } else { 700_000 });
+        }
+        for (transactions_per_second, expected_us) in
+            [(0, 300_000), (2_000, 300_000), (5_000, 128_000), (20_000, 64_000), (0, 300_000)]
+        {
+            (0..RATE_SAMPLE_COUNT)
+                .for_each(|_| pacer.record_transactions(50_000, transactions_per_second / 20));
+            let pace = pacer.compute_pace(&config, true);
+            assert_eq!(pace.get_interval_after_us(MAX_TRANSACTIONS_PER_BLOCK - 1), expected_us);
+            assert!(pace.get_interval_after_us(MAX_TRANSACTIONS_PER_BLOCK) <= 64_000);
+        }
     }
 
     #[test]

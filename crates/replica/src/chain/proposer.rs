@@ -1,8 +1,8 @@
 //! Builds this node's proposals and verifies other leaders', when consensus asks.
 
 use bexley_types::{
-    Block, BlockHeader, BlockReference, Digest, Epoch, MAX_BLOCK_BATCH_BYTES,
-    MAX_TRANSACTIONS_PER_BLOCK, MemberIndex, MonotonicTime, Payload, RulesVersion, Timestamp, View,
+    Block, BlockHeader, BlockReference, Digest, Epoch, MAX_BLOCK_BATCH_BYTES, MemberIndex,
+    MonotonicTime, Payload, RulesVersion, Timestamp, View,
 };
 
 use super::{
@@ -63,8 +63,10 @@ pub(super) struct Proposer {
     build_started_at: Option<MonotonicTime>,
     /// When the last proposal was begun.
     proposed_at: MonotonicTime,
-    /// Whether that proposal left content waiting, which halves the next block interval.
+    /// Whether that proposal left batches waiting, which halves the next block interval.
     was_full: bool,
+    /// Of that proposal.
+    transaction_count: usize,
     verification_request: Option<VerificationRequest>,
     /// Whether a `Review` has held the requested block.
     is_request_logged: bool,
@@ -106,7 +108,8 @@ impl Proposer {
         let request = self.build_request.as_ref()?;
         let ChainState { config, pace, .. } = inputs.state;
         let previous_at = request.term_ended_at.unwrap_or(self.proposed_at);
-        let interval_us = pace.block_interval_us / if self.was_full { 2 } else { 1 };
+        let interval_us = (pace.block_interval_us / if self.was_full { 2 } else { 1 })
+            .min(pace.get_interval_after_us(self.transaction_count));
         let paced_at = previous_at.add_us(interval_us).min(request.due_at);
         if !context.is_due(paced_at.max(self.proposed_at.add_us(config.min_block_interval_us))) {
             return None;
@@ -115,6 +118,7 @@ impl Proposer {
             Build::Finished(complete) => {
                 self.proposed_at = self.build_started_at.unwrap_or(context.now);
                 (self.build_request, self.was_full) = (None, is_full(&complete));
+                self.transaction_count = complete.block.get_transactions().len();
                 return Some(complete);
             }
             Build::Running => _ = self.build_started_at.get_or_insert(context.now),
@@ -167,9 +171,7 @@ pub(super) fn has_scan_reports(application: &impl Application) -> bool {
 /// A batch can take a quarter of a block.
 fn is_full<P: Payload>(CompleteBlock { block, payloads }: &CompleteBlock<P>) -> bool {
     let payload_bytes: usize = payloads.iter().map(Payload::count_bytes).sum();
-    block.get_header().as_settlement().is_some()
-        && (block.get_transactions().len() == MAX_TRANSACTIONS_PER_BLOCK
-            || payload_bytes > MAX_BLOCK_BATCH_BYTES * 3 / 4)
+    block.get_header().as_settlement().is_some() && payload_bytes > MAX_BLOCK_BATCH_BYTES * 3 / 4
 }
 
 fn get_parent_view(parent: &BlockHeader, epoch: Epoch) -> View {
