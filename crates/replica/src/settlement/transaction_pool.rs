@@ -13,7 +13,9 @@ use bexley_types::{
 use super::transaction_meter::TransactionMeter;
 use crate::Caller;
 
-const MAX_ENTRY_COUNT: usize = 8_192;
+/// An entry stays until its block is final and executed, so this over that time bounds the throughput. At
+/// 5,000 a second, it covers a finality of 2 s on a busy node and a stall of 4 s.
+const MAX_ENTRY_COUNT: usize = 32_768;
 const MAX_POOL_BYTES: usize = 16 << 20;
 const MAX_CALLERS_PER_ENTRY: usize = 16;
 /// Limits what one account or issuer can occupy with sequences that are ahead.
@@ -349,8 +351,12 @@ impl TransactionPool {
 
     /// Yields the selected transactions that this node sends on to each leader, with their digests.
     pub fn select_repeated(&self, ledger: &Ledger) -> impl Iterator<Item = (Digest, &Transaction)> {
-        let repeated = self.select_entries(ledger).filter(|(_, entry)| entry.is_repeated);
-        repeated.map(|(key, entry)| (key.2, &entry.transaction))
+        // A leader without clients has a large pool, and no need for the selection.
+        let has_repeated = self.entries.values().any(|entry| entry.is_repeated);
+        let selected = has_repeated.then(|| self.select_entries(ledger)).into_iter().flatten();
+        selected
+            .filter(|(_, entry)| entry.is_repeated)
+            .map(|(key, entry)| (key.2, &entry.transaction))
     }
 
     fn select_entries(&self, ledger: &Ledger) -> impl Iterator<Item = (&EntryKey, &Entry)> {

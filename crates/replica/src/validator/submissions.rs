@@ -191,6 +191,8 @@ impl Validator {
             }
             if let Some(caller) = submission.caller {
                 context.send_response(caller, refusal);
+            } else if refusal == Response::Error(CallError::Overloaded) {
+                context.increment_counter("forwarded_transactions_dropped_total", 1);
             }
         }
         for submission in checked.unchecked.into_iter().rev() {
