@@ -3,8 +3,10 @@
 
 use std::{collections::VecDeque, ops::Range, sync::Arc};
 
+use bexley_ledger::Ledger;
 use bexley_types::{
     Block, Digest, MAX_TRANSACTIONS_PER_BLOCK, MILLISECOND_US, MonotonicTime, NodeKey, Transaction,
+    TransactionError,
 };
 
 use crate::{
@@ -143,7 +145,10 @@ impl BundleExchange {
         {
             self.check_credit = credit;
             let executor = ledger.get_executor();
-            executor.submit_background_task(context, move |it| it.verify_bundle(&transactions));
+            executor.submit_background_task(context, move |it| {
+                let is_executed = is_bundle_executed(it.get_ledger(), &transactions);
+                it.verify_bundle(if is_executed { &[] } else { &transactions })
+            });
         }
         for pending in self.pending.iter_mut().filter(|it| it.block.is_none()) {
             pending.block = context.environment.bundles.decode_block(&pending.proposal);
@@ -244,6 +249,17 @@ impl BundleExchange {
         }
         self.release_proposals(context, chain, ledger);
     }
+}
+
+/// Blocks overtake a bundle's check, and a node that is behind executes final blocks without any. It
+/// samples both ends: a wrong answer only moves the check to the proposal.
+fn is_bundle_executed(ledger: &Ledger, transactions: &[Transaction]) -> bool {
+    transactions.first().into_iter().chain(transactions.last()).all(|transaction| {
+        ledger.check_transaction(transaction).is_err_and(|error| {
+            matches!(error, TransactionError::SequenceUsed { .. })
+                || error.get_first_height().is_some()
+        })
+    })
 }
 
 /// Omits `leader`.
