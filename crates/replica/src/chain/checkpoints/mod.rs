@@ -48,6 +48,7 @@ struct ActiveScan {
     schedule: ScanSchedule,
     /// `None` while a job holds it.
     scan: Option<SnapshotScan>,
+    is_stored: bool,
     is_cancelled: bool,
 }
 
@@ -219,6 +220,10 @@ impl Checkpoints {
     /// Discards the captured states. A job in progress is the last of its scan.
     pub fn cancel_scans(&mut self) {
         self.queued = None;
+        self.cancel_active_scan();
+    }
+
+    fn cancel_active_scan(&mut self) {
         self.active.take_if(|active| active.scan.is_some());
         self.active.iter_mut().for_each(|active| active.is_cancelled = true);
     }
@@ -244,7 +249,7 @@ impl Checkpoints {
         );
         schedule.set_yields_to_votes(is_stored);
         let scan = SnapshotScan::new(SnapshotId { tier: self.tier, height }, state, is_stored);
-        Some(ActiveScan { height, schedule, scan: Some(scan), is_cancelled: false })
+        Some(ActiveScan { height, schedule, scan: Some(scan), is_stored, is_cancelled: false })
     }
 
     pub fn poll<A: Application>(&mut self, context: &mut Context<'_>) {
@@ -290,10 +295,17 @@ impl Checkpoints {
     }
 
     /// Returns `false` if this node's root differs from the one that `committed` publishes.
+    ///
+    /// It ends an unfinished scan that would only hash that checkpoint: the node is short of CPU time, no
+    /// vote needs the root any more, and the captured state duplicates each account that changes. The
+    /// checkpoints that the node stores still check its state.
     pub fn check_published_root(&mut self, committed: &BlockHeader) -> bool {
         let Some(published) = committed.checkpoints.published else { return true };
         if self.skips_published {
             self.queued.take_if(|(header, _)| header.height == published.height);
+        }
+        if self.active.as_ref().is_some_and(|it| it.height == published.height && !it.is_stored) {
+            self.cancel_active_scan();
         }
         self.get_root(published.height).is_none_or(|own| own == published.root)
     }
