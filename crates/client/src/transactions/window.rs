@@ -12,8 +12,9 @@ use tokio::{
 const MIN_WINDOW_SIZE: usize = 256;
 /// One full block.
 const INITIAL_WINDOW_SIZE: usize = 1_024;
-/// A leader queues this many forwarded transactions, and gets any others again only after a second.
-const MAX_WINDOW_SIZE: usize = 4_096;
+/// A validator's default `max_pending_queries_per_connection`, and half of a leader's pool.
+const MAX_WINDOW_SIZE: usize = 16_384;
+/// After the first refusal. Until then, each outcome counts, so the size doubles with each round trip.
 const OUTCOMES_PER_INCREASE: usize = 8;
 /// An attempt may take this many times the mean latency of the recent ones.
 const TIMEOUT_PER_MEAN_LATENCY: u32 = 3;
@@ -96,7 +97,9 @@ impl WindowPermit<'_> {
         let is_full = state.excess_count == 0 && self.window.permits.available_permits() == 0;
         if is_full && state.size < MAX_WINDOW_SIZE {
             state.outcome_count += 1;
-            if state.outcome_count.is_multiple_of(OUTCOMES_PER_INCREASE) {
+            if state.decrease_count == 0
+                || state.outcome_count.is_multiple_of(OUTCOMES_PER_INCREASE)
+            {
                 state.size += 1;
                 self.window.permits.add_permits(1);
             }
@@ -145,6 +148,32 @@ mod tests {
             let timeout = permit.compute_min_timeout(attempt_timeout);
             assert!(timeout.as_millis().abs_diff(expected_ms) <= 1, "{timeout:?}");
         }
+    }
+
+    /// Each outcome's permit goes to a waiting call.
+    async fn complete_full_window<'a>(
+        window: &'a TransactionWindow,
+        permits: &mut Vec<WindowPermit<'a>>,
+    ) {
+        for permit in std::mem::take(permits) {
+            permit.record_outcome();
+            drop(permit);
+            permits.extend(fill_window(window).await);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_window_doubles_with_each_round_trip_until_the_first_refusal() {
+        let window = TransactionWindow::default();
+        let mut permits = fill_window(&window).await;
+        for expected_size in [2_048, 4_096, 8_192, 16_384, 16_384] {
+            complete_full_window(&window, &mut permits).await;
+            assert_eq!(permits.len(), expected_size);
+        }
+        permits.drain(..).for_each(|it| it.record_overload());
+        permits = fill_window(&window).await;
+        complete_full_window(&window, &mut permits).await;
+        assert_eq!(permits.len(), 8_192 + 1_024);
     }
 
     #[tokio::test(start_paused = true)]
