@@ -102,6 +102,8 @@ pub(crate) struct Scenario {
     pub validator_regions: Vec<Region>,
     /// False regions that the genesis validators declare instead, unless it is empty.
     pub declared_regions: Vec<Region>,
+    /// At genesis.
+    pub account_count: u32,
     /// Each genesis account's available amount of each asset, and its locked amount.
     pub genesis_amount: Amount,
     /// Faults are injected until this time.
@@ -142,6 +144,7 @@ impl Scenario {
             latency_us: random.choose_item(&[300, 2_000, 2_000, 10_000, 25_000]),
             validator_regions: vec![Region::default()],
             declared_regions: Vec::new(),
+            account_count: crate::workload::GENESIS_ACCOUNT_COUNT,
             // An order takes up to 1% of this, so that some exceed the spendable funds.
             genesis_amount: Amount(1_000_000),
             healing_at_us: random.draw_duration(6_000..16_000),
@@ -260,7 +263,7 @@ impl Scenario {
             rules_version: self.first_rules_version,
             validator_count: self.validator_count,
             matcher_count: self.matcher_count,
-            account_count: crate::workload::GENESIS_ACCOUNT_COUNT,
+            account_count: self.account_count,
             available: self.genesis_amount,
             locked: self.genesis_amount,
             trading_terms: (self.first_rules_version.get_config().has_order_limits)

@@ -13,6 +13,7 @@ mod regions;
 mod rotation;
 mod stale_ledger;
 mod timing;
+mod transaction_load;
 mod validators;
 
 use std::{fmt::Debug, str::FromStr};
