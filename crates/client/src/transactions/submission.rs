@@ -86,7 +86,7 @@ impl Client {
             result => result.unwrap_or(Answer::Undecided),
         };
         if matches!(answer, Answer::Decided(_)) {
-            submission.permit.record_outcome();
+            submission.permit.record_outcome(directory.options.attempt_timeout);
         }
         let refusals = Vec::from_iter(submission.refusals.into_inner().into_values());
         Ok(SubmissionReport {

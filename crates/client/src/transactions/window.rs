@@ -12,9 +12,9 @@ use tokio::{
 const MIN_WINDOW_SIZE: usize = 256;
 /// One full block.
 const INITIAL_WINDOW_SIZE: usize = 1_024;
-/// A validator's default `max_pending_queries_per_connection`, and half of a leader's pool.
+/// A validator's default `max_pending_queries_per_connection`, and the size of a leader's pool.
 const MAX_WINDOW_SIZE: usize = 16_384;
-/// After the first refusal. Until then, each outcome counts, so the size doubles with each round trip.
+/// After a refusal, or while outcomes are slow. Otherwise the size doubles with each round trip.
 const OUTCOMES_PER_INCREASE: usize = 8;
 /// An attempt may take this many times the mean latency of the recent ones.
 const TIMEOUT_PER_MEAN_LATENCY: u32 = 3;
@@ -92,12 +92,13 @@ impl WindowPermit<'_> {
         }
     }
 
-    pub fn record_outcome(&self) {
+    /// A mean latency above `attempt_timeout` shows a backlog, which a larger window would only lengthen.
+    pub fn record_outcome(&self, attempt_timeout: Duration) {
         let mut state = self.window.state.lock();
         let is_full = state.excess_count == 0 && self.window.permits.available_permits() == 0;
         if is_full && state.size < MAX_WINDOW_SIZE {
             state.outcome_count += 1;
-            if state.decrease_count == 0
+            if (state.decrease_count == 0 && state.mean_latency < attempt_timeout)
                 || state.outcome_count.is_multiple_of(OUTCOMES_PER_INCREASE)
             {
                 state.size += 1;
@@ -120,6 +121,8 @@ impl Drop for WindowPermit<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
 
     async fn fill_window(window: &TransactionWindow) -> Vec<WindowPermit<'_>> {
         let mut permits = Vec::new();
@@ -156,7 +159,7 @@ mod tests {
         permits: &mut Vec<WindowPermit<'a>>,
     ) {
         for permit in std::mem::take(permits) {
-            permit.record_outcome();
+            permit.record_outcome(ATTEMPT_TIMEOUT);
             drop(permit);
             permits.extend(fill_window(window).await);
         }
@@ -177,10 +180,19 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn the_window_grows_slowly_behind_a_backlog() {
+        let window = TransactionWindow::default();
+        let mut permits = fill_window(&window).await;
+        permits.iter().for_each(|it| it.record_latency(2 * ATTEMPT_TIMEOUT));
+        complete_full_window(&window, &mut permits).await;
+        assert_eq!(permits.len(), 1_024 + 128);
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn the_window_grows_only_while_it_is_full() {
         let window = TransactionWindow::default();
         let mut permits = fill_window(&window).await;
-        permits.iter().for_each(WindowPermit::record_outcome);
+        permits.iter().for_each(|it| it.record_outcome(ATTEMPT_TIMEOUT));
         permits.clear();
         assert_eq!(fill_window(&window).await.len(), INITIAL_WINDOW_SIZE + 1);
     }

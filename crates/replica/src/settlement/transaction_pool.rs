@@ -14,8 +14,9 @@ use super::transaction_meter::TransactionMeter;
 use crate::Caller;
 
 /// An entry stays until its block is final and executed, so this over that time bounds the throughput. At
-/// 5,000 a second, it covers a finality of 2 s on a busy node and a stall of 4 s.
-const MAX_ENTRY_COUNT: usize = 32_768;
+/// 5,000 a second, it covers 1 s of that and a stall of 2 s. Each block scans the entries, so more would slow
+/// an overloaded leader down. See `journal/transaction-headroom.md`.
+const MAX_ENTRY_COUNT: usize = 16_384;
 const MAX_POOL_BYTES: usize = 16 << 20;
 const MAX_CALLERS_PER_ENTRY: usize = 16;
 /// Limits what one account or issuer can occupy with sequences that are ahead.

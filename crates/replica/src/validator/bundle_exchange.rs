@@ -23,6 +23,9 @@ const TRANSACTIONS_PER_SECOND: u64 = 32_768;
 /// Each final transaction pays for this many early signature checks, which bounds their waste.
 const CHECKS_PER_FINAL_TRANSACTION: usize = 2;
 const MAX_CHECK_CREDIT: usize = 4 * MAX_TRANSACTIONS_PER_BLOCK;
+/// Bundles lead the blocks by this many transactions at most. Those of a longer backlog would expire before
+/// their block, and every member would receive them twice.
+const MAX_SENT_AHEAD_COUNT: usize = 2 * MAX_TRANSACTIONS_PER_BLOCK;
 /// Above a round trip to any leader.
 const PENDING_TIMEOUT_US: u64 = 400 * MILLISECOND_US;
 const MAX_PENDING_COUNT: usize = 32;
@@ -43,9 +46,33 @@ struct PendingProposal {
     expires_at: MonotonicTime,
 }
 
+/// The leader's verified transactions that no block has taken, oldest first.
+#[derive(Default)]
+struct BundleOutbox {
+    /// Those in bundles, which precede `unsent`.
+    sent_count: usize,
+    unsent: VecDeque<Transaction>,
+}
+
+impl BundleOutbox {
+    fn take_bundle(&mut self, min_length: usize) -> Option<Arc<[Transaction]>> {
+        let length = self.unsent.len().min(MAX_BUNDLE_LENGTH);
+        (length >= min_length && self.sent_count < MAX_SENT_AHEAD_COUNT).then(|| {
+            self.sent_count += length;
+            self.unsent.drain(..length).collect()
+        })
+    }
+
+    /// A block takes all waiting transactions, up to its limit.
+    fn record_block(&mut self) {
+        let inline_count = MAX_TRANSACTIONS_PER_BLOCK.saturating_sub(self.sent_count);
+        self.sent_count = self.sent_count.saturating_sub(MAX_TRANSACTIONS_PER_BLOCK);
+        self.unsent.drain(..inline_count.min(self.unsent.len()));
+    }
+}
+
 pub(super) struct BundleExchange {
-    /// As the leader: the verified transactions since the last bundle or block.
-    unsent: Vec<Transaction>,
+    outbox: BundleOutbox,
     /// The current leader and the previous one, whose last bundles can trail its term.
     leaders: [Option<NodeKey>; 2],
     term_started_at: MonotonicTime,
@@ -58,7 +85,7 @@ pub(super) struct BundleExchange {
 impl BundleExchange {
     pub fn new() -> Self {
         Self {
-            unsent: Vec::new(),
+            outbox: BundleOutbox::default(),
             leaders: [None; 2],
             term_started_at: MonotonicTime(0),
             received_transactions: Budget::new(TRANSACTIONS_PER_SECOND),
@@ -78,13 +105,15 @@ impl BundleExchange {
         if !chain.is_leader() || !chain.is_wide_area() {
             return;
         }
-        self.unsent.extend(transactions.filter(|it| can_bundle(it)).cloned());
+        self.outbox.unsent.extend(transactions.filter(|it| can_bundle(it)).cloned());
+        self.send_bundles(context, chain);
+    }
+
+    fn send_bundles(&mut self, context: &mut Context<'_>, chain: &SettlementChain) {
         // Large blocks mean a busy committee. Long bundles save it frames, and time for each signature.
         let min_length = (chain.get_committed().get_transactions().len() / 2)
             .clamp(MIN_BUNDLE_LENGTH, MAX_BUNDLE_LENGTH);
-        while self.unsent.len() >= min_length {
-            let length = self.unsent.len().min(MAX_BUNDLE_LENGTH);
-            let transactions: Arc<[_]> = self.unsent.drain(..length).collect();
+        while let Some(transactions) = self.outbox.take_bundle(min_length) {
             let (relays, own_key) = (chain.list_vote_relays(), context.environment.node_key);
             if context.environment.bundles.insert_bundle(context.now, own_key, &transactions) {
                 if relays.contains(&own_key) {
@@ -97,9 +126,9 @@ impl BundleExchange {
         }
     }
 
-    /// This node's block has taken the transactions that wait for a bundle.
+    /// This node's block has taken the oldest transactions.
     pub fn discard_unsent(&mut self) {
-        self.unsent.clear();
+        self.outbox.record_block();
     }
 
     fn admit_transactions(&mut self, now: MonotonicTime, sender: NodeKey, count: usize) -> bool {
@@ -238,8 +267,9 @@ impl BundleExchange {
         let (leader, committed) = (chain.get_leader(), chain.get_committed());
         if self.leaders[0] != leader {
             (self.leaders, self.term_started_at) = ([leader, self.leaders[0]], context.now);
-            self.unsent.clear();
+            self.outbox = BundleOutbox::default();
         }
+        self.send_bundles(context, chain);
         if std::mem::replace(&mut self.credited_digest, committed.get_digest())
             != committed.get_digest()
         {
@@ -283,4 +313,45 @@ fn deliver_proposal(
 ) {
     let (epoch, message) = (proposal.header.epoch, proposal.create_message(block));
     chain.handle_message(context, ledger, sender, ChainMessage::Consensus { epoch, message });
+}
+
+#[cfg(test)]
+mod tests {
+    use bexley_ledger::fixtures::TestChain;
+    use bexley_types::{AccountId, LedgerTime, OwnerCommand, OwnerOperation};
+
+    use super::*;
+    use crate::tests::Fixture;
+
+    fn sign_commands(fixture: &Fixture, count: u64) -> Vec<Transaction> {
+        let sign_command = |nonce| {
+            let operation = OwnerOperation::SetLockDeadline { lock_deadline: LedgerTime(0) };
+            fixture.genesis.sign_command(OwnerCommand::new(AccountId(1), nonce, operation))
+        };
+        (0..count).map(sign_command).collect()
+    }
+
+    #[test]
+    fn the_bundles_of_a_backlog_lead_their_blocks_by_two() {
+        let transactions = sign_commands(&Fixture::new(), 4_200);
+        let mut outbox = BundleOutbox { sent_count: 0, unsent: transactions.clone().into() };
+        for expected_range in [0..2_048, 2_048..3_072, 3_072..4_096, 0..0, 0..0] {
+            let bundles = Vec::from_iter(std::iter::from_fn(|| outbox.take_bundle(128)));
+            assert!(bundles.concat() == transactions[expected_range]);
+            outbox.record_block();
+        }
+        assert_eq!((outbox.sent_count, outbox.unsent.len()), (0, 0));
+    }
+
+    #[test]
+    fn a_bundle_needs_no_check_once_blocks_have_executed_it() {
+        let fixture = Fixture::new();
+        let bundle = sign_commands(&fixture, 128);
+        let mut chain = TestChain::from_genesis(fixture.genesis);
+        for half in bundle.chunks(64) {
+            assert!(!is_bundle_executed(&chain.ledger, &bundle));
+            chain.commit_block(1, half, &[]).unwrap();
+        }
+        assert!(is_bundle_executed(&chain.ledger, &bundle));
+    }
 }
