@@ -1,76 +1,48 @@
-//! 5,000 transactions a second in five regions, whose finality is as slow as that of busy machines.
+//! A backlog of transactions in five regions.
 
 use bexley_types::{
-    AccountId, Amount, AssetId, MILLISECOND_US, OwnerCommand, OwnerOperation, SECOND_US,
-    client_protocol::Query,
+    AccountId, Amount, AssetId, OwnerCommand, OwnerOperation, SECOND_US, client_protocol::Query,
 };
 
 use super::regions::{VALIDATOR_COUNT, run_regional_script};
-use crate::{faults::Condition, simulation::Simulation, workload::GENESIS_ACCOUNT_COUNT};
+use crate::{simulation::Simulation, workload::GENESIS_ACCOUNT_COUNT};
 
-/// Each stays within its allowance.
-const SENDER_COUNT: u64 = 5_000;
-const TRANSACTIONS_PER_SECOND: u64 = 5_000;
-const GROUP_INTERVAL_US: u64 = 10 * MILLISECOND_US;
+/// What 5,000 a second leave after a stall of 2 s, with those that were in flight.
+const TRANSFER_COUNT: u32 = 13_000;
 
 impl Simulation {
-    fn count_final_transfers(&self) -> u64 {
-        let senders = self.checkers.balances.accounts.iter().skip(GENESIS_ACCOUNT_COUNT as usize);
-        senders.map(|it| it.next_nonce).sum()
+    /// Each sender submits one transfer, once, to one of `node_count` validators.
+    fn submit_transfers(&mut self, node_count: usize) {
+        for index in 0..TRANSFER_COUNT {
+            let (recipient, asset, amount) = (AccountId(5), AssetId(0), Amount(1));
+            let operation = OwnerOperation::Transfer { recipient, asset, amount };
+            let command = OwnerCommand::new(AccountId(GENESIS_ACCOUNT_COUNT + index), 0, operation);
+            let query = Query::SubmitTransaction(Box::new(self.genesis.sign_command(command)));
+            self.send_query_to(index as usize % node_count, query);
+        }
     }
 
-    /// Submits each transfer once. Returns the most that were not final at one time.
-    fn send_transfers(&mut self, sent_count: &mut u64, duration_us: u64) -> u64 {
-        let mut max_pending_count = 0;
-        for _ in 0..duration_us / GROUP_INTERVAL_US {
-            for _ in 0..TRANSACTIONS_PER_SECOND * GROUP_INTERVAL_US / SECOND_US {
-                let (index, nonce) = (*sent_count % SENDER_COUNT, *sent_count / SENDER_COUNT);
-                let sender = AccountId(GENESIS_ACCOUNT_COUNT + index as u32);
-                let (recipient, asset, amount) = (AccountId(5), AssetId(0), Amount(1));
-                let operation = OwnerOperation::Transfer { recipient, asset, amount };
-                let transfer =
-                    self.genesis.sign_command(OwnerCommand::new(sender, nonce, operation));
-                let node = index as usize % (VALIDATOR_COUNT / 2);
-                self.send_query_to(node, Query::SubmitTransaction(Box::new(transfer)));
-                *sent_count += 1;
-            }
-            self.advance_time(GROUP_INTERVAL_US);
-            max_pending_count = max_pending_count.max(*sent_count - self.count_final_transfers());
-        }
-        println!("at most {max_pending_count} transfers were pending");
-        max_pending_count
+    fn are_transfers_final(&mut self) -> bool {
+        let senders = &self.checkers.balances.accounts[GENESIS_ACCOUNT_COUNT as usize..];
+        senders.iter().all(|it| it.next_nonce == 1)
     }
 }
 
 #[test]
-fn the_transfers_of_a_stall_drain_and_none_is_dropped() {
+fn a_leader_drops_no_transfer_of_a_stall_and_drains_them_within_its_length() {
     run_regional_script(
-        |it| it.account_count += SENDER_COUNT as u32,
+        |it| it.account_count += TRANSFER_COUNT,
         |simulation| {
-            let sent_count = &mut 0;
-            let severity =
-                std::env::var("SEV").map_or(120, |it| it.parse().unwrap()) * MILLISECOND_US;
-            simulation.conditions.delay_us = Condition { severity, until_us: u64::MAX };
-            simulation.advance_time(40 * SECOND_US);
-            for _ in 0..4 {
-                simulation.send_transfers(sent_count, SECOND_US);
-            }
-            let paused = Vec::from_iter(VALIDATOR_COUNT / 2..VALIDATOR_COUNT);
-            simulation.pause_nodes(&paused, simulation.get_now_us() + 2 * SECOND_US);
-            for _ in 0..10 {
-                simulation.send_transfers(sent_count, SECOND_US);
-            }
-            simulation.wait_until(|it| it.count_final_transfers() == *sent_count);
-            for name in [
-                "forwarded_transactions_dropped_total",
-                "proposal_pulls_total",
-                "settlement_views_skipped_total",
-                "transaction_bundles_total",
-                "overdue_transaction_reports_total",
-            ] {
-                println!("{name} {}", simulation.coverage.get_count(name));
-            }
-            simulation.conditions.delay_us = Condition::default();
+            // Without an observer, the recorder does not look for proposals that refer to bundles.
+            simulation.latency.as_mut().unwrap().restart_measurement(0..0, usize::MAX);
+            let start_us = simulation.get_now_us();
+            simulation.submit_transfers(VALIDATOR_COUNT / 2);
+            simulation.wait_until(Simulation::are_transfers_final);
+            let duration_us = simulation.get_now_us() - start_us;
+            let dropped_count =
+                simulation.coverage.get_count("forwarded_transactions_dropped_total");
+            println!("duration_us {duration_us}, dropped_count {dropped_count}");
+            assert!(dropped_count == 0 && duration_us < 2 * SECOND_US);
         },
     );
 }
