@@ -27,8 +27,9 @@ const QUEUEING_DELAYS_PER_INTERVAL: u64 = 7;
 const LATENCY_SAMPLE_COUNT: usize = 256;
 /// Above 0, because a paused node receives proposals and their finalizations together.
 const BASE_LATENCY_PERCENTILE: usize = 5;
-/// The interval's range, of the base latency. At the upper limit, a block follows its parent's notarization.
-const INTERVAL_PERCENTS: [u64; 2] = [12, 75];
+/// The interval's range, of the base latency. Noise keeps 1,000 validators at the upper limit, so that is their
+/// measured optimum. See `journal/transaction-headroom.md`.
+const INTERVAL_PERCENTS: [u64; 2] = [12, 55];
 /// Each block moves the interval by this fraction of its distance from the target.
 const SMOOTHING_DIVISOR: u64 = 32;
 /// A queueing delay below this fraction of the interval counts as none.
@@ -274,8 +275,7 @@ mod tests {
     #[test]
     fn the_wide_area_interval_follows_the_committees_load_and_not_the_leaders() {
         // The least mean latency is at 2.4 times `service_us`. These intervals add at most 4 ms to it.
-        for (service_us, expected_ms) in [(5_000, 25..=25), (20_000, 56..=68), (45_000, 108..=127)]
-        {
+        for (service_us, expected_ms) in [(5_000, 25..=25), (20_000, 56..=68), (45_000, 93..=96)] {
             let range_ms = run_wide_area_blocks(|index, interval_us| {
                 compute_loaded_latency_us(index, interval_us, service_us)
             });
@@ -293,7 +293,7 @@ mod tests {
         for (block_count, latency_us, expected_us) in [
             (1, 2_000_000, 240_000),
             (20, 170_000, 25_000),
-            (10, 400_000, 127_500),
+            (10, 400_000, 93_500),
             (10, 170_000, 25_000),
         ] {
             views.by_ref().take(block_count).for_each(|it| pacer.record_latency(it, latency_us));
@@ -317,7 +317,7 @@ mod tests {
             pacer.record_latency(View(view), if view % 10 == 1 { 400_000 } else { 700_000 });
         }
         for (transactions_per_second, expected_us) in
-            [(0, 300_000), (2_000, 300_000), (5_000, 128_000), (20_000, 64_000), (0, 300_000)]
+            [(0, 220_000), (2_000, 220_000), (5_000, 128_000), (20_000, 64_000), (0, 220_000)]
         {
             (0..RATE_SAMPLE_COUNT)
                 .for_each(|_| pacer.record_transactions(50_000, transactions_per_second / 20));
@@ -341,6 +341,6 @@ mod tests {
     fn delayed_blocks_lengthen_the_interval_only_up_to_its_limit() {
         let range_ms =
             run_wide_area_blocks(|index, _| if index % 10 == 0 { 170_000 } else { 5_000_000 });
-        assert!(range_ms[0] > 120 && range_ms[1] == 127, "{range_ms:?}");
+        assert!(range_ms[0] > 88 && range_ms[1] == 93, "{range_ms:?}");
     }
 }
