@@ -1,16 +1,18 @@
+use std::sync::Arc;
+
 use bexley_ledger::fixtures::TestChain;
 use bexley_types::{
     BatchRun, Block, BlockContent, BlockHeader, BlockHeight, Checkpoint, Digest, MemberIndex,
-    MonotonicTime, ReceiptBatch, SECOND_US, SettlementContent, Timestamp, View,
+    MonotonicTime, ReceiptBatch, SECOND_US, SettlementContent, Tier, Timestamp, View,
     client_protocol::{CallError, Response},
 };
 
 use super::{
-    Application, Chain, CommitSource, Verdict,
+    Application, Chain, ChainCompletion, CommitSource, Verdict,
     backlog::{BlockPool, BranchError},
     checkpoints::{
-        ScanSchedule, SnapshotStride, advance_checkpoints, advance_suspended_checkpoints,
-        apply_checkpoint_suspension,
+        Checkpoints, ScanSchedule, SnapshotStride, advance_checkpoints,
+        advance_suspended_checkpoints, apply_checkpoint_suspension,
     },
     proposer::{ProposalInputs, VerificationRequest},
     sync::ChunkSpool,
@@ -18,7 +20,7 @@ use super::{
 use crate::{
     Caller, ChainConfig, Output,
     completion::Completion,
-    executor::Command,
+    executor::{CapturedState, Command},
     settlement::{SettlementApplication, SettlementChain},
     tests::{Fixture, START},
 };
@@ -240,6 +242,40 @@ fn a_small_late_or_underestimated_scan_ends_in_time() {
     ] {
         let jobs = list_scan_jobs(elapsed_us, estimated_bytes, total_bytes);
         assert!(jobs[jobs.len() - 1].0 < max_end_us, "total_bytes {total_bytes}");
+    }
+}
+
+#[test]
+fn a_publication_releases_the_state_of_a_late_scan_unless_the_node_stores_it() {
+    for snapshot_phase in 0..2 {
+        let mut fixture = Fixture::new();
+        let genesis = BlockHeader::from_genesis(&fixture.genesis.header);
+        let started = create_child(&fixture, &genesis, 60, |_| {});
+        let [early, publishing] = [1, 20].map(|it| create_child(&fixture, &started, it, |_| {}));
+        let config =
+            ChainConfig { snapshot_stride: 2, snapshot_phase, ..ChainConfig::for_settlement() };
+        let is_stored =
+            !config.skips_checkpoint(&fixture.genesis.header.parameters, started.timestamp);
+        let accounts = Arc::new(vec![0; SLICE_BYTES as usize]);
+        let chunks = Box::new(std::iter::repeat_n(accounts.clone(), 100).map(|it| it.to_vec()));
+        let state = CapturedState { chunks, estimated_bytes: 100 * SLICE_BYTES };
+        let mut checkpoints =
+            Checkpoints::load(&fixture.create_context(), Tier::Settlement, &config);
+        checkpoints.queue_scan::<SettlementApplication>(
+            &mut fixture.create_context(),
+            started,
+            state,
+        );
+        let Some(Completion::Settlement(ChainCompletion::SliceScanned(result))) =
+            fixture.run_jobs().pop()
+        else {
+            panic!("the first slice is due at once");
+        };
+        assert!(!checkpoints.handle_scanned_slice(&mut fixture.create_context(), result));
+        for (committed, expected_held) in [(early, true), (publishing, is_stored)] {
+            assert!(checkpoints.check_published_root(&committed));
+            assert_eq!(Arc::strong_count(&accounts) > 1, expected_held);
+        }
     }
 }
 
