@@ -275,7 +275,7 @@ mod tests {
     #[test]
     fn the_wide_area_interval_follows_the_committees_load_and_not_the_leaders() {
         // The least mean latency is at 2.4 times `service_us`. These intervals add at most 4 ms to it.
-        for (service_us, expected_ms) in [(5_000, 25..=25), (20_000, 56..=68), (45_000, 93..=96)] {
+        for (service_us, expected_ms) in [(5_000, 25..=25), (20_000, 56..=68), (45_000, 92..=93)] {
             let range_ms = run_wide_area_blocks(|index, interval_us| {
                 compute_loaded_latency_us(index, interval_us, service_us)
             });
