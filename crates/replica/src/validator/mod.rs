@@ -313,6 +313,8 @@ impl RoleLogic for Validator {
                 } else {
                     Forwarding::Never
                 };
+                let dropped_count = transactions.len().saturating_sub(capacity) as u64;
+                context.increment_counter("forwarded_transactions_dropped_total", dropped_count);
                 for transaction in transactions.into_iter().take(capacity) {
                     let submission =
                         Submission { transaction, submitter, caller: None, forwarding };
