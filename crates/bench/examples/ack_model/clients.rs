@@ -168,6 +168,12 @@ impl Model {
         self.flush_client(client);
     }
 
+    pub fn close_client_link(&mut self, client: usize, node: usize) {
+        let tag = self.clients[client].get_driver_mut().tags[node];
+        self.clients[client].handle_frames([(tag, None)], MonotonicTime(self.now_us));
+        self.flush_client(client);
+    }
+
     fn flush_client(&mut self, index: usize) {
         let (driver, now_us) = (self.clients[index].get_driver_mut(), self.now_us);
         self.report.add_count("attempts", driver.sent_ids.len() as u64);

@@ -77,6 +77,15 @@ struct Options {
     slow_steal_fraction: f64,
     #[arg(long, default_value_t = 1.2)]
     slowdown: f64,
+    /// The count of matchers that stop for good at `--kill-second`. They precede the slow ones
+    #[arg(long, default_value_t = 0)]
+    killed_matchers: usize,
+    /// A second of the trace
+    #[arg(long, default_value_t = 0)]
+    kill_second: u64,
+    /// Every node stores its blocks, and not only the archives. A lagging matcher needs them
+    #[arg(long)]
+    store_blocks: bool,
 }
 
 enum Event {
@@ -95,6 +104,7 @@ enum Event {
         frames: Vec<ServerFrame>,
     },
     RunClients,
+    KillMatchers,
 }
 
 struct Model {
@@ -148,8 +158,10 @@ impl Model {
     }
 
     fn add_input(&mut self, index: usize, input: Input) {
-        self.nodes[index].inputs.push(input);
-        self.schedule_pass(index, self.now_us);
+        if !self.nodes[index].is_killed {
+            self.nodes[index].inputs.push(input);
+            self.schedule_pass(index, self.now_us);
+        }
     }
 
     fn handle_event(&mut self, event: Event) {
@@ -182,6 +194,19 @@ impl Model {
                 self.receive_responses(client, node, frames)
             }
             Event::RunClients => self.run_clients(),
+            Event::KillMatchers => self.kill_matchers(),
+        }
+    }
+
+    fn kill_matchers(&mut self) {
+        let end_index = self.matcher_count - self.options.slow_matchers;
+        for index in end_index - self.options.killed_matchers..end_index {
+            self.nodes[index].is_killed = true;
+            let peer = self.nodes[index].key;
+            for other in 0..self.nodes.len() {
+                self.add_input(other, Input::LinkChanged { peer, is_connected: false, source: None });
+            }
+            (0..self.clients.len()).for_each(|client| self.close_client_link(client, index));
         }
     }
 
@@ -243,12 +268,14 @@ fn main() -> Result<()> {
     };
     model.start_nodes(&cluster, directory.path())?;
     model.schedule_event(0, Event::RunClients);
+    model.schedule_event(START_US + model.options.kill_second * SECOND_US, Event::KillMatchers);
     while !model.is_load_finished() {
         let ((time_us, _), event) = model.events.pop_first().expect("the clients always run again");
         model.now_us = time_us;
         model.handle_event(event);
     }
     model.report.print_report();
+    model.report.print_progress(model.now_us);
     let format_load = |node: &Node| {
         let threads = [&node.execution_thread, &node.replica_thread, &node.network_thread];
         threads
@@ -257,6 +284,9 @@ fn main() -> Result<()> {
     };
     let loads: Vec<_> = model.nodes[..model.matcher_count].iter().map(format_load).collect();
     println!("  execution/replica/network %: {}", loads.join(" "));
+    let format_bytes = |node: &Node| (node.received_bytes >> 20).to_string();
+    let bytes: Vec<_> = model.nodes[..model.matcher_count].iter().map(format_bytes).collect();
+    println!("  MiB from peers: {}", bytes.join(" "));
     let mut error_counts = BTreeMap::<_, u64>::new();
     for client in &mut model.clients {
         for (name, count) in std::mem::take(&mut client.get_driver_mut().error_counts) {

@@ -11,7 +11,7 @@ use bexley_cluster::{Cluster, NodeEntry};
 use bexley_crypto::{NativeCrypto, SharedCrypto};
 use bexley_node::keys::KeyDirectory;
 use bexley_replica::{
-    EpochKey, Input, Job, JobPriority, KeySource, Metric, Now, Output, Replica, ReplicaSetup,
+    EpochKey, Event as ReplicaEvent, Input, Job, JobPriority, KeySource, Metric, Now, Output, Replica, ReplicaSetup,
     create_replica,
 };
 use bexley_storage::{DataDirectory, StorageWriter};
@@ -49,8 +49,10 @@ pub struct Node {
     replica: Box<dyn Replica>,
     store: Arc<dyn Store>,
     storage: StorageWriter,
-    /// Only an archive stores its blocks, to save memory.
-    is_archive: bool,
+    /// By default only an archive does, to save memory.
+    stores_blocks: bool,
+    pub is_killed: bool,
+    pub received_bytes: usize,
     pub inputs: Vec<Input>,
     pub queries: VecDeque<Input>,
     pass_at_us: u64,
@@ -113,7 +115,9 @@ impl Node {
             replica: create_replica(setup, now, &mut outputs)?,
             store,
             storage: data_directory.start_writer(Box::new(|_| {})),
-            is_archive,
+            stores_blocks: is_archive || options.store_blocks,
+            is_killed: false,
+            received_bytes: 0,
             inputs: Vec::new(),
             queries: VecDeque::new(),
             pass_at_us: u64::MAX,
@@ -147,7 +151,7 @@ impl Model {
     /// One pass of the node's `run_loop`.
     pub fn run_pass(&mut self, index: usize) {
         let node = &mut self.nodes[index];
-        if node.pass_at_us != self.now_us {
+        if node.pass_at_us != self.now_us || node.is_killed {
             return;
         }
         let query_count = node.queries.len().min(MAX_QUERIES_PER_PASS);
@@ -160,6 +164,7 @@ impl Model {
             for input in inputs {
                 add_cost(match &input {
                     Input::FrameReceived { frame, .. } => {
+                        self.nodes[index].received_bytes += frame.len();
                         FRAME_US + RECEIVED_BYTE_US * frame.len() as f64
                     }
                     _ => CALL_US,
@@ -229,7 +234,7 @@ impl Model {
                     node.unsynced_bytes += record.len();
                 }
                 Output::SyncVoteLog => node.is_sync_requested = true,
-                Output::AppendBlock { tier, height, encoded_block } if node.is_archive => {
+                Output::AppendBlock { tier, height, encoded_block } if node.stores_blocks => {
                     node.storage.append_block(tier, height, encoded_block);
                 }
                 Output::RunJob { priority: JobPriority::Execution, job } => {
@@ -255,6 +260,17 @@ impl Model {
                             time_us - std::mem::replace(&mut self.committed_at_us, time_us);
                         self.report.record_stage(time_us, "stage_view_seconds", interval_us);
                     }
+                }
+                Output::Publish(ReplicaEvent::SettlementFinalized(block)) if index == 0 => {
+                    if block.payloads.iter().any(|batch| batch.get_header().receipt_count > 0) {
+                        self.report.final_fill_times_us.push(time_us);
+                    }
+                }
+                Output::Publish(ReplicaEvent::OrderLogExecuted { position, .. })
+                    if index == self.matcher_count - 1 =>
+                {
+                    let lag_us = self.start_time.add_us(time_us).get_us_since(position.log_time);
+                    self.report.record_lag(time_us, lag_us);
                 }
                 Output::Stop { reason } => panic!("node {index} stopped: {reason}"),
                 _ => {}

@@ -22,6 +22,10 @@ pub struct Report {
     pub outcomes: Vec<Outcome>,
     stages_us: BTreeMap<&'static str, Vec<u64>>,
     counts: BTreeMap<&'static str, u64>,
+    /// When the first matcher got each final block with a fill.
+    pub final_fill_times_us: Vec<u64>,
+    /// By second, the age of the last block that the last matcher executed.
+    lags_us: BTreeMap<u64, u64>,
 }
 
 /// Returns each of `percents` in ms, with slashes.
@@ -50,6 +54,19 @@ impl Report {
 
     pub fn add_count(&mut self, name: &'static str, increment: u64) {
         *self.counts.entry(name).or_default() += increment;
+    }
+
+    pub fn record_lag(&mut self, time_us: u64, lag_us: u64) {
+        self.lags_us.insert(time_us / SECOND_US, lag_us);
+    }
+
+    pub fn print_progress(&self, end_us: u64) {
+        let times_us = &self.final_fill_times_us;
+        let next_times_us = times_us.iter().skip(1).chain([&end_us]);
+        let gaps_us = times_us.iter().zip(next_times_us).map(|(at, next)| next.saturating_sub(*at));
+        println!("  longest gap between final fills: {} ms", gaps_us.max().unwrap_or(0) / 1_000);
+        let lags: Vec<_> = self.lags_us.values().map(|it| (it / 1_000).to_string()).collect();
+        println!("  the last matcher's lag by second, ms: {}", lags.join(" "));
     }
 
     pub fn print_report(&self) {
