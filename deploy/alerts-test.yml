@@ -16,6 +16,15 @@ tests:
       - { series: 'bexley_unresolved_receipts', values: 3000x120 }
       - { series: 'bexley_ledger_lease_remaining_seconds{instance="current"}', values: 9x120 }
       - { series: 'bexley_ledger_lease_remaining_seconds{instance="lagging"}', values: 0x120 }
+      - { series: 'bexley_spare_matchers{instance="a"}', values: 3x120 }
+      - { series: 'bexley_spare_matchers{instance="b"}', values: 3x120 }
+      - { series: 'bexley_spare_matchers{instance="standby"}', values: 0x120 }
+      - { series: 'bexley_spare_matchers{instance="gateway"}', values: 0x120 }
+      - { series: 'bexley_matcher_fault_limit{instance="a"}', values: 3x120 }
+      - { series: 'bexley_matcher_fault_limit{instance="b"}', values: 3x120 }
+      - { series: 'bexley_matcher_fault_limit{instance="standby"}', values: 0x120 }
+      - { series: 'bexley_matcher_fault_limit{instance="gateway"}', values: 0x120 }
+      - { series: 'bexley_orders_throttled', values: 0x50 1x2 0x70 }
       - { series: 'bexley_rules_version', values: 4x120 }
       - { series: 'bexley_newest_rules_version{instance="old"}', values: 4x120 }
       - { series: 'bexley_newest_rules_version{instance="upgraded"}', values: 5x120 }
@@ -66,6 +75,9 @@ tests:
       - { series: 'bexley_disk_available_bytes', values: 90000000000-100000000x120 }
       - { series: 'bexley_unresolved_receipts', values: 600000x120 }
       - { series: 'bexley_ledger_lease_remaining_seconds', values: 9x100 0x20 }
+      - { series: 'bexley_spare_matchers', values: 2x120 }
+      - { series: 'bexley_matcher_fault_limit', values: 3x120 }
+      - { series: 'bexley_orders_throttled', values: 1x120 }
       - { series: 'bexley_distant_region_peers', values: 1x120 }
       - { series: 'bexley_rules_version', values: 3x120 }
       - { series: 'bexley_newest_rules_version', values: 4x120 }
@@ -92,4 +104,4 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 20m
-        exp_samples: [{ value: 27 }]
+        exp_samples: [{ value: 29 }]

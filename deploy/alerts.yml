@@ -58,6 +58,23 @@ groups:
           summary: "{{ $labels.instance }} is a member and does not vote: {{ $labels.cause }}"
           description: "It counts as a faulty member, so stop no other. Read voting_obstacle in its /health, and follow 'A member does not vote' in docs/operations.md."
 
+      # Each voting matcher counts for itself. One that is cut off counts 0, so the median decides.
+      - alert: BexleyFewSpareMatchers
+        expr: quantile(0.5, bexley_spare_matchers and bexley_matcher_fault_limit > 0) < max(bexley_matcher_fault_limit)
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "Only {{ $value }} more matchers may fail before trading pauses"
+          description: "The others are down, do not vote, or execute over 1 s late. Stop no matcher. Find the slow ones by BexleyNodeLagging or the log line 'a matcher lags'."
+
+      - alert: BexleyOrdersThrottled
+        expr: max(max_over_time(bexley_orders_throttled[30s])) > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "The matchers slow orders, because one of them or settlement does not keep up"
+          description: "With BexleyFewSpareMatchers, give the slow matcher a faster core, or stop it to end the limit. Otherwise check settlement latency."
+
       - alert: BexleyNodeRestarting
         expr: changes(process_start_time_seconds{job="bexley"}[15m]) > 2
         labels: { severity: warning }

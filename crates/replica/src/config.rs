@@ -132,6 +132,10 @@ pub struct ReplicaConfig {
     pub min_local_snapshot_bytes: u64,
     /// A job decodes a request batch of at least this length. The default takes about 40 µs.
     pub min_offloaded_frame_bytes: usize,
+    /// This many of the slowest matchers may fall behind without a limit on the orders. Each one that does
+    /// uses up a tolerated fault, so the default is 0. A higher count keeps the full rate on uneven
+    /// machines, if that matters more. See `journal/backpressure.md`.
+    pub ignored_slow_matcher_count: usize,
 }
 
 impl ReplicaConfig {
@@ -148,6 +152,7 @@ impl ReplicaConfig {
             max_seal_batch_count: MAX_BLOCK_TRANSACTION_BYTES / size_of::<Digest>() / 2,
             publishes_book_events: false,
             min_local_snapshot_bytes: 64 << 20,
+            ignored_slow_matcher_count: 0,
             min_offloaded_frame_bytes: 8 << 10,
         }
     }

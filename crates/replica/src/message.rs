@@ -242,4 +242,9 @@ pub enum MatcherMessage {
     },
     /// From a validator, every second while its disk is almost full.
     DiskSpaceLow,
+    /// From a member to the others, ten times a second. Release 0.4.0 drops it.
+    Progress {
+        executed_height: BlockHeight,
+        is_voting: bool,
+    },
 }

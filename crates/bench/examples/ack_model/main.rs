@@ -204,7 +204,10 @@ impl Model {
             self.nodes[index].is_killed = true;
             let peer = self.nodes[index].key;
             for other in 0..self.nodes.len() {
-                self.add_input(other, Input::LinkChanged { peer, is_connected: false, source: None });
+                self.add_input(
+                    other,
+                    Input::LinkChanged { peer, is_connected: false, source: None },
+                );
             }
             (0..self.clients.len()).for_each(|client| self.close_client_link(client, index));
         }

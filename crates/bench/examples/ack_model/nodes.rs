@@ -11,8 +11,8 @@ use bexley_cluster::{Cluster, NodeEntry};
 use bexley_crypto::{NativeCrypto, SharedCrypto};
 use bexley_node::keys::KeyDirectory;
 use bexley_replica::{
-    EpochKey, Event as ReplicaEvent, Input, Job, JobPriority, KeySource, Metric, Now, Output, Replica, ReplicaSetup,
-    create_replica,
+    EpochKey, Event as ReplicaEvent, Input, Job, JobPriority, KeySource, Metric, Now, Output,
+    Replica, ReplicaSetup, create_replica,
 };
 use bexley_storage::{DataDirectory, StorageWriter};
 use bexley_types::{Epoch, MonotonicTime, NodeKey, Store, client_protocol::ServerFrame};

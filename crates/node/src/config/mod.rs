@@ -42,6 +42,9 @@ pub struct NodeConfig {
     pub metrics_token_file: Option<PathBuf>,
     #[serde(default = "get_default_clock_tolerance_us")]
     pub clock_tolerance_us: u64,
+    /// Omitted by default, because release 0.4.0 refuses the key.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ignored_slow_matcher_count: Option<usize>,
     #[serde(default)]
     pub followers: Vec<PeerEndpoint>,
     #[serde(default)]
@@ -231,6 +234,7 @@ impl NodeConfig {
             metrics_address: None,
             metrics_token_file: None,
             clock_tolerance_us: get_default_clock_tolerance_us(),
+            ignored_slow_matcher_count: None,
             followers: Vec::new(),
             log: LogSettings::default(),
             settlement: ChainSettings::for_settlement(),
@@ -343,6 +347,7 @@ impl NodeConfig {
             public.clone().map_or(OwnAddress::Listening(socket), OwnAddress::Public)
         }));
         config.clock_tolerance_us = self.clock_tolerance_us;
+        config.ignored_slow_matcher_count = self.ignored_slow_matcher_count.unwrap_or_default();
         config.publishes_book_events = self.role == NodeRole::Gateway;
         config
     }

@@ -20,6 +20,7 @@ const KEY_COMMENTS: &[(&str, &str)] = &[
     ("metrics_address", "Serves /metrics, /health and /ready. Optional."),
     ("metrics_token_file", "The bearer token for metrics clients that are not on loopback."),
     ("clock_tolerance_us", "How far a proposal's timestamp may be from this node's clock."),
+    ("ignored_slow_matcher_count", "This many matchers may fall behind before orders are slowed."),
     ("followers", "Gateways and standby matchers that unknown peers cannot displace."),
     ("format", "\"text\" or \"json\", on stderr."),
     ("level", "\"error\", \"warn\", \"info\", \"debug\" or \"trace\"."),

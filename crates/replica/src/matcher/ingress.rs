@@ -19,6 +19,7 @@ use super::{
     admission::{
         Admission, DeferredRequests, EXPIRY_INTERVAL_US, Inspection, PipelineWork, WaitingRequest,
     },
+    backpressure::RateLimit,
     predecessors::BatchedRequests,
     request_pool::{
         CheckState, MAX_BATCH_ACTION_COUNT, RequestPool, find_invalid_signatures, has_orders,
@@ -180,7 +181,7 @@ impl Ingress {
         {
             admission.expire_requests(now);
         }
-        while admission.find_release_time().is_some_and(|time| context.is_due(time)) {
+        while admission.find_release_time(now).is_some_and(|time| context.is_due(time)) {
             admission.release_queued(now);
         }
         self.send_answers(context);
@@ -218,6 +219,15 @@ impl Ingress {
     /// See `Admission::record_utilization`.
     pub fn record_utilization(&mut self, now: MonotonicTime, are_processors_busy: bool) {
         self.admission.record_utilization(now, are_processors_busy);
+    }
+
+    pub fn set_matcher_count(&mut self, matcher_count: usize) {
+        self.admission.set_matcher_count(matcher_count);
+    }
+
+    pub fn set_rate_limit(&mut self, context: &mut Context<'_>, limit: Option<RateLimit>) {
+        context.set_gauge("orders_throttled", self.admission.is_throttled(context.now).into());
+        self.admission.set_rate_limit(context.now, limit);
     }
 
     fn finish_work(&mut self, context: &mut Context<'_>, work: PipelineWork) {
@@ -389,7 +399,6 @@ impl Ingress {
         matchers: &[NodeKey],
         is_vote_syncing: bool,
     ) {
-        self.admission.set_matcher_count(matchers.len());
         let indexes = self.pending.len() - self.unsent_count..self.pending.len();
         let Some(oldest) = self.pending.get(indexes.start) else { return };
         let interval_us = context.environment.config.order_log.min_block_interval_us;

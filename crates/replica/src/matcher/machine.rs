@@ -82,6 +82,7 @@ pub(crate) struct EngineView {
     pub next_due_time: Option<Timestamp>,
     /// See `MatchingEngine::get_lease_end`.
     pub lease_end: Option<Timestamp>,
+    pub lease_duration_us: u64,
     /// Present after a block that ends its epoch.
     pub epoch_end: Option<EpochEnd>,
 }
@@ -111,6 +112,7 @@ impl EngineView {
                 .chain(engine.get_renewal_time())
                 .min(),
             lease_end: engine.get_lease_end(),
+            lease_duration_us: engine.get_ledger().get_ledger_lease_us(),
             epoch_end: header.ends_epoch().then(|| EpochEnd {
                 position: engine.get_batch_position(),
                 unresolved_digests: unresolved_digests.collect(),

@@ -5,6 +5,7 @@
 mod admission;
 mod application;
 mod availability;
+mod backpressure;
 mod batch_routes;
 mod certifier;
 mod chains;
@@ -37,6 +38,7 @@ pub(crate) use self::{
 };
 use self::{
     availability::Availability,
+    backpressure::Backpressure,
     certifier::{Certifier, MAX_SEQUENCES_PER_REQUEST},
     chains::Chains,
     dissemination::Disseminator,
@@ -58,6 +60,7 @@ const CERTIFICATES_PER_REQUEST: usize = 4;
 
 pub(crate) struct Matcher {
     availability: Availability,
+    backpressure: Backpressure,
     ingress: Ingress,
     chains: Chains,
     certifier: Certifier,
@@ -75,6 +78,7 @@ impl Matcher {
         let chains = Chains::load(context, records)?;
         let mut matcher = Self {
             availability: Availability::new(),
+            backpressure: Backpressure::new(context.environment.config.ignored_slow_matcher_count),
             ingress: Ingress::new(),
             certifier: Certifier::new(certificates),
             disseminator: Disseminator::new(chains.settlement_application.get_validators()),
@@ -134,6 +138,9 @@ impl Matcher {
             }
             MatcherMessage::BatchShare { batch_sequence, header_digest, share } => {
                 self.certifier.add_share(sender, batch_sequence, header_digest, share);
+            }
+            MatcherMessage::Progress { executed_height, is_voting } => {
+                self.backpressure.record_report(context.now, sender, executed_height, is_voting);
             }
             message => self.membership.handle_handover_message(context.now, sender, &message),
         }
@@ -306,6 +313,7 @@ impl RoleLogic for Matcher {
         if self.chains.is_starting() {
             return;
         }
+        self.limit_order_rate(context);
         self.admit_requests(context);
         self.sign_batches(context);
         self.follow_settlement(context);

@@ -43,6 +43,22 @@ impl Matcher {
         }
     }
 
+    /// Admit: slows the orders while the settlement chain or another matcher falls behind.
+    pub(super) fn limit_order_rate(&mut self, context: &mut Context<'_>) {
+        if !self.backpressure.is_update_due(context) {
+            return;
+        }
+        let view = self.chains.order_log_application.get_view();
+        let lease_us = view.lease_end.map(|_| view.lease_duration_us);
+        let resolved_end = self.chains.settlement_application.get_next_batch_sequence();
+        let limit = self.backpressure.update_limit(context.now, resolved_end, lease_us);
+        self.ingress.set_rate_limit(context, limit);
+        self.chains
+            .order_log_application
+            .set_block_interval(self.backpressure.get_block_interval_us());
+        self.backpressure.report_progress(context, &self.chains);
+    }
+
     /// Admit: checks the queued requests and their signatures, and sends them on in batches.
     ///
     /// Execution checks each request again, so the two views may admit one. Only the engine refuses.
@@ -68,7 +84,11 @@ impl Matcher {
             self.chains.order_log_application.get_request_pool(),
             self.membership.get_last_set_keys(),
         );
-        self.ingress.send_new_batches(context, pool, matchers, is_vote_syncing);
+        self.ingress.set_matcher_count(matchers.len());
+        let is_recipient =
+            |matcher: &NodeKey| !self.backpressure.is_far_behind(context.now, matcher);
+        let recipients: Vec<_> = matchers.iter().copied().filter(is_recipient).collect();
+        self.ingress.send_new_batches(context, pool, &recipients, is_vote_syncing);
     }
 
     /// Order: takes another matcher's batch, to propose it or to vote on a block with it.
@@ -120,9 +140,10 @@ impl Matcher {
         if !order_log.is_voting_paused() && (!is_behind || pool.is_check_urgent()) {
             pool.start_checks(context, leader == Some(context.environment.node_key));
         }
-        let are_processors_busy =
-            pool.are_checks_saturated() || self.chains.order_log_application.is_executing();
-        self.ingress.record_utilization(context.now, are_processors_busy);
+        let are_checks_saturated = pool.are_checks_saturated();
+        let is_executing = self.chains.order_log_application.is_executing();
+        self.ingress.record_utilization(context.now, are_checks_saturated || is_executing);
+        self.backpressure.record_utilization(context.now, is_executing);
     }
 
     /// Admit: asks the engine about the undecided requests. A waiting task prevents speculation, so
@@ -163,15 +184,21 @@ impl Matcher {
                         );
                     }
                     self.ingress.record_usage(context.now, block.get_header(), &usage);
+                    let charges = usage.iter().flat_map(|it| &it.charges);
+                    let work = charges.map(|(_, work)| u64::from(*work).max(1)).sum();
+                    self.backpressure.record_block(context.now, block.get_header().height, work);
                 }
                 OrderLogEvent::RequestsExecuted { digest, results } => {
                     self.ingress.complete_batch(context, &digest, &results);
                 }
                 OrderLogEvent::BatchClosed(batch) => {
+                    let header = batch.get_header();
+                    self.backpressure.record_batch(header.batch_sequence, header.receipt_count);
                     self.certifier.add_batch(context.now, &batch);
                     self.chains.add_receipt_batch(context, batch);
                 }
                 OrderLogEvent::BatchesReplaced(new) => {
+                    self.backpressure.clear_blocks(new.next_batch_sequence);
                     self.certifier.reset_batches(new.batches.iter(), new.next_batch_sequence);
                 }
                 OrderLogEvent::EngineReplaced => {

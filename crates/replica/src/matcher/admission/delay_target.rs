@@ -25,7 +25,7 @@ pub(super) enum Bottleneck {
     /// No order waits, or the log is stalled.
     #[default]
     None,
-    /// This matcher's execution or its signature checks. A larger window would only add latency.
+    /// This matcher's execution, its signature checks or a rate limit. A larger window would only add latency.
     Processors,
     /// The network or the other matchers, which carry more in larger blocks.
     Window,

@@ -12,6 +12,7 @@ mod delay_target;
 mod excess_pace;
 mod inspection;
 mod meter;
+mod order_pace;
 #[cfg(test)]
 mod overload_tests;
 mod queue;
@@ -37,11 +38,13 @@ use self::{
     delay_target::Bottleneck,
     excess_pace::ExcessPace,
     meter::UsageMeter,
+    order_pace::OrderPace,
     queue::FairQueue,
     recent_orders::RecentOrders,
     replay_flood::ReplayFloodDetector,
     window::Window,
 };
+use super::backpressure::RateLimit;
 use crate::Caller;
 
 /// Cancels of accounts within their allowance need no look at the book below this many windows.
@@ -205,6 +208,7 @@ pub(super) struct Admission {
     stalled_at: MonotonicTime,
     overloaded_until: MonotonicTime,
     excess_pace: ExcessPace,
+    order_pace: OrderPace,
     replay_flood: ReplayFloodDetector,
 }
 
@@ -405,6 +409,12 @@ impl Admission {
     }
 
     fn has_capacity(&self, now: MonotonicTime, lane: Lane) -> bool {
+        self.order_pace.permits_release(now)
+            && (lane == Lane::Normal || now >= self.excess_pace.get_next_release_time())
+            && self.has_window_capacity(now, lane)
+    }
+
+    fn has_window_capacity(&self, now: MonotonicTime, lane: Lane) -> bool {
         let (pipeline, queued_work) = (self.pipeline, self.queue.get_lane_work(Lane::Normal));
         match lane {
             Lane::Normal => {
@@ -414,11 +424,7 @@ impl Admission {
                 };
                 pipeline.normal + pipeline.cancel.min(window / 2) < window
             }
-            Lane::Excess => {
-                queued_work == 0
-                    && pipeline.excess < EXCESS_WINDOW_WORK
-                    && now >= self.excess_pace.get_next_release_time()
-            }
+            Lane::Excess => queued_work == 0 && pipeline.excess < EXCESS_WINDOW_WORK,
         }
     }
 
@@ -434,6 +440,7 @@ impl Admission {
             Lane::Normal => PipelineWork { normal: work, ..Default::default() },
             Lane::Excess => PipelineWork { excess: work + SIGNATURE_WORK, ..Default::default() },
         };
+        self.order_pace.record_release(now, work);
         if lane == Lane::Excess {
             self.excess_pace.record_release(now, pipeline_work.excess);
             self.recent_orders.add_request(now, &waiting);
@@ -487,11 +494,26 @@ impl Admission {
     }
 
     /// Returns when `release_queued` must run next, if a request waits only for time to pass.
-    pub fn find_release_time(&self) -> Option<MonotonicTime> {
-        let is_waiting = self.queue.get_lane_work(Lane::Excess) > 0
-            && self.queue.get_lane_work(Lane::Normal) == 0
-            && self.pipeline.excess < EXCESS_WINDOW_WORK;
-        is_waiting.then(|| self.excess_pace.get_next_release_time())
+    pub fn find_release_time(&self, now: MonotonicTime) -> Option<MonotonicTime> {
+        let lane = [Lane::Normal, Lane::Excess].into_iter().find(|lane| {
+            self.queue.get_lane_work(*lane) > 0 && self.has_window_capacity(now, *lane)
+        })?;
+        let excess_time = (lane == Lane::Excess).then(|| self.excess_pace.get_next_release_time());
+        excess_time.max(self.order_pace.find_release_time())
+    }
+
+    /// Follows each update of `Backpressure`.
+    pub fn set_rate_limit(&mut self, now: MonotonicTime, limit: Option<RateLimit>) {
+        let was_throttled = self.is_throttled(now);
+        self.order_pace.set_limit(now, limit, self.window.matcher_count);
+        if was_throttled {
+            self.release_queued(now);
+        }
+    }
+
+    /// Returns whether orders wait for the rate limit, and not for the window.
+    pub fn is_throttled(&self, now: MonotonicTime) -> bool {
+        self.order_pace.find_release_time().is_some() && self.find_release_time(now).is_some()
     }
 
     pub fn has_queue(&self) -> bool {
@@ -530,7 +552,7 @@ impl Admission {
         let is_stalled = now.get_us_since(self.progress_at) >= MIN_STALL_US;
         let bottleneck = if self.queue.get_lane_work(Lane::Normal) == 0 || is_stalled {
             Bottleneck::None
-        } else if are_processors_busy {
+        } else if are_processors_busy || self.is_throttled(now) {
             Bottleneck::Processors
         } else {
             Bottleneck::Window

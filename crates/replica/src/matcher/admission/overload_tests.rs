@@ -3,6 +3,8 @@
 //! The model has no processor limit except that of execution, so it shows how the queues and windows
 //! interact. See `journal/overload-control.md`.
 
+mod backpressure;
+
 use std::{collections::VecDeque, ops::Range, sync::Arc};
 
 use bexley_crypto::FakeCrypto;
@@ -338,6 +340,11 @@ impl Model {
         }
     }
 
+    fn take_outcomes(&mut self) -> Outcomes {
+        let drivers = self.clients.iter_mut().map(ClientSession::get_driver_mut);
+        Outcomes(drivers.flat_map(|driver| std::mem::take(&mut driver.outcomes)).collect())
+    }
+
     fn run_step(&mut self, rate: u64) {
         self.now = self.now.add_us(STEP_US);
         self.generate_actions(rate);
@@ -376,8 +383,7 @@ impl Outcomes {
         while !model.clients.iter().all(ClientSession::is_idle) {
             model.run_step(0);
         }
-        let drivers = model.clients.iter_mut().map(ClientSession::get_driver_mut);
-        Self(drivers.flat_map(|driver| std::mem::take(&mut driver.outcomes)).collect())
+        model.take_outcomes()
     }
 
     fn compute_p99_ms(&self, is_selected: impl Fn(&Outcome) -> bool) -> u64 {

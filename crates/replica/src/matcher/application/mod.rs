@@ -93,6 +93,9 @@ pub(crate) struct OrderLogApplication {
     last_speculated_digest: Digest,
     is_speculating: bool,
     first_build_attempt: Option<((Epoch, View), MonotonicTime)>,
+    /// See `Backpressure::get_block_interval_us`.
+    block_interval_us: u64,
+    built_at: MonotonicTime,
 }
 
 /// The epoch that the ledger authorizes. The keys of any other epoch may be compromised.
@@ -135,6 +138,8 @@ impl OrderLogApplication {
             last_speculated_digest: Digest::ZERO,
             is_speculating: false,
             first_build_attempt: None,
+            block_interval_us: 0,
+            built_at: MonotonicTime(0),
         }
     }
 
@@ -164,6 +169,10 @@ impl OrderLogApplication {
 
     pub fn set_disk_shortage(&mut self, disk_shortage: Option<DiskShortage>) {
         self.disk_shortage = disk_shortage;
+    }
+
+    pub fn set_block_interval(&mut self, block_interval_us: u64) {
+        self.block_interval_us = block_interval_us;
     }
 
     pub fn get_view(&self) -> &EngineView {
@@ -411,7 +420,11 @@ impl Application for OrderLogApplication {
         header: BlockHeader,
         allows_empty: bool,
     ) -> Build<LogPayload> {
+        if !allows_empty && !context.is_due(self.built_at.add_us(self.block_interval_us)) {
+            return Build::Waiting;
+        }
         (self.build_proposal(context, branch, header, allows_empty))
+            .inspect(|_| self.built_at = context.now)
             .map_or(Build::Waiting, Build::Finished)
     }
 
