@@ -22,7 +22,7 @@ use crate::{MatcherMessage, PeerMessage, context::Context};
 /// Between two updates of the limit, and two of this matcher's reports.
 pub(super) const UPDATE_INTERVAL_US: u64 = 100 * MILLISECOND_US;
 /// The time that a slow matcher may need to catch up. A shorter one would turn bursts into refusals.
-const MATCHER_TARGET_US: u64 = 3 * SECOND_US;
+const MATCHER_TARGET_US: u64 = 2 * SECOND_US;
 /// A matcher that is further behind is faulty. It limits nothing, and gets its batches from histories.
 const MAX_MATCHER_LAG_US: u64 = 10 * SECOND_US;
 /// A matcher keeps the proposals of this many uncommitted blocks, by the chain's `MAX_PROOF_DISTANCE`.

@@ -100,11 +100,11 @@ impl ConsumerModel {
 }
 
 #[test]
-fn a_matcher_with_half_the_speed_can_catch_up_within_four_seconds() {
+fn a_matcher_with_half_the_speed_can_catch_up_within_three_seconds() {
     let scenario = create_scenario(20_000, &[(25_000, 16_000)]);
     let mut model = ConsumerModel::new(ConsumerKind::Matcher, 10_000, scenario);
     let outcomes = model.simulate();
-    assert!(model.max_backlog_work <= 4 * 10_000, "a backlog of {}", model.max_backlog_work);
+    assert!(model.max_backlog_work <= 3 * 10_000, "a backlog of {}", model.max_backlog_work);
     let goodput = outcomes.compute_goodput(15..25);
     assert!(goodput >= 9_500, "goodput {goodput}");
     assert_eq!(outcomes.count_outcomes(|it| it.is_cancel && !it.is_acked), 0);
