@@ -39,6 +39,11 @@ fn is_expiry_undecided(request: &Request, log_time: Timestamp, now: Timestamp) -
 }
 
 impl AdmissionRule {
+    /// Returns `false` while settlement is backlogged, or is about to be.
+    pub fn admits_orders(&self, now: Timestamp) -> bool {
+        Some(now.max(self.log_time)) <= self.backlogged_after
+    }
+
     /// `true` implies that `check_request` passes, unless the engine's ledger is ahead of `keys`.
     /// A key that the engine lacks would fail in the log, and pass on a retry after its successors.
     pub fn admits_request(&self, keys: &KeyDirectory, request: &Request, now: Timestamp) -> bool {
@@ -49,7 +54,7 @@ impl AdmissionRule {
             && request.has_valid_session()
             && (self.log_time..=now.add_us(MAX_REQUEST_LIFETIME_US)).contains(&request.expires_at)
             && !is_expiry_undecided(request, self.log_time, now)
-            && (Some(now) <= self.backlogged_after || request.is_cancel_only())
+            && (self.admits_orders(now) || request.is_cancel_only())
             && keys.is_unchanged_since(request.account, self.settlement_height)
             && keys.authorize_key(request.account, &request.public_key, self.log_time).is_some()
     }

@@ -225,6 +225,11 @@ impl Ingress {
         self.admission.set_matcher_count(matcher_count);
     }
 
+    /// See `Admission::set_settlement_backlog`.
+    pub fn set_settlement_backlog(&mut self, is_backlogged: bool) {
+        self.admission.set_settlement_backlog(is_backlogged);
+    }
+
     pub fn set_rate_limit(&mut self, context: &mut Context<'_>, limit: Option<RateLimit>) {
         context.set_gauge("orders_throttled", self.admission.is_throttled(context.now).into());
         self.admission.set_rate_limit(context.now, limit);

@@ -69,6 +69,7 @@ impl Matcher {
         let (keys, order_log_application) =
             (self.chains.settlement_application.get_keys(), &self.chains.order_log_application);
         let (rule, now) = (order_log_application.get_view().admission_rule, context.wall_time);
+        self.ingress.set_settlement_backlog(!rule.admits_orders(now));
         self.ingress.validate_requests(context, |request| rule.admits_request(keys, request, now));
         let is_vote_syncing = self.chains.order_log.is_first_vote_syncing();
         self.ingress.start_checks(context, is_vote_syncing);

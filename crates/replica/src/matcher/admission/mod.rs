@@ -209,6 +209,7 @@ pub(super) struct Admission {
     overloaded_until: MonotonicTime,
     excess_pace: ExcessPace,
     order_pace: OrderPace,
+    is_settlement_backlogged: bool,
     replay_flood: ReplayFloodDetector,
 }
 
@@ -527,13 +528,24 @@ impl Admission {
         self.queue.refresh_ranks(&self.meter);
         let is_overdue =
             |at: MonotonicTime| now.get_us_since(at.max(self.stalled_at)) > MAX_WAIT_US;
-        for (key, lane) in self.queue.list_overdue_flows(is_overdue) {
+        self.refuse_flows(self.queue.list_overdue_flows(is_overdue));
+        self.trim_queue(now);
+        self.release_queued(now);
+    }
+
+    /// Refuses the queue when settlement becomes backlogged. Its orders would fail in the log.
+    pub fn set_settlement_backlog(&mut self, is_backlogged: bool) {
+        if !std::mem::replace(&mut self.is_settlement_backlogged, is_backlogged) && is_backlogged {
+            self.refuse_flows(self.queue.list_overdue_flows(|_| true));
+        }
+    }
+
+    fn refuse_flows(&mut self, flows: Vec<(FlowKey, Lane)>) {
+        for (key, lane) in flows {
             while let Some(waiting) = self.queue.pop_oldest(&self.meter, key, u64::MAX) {
                 self.refuse_queued(&waiting, lane);
             }
         }
-        self.trim_queue(now);
-        self.release_queued(now);
     }
 
     /// A stall is no overload, whichever matcher's disk or link causes it. The log then has time to
