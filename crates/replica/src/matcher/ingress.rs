@@ -37,6 +37,9 @@ const ACTION_BYTES: usize = 48;
 /// Each action counts as `ACTION_BYTES`, however short it is.
 const _: () = assert!(MAX_REQUEST_BATCH_BYTES / ACTION_BYTES <= MAX_BATCH_ACTION_COUNT);
 const RESEND_INTERVAL_US: u64 = 250 * MILLISECOND_US;
+/// A resend ends with the batch that takes it past this. After a stall, all origins' windows together would
+/// take the leader longer to receive than `RESEND_INTERVAL_US`.
+const MAX_RESENT_BYTES: usize = 128 << 10;
 /// How long a batch with orders may delay the cancels behind it while no block takes orders.
 const MAX_HOLD_US: u64 = 1_000 * MILLISECOND_US;
 /// The same for a session's cancel without predecessors, whatever delays the orders. It is above a
@@ -432,7 +435,7 @@ impl Ingress {
         context.send_message(recipients.iter().copied(), &message);
     }
 
-    /// Sends overdue batches to the leader again. The other matchers pull them from it.
+    /// Sends the oldest overdue batches to the leader again. The other matchers pull them from it.
     pub fn resend_batches(
         &mut self,
         context: &mut Context<'_>,
@@ -446,8 +449,13 @@ impl Ingress {
         if context.is_due(self.pending[first_index].created_at.add_us(timeout_us))
             && context.take_interval(&mut self.next_resend_at, RESEND_INTERVAL_US)
         {
+            let mut byte_count = 0;
             for index in first_index..self.pending.len() - self.unsent_count {
                 self.send_batch(context, pool, &[leader], index);
+                byte_count += self.pending[index].batch.count_bytes();
+                if byte_count > MAX_RESENT_BYTES {
+                    break;
+                }
             }
         }
     }
@@ -664,6 +672,26 @@ mod tests {
             assert_eq!(!context.outputs.is_empty(), is_resent);
             pool.record_commit(now, &[ingress.pending[0].batch.get_digest()]);
         }
+    }
+
+    #[test]
+    fn a_resend_does_not_repeat_a_whole_window() {
+        let (mut fixture, mut ingress, mut pool) =
+            (Fixture::new(), Ingress::new(), RequestPool::new());
+        let signed = sign_request(&fixture, vec![create_amend(0)]);
+        let caller = Caller { connection_id: 0, call_id: 0 };
+        let context = &mut fixture.create_context();
+        for _ in 0..64 {
+            let requests = (0..256).map(|_| WaitingRequest::new(START, caller, signed.clone()));
+            ingress.push_batch(context, requests.collect(), true);
+        }
+        ingress.send_new_batches(context, &mut pool, &[], false);
+        fixture.now = fixture.now.add_us(RESEND_INTERVAL_US);
+        let context = &mut fixture.create_context();
+        context.outputs.clear();
+        ingress.resend_batches(context, &mut pool, NodeKey::ZERO);
+        let expected_count = MAX_RESENT_BYTES / ingress.pending[0].batch.count_bytes() + 1;
+        assert!(expected_count < 16 && context.outputs.len() == expected_count);
     }
 
     #[test]
