@@ -8,6 +8,8 @@ use bexley_types::{BlockHeight, MonotonicTime, SECOND_US};
 
 /// About a minute at the shortest block interval.
 const MAX_BLOCK_COUNT: usize = 16_384;
+/// A smaller backlog is old because of a stall or a slow disk, and says nothing about a capacity.
+const MIN_BACKLOG_WORK: u64 = 16_384;
 const RATE_PERIOD_US: u64 = SECOND_US;
 /// A consumer that has not advanced for this long is stalled, which says nothing about its rate.
 pub(super) const STALL_TIMEOUT_US: u64 = SECOND_US;
@@ -139,7 +141,7 @@ impl Consumer {
         let limit_rate = |rate: f64, ratio: f64| rate * ratio * ratio;
         let convert_to_seconds = |duration_us| duration_us as f64 / SECOND_US as f64;
         let (target_s, age_s) = (convert_to_seconds(target_us), convert_to_seconds(age_us));
-        (work > 0 && 2 * age_us >= target_us).then(|| {
+        (work >= MIN_BACKLOG_WORK && 2 * age_us >= target_us).then(|| {
             let by_work = limit_rate(self.rate.0, target_s * self.rate.0 / work as f64);
             by_work.max(limit_rate(work as f64 / age_s, target_s / 2.0 / age_s))
         })
