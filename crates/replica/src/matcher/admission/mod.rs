@@ -514,7 +514,7 @@ impl Admission {
 
     /// Returns whether orders wait for the rate limit, and not for the window.
     pub fn is_throttled(&self, now: MonotonicTime) -> bool {
-        self.order_pace.find_release_time().is_some() && self.find_release_time(now).is_some()
+        self.order_pace.has_limit() && self.find_release_time(now).is_some()
     }
 
     pub fn has_queue(&self) -> bool {
@@ -533,9 +533,11 @@ impl Admission {
         self.release_queued(now);
     }
 
-    /// Refuses the queue when settlement becomes backlogged. Its orders would fail in the log.
+    /// Refuses the queue if settlement becomes backlogged under a rate limit. Its orders would reach the log
+    /// too late, and fail there.
     pub fn set_settlement_backlog(&mut self, is_backlogged: bool) {
-        if !std::mem::replace(&mut self.is_settlement_backlogged, is_backlogged) && is_backlogged {
+        let was_backlogged = std::mem::replace(&mut self.is_settlement_backlogged, is_backlogged);
+        if is_backlogged && !was_backlogged && self.order_pace.has_limit() {
             self.refuse_flows(self.queue.list_overdue_flows(|_| true));
         }
     }

@@ -45,6 +45,10 @@ impl OrderPace {
         }
     }
 
+    pub fn has_limit(&self) -> bool {
+        self.max_rate.is_some()
+    }
+
     pub fn permits_release(&self, now: MonotonicTime) -> bool {
         now >= self.next_release_at
     }

@@ -174,3 +174,16 @@ fn a_burst_or_a_gap_in_settlement_causes_no_refusal() {
         assert!(ack_ms <= max_ack_ms, "ack p99 {ack_ms} ms with {phases:?}");
     }
 }
+
+#[test]
+fn no_throttled_order_enters_the_log_once_settlement_is_backlogged() {
+    let scenario = create_scenario(20_000, &[]);
+    let mut model = ConsumerModel::new(ConsumerKind::Settlement, 0, scenario);
+    (0..9 * SECOND_US / STEP_US).for_each(|_| model.run_step(8_000));
+    let now = model.model.now;
+    for (admission, _) in &mut model.model.matchers {
+        assert!(admission.is_throttled(now));
+        admission.set_settlement_backlog(true);
+        assert!(!admission.has_queue() && !admission.answered.is_empty());
+    }
+}
