@@ -261,10 +261,14 @@ impl Model {
                         self.report.record_stage(time_us, "stage_view_seconds", interval_us);
                     }
                 }
-                Output::Publish(ReplicaEvent::SettlementFinalized(block)) if index == 0 => {
-                    if block.payloads.iter().any(|batch| batch.get_header().receipt_count > 0) {
-                        self.report.final_fill_times_us.push(time_us);
-                    }
+                Output::Publish(ReplicaEvent::SettlementFinalized(block))
+                    if index == 0
+                        && block
+                            .payloads
+                            .iter()
+                            .any(|batch| batch.get_header().receipt_count > 0) =>
+                {
+                    self.report.final_fill_times_us.push(time_us);
                 }
                 Output::Publish(ReplicaEvent::OrderLogExecuted { position, .. })
                     if index == self.matcher_count - 1 =>
