@@ -1,6 +1,6 @@
 //! Accounts, orders, and the results of relayed requests and transactions.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use bexley_client::FinalTransaction;
 use bexley_types::{
@@ -33,6 +33,7 @@ json_types! {
         #[schema(deprecated)]
         pub lock_deadline_us: Uint64,
         pub trading_keys: Vec<TradingKey>,
+        /// Ascending by asset.
         pub balances: Vec<Balance>,
         /// When the scheduled cancel-all runs, in log time.
         pub cancel_all_time_us: Option<Uint64>,
@@ -209,11 +210,10 @@ impl Account {
     ) -> Self {
         let funds = trading.map_or(&[][..], |trading| &trading.funds);
         // The two views are of different heights, so either can lack an asset of the other.
-        let mut assets: BTreeSet<_> = view.balances.iter().map(|balance| balance.asset).collect();
-        assets.extend(funds.iter().map(|funds| funds.asset));
-        let balances = assets.into_iter().map(|asset| {
-            let balance = view.balances.iter().find(|balance| balance.asset == asset);
-            let claims = funds.iter().find(|funds| funds.asset == asset);
+        let mut assets = BTreeMap::<_, (Option<_>, Option<_>)>::new();
+        view.balances.iter().for_each(|it| assets.entry(it.asset).or_default().0 = Some(it));
+        funds.iter().for_each(|it| assets.entry(it.asset).or_default().1 = Some(it));
+        let balances = assets.into_iter().map(|(asset, (balance, claims))| {
             let locked = claims.map(|it| it.locked).or(balance.map(|it| it.locked));
             Balance {
                 asset: asset.0,
@@ -371,6 +371,55 @@ impl From<FinalTransaction> for TransactionResult {
             TransactionEffect::Withdrawn { payout_sequence } => {
                 Self { payout_sequence: Some(Uint64(payout_sequence)), ..result }
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::{Duration, Instant};
+
+    use types::{
+        Amount, AssetId, Ed25519PublicKey,
+        client_protocol::{BalanceView, TradingFundsView},
+    };
+
+    use super::*;
+
+    #[test]
+    fn an_account_with_every_asset_takes_less_than_quadratic_time() {
+        let create_balance =
+            |id| BalanceView { asset: AssetId(id), available: Amount(1), locked: Amount(2) };
+        let create_funds = |id| TradingFundsView {
+            asset: AssetId(id),
+            locked: Amount(3),
+            reserved: Amount(id.into()),
+            pending: Amount(0),
+        };
+        let view = AccountView {
+            account: AccountId(0),
+            owner_key: Ed25519PublicKey::ZERO,
+            next_nonce: 0,
+            lock_deadline: Default::default(),
+            lock_generation: 0,
+            trading_keys: Vec::new(),
+            balances: (1..u16::MAX).map(create_balance).collect(),
+        };
+        let trading = TradingAccountView {
+            funds: (0..u16::MAX - 1).map(create_funds).collect(),
+            open_orders: Vec::new(),
+            cancel_all_trigger_at: None,
+            fee_tier: None,
+        };
+        let start_time = Instant::now();
+        for _ in 0..50 {
+            let Account { balances, .. } =
+                Account::new((BlockHeight(0), &view), (LogPosition::default(), Some(&trading)));
+            let samples = [0, 7, 65_534].map(|index| &balances[index]);
+            let amounts = samples.map(|it| [it.available.0, it.locked.0, it.reserved.0]);
+            assert_eq!(amounts, [[0, 3, 0], [1, 3, 7], [1, 2, 0]]);
+            // A search for each asset takes seconds for each account.
+            assert!(start_time.elapsed() < Duration::from_secs(40));
         }
     }
 }

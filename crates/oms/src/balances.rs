@@ -21,7 +21,8 @@ pub struct BalanceSheet {
 }
 
 pub(crate) fn format_balance(account: &Account, id: u16, asset: &Asset) -> Balance {
-    let balance = account.balances.iter().find(|balance| balance.asset == id);
+    let index = account.balances.binary_search_by_key(&id, |balance| balance.asset);
+    let balance = index.ok().map(|index| &account.balances[index]);
     let (total, claimed) = balance.map_or((0, 0), |balance| {
         (balance.locked.0, balance.reserved.0.saturating_add(balance.pending.0))
     });

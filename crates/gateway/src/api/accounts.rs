@@ -98,7 +98,9 @@ async fn read_account(
         (height, view) =
             read_ledger_account(state, AccountSelector::Id(view.account), height).await?;
     }
-    let weight = weigh_orders(trading.as_ref().map_or(0, |trading| trading.open_orders.len()));
+    // The follower also copies each balance.
+    let order_count = trading.as_ref().map_or(0, |trading| trading.open_orders.len());
+    let weight = weigh_orders(order_count + view.balances.len());
     Ok((weight, Json(Account::new((height, &view), (position, trading.as_deref())))))
 }
 
