@@ -124,8 +124,9 @@ async fn serve_routes(listener: LimitedListener, state: SharedState) -> io::Resu
             .layer(from_fn_with_state(state.clone(), rest::add_usage_headers))
             .with_state(state.clone())
     };
-    let rest_router: Router = add_layers(rest::create_router());
-    let router = rest::create_router()
+    let routes = rest::create_router(Arc::new(rest::ReadLimit::default()));
+    let rest_router: Router = add_layers(routes.clone());
+    let router = routes
         .route("/ws", get(streams::open_raw_streams))
         .route("/ws/{*names}", get(streams::open_raw_streams))
         .route("/stream", get(streams::open_combined_streams))

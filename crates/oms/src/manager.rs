@@ -70,6 +70,11 @@ impl OrderManager {
         self.sequencer.reserve_slot(order_name)
     }
 
+    /// Like `reserve_slot`, for a call that only cancels.
+    pub fn reserve_cancel_slot(&self) -> OrderResult<Slot> {
+        self.sequencer.reserve_cancel_slot()
+    }
+
     /// Returns the order log height that includes every reported ack and fill.
     pub fn get_min_log_height(&self) -> u64 {
         self.submitter.get_min_log_height()

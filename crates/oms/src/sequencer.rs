@@ -63,9 +63,18 @@ fn remove_signal(signals: &mut Signals, sequence: u64) {
 impl Sequencer {
     /// `order_name` is that of the order that the call places.
     pub fn reserve_slot(&self, order_name: Option<&str>) -> OrderResult<Slot> {
+        self.push_slot(order_name, MAX_WAITING_CALL_COUNT)
+    }
+
+    /// For a call that only cancels. Waiting orders cannot cause its refusal.
+    pub fn reserve_cancel_slot(&self) -> OrderResult<Slot> {
+        self.push_slot(None, 2 * MAX_WAITING_CALL_COUNT)
+    }
+
+    fn push_slot(&self, order_name: Option<&str>, max_count: usize) -> OrderResult<Slot> {
         let mut queues = self.queues.lock();
-        if queues.calls.len() == MAX_WAITING_CALL_COUNT {
-            let message = format!("{MAX_WAITING_CALL_COUNT} calls already wait to be sent.");
+        if queues.calls.len() >= max_count {
+            let message = format!("{max_count} calls already wait to be sent.");
             return Err(OrderError::Busy(message));
         }
         let sequence = queues.calls.last_key_value().map_or(0, |(last, _)| last + 1);
@@ -178,5 +187,14 @@ mod tests {
         assert_eq!(slots.len(), MAX_WAITING_CALL_COUNT);
         slots.pop();
         assert!(sequencer.reserve_slot(None).is_ok());
+    }
+
+    #[test]
+    fn waiting_orders_leave_slots_for_cancels() {
+        let sequencer = Sequencer::default();
+        let _orders = Vec::from_iter(std::iter::from_fn(|| sequencer.reserve_slot(None).ok()));
+        let cancels = Vec::from_iter(std::iter::from_fn(|| sequencer.reserve_cancel_slot().ok()));
+        assert_eq!(cancels.len(), MAX_WAITING_CALL_COUNT);
+        assert!(sequencer.reserve_slot(None).is_err());
     }
 }

@@ -110,7 +110,7 @@ pub async fn cancel_list(
     let name = take_order_name(&mut parameters, "newClientOrderId")?;
     parameters.finish()?;
     let (slot, expires_at_us) =
-        (state.manager.reserve_slot(None)?, state.manager.compute_expiry_us(deadline_us));
+        (state.manager.reserve_cancel_slot()?, state.manager.compute_expiry_us(deadline_us));
     slot.mark_cancel();
     slot.wait_briefly_for_predecessors().await;
     let records = find_members(&state, listings.clone(), &selector)?;

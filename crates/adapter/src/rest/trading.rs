@@ -69,7 +69,7 @@ pub async fn cancel_order(
     let request = take_cancel(&state, listings, &mut parameters, keys)?;
     parameters.finish()?;
     let (slot, expires_at_us) =
-        (state.manager.reserve_slot(None)?, state.manager.compute_expiry_us(deadline_us));
+        (state.manager.reserve_cancel_slot()?, state.manager.compute_expiry_us(deadline_us));
     let key = request.cancel_order(&state.manager, slot, expires_at_us).await?;
     report_cancel(&state, key, unit).await.map(Json)
 }
@@ -106,7 +106,7 @@ pub async fn cancel_open_orders(
     let listing = state.take_listing(&mut parameters)?;
     parameters.finish()?;
     let (slot, expires_at_us) =
-        (state.manager.reserve_slot(None)?, state.manager.compute_expiry_us(deadline_us));
+        (state.manager.reserve_cancel_slot()?, state.manager.compute_expiry_us(deadline_us));
     let keys = cancel_market_orders(&state.manager, slot, listing.id, expires_at_us).await?;
     let (deadline, mut reports) = (Instant::now() + SETTLEMENT_TIMEOUT, Vec::new());
     for key in keys {

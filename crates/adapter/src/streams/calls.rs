@@ -80,6 +80,10 @@ impl CallParameters {
     }
 }
 
+pub fn is_cancel_call(call: &Call) -> bool {
+    matches!(call.method.as_str(), "order.cancel" | "openOrders.cancelAll" | "orderList.cancel")
+}
+
 fn create_request(call: &Call, unit: TimeUnit) -> ApiResult<Request> {
     let route = ROUTES.iter().find(|(name, ..)| *name == call.method);
     let (_, method, path) = route.ok_or_else(|| {

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use axum::extract::ws::{Message, WebSocket, WebSocketUpgrade};
 use bexley_oms::time::get_time_us;
+use futures_util::SinkExt;
 pub use market::{open_combined_streams, open_raw_streams};
 use serde::Deserialize;
 use serde_json::Value;
@@ -61,6 +62,8 @@ impl ClientSocket {
                     return Ok(serde_json::from_str(&text));
                 }
                 Ok(Some(Ok(Message::Pong(_)))) => self.unanswered_ping_count = 0,
+                // The library queues a pong for each ping, even if the client does not read.
+                Ok(Some(Ok(Message::Ping(_)))) => finish_write(self.socket.flush()).await?,
                 Ok(Some(Ok(_))) => {}
                 Ok(_) => {
                     return Err(ApiError::new(
@@ -91,9 +94,13 @@ impl ClientSocket {
     }
 
     async fn send_message(&mut self, message: Message) -> ApiResult<()> {
-        match timeout(SEND_TIMEOUT, self.socket.send(message)).await {
-            Ok(Ok(())) => Ok(()),
-            _ => Err(ApiError::new(Code::Disconnected, "The client does not read its messages.")),
-        }
+        finish_write(self.socket.send(message)).await
+    }
+}
+
+async fn finish_write(write: impl Future<Output = Result<(), axum::Error>>) -> ApiResult<()> {
+    match timeout(SEND_TIMEOUT, write).await {
+        Ok(Ok(())) => Ok(()),
+        _ => Err(ApiError::new(Code::Disconnected, "The client does not read its messages.")),
     }
 }

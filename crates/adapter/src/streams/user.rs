@@ -21,7 +21,7 @@ use tokio::time::{sleep, timeout};
 
 use super::{
     Call, ClientSocket,
-    calls::{CallParameters, format_result, start_call},
+    calls::{CallParameters, format_result, is_cancel_call, start_call},
     limit_message_size,
 };
 use crate::{
@@ -35,7 +35,7 @@ use crate::{
 pub const LISTEN_KEY_EXPIRY_EVENT: &str = "listenKeyExpired";
 /// A connection has at most one subscription, because the adapter serves one account.
 const SUBSCRIPTION_ID: u64 = 0;
-/// Twice the calls that can wait to be sent.
+/// Twice the orders that can wait to be sent. Cancels have twice this limit.
 const MAX_UNANSWERED_CALL_COUNT: usize = 8192;
 const MIN_BALANCE_INTERVAL: Duration = Duration::from_millis(100);
 /// A lock or an unlock changes no order, so balances are also polled.
@@ -89,14 +89,15 @@ async fn serve_socket(
             }
         };
         let was_subscribed = events.is_some();
+        let max_count = MAX_UNANSWERED_CALL_COUNT * if is_cancel_call(&call) { 2 } else { 1 };
         let result = match execute_subscription_call(state, &call, &mut events, unit) {
             Some(result) => result,
-            None if answers.len() < MAX_UNANSWERED_CALL_COUNT => {
+            None if answers.len() < max_count => {
                 answers.push(start_call(&mut router, call, unit));
                 continue;
             }
             None => {
-                let message = format!("{MAX_UNANSWERED_CALL_COUNT} calls are unanswered.");
+                let message = format!("{max_count} calls are unanswered.");
                 Err(ApiError::new(Code::ServerBusy, message))
             }
         };
