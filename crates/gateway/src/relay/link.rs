@@ -6,7 +6,7 @@ use std::{
     error::Error,
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -17,10 +17,12 @@ use foldhash::{HashMap, HashSet};
 use futures_util::{SinkExt, StreamExt};
 use serde_json::json;
 use tokio::{
+    net::TcpStream,
     sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
     time::{MissedTickBehavior, interval, sleep, timeout},
 };
-use tokio_tungstenite::{connect_async_with_config, tungstenite::Message};
+use tokio_tungstenite::{client_async, tungstenite::Message};
+use tokio_util::io::InspectReader;
 
 use super::{
     channels::Channels,
@@ -30,9 +32,12 @@ use super::{
 
 /// A gateway serves a connection with one thread at a time. Half of them are for each chain, because
 /// either can be stale by itself.
-pub const LINK_COUNT: usize = 8;
+const SHARED_LINK_COUNT: usize = 8;
+/// A `book_orders` snapshot can occupy its connection for seconds, so those topics have their own.
+const BOOK_ORDERS_LINK_COUNT: usize = 4;
+pub const LINK_COUNT: usize = SHARED_LINK_COUNT + BOOK_ORDERS_LINK_COUNT;
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
-/// A gateway that sends nothing for this many ticks, not even a pong, has failed.
+/// A gateway that sends no byte for this many ticks, not even of a pong, has failed.
 const MAX_SILENT_TICK_COUNT: u32 = 15;
 const PING_TICK_COUNT: u32 = 3;
 /// A gateway that lacks a cursor for this many ticks is too far behind the previous one.
@@ -55,8 +60,11 @@ pub struct Link {
 
 /// Aggregated trades use the link of their market's book, so that the two reach a client in one write.
 pub fn select_link(topic: Topic) -> usize {
+    if let Topic::BookOrders(market) = topic {
+        return SHARED_LINK_COUNT + usize::from(market.0) % BOOK_ORDERS_LINK_COUNT;
+    }
     let is_with_books = topic.is_of_order_log() || matches!(topic, Topic::AggregatedTrades(_));
-    (topic.get_subject() as usize * 2 + usize::from(is_with_books)) % LINK_COUNT
+    (topic.get_subject() as usize * 2 + usize::from(is_with_books)) % SHARED_LINK_COUNT
 }
 
 impl Link {
@@ -128,7 +136,15 @@ impl<'a> Session<'a> {
     ) -> Result<Infallible, LinkError> {
         let check = timeout(CONNECT_TIMEOUT, self.channels.pages.check_chain(gateway));
         check.await?.map_err(|error| error.message)?;
-        let connect = connect_async_with_config(format!("ws://{gateway}/v1/stream"), None, true);
+        // No pong can pass a long message, so any byte ends a silence.
+        let silent_tick_count = AtomicU32::new(0);
+        let connect = async {
+            let address = format!("{}:{}", gateway.host(), gateway.port_u16().unwrap_or(80));
+            let stream = TcpStream::connect(address).await?;
+            stream.set_nodelay(true)?;
+            let stream = InspectReader::new(stream, |_| silent_tick_count.store(0, Relaxed));
+            Ok::<_, LinkError>(client_async(format!("ws://{gateway}/v1/stream"), stream).await?)
+        };
         let (mut sink, mut messages) = timeout(CONNECT_TIMEOUT, connect).await??.0.split();
         link.is_connected.store(true, Relaxed);
         // The gateway stops reading while it cannot write, so the two directions are independent.
@@ -138,13 +154,12 @@ impl<'a> Session<'a> {
             Err("the session has ended".into())
         };
         let read_messages = async {
-            let (mut timer, mut silent_tick_count) = (interval(TICK_INTERVAL), 0);
+            let mut timer = interval(TICK_INTERVAL);
             // A pause of this process is no silence of the gateway.
             timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
-            while silent_tick_count < MAX_SILENT_TICK_COUNT {
+            while silent_tick_count.load(Relaxed) < MAX_SILENT_TICK_COUNT {
                 tokio::select! {
                     message = messages.next() => {
-                        silent_tick_count = 0;
                         if let Message::Text(text) = message.ok_or("the connection is closed")?? {
                             self.handle_message(&text)?;
                         }
@@ -153,8 +168,8 @@ impl<'a> Session<'a> {
                     }
                     Some(command) = commands.recv() => self.handle_command(command),
                     _ = timer.tick() => {
-                        silent_tick_count += 1;
-                        if silent_tick_count % PING_TICK_COUNT == 0 {
+                        let tick_count = silent_tick_count.fetch_add(1, Relaxed) + 1;
+                        if tick_count.is_multiple_of(PING_TICK_COUNT) {
                             self.send_request(Message::Ping(Default::default()));
                         }
                         std::mem::take(&mut self.retries).into_iter().for_each(|it| self.subscribe(it));

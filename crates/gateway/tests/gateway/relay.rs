@@ -1,10 +1,14 @@
 //! The best levels, the aggregated trades, and every stream through a relay.
 
 use std::{
-    io,
+    io::{self, Read, Write},
     net::{Ipv4Addr, Shutdown, SocketAddr, TcpListener, TcpStream},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     thread,
+    time::Duration,
 };
 
 use bexley_gateway::relay::{Relay, RelaySettings};
@@ -56,6 +60,20 @@ struct Proxy {
     /// Both sides of each connection; `None` after the failure.
     streams: Arc<Mutex<Option<Vec<[TcpStream; 2]>>>>,
     held_streams: Vec<[TcpStream; 2]>,
+    /// While it is set, each connection carries 40 bytes a second.
+    is_slow: Arc<AtomicBool>,
+}
+
+fn forward_bytes(mut from: TcpStream, mut to: TcpStream, is_slow: &AtomicBool) -> io::Result<()> {
+    let mut buffer = [0; 8 << 10];
+    while let byte_count @ 1.. = from.read(&mut buffer)? {
+        let is_slow = is_slow.load(Relaxed);
+        for chunk in buffer[..byte_count].chunks(if is_slow { 1 } else { byte_count }) {
+            to.write_all(chunk)?;
+            thread::sleep(Duration::from_millis(25) * u32::from(is_slow));
+        }
+    }
+    Ok(())
 }
 
 impl Proxy {
@@ -63,21 +81,22 @@ impl Proxy {
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
         let (address, streams) =
             (listener.local_addr().unwrap(), Arc::new(Mutex::new(Some(vec![]))));
-        let shared = streams.clone();
+        let (shared, is_slow) = (streams.clone(), Arc::<AtomicBool>::default());
+        let slow_flag = is_slow.clone();
         thread::spawn(move || {
             for client in listener.incoming().flatten() {
                 let Some(streams) = &mut *shared.lock() else { return };
                 let pair = [client, TcpStream::connect(target).unwrap()];
                 for [from, to] in [[0, 1], [1, 0]] {
-                    let [mut from, mut to] =
-                        [from, to].map(|it: usize| pair[it].try_clone().unwrap());
+                    let [from, to] = [from, to].map(|it: usize| pair[it].try_clone().unwrap());
                     to.set_nodelay(true).unwrap();
-                    thread::spawn(move || io::copy(&mut from, &mut to));
+                    let is_slow = slow_flag.clone();
+                    thread::spawn(move || forward_bytes(from, to, &is_slow));
                 }
                 streams.push(pair);
             }
         });
-        Self { address, streams, held_streams: Vec::new() }
+        Self { address, streams, held_streams: Vec::new(), is_slow }
     }
 
     /// If `is_silent`, the relay's side of each connection stays open.
@@ -309,4 +328,16 @@ fn a_client_that_stops_reading_is_closed_and_delays_nobody() {
     wait_until("the stalled client is closed", || read_status(&relay)["connection_count"] == 3);
     gateway.make_trades(1);
     assert_eq!(healthy.read_fills(1), ["0-0-2501 certified"]);
+}
+
+#[test]
+fn a_message_that_takes_seconds_is_no_silence_of_the_gateway() {
+    let gateway = start_gateway();
+    let proxy = Proxy::start(gateway.get_address());
+    let relay = start_relay(&[proxy.address]);
+    let mut socket = subscribe(relay.get_address(), "book:0:5", None);
+    socket.read_typed("book_snapshot");
+    proxy.is_slow.store(true, Relaxed);
+    gateway.place_order(SELLER, Side::Sell, 101, 1);
+    assert_eq!(socket.read_typed("book_snapshot")["data"]["asks"][0][0], "101");
 }
