@@ -37,8 +37,6 @@ use crate::{
 const RECONNECT_DELAY: Duration = Duration::from_secs(1);
 /// Ends the SDK's search for the outcome of an old transaction, which can read the whole chain.
 const TRANSACTION_TIMEOUT: Duration = Duration::from_secs(90);
-/// How long a relayed call waits for the first connection to the cluster. It is below `CallDeadline`.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
 /// A request that has waited longer in `KeyQueues` is refused, which bounds those queues.
 const MAX_KEY_QUEUE_DELAY: Duration = Duration::from_secs(10);
 /// How long a request with an unlisted key may delay the later ones in `KeyQueues`. A new key may be
@@ -92,9 +90,9 @@ pub trait Backend: Send + Sync {
         self.stream_archived_blocks(heights.start)
     }
 
-    /// Waits, for a limited time, until the two calls below can reach the cluster.
-    fn wait_for_connection(&self) -> BoxFuture<'_, Result<(), CallError>> {
-        ready(Ok(())).boxed()
+    /// Waits until the two calls below can reach the cluster. It may never return.
+    fn wait_for_connection(&self) -> BoxFuture<'_, ()> {
+        ready(()).boxed()
     }
 
     /// The call itself queues `request`, so requests are relayed in the order of the calls.
@@ -367,9 +365,8 @@ impl Backend for NodeBackend {
         open_stream.flatten_stream().boxed()
     }
 
-    fn wait_for_connection(&self) -> BoxFuture<'_, Result<(), CallError>> {
-        let wait = tokio::time::timeout(CONNECT_TIMEOUT, self.client.wait());
-        wait.map(|_| self.get_client().map(drop)).boxed()
+    fn wait_for_connection(&self) -> BoxFuture<'_, ()> {
+        self.client.wait().map(drop).boxed()
     }
 
     fn submit_request(

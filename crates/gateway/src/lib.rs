@@ -4,6 +4,7 @@
 //! Everything on its disk but the order history can be recomputed from the archives. See `docs/gateway.md`.
 
 mod account_shares;
+mod admission;
 mod api;
 mod backend;
 mod backfill;

@@ -28,7 +28,7 @@ const LAST_LOOKUP_TIMEOUT: Duration = Duration::from_millis(400);
 
 /// The end of all the waits of one call, which would otherwise add up. Only one lookup follows it.
 #[derive(Clone, Copy)]
-pub struct CallDeadline(Instant);
+pub struct CallDeadline(pub Instant);
 
 impl CallDeadline {
     /// Call it when `request` arrives.

@@ -39,7 +39,7 @@ use crate::{
     client_gate::ClientGate,
     feeds::{FeedThreads, Feeds, end_stale_subscriptions},
     index::{Index, IndexError},
-    limits::Limits,
+    limits::{Limits, Scheduler},
     listener::{accept_connections, bind_listener},
     order_history::{OrderHistory, create_block_queue, write_blocks},
     readiness::{INDEX_SYNCING, report_readiness},
@@ -198,6 +198,9 @@ fn create_state(
     read_runtime: &runtime::Handle,
 ) -> Result<SharedState, GatewayError> {
     let demo_seed = settings.demo_key_file.as_ref().map(read_seed_file).transpose();
+    let connection_runtime = runtime::Handle::current();
+    let scheduler = Arc::new(Scheduler::new(connection_runtime.metrics().num_workers()));
+    connection_runtime.spawn(scheduler.clone().issue_permits());
     Ok(Arc::new(GatewayState {
         chain_id: backend.get_genesis().compute_chain_id(),
         backend,
@@ -213,8 +216,9 @@ fn create_state(
             settings.max_weight_per_second,
             &settings.relay_addresses,
             read_runtime.clone(),
+            scheduler,
         ),
-        connection_runtime: runtime::Handle::current(),
+        connection_runtime,
         websocket_permits: Arc::new(Semaphore::new(settings.max_websocket_connections as usize)),
         demo_key: demo_seed.map_err(Arc::new)?.map(|seed| DemoKey { seed: hex::encode(seed.0) }),
         member_probes: Default::default(),

@@ -3,17 +3,17 @@
 use std::sync::Arc;
 
 use axum::{Extension, Json, extract::State};
-use bexley_api::{ApiError, ApiResult, RequestAck};
-use bexley_types::{SignedRequest, decode_value};
+use bexley_api::{ApiError, ApiResult, ErrorCode, RequestAck};
+use bexley_types::decode_value;
 use borsh::BorshDeserialize;
 use serde::Deserialize;
+use tokio_util::sync::CancellationToken;
 use utoipa::ToSchema;
 
 use super::{JsonResult, guard::LimitRefusal};
 use crate::{
-    listener::ClientConnection,
-    request_outcome::{CallDeadline, create_source_id, relay_request, resolve_failure},
-    state::SharedState,
+    admission::ReceivedRequest, limits::SchedulerClient, listener::ClientConnection,
+    request_outcome::create_source_id, state::SharedState,
 };
 
 #[derive(Deserialize, ToSchema)]
@@ -43,19 +43,25 @@ pub async fn submit_request(
     refusal: Option<Extension<LimitRefusal>>,
     Json(body): Json<SignedBytes>,
 ) -> JsonResult<RequestAck> {
-    let (backend, signed) = (&*state.backend, body.decode_value::<SignedRequest>()?);
-    let deadline = CallDeadline::new(backend, &signed.request);
-    let admission = async {
-        if let Some(Extension(LimitRefusal(error))) = refusal {
-            return Err(error);
-        }
-        backend.wait_for_connection().await?;
-        client.limits.acquire_relay_permit(backend, &signed.request).await
-    };
-    match admission.await {
-        Ok(permit) => {
-            relay_request(backend, signed, create_source_id(), permit, deadline).await.map(Json)
-        }
-        Err(error) => resolve_failure(backend, signed.request, error, deadline).await.map(Json),
+    let (backend, limits) = (state.backend.clone(), client.limits.clone());
+    let received = ReceivedRequest::new(&*backend, &limits, body.decode_value()?);
+    if let Some(Extension(LimitRefusal(error))) = refusal {
+        return received.start_relay(&*backend, create_source_id(), Err(error)).await.map(Json);
     }
+    // A cancel is relayed even if its connection closes while it waits for its admission.
+    let is_cancel_only = received.signed.request.is_cancel_only();
+    let close_token = CancellationToken::new();
+    let _close_guard = close_token.clone().drop_guard();
+    let relay = async move {
+        let mut scheduler_client = SchedulerClient::default();
+        let admission = received.wait_for_admission(&*backend, &limits, &mut scheduler_client, 1);
+        let admission = admission.await;
+        let outcome = received.start_relay(&*backend, create_source_id(), admission);
+        close_token.run_until_cancelled(outcome).await
+    };
+    let outcome = match is_cancel_only {
+        true => tokio::spawn(relay).await.map_err(|it| ApiError::new(ErrorCode::Internal, it))?,
+        false => relay.await,
+    };
+    outcome.expect("this call holds _close_guard").map(Json)
 }

@@ -18,10 +18,12 @@ use std::{sync::Arc, time::Duration};
 
 use super::{JsonResult, guard::STORAGE_READ_WEIGHT, relay::SignedBytes};
 use crate::{
+    admission::wait_for_connection,
     index::{
         TransactionLocation, compute_payment_digest, compute_replaced_key_digest,
         compute_sequence_digest, has_other_form,
     },
+    limits::{Priority, SchedulerClient},
     listener::ClientConnection,
     state::{SharedState, describe_unindexed_transactions, query_follower, wait_for_height},
 };
@@ -288,7 +290,14 @@ pub async fn submit_transaction(
     Extension(client): Extension<Arc<ClientConnection>>,
     Json(body): Json<SignedBytes>,
 ) -> JsonResult<TransactionResult> {
-    let transaction = body.decode_value()?;
+    let (transaction, scheduler) =
+        (body.decode_value::<Transaction>()?, client.limits.get_scheduler());
+    let priority = match transaction.get_signer() {
+        Some((Sender::Guardian, _)) => Priority::Cancel,
+        _ => Priority::Order,
+    };
+    let arrival = scheduler.record_arrival();
+    scheduler.wait_for_permit(&mut SchedulerClient::default(), (arrival, priority), 1).await?;
     let known_outcome = match check_approval_count(&state, &transaction).await {
         Ok(()) => find_known_outcome(&state, &transaction).await,
         // It may have executed under earlier governors.
@@ -301,7 +310,7 @@ pub async fn submit_transaction(
         }
         None => {
             let _permit = client.limits.acquire_transaction_permit(&state, &transaction).await?;
-            state.backend.wait_for_connection().await?;
+            wait_for_connection(&*state.backend, arrival.time).await?;
             tokio::select! {
                 result = state.backend.submit_transaction(transaction.clone()) => result,
                 result = wait_for_indexed_outcome(&state, &transaction) => result,

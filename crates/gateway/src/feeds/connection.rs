@@ -81,15 +81,18 @@ pub async fn serve_connection(state: SharedState, client: Arc<ClientConnection>,
         next_replay_at: None,
     };
     let Err(close_cause) = connection.run_loop(deliveries).await;
-    // This withdraws the refused orders, which must not wait for the close frame's timeout.
-    drop(connection.submissions);
     for &topic in connection.positions.keys() {
         connection.state.feeds.hub.remove_subscriber(topic, connection.id);
     }
-    if let CloseCause::Refused { reason } = close_cause {
-        tracing::debug!(reason, "dropping a WebSocket client");
-        connection.socket.close(reason).await;
-    }
+    let Connection { submissions, socket, .. } = connection;
+    let close_socket = async move {
+        if let CloseCause::Refused { reason } = close_cause {
+            tracing::debug!(reason, "dropping a WebSocket client");
+            socket.close(reason).await;
+        }
+    };
+    // The refused orders must not wait for the close frame's timeout.
+    tokio::join!(submissions.finish_relays(), close_socket);
 }
 
 impl Connection<'_> {
@@ -101,6 +104,7 @@ impl Connection<'_> {
         let mut deliveries = Vec::new();
         loop {
             let is_reading = self.page_read.is_some();
+            let has_capacity = self.submissions.has_capacity();
             let replay_delay = OptionFuture::from(self.next_replay_at.map(sleep_until));
             tokio::select! {
                 Some((answers, _reservations)) = self.submissions.receive_answers() => {
@@ -109,7 +113,9 @@ impl Connection<'_> {
                 _ = queue.recv_many(&mut deliveries, MAX_DELIVERIES_PER_WRITE), if !is_reading => {
                     self.send_deliveries(&mut deliveries).await?;
                 }
-                message = self.socket.read_message() => self.handle_message(message?).await?,
+                message = self.socket.read_message(), if has_capacity => {
+                    self.handle_message(message?).await?;
+                }
                 _ = replay_delay, if !is_reading && !self.replays.is_empty() => self.start_page_read(),
                 Some(results) = OptionFuture::from(self.page_read.as_mut().map(|(_, read)| read)) => {
                     self.send_pages(results).await?;

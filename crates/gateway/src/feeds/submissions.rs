@@ -1,5 +1,11 @@
 //! The requests that one WebSocket has submitted, and their answers.
 
+use std::{
+    collections::VecDeque,
+    future::poll_fn,
+    task::{Context, Poll, ready},
+};
+
 use bexley_api::{ApiError, ApiResult, ErrorCode, MessageBody, RequestAck, ServerMessage};
 use bexley_types::{Request, SignedRequest};
 use futures_util::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
@@ -7,12 +13,16 @@ use tokio_tungstenite::tungstenite::Message;
 
 use crate::{
     Backend,
+    admission::ReceivedRequest,
     api::{SignedBytes, get_submission_weight},
-    limits::{AddressLimits, ByteReservation, MAX_UNCOUNTED_BYTES, RateLimit},
-    request_outcome::{CallDeadline, create_source_id, relay_request, resolve_failure},
+    limits::{
+        AddressLimits, ByteReservation, MAX_PENDING_COUNT, MAX_UNCOUNTED_BYTES, RateLimit,
+        RelayPermit, SchedulerClient,
+    },
+    request_outcome::create_source_id,
 };
 
-const MAX_PENDING_COUNT: usize = 4_096;
+const MAX_IDLE_QUEUE_CAPACITY: usize = 4;
 /// The memory of a pending request's copies, or of its answer.
 const BYTES_PER_REQUEST: usize = 1 << 10;
 const BYTES_PER_ACTION: usize = 256;
@@ -24,10 +34,24 @@ const MAX_UNRESERVED_CANCEL_BYTES: usize = 4 * MAX_UNCOUNTED_BYTES;
 /// A request's reservation, or else its bytes in `Submissions::unreserved_bytes`.
 type Memory = Result<ByteReservation, usize>;
 
+struct Submission {
+    id: u32,
+    received: ReceivedRequest,
+    source_id: u64,
+    memory: Memory,
+}
+
+type Admission = (SchedulerClient, Submission, ApiResult<RelayPermit>);
+
 pub struct Submissions<'a> {
     backend: &'a dyn Backend,
     limits: &'a AddressLimits,
     source_id: u64,
+    /// The requests that are read but not relayed, behind that of `admission`.
+    queue: VecDeque<Submission>,
+    /// It holds `scheduler_client`.
+    admission: Option<BoxFuture<'a, Admission>>,
+    scheduler_client: SchedulerClient,
     answers: FuturesUnordered<BoxFuture<'a, (Message, Memory)>>,
     /// Of the pending requests for which the address or the gateway had no bytes left.
     unreserved_bytes: usize,
@@ -39,40 +63,87 @@ impl<'a> Submissions<'a> {
             backend,
             limits,
             source_id: create_source_id(),
+            queue: VecDeque::new(),
+            admission: None,
+            scheduler_client: SchedulerClient::default(),
             answers: FuturesUnordered::new(),
             unreserved_bytes: 0,
         }
     }
 
+    fn count_pending(&self) -> usize {
+        self.queue.len() + usize::from(self.admission.is_some()) + self.answers.len()
+    }
+
+    /// Returns `false` while the connection has read ahead of its relays up to its limit.
+    pub fn has_capacity(&self) -> bool {
+        self.count_pending() < MAX_PENDING_COUNT || self.count_pending() == self.answers.len()
+    }
+
     /// Returns the answer if `bytes` is malformed, or if there is no memory even for its lookup.
     pub async fn submit_request(&mut self, id: u32, bytes: SignedBytes) -> Option<Message> {
-        let signed = bytes.decode_value::<SignedRequest>();
-        let call = signed.map(|signed| (CallDeadline::new(self.backend, &signed.request), signed));
+        let received = (bytes.decode_value::<SignedRequest>())
+            .map(|signed| ReceivedRequest::new(self.backend, self.limits, signed));
         // An expired copy only looks an ack up, and must leave the budget to the resends after it.
-        let is_expired = (call.as_ref().ok().zip(self.backend.get_status().log_position))
-            .is_some_and(|((_, signed), position)| signed.request.expires_at < position.log_time);
+        let is_expired = (received.as_ref().ok().zip(self.backend.get_status().log_position))
+            .is_some_and(|(it, position)| it.signed.request.expires_at < position.log_time);
         let budget = if is_expired { &self.limits.reads } else { &self.limits.submissions };
         let admission = self.admit_request(budget, get_submission_weight(bytes.borsh.len())).await;
-        let (deadline, signed) = match call {
-            Ok(call) => call,
+        let received = match received {
+            Ok(received) => received,
             Err(error) => return Some(encode_answer(id, Err(error))),
         };
-        let (memory, memory_admission) = match self.reserve_memory(&signed.request) {
+        let (memory, memory_admission) = match self.reserve_memory(&received.signed.request) {
             Ok(reserved) => reserved,
             Err(error) => return Some(encode_answer(id, Err(error))),
         };
-        let admission = match admission.and(memory_admission) {
-            Ok(()) => self.limits.acquire_relay_permit(self.backend, &signed.request).await,
-            Err(error) => Err(error),
-        };
         // A lookup cannot execute, so it need not wait for the connection's other keys.
         let source_id = if is_expired { create_source_id() } else { self.source_id };
-        let outcome = match admission {
-            Ok(permit) => relay_request(self.backend, signed, source_id, permit, deadline),
-            Err(error) => resolve_failure(self.backend, signed.request, error, deadline).boxed(),
-        };
-        self.answers.push(outcome.map(move |result| (encode_answer(id, result), memory)).boxed());
+        let submission = Submission { id, received, source_id, memory };
+        match admission.and(memory_admission) {
+            Ok(()) => self.queue.push_back(submission),
+            Err(error) => self.start_relay(submission, Err(error)),
+        }
         None
+    }
+
+    fn start_relay(&mut self, submission: Submission, admission: ApiResult<RelayPermit>) {
+        let Submission { id, received, source_id, memory } = submission;
+        let outcome = received.start_relay(self.backend, source_id, admission);
+        self.answers.push(outcome.map(move |result| (encode_answer(id, result), memory)).boxed());
+    }
+
+    /// Relays or refuses the queued requests in order, until one has to wait.
+    fn poll_queue(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        loop {
+            if let Some(admission) = &mut self.admission {
+                let (client, submission, result) = ready!(admission.poll_unpin(context));
+                (self.admission, self.scheduler_client) = (None, client);
+                self.start_relay(submission, result);
+            }
+            let (backend, limits, count) = (self.backend, self.limits, self.queue.len());
+            let Some(submission) = self.queue.pop_front() else {
+                self.queue.shrink_to(MAX_IDLE_QUEUE_CAPACITY);
+                return Poll::Ready(());
+            };
+            let mut client = std::mem::take(&mut self.scheduler_client);
+            self.admission = Some(Box::pin(async move {
+                let wait =
+                    submission.received.wait_for_admission(backend, limits, &mut client, count);
+                let result = wait.await;
+                (client, submission, result)
+            }));
+        }
+    }
+
+    /// Withdraws the refused orders, and relays the requests that were read before the connection closed.
+    pub async fn finish_relays(mut self) {
+        poll_fn(|context| {
+            let poll = self.poll_queue(context);
+            self.answers.clear();
+            poll
+        })
+        .await;
     }
 
     /// Returns the memory, and whether `request` may be relayed. A refused one needs memory too, for
@@ -104,7 +175,7 @@ impl<'a> Submissions<'a> {
     }
 
     async fn admit_request(&mut self, budget: &RateLimit, weight: u32) -> ApiResult<()> {
-        let admission = if self.answers.len() < MAX_PENDING_COUNT {
+        let admission = if self.count_pending() < MAX_PENDING_COUNT {
             budget.take_weight(weight)
         } else {
             let message =
@@ -113,15 +184,21 @@ impl<'a> Submissions<'a> {
         };
         if admission.is_err() {
             self.limits.wait_for_lookup(weight).await;
-            return admission;
         }
-        Ok(self.backend.wait_for_connection().await?)
+        admission
     }
 
-    /// Returns every answer that is ready, with the reservations to hold until they are written, or
-    /// `None` if no request is pending. It is cancel-safe.
+    /// Relays the queued requests meanwhile. Returns every answer that is ready, with the reservations
+    /// to hold until they are written, or `None` if no request is pending. It is cancel-safe.
     pub async fn receive_answers(&mut self) -> Option<(Vec<Message>, Vec<Memory>)> {
-        let mut answers = vec![self.answers.next().await?];
+        let poll_answer = |context: &mut Context<'_>| {
+            let queue_poll = self.poll_queue(context);
+            match ready!(self.answers.poll_next_unpin(context)) {
+                None => queue_poll.map(|()| None),
+                answer => Poll::Ready(answer),
+            }
+        };
+        let mut answers = vec![poll_fn(poll_answer).await?];
         answers.extend(std::iter::from_fn(|| self.answers.next().now_or_never().flatten()));
         self.unreserved_bytes -=
             answers.iter().filter_map(|(_, it)| it.as_ref().err()).sum::<usize>();

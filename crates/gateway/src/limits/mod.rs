@@ -2,6 +2,7 @@
 
 mod bytes;
 mod rate;
+mod scheduler;
 mod transactions;
 mod unlisted_keys;
 
@@ -13,6 +14,7 @@ use bexley_types::Request;
 pub use bytes::{ByteReservation, MAX_UNCOUNTED_BYTES};
 use parking_lot::Mutex;
 pub use rate::RateLimit;
+pub use scheduler::{Arrival, MAX_PENDING_COUNT, Priority, Scheduler, SchedulerClient};
 use tokio::{runtime::Handle, sync::Semaphore};
 use transactions::TransactionLimit;
 use unlisted_keys::UnlistedKeyLimit;
@@ -54,6 +56,7 @@ struct SharedLimits {
     byte_permits: Arc<Semaphore>,
     request_byte_permits: Arc<Semaphore>,
     read_runtime: Handle,
+    scheduler: Arc<Scheduler>,
     transactions: TransactionLimit,
     unlisted_keys: UnlistedKeyLimit,
 }
@@ -70,6 +73,7 @@ impl Limits {
         max_weight_per_second: NonZeroU32,
         relay_addresses: &[IpAddr],
         read_runtime: Handle,
+        scheduler: Arc<Scheduler>,
     ) -> Self {
         let relay_sources =
             relay_addresses.iter().map(|address| get_source((*address, 0).into())).collect();
@@ -78,6 +82,7 @@ impl Limits {
             byte_permits: Arc::new(Semaphore::new(bytes::MAX_TOTAL_BYTES)),
             request_byte_permits: Arc::new(Semaphore::new(bytes::MAX_TOTAL_REQUEST_BYTES)),
             read_runtime,
+            scheduler,
             transactions: TransactionLimit::new(max_weight_per_second.get() as usize),
             unlisted_keys: UnlistedKeyLimit::default(),
         });
@@ -132,6 +137,10 @@ impl AddressLimits {
             read.await
         });
         task.await.map_err(|error| ApiError::new(ErrorCode::Internal, error))
+    }
+
+    pub fn get_scheduler(&self) -> &Scheduler {
+        &self.shared.scheduler
     }
 
     pub async fn acquire_relay_permit(
