@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use bexley_api::{ApiError, ApiResult, ErrorCode, RequestAck};
 use bexley_types::SignedRequest;
-use futures_util::{FutureExt, future::BoxFuture};
+use futures_util::{
+    FutureExt,
+    future::{BoxFuture, ready},
+};
 use tokio::time::{Instant, timeout_at};
 
 use crate::{
@@ -51,18 +54,29 @@ impl ReceivedRequest {
     }
 
     /// The call itself queues an admitted request, so requests are relayed in the order of the calls.
-    pub fn start_relay(
+    pub fn start_relay<'a>(
         self,
-        backend: &dyn Backend,
+        backend: &'a dyn Backend,
+        limits: &AddressLimits,
         source_id: u64,
         admission: ApiResult<RelayPermit>,
-    ) -> BoxFuture<'_, ApiResult<RequestAck>> {
+    ) -> BoxFuture<'a, ApiResult<RequestAck>> {
         let Self { signed, deadline, .. } = self;
         match admission {
             Ok(permit) => relay_request(backend, signed, source_id, permit, deadline),
-            Err(error) => resolve_failure(backend, signed.request, error, deadline).boxed(),
+            Err(error) if limits.get_scheduler().lookups.try_take_weight(1) => {
+                resolve_failure(backend, signed.request, error, deadline).boxed()
+            }
+            Err(error) => ready(Err(describe_unchecked_refusal(error))).boxed(),
         }
     }
+}
+
+/// For a request that is refused without a lookup.
+pub fn describe_unchecked_refusal(error: ApiError) -> ApiError {
+    let message =
+        format!("this call was not relayed, but another copy may have executed: {}", error.message);
+    ApiError { code: ErrorCode::OutcomeUnknown, message, ..error }
 }
 
 pub async fn wait_for_connection(backend: &dyn Backend, arrived_at: Instant) -> ApiResult<()> {

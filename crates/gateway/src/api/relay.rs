@@ -25,7 +25,8 @@ pub struct SignedBytes {
 
 impl SignedBytes {
     pub fn decode_value<T: BorshDeserialize>(&self) -> ApiResult<T> {
-        let bytes = hex::decode(&self.borsh).map_err(|error| {
+        // A gateway in an overload decodes each request that it refuses, and `hex` is far slower.
+        let bytes = const_hex::decode(&self.borsh).map_err(|error| {
             ApiError::for_argument(format!("borsh is not hexadecimal: {error}"))
         })?;
         decode_value(&bytes).map_err(ApiError::for_argument)
@@ -46,7 +47,10 @@ pub async fn submit_request(
     let (backend, limits) = (state.backend.clone(), client.limits.clone());
     let received = ReceivedRequest::new(&*backend, &limits, body.decode_value()?);
     if let Some(Extension(LimitRefusal(error))) = refusal {
-        return received.start_relay(&*backend, create_source_id(), Err(error)).await.map(Json);
+        return received
+            .start_relay(&*backend, &limits, create_source_id(), Err(error))
+            .await
+            .map(Json);
     }
     // A cancel is relayed even if its connection closes while it waits for its admission.
     let is_cancel_only = received.signed.request.is_cancel_only();
@@ -56,7 +60,7 @@ pub async fn submit_request(
         let mut scheduler_client = SchedulerClient::default();
         let admission = received.wait_for_admission(&*backend, &limits, &mut scheduler_client, 1);
         let admission = admission.await;
-        let outcome = received.start_relay(&*backend, create_source_id(), admission);
+        let outcome = received.start_relay(&*backend, &limits, create_source_id(), admission);
         close_token.run_until_cancelled(outcome).await
     };
     let outcome = match is_cancel_only {

@@ -115,6 +115,8 @@ impl Connection<'_> {
                 }
                 message = self.socket.read_message(), if has_capacity => {
                     self.handle_message(message?).await?;
+                    // Buffered messages are always ready, and this thread has other tasks.
+                    tokio::task::consume_budget().await;
                 }
                 _ = replay_delay, if !is_reading && !self.replays.is_empty() => self.start_page_read(),
                 Some(results) = OptionFuture::from(self.page_read.as_mut().map(|(_, read)| read)) => {
@@ -132,6 +134,10 @@ impl Connection<'_> {
             Message::Ping(_) if self.limits.pings.take_weight(1).is_err() => {
                 return Err(CloseCause::Refused { reason: "rate_limited" });
             }
+            Message::Pong(_) => {
+                self.pace_unweighted_message().await;
+                return Ok(());
+            }
             _ => return Ok(()),
         }
         let (topic, result) = match serde_json::from_slice(&message.into_data()) {
@@ -148,7 +154,15 @@ impl Connection<'_> {
             }
             Err(error) => (None, Err(ApiError::for_argument(error))),
         };
+        self.pace_unweighted_message().await;
         self.end_subscription(topic, result).await
+    }
+
+    /// No refusal stops a flood of such messages, so it is delayed.
+    async fn pace_unweighted_message(&mut self) {
+        if !self.limits.is_relay {
+            self.limits.wait_for_lookup(1).await;
+        }
     }
 
     fn subscribe(&mut self, topic: Topic, after: Option<String>) -> ApiResult<()> {

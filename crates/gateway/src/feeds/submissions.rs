@@ -13,7 +13,7 @@ use tokio_tungstenite::tungstenite::Message;
 
 use crate::{
     Backend,
-    admission::ReceivedRequest,
+    admission::{ReceivedRequest, describe_unchecked_refusal},
     api::{SignedBytes, get_submission_weight},
     limits::{
         AddressLimits, ByteReservation, MAX_PENDING_COUNT, MAX_UNCOUNTED_BYTES, RateLimit,
@@ -109,7 +109,7 @@ impl<'a> Submissions<'a> {
 
     fn start_relay(&mut self, submission: Submission, admission: ApiResult<RelayPermit>) {
         let Submission { id, received, source_id, memory } = submission;
-        let outcome = received.start_relay(self.backend, source_id, admission);
+        let outcome = received.start_relay(self.backend, self.limits, source_id, admission);
         self.answers.push(outcome.map(move |result| (encode_answer(id, result), memory)).boxed());
     }
 
@@ -163,11 +163,7 @@ impl<'a> Submissions<'a> {
         } else if self.unreserved_bytes < MAX_UNRESERVED_LOOKUP_BYTES {
             Err(error)
         } else {
-            let message = format!(
-                "this call was not relayed, but another copy may have executed: {}",
-                error.message
-            );
-            return Err(ApiError { code: ErrorCode::OutcomeUnknown, message, ..error });
+            return Err(describe_unchecked_refusal(error));
         };
         let byte_count = byte_count.min(MAX_UNCOUNTED_BYTES);
         self.unreserved_bytes += byte_count;

@@ -45,6 +45,15 @@ impl RateLimit {
         Ok(())
     }
 
+    /// Like `take_weight`, without the cost of an error.
+    pub fn try_take_weight(&self, weight: u32) -> bool {
+        let is_allowed = self.get_delay().is_zero();
+        if is_allowed {
+            self.add_weight(weight);
+        }
+        is_allowed
+    }
+
     pub fn add_weight(&self, weight: u32) {
         let refill_time = Duration::from_secs(weight.into()) / self.max_weight_per_second.get();
         let mut full_at = self.full_at.lock();

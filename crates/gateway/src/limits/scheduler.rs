@@ -8,6 +8,7 @@
 use std::{
     collections::VecDeque,
     future::poll_fn,
+    num::NonZeroU32,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -23,15 +24,21 @@ use tokio::{
     time::{Instant, timeout},
 };
 
+use super::RateLimit;
+
 /// About 25 ms of signature checks.
 const PERMITS_PER_WORKER: usize = 512;
 /// What a connection gets before the next one is served.
 const MAX_GRANT_COUNT: usize = 16;
-/// By `Priority`: how long a submission waits for its permit in an overload.
-const MAX_DELAYS: [Duration; 2] = [Duration::from_secs(2), Duration::from_millis(500)];
-/// A connection's limit on unanswered requests. A submission is refused only after more than this
-/// many were served while it waited, so neither one connection's burst nor a pause is an overload.
+/// A connection's limit on unanswered requests.
 pub const MAX_PENDING_COUNT: usize = 4_096;
+/// An order is refused once it has waited this long, and more than `MAX_PENDING_COUNT` submissions
+/// were served meanwhile. So neither one connection's burst nor a pause of the process is an overload.
+const MAX_ORDER_DELAY: Duration = Duration::from_millis(500);
+/// Multiplies both limits, so a cancel outlasts the orders before it on its connection.
+const CANCEL_DELAY_FACTOR: u32 = 4;
+/// A refusal costs several times more with its lookup. These take about an eighth of a worker.
+const LOOKUPS_PER_WORKER_SECOND: usize = 10_000;
 const DELAY_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy)]
@@ -52,6 +59,8 @@ pub struct Scheduler {
     queues: Mutex<Queues>,
     needs_permits: Notify,
     served_count: AtomicU64,
+    /// For the requests that are refused before their relay.
+    pub lookups: RateLimit,
 }
 
 struct Queues {
@@ -74,7 +83,9 @@ impl Scheduler {
         let permits_per_pass = worker_count * PERMITS_PER_WORKER;
         let queues = Queues { free_count: permits_per_pass, waiters: Default::default() };
         let (needs_permits, served_count) = Default::default();
-        Self { permits_per_pass, queues: Mutex::new(queues), needs_permits, served_count }
+        let lookup_rate = NonZeroU32::new((worker_count * LOOKUPS_PER_WORKER_SECOND) as u32);
+        let lookups = RateLimit::new(lookup_rate.expect("a runtime has a worker"));
+        Self { permits_per_pass, queues: Mutex::new(queues), needs_permits, served_count, lookups }
     }
 
     /// Must run on the runtime of the connections.
@@ -111,7 +122,7 @@ impl Scheduler {
     ) -> ApiResult<()> {
         let index = priority as usize;
         loop {
-            self.check_delay(arrival, MAX_DELAYS[index])?;
+            self.check_delay(arrival, priority)?;
             if client.permit_counts[index] > 0 {
                 client.permit_counts[index] -= 1;
                 self.served_count.fetch_add(1, Relaxed);
@@ -135,9 +146,12 @@ impl Scheduler {
         }
     }
 
-    fn check_delay(&self, arrival: Arrival, max_delay: Duration) -> ApiResult<()> {
+    fn check_delay(&self, arrival: Arrival, priority: Priority) -> ApiResult<()> {
+        let factor = if matches!(priority, Priority::Cancel) { CANCEL_DELAY_FACTOR } else { 1 };
         let served_count = self.served_count.load(Relaxed) - arrival.served_count;
-        if served_count <= MAX_PENDING_COUNT as u64 || arrival.time.elapsed() <= max_delay {
+        if served_count <= MAX_PENDING_COUNT as u64 * u64::from(factor)
+            || arrival.time.elapsed() <= MAX_ORDER_DELAY * factor
+        {
             return Ok(());
         }
         let error = ApiError::new(ErrorCode::Unavailable, "the gateway is overloaded");
@@ -173,4 +187,71 @@ async fn wait_for_ready_tasks() {
         }
     })
     .await;
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::{task::JoinSet, time::advance};
+
+    use super::*;
+
+    fn start_scheduler() -> Arc<Scheduler> {
+        let scheduler = Arc::new(Scheduler::new(1));
+        tokio::spawn(scheduler.clone().issue_permits());
+        scheduler
+    }
+
+    async fn is_served(scheduler: &Scheduler, submission: (Arrival, Priority)) -> bool {
+        scheduler.wait_for_permit(&mut SchedulerClient::default(), submission, 1).await.is_ok()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_submission_is_refused_only_after_both_a_delay_and_other_submissions() {
+        for (delay_ms, served_count, expected) in [
+            (60_000, MAX_PENDING_COUNT, [true, true]),
+            (500, 5 * MAX_PENDING_COUNT, [true, true]),
+            (501, 5 * MAX_PENDING_COUNT, [false, true]),
+            (60_000, MAX_PENDING_COUNT + 1, [false, true]),
+            (2_001, 5 * MAX_PENDING_COUNT, [false, false]),
+        ] {
+            let scheduler = start_scheduler();
+            let arrival = scheduler.record_arrival();
+            for _ in 0..served_count {
+                assert!(is_served(&scheduler, (scheduler.record_arrival(), Priority::Order)).await);
+            }
+            advance(Duration::from_millis(delay_ms)).await;
+            let results = [
+                is_served(&scheduler, (arrival, Priority::Order)).await,
+                is_served(&scheduler, (arrival, Priority::Cancel)).await,
+            ];
+            assert_eq!(results, expected, "after {delay_ms} ms and {served_count} submissions");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_backlog_delays_neither_cancels_nor_other_tasks() {
+        let (scheduler, mut tasks) = (start_scheduler(), JoinSet::new());
+        let get_served_count = || scheduler.served_count.load(Relaxed) as usize;
+        // Returns the number of submissions that were served when the connection's last one was.
+        let mut spawn_connection = |priority, count| {
+            let (scheduler, (sender, receiver)) = (scheduler.clone(), oneshot::channel());
+            tasks.spawn(async move {
+                let submission = (scheduler.record_arrival(), priority);
+                let mut client = SchedulerClient::default();
+                for queued_count in (1..=count).rev() {
+                    scheduler.wait_for_permit(&mut client, submission, queued_count).await.unwrap();
+                }
+                _ = sender.send(scheduler.served_count.load(Relaxed) as usize);
+            });
+            receiver
+        };
+        (0..1_000).for_each(|_| drop(spawn_connection(Priority::Order, 100)));
+        let cancel_position = spawn_connection(Priority::Cancel, 1).await.unwrap();
+        assert!(cancel_position <= 2 * PERMITS_PER_WORKER, "{cancel_position}");
+        let initial_count = get_served_count();
+        let delay_count = spawn_connection(Priority::Order, 0).await.unwrap() - initial_count;
+        assert!(delay_count <= PERMITS_PER_WORKER, "{delay_count}");
+        tasks.join_all().await;
+        assert_eq!(get_served_count(), 100_001);
+    }
 }

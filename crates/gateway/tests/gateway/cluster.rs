@@ -16,7 +16,7 @@ use futures_util::{
     stream::{self, BoxStream},
 };
 use parking_lot::{Mutex, MutexGuard};
-use tokio::sync::broadcast;
+use tokio::sync::{broadcast, watch};
 
 /// The default `receipt_batch_interval_us`, so that each log block closes its own batch.
 const BLOCK_INTERVAL_US: u64 = 10 * MILLISECOND_US;
@@ -31,6 +31,8 @@ pub struct ClusterState {
     /// If set, the members report it instead of the follower's status.
     pub member_status: Option<NodeStatus>,
     pub is_ready: bool,
+    /// While it is false, the gateway has no connection to the cluster.
+    pub is_connected: watch::Sender<bool>,
     /// If set, a relayed transaction succeeds in this block, which the follower lacks.
     pub remote_execution_height: Option<BlockHeight>,
     /// If set, a relayed transaction executes, but the SDK never finds its outcome.
@@ -77,6 +79,7 @@ impl MockCluster {
             is_publishing: true,
             member_status: None,
             is_ready: true,
+            is_connected: watch::Sender::new(true),
             remote_execution_height: None,
             loses_transaction_outcomes: false,
             submit_error: None,
@@ -356,6 +359,11 @@ impl Backend for MockCluster {
         let mut blocks = state.blocks[height.0 as usize - 1..].to_vec();
         blocks.retain(|block| block.block.get_header().height < state.archive_end_height);
         stream::iter(blocks).chain(stream::pending()).boxed()
+    }
+
+    fn wait_for_connection(&self) -> BoxFuture<'_, ()> {
+        let mut is_connected = self.lock().is_connected.subscribe();
+        async move { _ = is_connected.wait_for(|value| *value).await }.boxed()
     }
 
     fn submit_request(

@@ -269,3 +269,13 @@ fn a_chunked_order_has_the_weight_of_its_length() {
         assert!(response.starts_with("HTTP/1.1 200"), "{response}");
     }
 }
+
+#[test]
+fn a_flood_of_empty_fragments_closes_the_socket() {
+    let gateway = TestGateway::start();
+    let mut socket = gateway.wait_for_socket().0;
+    // Masked, empty frames without the final bit: one of text, and then continuations.
+    socket.get_mut().write_all(&[0x01, 0x80, 0, 0, 0, 0]).unwrap();
+    let frames = [0x00, 0x80, 0, 0, 0, 0].repeat(1 << 16);
+    assert!((0..256).any(|_| socket.get_mut().write_all(&frames).is_err()));
+}

@@ -1,6 +1,10 @@
 //! Order entry over the WebSocket.
 
-use std::{collections::BTreeMap, num::NonZeroU32};
+use std::{
+    collections::BTreeMap,
+    num::NonZeroU32,
+    time::{Duration, Instant},
+};
 
 use bexley_types::*;
 use serde_json::{Value, json};
@@ -156,4 +160,37 @@ fn a_connection_without_memory_is_still_read_while_its_lookups_wait() {
     socket.send_message(&cancel);
     let answer = std::iter::repeat_with(|| socket.read_unchecked()).find(|it| it["id"] == 0);
     assert_eq!(answer.unwrap()["type"], "ack");
+}
+
+#[test]
+fn pipelined_requests_share_their_wait_for_the_cluster() {
+    let gateway = TestGateway::start();
+    gateway.cluster.lock().is_connected.send_replace(false);
+    let (mut socket, start_time) = (gateway.try_connect().unwrap(), Instant::now());
+    for id in 0..100 {
+        let cancel = vec![Action::CancelAll { market: None }];
+        socket.send_message(&create_submission(&gateway, id, cancel));
+    }
+    for _ in 0..100 {
+        assert_eq!(socket.read_typed("error")["data"]["code"], "unavailable");
+        // Consecutive waits would take 400 s.
+        assert!(start_time.elapsed() < Duration::from_secs(60));
+    }
+}
+
+#[test]
+fn cancels_that_were_read_are_relayed_after_their_connection_closes() {
+    let gateway = TestGateway::start();
+    gateway.cluster.lock().unanswered_count = Some(0);
+    let mut signed =
+        gateway.cluster.lock().create_request(SELLER, vec![Action::CancelAll { market: None }]);
+    signed.request.account = AccountId(1_000);
+    let message = json!({ "op": "submit", "id": 0, "borsh": hex::encode(encode_value(&signed)) });
+    let mut socket = gateway.try_connect().unwrap();
+    gateway.cluster.lock().is_connected.send_replace(false);
+    (0..3).for_each(|_| socket.send_message(&message));
+    socket.0.close(None).unwrap();
+    while socket.0.read().is_ok() {}
+    gateway.cluster.lock().is_connected.send_replace(true);
+    wait_until("each is relayed", || gateway.cluster.lock().unanswered_count == Some(3));
 }
