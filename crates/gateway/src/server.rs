@@ -7,6 +7,7 @@
 //! | `gateway-history`, `gateway-flush` | Write the order history's journal, and its tables |
 //! | `gateway-fills`, `gateway-orders`, `gateway-state` | Encode and publish the feeds |
 //! | `gateway` | HTTP and WebSocket connections, and submissions |
+//! | `gateway-client` | The SDK's connections to the matchers |
 //! | `gateway-read` | Every read, at a lower priority |
 
 use std::{
@@ -50,6 +51,7 @@ use crate::{
 const INDEX_DIRECTORY: &str = "index-v2";
 const ORDER_HISTORY_DIRECTORY: &str = "order-history-v1";
 const MAX_WORKER_COUNT: usize = 8;
+const MAX_CLIENT_WORKER_COUNT: usize = 2;
 const MAX_READ_WORKER_COUNT: usize = 4;
 const MAX_READER_THREAD_COUNT: usize = 16;
 /// A third of the share of a busy core.
@@ -93,10 +95,11 @@ fn serve_until_stopped(
     };
     let gateway =
         Gateway::start(backend.clone(), node.subscribe_events(), settings, directory, on_failure)?;
-    gateway.runtime.spawn(backend.connect_client());
+    let client_runtime = create_client_runtime()?;
+    client_runtime.spawn(backend.connect_client());
     gateway.runtime.spawn(report_readiness(gateway.state.clone(), node.clone()));
     node.wait()?;
-    drop(gateway);
+    drop((gateway, client_runtime));
     Arc::into_inner(failure)
         .and_then(OnceLock::into_inner)
         .map_or(Ok(()), |error| Err(error.into()))
@@ -178,6 +181,16 @@ fn create_runtimes() -> io::Result<(Runtime, Runtime)> {
         .enable_all()
         .build()?;
     Ok((runtime, read_runtime))
+}
+
+/// On the connections' runtime, the SDK would read only 128 acks in each pass over its run queue.
+fn create_client_runtime() -> io::Result<Runtime> {
+    let core_count = thread::available_parallelism().map_or(1, usize::from);
+    runtime::Builder::new_multi_thread()
+        .thread_name("gateway-client")
+        .worker_threads(core_count.min(MAX_CLIENT_WORKER_COUNT))
+        .enable_all()
+        .build()
 }
 
 /// A thread inherits the priority of the one that starts it, so the value is absolute.

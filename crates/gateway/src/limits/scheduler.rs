@@ -2,7 +2,7 @@
 //!
 //! Reading a submission is cheap, and checking its signature is not. So a submission is read at once,
 //! and then needs a permit. Each pass over the runtime's run queue has a fixed number of permits,
-//! which leaves time for the reads, the answers and the connections to the matchers. See
+//! which leaves time for reading, answering and the feeds. See
 //! `journal/gateway-overload.md`.
 
 use std::{
@@ -36,7 +36,7 @@ pub const MAX_PENDING_COUNT: usize = 4_096;
 /// were served meanwhile. So neither one connection's burst nor a pause of the process is an overload.
 const MAX_ORDER_DELAY: Duration = Duration::from_millis(500);
 /// Multiplies both limits, so a cancel outlasts the orders before it on its connection.
-const CANCEL_DELAY_FACTOR: u32 = 4;
+const CANCEL_DELAY_FACTOR: u32 = 2;
 /// A refusal costs several times more with its lookup. These take about an eighth of a worker.
 const LOOKUPS_PER_WORKER_SECOND: usize = 10_000;
 const DELAY_CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -212,7 +212,7 @@ mod tests {
             (500, 5 * MAX_PENDING_COUNT, [true, true]),
             (501, 5 * MAX_PENDING_COUNT, [false, true]),
             (60_000, MAX_PENDING_COUNT + 1, [false, true]),
-            (2_001, 5 * MAX_PENDING_COUNT, [false, false]),
+            (1_001, 5 * MAX_PENDING_COUNT, [false, false]),
         ] {
             let scheduler = start_scheduler();
             let arrival = scheduler.record_arrival();
