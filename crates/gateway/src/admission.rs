@@ -64,7 +64,7 @@ impl ReceivedRequest {
         let Self { signed, deadline, .. } = self;
         match admission {
             Ok(permit) => relay_request(backend, signed, source_id, permit, deadline),
-            Err(error) if limits.get_scheduler().lookups.try_take_weight(1) => {
+            Err(error) if limits.get_scheduler().admit_lookup(&error) => {
                 resolve_failure(backend, signed.request, error, deadline).boxed()
             }
             Err(error) => ready(Err(describe_unchecked_refusal(error))).boxed(),

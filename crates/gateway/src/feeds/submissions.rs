@@ -17,7 +17,7 @@ use crate::{
     api::{SignedBytes, get_submission_weight},
     limits::{
         AddressLimits, ByteReservation, MAX_PENDING_COUNT, MAX_UNCOUNTED_BYTES, RateLimit,
-        RelayPermit, SchedulerClient,
+        RelayPermit, SchedulerClient, describe_overload, is_overload,
     },
     request_outcome::create_source_id,
 };
@@ -52,6 +52,8 @@ pub struct Submissions<'a> {
     /// It holds `scheduler_client`.
     admission: Option<BoxFuture<'a, Admission>>,
     scheduler_client: SchedulerClient,
+    /// Set from a refusal for an overload until `queue` is empty. New orders are then refused at once.
+    is_overloaded: bool,
     answers: FuturesUnordered<BoxFuture<'a, (Message, Memory)>>,
     /// Of the pending requests for which the address or the gateway had no bytes left.
     unreserved_bytes: usize,
@@ -66,6 +68,7 @@ impl<'a> Submissions<'a> {
             queue: VecDeque::new(),
             admission: None,
             scheduler_client: SchedulerClient::default(),
+            is_overloaded: false,
             answers: FuturesUnordered::new(),
             unreserved_bytes: 0,
         }
@@ -101,6 +104,11 @@ impl<'a> Submissions<'a> {
         let source_id = if is_expired { create_source_id() } else { self.source_id };
         let submission = Submission { id, received, source_id, memory };
         match admission.and(memory_admission) {
+            Ok(())
+                if self.is_overloaded && !submission.received.signed.request.is_cancel_only() =>
+            {
+                self.start_relay(submission, Err(describe_overload()));
+            }
             Ok(()) => self.queue.push_back(submission),
             Err(error) => self.start_relay(submission, Err(error)),
         }
@@ -119,10 +127,12 @@ impl<'a> Submissions<'a> {
             if let Some(admission) = &mut self.admission {
                 let (client, submission, result) = ready!(admission.poll_unpin(context));
                 (self.admission, self.scheduler_client) = (None, client);
+                self.is_overloaded |= result.as_ref().is_err_and(is_overload);
                 self.start_relay(submission, result);
             }
             let (backend, limits, count) = (self.backend, self.limits, self.queue.len());
             let Some(submission) = self.queue.pop_front() else {
+                self.is_overloaded = false;
                 self.queue.shrink_to(MAX_IDLE_QUEUE_CAPACITY);
                 return Poll::Ready(());
             };

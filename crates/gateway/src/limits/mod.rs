@@ -14,7 +14,10 @@ use bexley_types::Request;
 pub use bytes::{ByteReservation, MAX_UNCOUNTED_BYTES};
 use parking_lot::Mutex;
 pub use rate::RateLimit;
-pub use scheduler::{Arrival, MAX_PENDING_COUNT, Priority, Scheduler, SchedulerClient};
+pub use scheduler::{
+    Arrival, MAX_PENDING_COUNT, Priority, Scheduler, SchedulerClient, describe_overload,
+    is_overload,
+};
 use tokio::{runtime::Handle, sync::Semaphore};
 use transactions::TransactionLimit;
 use unlisted_keys::UnlistedKeyLimit;

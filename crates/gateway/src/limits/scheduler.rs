@@ -37,8 +37,11 @@ pub const MAX_PENDING_COUNT: usize = 4_096;
 const MAX_ORDER_DELAY: Duration = Duration::from_millis(500);
 /// Multiplies both limits, so a cancel outlasts the orders before it on its connection.
 const CANCEL_DELAY_FACTOR: u32 = 2;
-/// A refusal costs several times more with its lookup. These take about an eighth of a worker.
-const LOOKUPS_PER_WORKER_SECOND: usize = 10_000;
+/// A refusal costs several times more with its lookup.
+const LOOKUP_WEIGHT_PER_WORKER: usize = 10_000;
+/// In an overload, lookups take processor time from relays, so they get less.
+const OVERLOAD_LOOKUP_WEIGHT: u32 = 5;
+const OVERLOAD_REASON: &str = "overloaded";
 const DELAY_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy)]
@@ -60,7 +63,7 @@ pub struct Scheduler {
     needs_permits: Notify,
     served_count: AtomicU64,
     /// For the requests that are refused before their relay.
-    pub lookups: RateLimit,
+    lookups: RateLimit,
 }
 
 struct Queues {
@@ -83,7 +86,7 @@ impl Scheduler {
         let permits_per_pass = worker_count * PERMITS_PER_WORKER;
         let queues = Queues { free_count: permits_per_pass, waiters: Default::default() };
         let (needs_permits, served_count) = Default::default();
-        let lookup_rate = NonZeroU32::new((worker_count * LOOKUPS_PER_WORKER_SECOND) as u32);
+        let lookup_rate = NonZeroU32::new((worker_count * LOOKUP_WEIGHT_PER_WORKER) as u32);
         let lookups = RateLimit::new(lookup_rate.expect("a runtime has a worker"));
         Self { permits_per_pass, queues: Mutex::new(queues), needs_permits, served_count, lookups }
     }
@@ -154,9 +157,22 @@ impl Scheduler {
         {
             return Ok(());
         }
-        let error = ApiError::new(ErrorCode::Unavailable, "the gateway is overloaded");
-        Err(ApiError { reason: Some("overloaded".into()), ..error })
+        Err(describe_overload())
     }
+
+    /// Returns whether the gateway has time to look up a request that it refuses with `error`.
+    pub fn admit_lookup(&self, error: &ApiError) -> bool {
+        self.lookups.try_take_weight(if is_overload(error) { OVERLOAD_LOOKUP_WEIGHT } else { 1 })
+    }
+}
+
+pub fn describe_overload() -> ApiError {
+    let error = ApiError::new(ErrorCode::Unavailable, "the gateway is overloaded");
+    ApiError { reason: Some(OVERLOAD_REASON.into()), ..error }
+}
+
+pub fn is_overload(error: &ApiError) -> bool {
+    error.reason.as_deref() == Some(OVERLOAD_REASON)
 }
 
 impl Queues {
@@ -226,6 +242,14 @@ mod tests {
             ];
             assert_eq!(results, expected, "after {delay_ms} ms and {served_count} submissions");
         }
+    }
+
+    #[test]
+    fn a_flood_of_refusals_exhausts_the_lookups() {
+        let scheduler = Scheduler::new(1);
+        let error = describe_overload();
+        assert!((0..2_000).all(|_| scheduler.admit_lookup(&error)));
+        assert!((0..1_000_000).any(|_| !scheduler.admit_lookup(&error)));
     }
 
     #[tokio::test(start_paused = true)]
