@@ -32,6 +32,7 @@ use crate::{
 };
 
 pub const MAX_SUBSCRIPTION_COUNT: usize = 1_024;
+const MAX_MESSAGES_PER_READ: usize = 64;
 const MAX_DELIVERIES_PER_WRITE: usize = 256;
 /// A relay that fails over resumes thousands of topics at once, and most need an empty page.
 const MAX_RELAY_PAGE_COUNT: usize = 256;
@@ -113,11 +114,7 @@ impl Connection<'_> {
                 _ = queue.recv_many(&mut deliveries, MAX_DELIVERIES_PER_WRITE), if !is_reading => {
                     self.send_deliveries(&mut deliveries).await?;
                 }
-                message = self.socket.read_message(), if has_capacity => {
-                    self.handle_message(message?).await?;
-                    // Buffered messages are always ready, and this thread has other tasks.
-                    tokio::task::consume_budget().await;
-                }
+                message = self.socket.read_message(), if has_capacity => self.handle_messages(message?).await?,
                 _ = replay_delay, if !is_reading && !self.replays.is_empty() => self.start_page_read(),
                 Some(results) = OptionFuture::from(self.page_read.as_mut().map(|(_, read)| read)) => {
                     self.send_pages(results).await?;
@@ -125,6 +122,19 @@ impl Connection<'_> {
                 _ = ping_timer.tick() => self.write_messages([Message::Ping(Default::default())]).await?,
             }
         }
+    }
+
+    /// Handles `first` and the messages that have arrived after it, so that their answers share a write.
+    async fn handle_messages(&mut self, first: Message) -> Result<(), CloseCause> {
+        self.handle_message(first).await?;
+        for _ in 1..MAX_MESSAGES_PER_READ {
+            // Buffered messages are always ready, and this thread has other tasks.
+            tokio::task::consume_budget().await;
+            let read = self.submissions.has_capacity().then(|| self.socket.read_message());
+            let Some(message) = read.and_then(FutureExt::now_or_never) else { break };
+            self.handle_message(message?).await?;
+        }
+        Ok(())
     }
 
     async fn handle_message(&mut self, message: Message) -> Result<(), CloseCause> {
