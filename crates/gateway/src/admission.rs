@@ -27,9 +27,15 @@ pub struct ReceivedRequest {
 }
 
 impl ReceivedRequest {
-    pub fn new(backend: &dyn Backend, limits: &AddressLimits, signed: SignedRequest) -> Self {
+    /// `predecessor_count` requests of the same connection wait for their admission.
+    pub fn new(
+        backend: &dyn Backend,
+        limits: &AddressLimits,
+        signed: SignedRequest,
+        predecessor_count: usize,
+    ) -> Self {
         let deadline = CallDeadline::new(backend, &signed.request);
-        Self { signed, deadline, arrival: limits.get_scheduler().record_arrival() }
+        Self { signed, deadline, arrival: limits.get_scheduler().record_arrival(predecessor_count) }
     }
 
     /// `queued_count` is the number of requests that `client` has to relay, with this one.
@@ -74,8 +80,7 @@ impl ReceivedRequest {
 
 /// For a request that is refused without a lookup.
 pub fn describe_unchecked_refusal(error: ApiError) -> ApiError {
-    let message =
-        format!("this call was not relayed, but another copy may have executed: {}", error.message);
+    let message = ["not relayed, but another copy may have executed: ", &error.message].concat();
     ApiError { code: ErrorCode::OutcomeUnknown, message, ..error }
 }
 

@@ -189,6 +189,8 @@ fn create_client_runtime() -> io::Result<Runtime> {
     runtime::Builder::new_multi_thread()
         .thread_name("gateway-client")
         .worker_threads(core_count.min(MAX_CLIENT_WORKER_COUNT))
+        // With a short time slice, it would preempt a busy core to send each request alone.
+        .on_thread_start(restore_time_slice)
         .enable_all()
         .build()
 }

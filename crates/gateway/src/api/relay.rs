@@ -45,7 +45,7 @@ pub async fn submit_request(
     Json(body): Json<SignedBytes>,
 ) -> JsonResult<RequestAck> {
     let (backend, limits) = (state.backend.clone(), client.limits.clone());
-    let received = ReceivedRequest::new(&*backend, &limits, body.decode_value()?);
+    let received = ReceivedRequest::new(&*backend, &limits, body.decode_value()?, 0);
     if let Some(Extension(LimitRefusal(error))) = refusal {
         return received
             .start_relay(&*backend, &limits, create_source_id(), Err(error))

@@ -296,7 +296,7 @@ pub async fn submit_transaction(
         Some((Sender::Guardian, _)) => Priority::Cancel,
         _ => Priority::Order,
     };
-    let arrival = scheduler.record_arrival();
+    let arrival = scheduler.record_arrival(0);
     scheduler.wait_for_permit(&mut SchedulerClient::default(), (arrival, priority), 1).await?;
     let known_outcome = match check_approval_count(&state, &transaction).await {
         Ok(()) => find_known_outcome(&state, &transaction).await,

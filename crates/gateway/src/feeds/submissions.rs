@@ -16,12 +16,13 @@ use crate::{
     admission::{ReceivedRequest, describe_unchecked_refusal},
     api::{SignedBytes, get_submission_weight},
     limits::{
-        AddressLimits, ByteReservation, MAX_PENDING_COUNT, MAX_UNCOUNTED_BYTES, RateLimit,
-        RelayPermit, SchedulerClient, describe_overload, is_overload,
+        AddressLimits, ByteReservation, MAX_UNCOUNTED_BYTES, RateLimit, RelayPermit,
+        SchedulerClient, describe_overload, is_overload,
     },
     request_outcome::create_source_id,
 };
 
+const MAX_PENDING_COUNT: usize = 4_096;
 const MAX_IDLE_QUEUE_CAPACITY: usize = 4;
 /// The memory of a pending request's copies, or of its answer.
 const BYTES_PER_REQUEST: usize = 1 << 10;
@@ -85,8 +86,9 @@ impl<'a> Submissions<'a> {
 
     /// Returns the answer if `bytes` is malformed, or if there is no memory even for its lookup.
     pub async fn submit_request(&mut self, id: u32, bytes: SignedBytes) -> Option<Message> {
-        let received = (bytes.decode_value::<SignedRequest>())
-            .map(|signed| ReceivedRequest::new(self.backend, self.limits, signed));
+        let received = (bytes.decode_value::<SignedRequest>()).map(|signed| {
+            ReceivedRequest::new(self.backend, self.limits, signed, self.queue.len())
+        });
         // An expired copy only looks an ack up, and must leave the budget to the resends after it.
         let is_expired = (received.as_ref().ok().zip(self.backend.get_status().log_position))
             .is_some_and(|(it, position)| it.signed.request.expires_at < position.log_time);

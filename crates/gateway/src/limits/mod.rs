@@ -15,8 +15,7 @@ pub use bytes::{ByteReservation, MAX_UNCOUNTED_BYTES};
 use parking_lot::Mutex;
 pub use rate::RateLimit;
 pub use scheduler::{
-    Arrival, MAX_PENDING_COUNT, Priority, Scheduler, SchedulerClient, describe_overload,
-    is_overload,
+    Arrival, Priority, Scheduler, SchedulerClient, describe_overload, is_overload,
 };
 use tokio::{runtime::Handle, sync::Semaphore};
 use transactions::TransactionLimit;

@@ -30,11 +30,10 @@ use super::RateLimit;
 const PERMITS_PER_WORKER: usize = 512;
 /// What a connection gets before the next one is served.
 const MAX_GRANT_COUNT: usize = 16;
-/// A connection's limit on unanswered requests.
-pub const MAX_PENDING_COUNT: usize = 4_096;
-/// An order is refused once it has waited this long, and more than `MAX_PENDING_COUNT` submissions
-/// were served meanwhile. So neither one connection's burst nor a pause of the process is an overload.
+/// An order is refused once it has waited this long, and more than `MAX_PASSING_COUNT` submissions of
+/// other connections were served meanwhile. So neither its own burst nor a pause is an overload.
 const MAX_ORDER_DELAY: Duration = Duration::from_millis(500);
+const MAX_PASSING_COUNT: u64 = 1_024;
 /// Multiplies both limits, so a cancel outlasts the orders before it on its connection.
 const CANCEL_DELAY_FACTOR: u32 = 2;
 /// A refusal costs several times more with its lookup.
@@ -54,6 +53,7 @@ pub enum Priority {
 #[derive(Clone, Copy)]
 pub struct Arrival {
     pub time: Instant,
+    /// The value of `Scheduler::served_count` at its turn, if no other connection is served.
     served_count: u64,
 }
 
@@ -112,8 +112,10 @@ impl Scheduler {
         }
     }
 
-    pub fn record_arrival(&self) -> Arrival {
-        Arrival { time: Instant::now(), served_count: self.served_count.load(Relaxed) }
+    /// `predecessor_count` submissions of the same connection wait before this one.
+    pub fn record_arrival(&self, predecessor_count: usize) -> Arrival {
+        let served_count = self.served_count.load(Relaxed) + predecessor_count as u64;
+        Arrival { time: Instant::now(), served_count }
     }
 
     /// `queued_count` is the number of submissions that `client` has, with this one.
@@ -151,8 +153,8 @@ impl Scheduler {
 
     fn check_delay(&self, arrival: Arrival, priority: Priority) -> ApiResult<()> {
         let factor = if matches!(priority, Priority::Cancel) { CANCEL_DELAY_FACTOR } else { 1 };
-        let served_count = self.served_count.load(Relaxed) - arrival.served_count;
-        if served_count <= MAX_PENDING_COUNT as u64 * u64::from(factor)
+        let passing_count = self.served_count.load(Relaxed).saturating_sub(arrival.served_count);
+        if passing_count <= MAX_PASSING_COUNT * u64::from(factor)
             || arrival.time.elapsed() <= MAX_ORDER_DELAY * factor
         {
             return Ok(());
@@ -224,16 +226,18 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_submission_is_refused_only_after_both_a_delay_and_other_submissions() {
         for (delay_ms, served_count, expected) in [
-            (60_000, MAX_PENDING_COUNT, [true, true]),
-            (500, 5 * MAX_PENDING_COUNT, [true, true]),
-            (501, 5 * MAX_PENDING_COUNT, [false, true]),
-            (60_000, MAX_PENDING_COUNT + 1, [false, true]),
-            (1_001, 5 * MAX_PENDING_COUNT, [false, false]),
+            (60_000, MAX_PASSING_COUNT, [true, true]),
+            (500, 5 * MAX_PASSING_COUNT, [true, true]),
+            (501, 5 * MAX_PASSING_COUNT, [false, true]),
+            (60_000, MAX_PASSING_COUNT + 1, [false, true]),
+            (1_001, 5 * MAX_PASSING_COUNT, [false, false]),
         ] {
             let scheduler = start_scheduler();
-            let arrival = scheduler.record_arrival();
-            for _ in 0..served_count {
-                assert!(is_served(&scheduler, (scheduler.record_arrival(), Priority::Order)).await);
+            let arrival = scheduler.record_arrival(4_000);
+            for _ in 0..4_000 + served_count {
+                assert!(
+                    is_served(&scheduler, (scheduler.record_arrival(0), Priority::Order)).await
+                );
             }
             advance(Duration::from_millis(delay_ms)).await;
             let results = [
@@ -260,7 +264,7 @@ mod tests {
         let mut spawn_connection = |priority, count| {
             let (scheduler, (sender, receiver)) = (scheduler.clone(), oneshot::channel());
             tasks.spawn(async move {
-                let submission = (scheduler.record_arrival(), priority);
+                let submission = (scheduler.record_arrival(0), priority);
                 let mut client = SchedulerClient::default();
                 for queued_count in (1..=count).rev() {
                     scheduler.wait_for_permit(&mut client, submission, queued_count).await.unwrap();
