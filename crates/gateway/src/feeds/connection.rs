@@ -50,6 +50,8 @@ struct Connection<'a> {
     limits: &'a Arc<AddressLimits>,
     socket: Socket,
     submissions: Submissions<'a>,
+    /// The immediate answers to the messages that `handle_messages` is reading.
+    refusals: Vec<Message>,
     queue: UnboundedSender<Delivery>,
     /// Each subscription's last sent position, or `None` while it is in `replays`.
     positions: HashMap<Topic, Option<u64>>,
@@ -75,6 +77,7 @@ pub async fn serve_connection(state: SharedState, client: Arc<ClientConnection>,
         limits: &client.limits,
         socket,
         submissions: Submissions::new(&*state.backend, &client.limits),
+        refusals: Vec::new(),
         queue,
         positions: HashMap::new(),
         replays: VecDeque::new(),
@@ -134,7 +137,10 @@ impl Connection<'_> {
             let Some(message) = read.and_then(FutureExt::now_or_never) else { break };
             self.handle_message(message?).await?;
         }
-        Ok(())
+        match std::mem::take(&mut self.refusals) {
+            refusals if refusals.is_empty() => Ok(()),
+            refusals => self.write_messages(refusals).await,
+        }
     }
 
     async fn handle_message(&mut self, message: Message) -> Result<(), CloseCause> {
@@ -157,10 +163,9 @@ impl Connection<'_> {
             },
             Ok(ClientMessage::Unsubscribe { topic }) => (Some(topic.0), Ok(())),
             Ok(ClientMessage::Submit { id, borsh }) => {
-                return match self.submissions.submit_request(id, SignedBytes { borsh }).await {
-                    Some(refusal) => self.write_messages([refusal]).await,
-                    None => Ok(()),
-                };
+                self.refusals
+                    .extend(self.submissions.submit_request(id, SignedBytes { borsh }).await);
+                return Ok(());
             }
             Err(error) => (None, Err(ApiError::for_argument(error))),
         };

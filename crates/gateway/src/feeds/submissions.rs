@@ -3,6 +3,7 @@
 use std::{
     collections::VecDeque,
     future::poll_fn,
+    sync::LazyLock,
     task::{Context, Poll, ready},
 };
 
@@ -84,9 +85,15 @@ impl<'a> Submissions<'a> {
         self.count_pending() < MAX_PENDING_COUNT || self.count_pending() == self.answers.len()
     }
 
-    /// Returns the answer if `bytes` is malformed, or if there is no memory even for its lookup.
+    /// Returns the answer if `bytes` is malformed, or if there is no memory or time even for its lookup.
     pub async fn submit_request(&mut self, id: u32, bytes: SignedBytes) -> Option<Message> {
-        let received = (bytes.decode_value::<SignedRequest>()).map(|signed| {
+        let signed = bytes.decode_value::<SignedRequest>();
+        let is_excess =
+            self.is_overloaded && signed.as_ref().is_ok_and(|it| !it.request.is_cancel_only());
+        if is_excess && !self.limits.get_scheduler().has_lookup_capacity() {
+            return Some(encode_overload_answer(id));
+        }
+        let received = signed.map(|signed| {
             ReceivedRequest::new(self.backend, self.limits, signed, self.queue.len())
         });
         // An expired copy only looks an ack up, and must leave the budget to the resends after it.
@@ -106,11 +113,7 @@ impl<'a> Submissions<'a> {
         let source_id = if is_expired { create_source_id() } else { self.source_id };
         let submission = Submission { id, received, source_id, memory };
         match admission.and(memory_admission) {
-            Ok(())
-                if self.is_overloaded && !submission.received.signed.request.is_cancel_only() =>
-            {
-                self.start_relay(submission, Err(describe_overload()));
-            }
+            Ok(()) if is_excess => self.start_relay(submission, Err(describe_overload())),
             Ok(()) => self.queue.push_back(submission),
             Err(error) => self.start_relay(submission, Err(error)),
         }
@@ -218,4 +221,25 @@ fn encode_answer(id: u32, result: ApiResult<RequestAck>) -> Message {
     let body = result.map_or_else(MessageBody::Error, MessageBody::Ack);
     let message = ServerMessage { topic: None, cursor: None, id: Some(id), body };
     Message::text(serde_json::to_string(&message).expect("a message has a JSON form"))
+}
+
+/// Most answers of an overload differ only in `id`, so the rest is encoded once.
+fn encode_overload_answer(id: u32) -> Message {
+    static PARTS: LazyLock<[String; 2]> = LazyLock::new(|| {
+        let answer = encode_answer(u32::MAX, Err(describe_unchecked_refusal(describe_overload())));
+        let parts = answer.to_text().ok().and_then(|text| text.split_once(&u32::MAX.to_string()));
+        <[&str; 2]>::from(parts.expect("an answer has its id")).map(str::to_owned)
+    });
+    Message::text([&*PARTS[0], &id.to_string(), &PARTS[1]].concat())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_overload_answer_equals_its_usual_encoding() {
+        let expected = encode_answer(7, Err(describe_unchecked_refusal(describe_overload())));
+        assert_eq!(encode_overload_answer(7), expected);
+    }
 }

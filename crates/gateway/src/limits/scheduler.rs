@@ -162,6 +162,10 @@ impl Scheduler {
         Err(describe_overload())
     }
 
+    pub fn has_lookup_capacity(&self) -> bool {
+        self.lookups.get_delay().is_zero()
+    }
+
     /// Returns whether the gateway has time to look up a request that it refuses with `error`.
     pub fn admit_lookup(&self, error: &ApiError) -> bool {
         self.lookups.try_take_weight(if is_overload(error) { OVERLOAD_LOOKUP_WEIGHT } else { 1 })
