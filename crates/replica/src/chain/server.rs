@@ -164,7 +164,7 @@ impl<A: Application> Server<A> {
                 let digests = digests.into_iter().take(MAX_PAYLOADS_PER_BLOCK).collect();
                 let payloads = collect_response(
                     data.find_payloads(digests),
-                    MAX_LIMIT_BYTES,
+                    limit_bytes,
                     Payload::count_bytes,
                 );
                 (!payloads.is_empty()).then_some(ChainMessage::Payloads(payloads))

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use bexley_types::{Digest, MILLISECOND_US, MemberIndex, MonotonicTime, NodeKey, Payload, Tier};
+use bexley_types::{
+    Digest, MILLISECOND_US, MemberIndex, MonotonicTime, NodeKey, Payload, Tier, View,
+};
 use rand::seq::SliceRandom;
 
 use super::{BlockPool, pool::PooledBlock};
@@ -30,9 +32,12 @@ const REGIONAL_DELAY_US: u64 = 3 * MILLISECOND_US;
 const REGIONAL_ATTEMPT_COUNT: u32 = 3;
 /// Between the first two pulls from another region. It is above any round trip, and doubles twice.
 const DISTANT_INTERVAL_US: u64 = 250 * MILLISECOND_US;
-/// One in this many members of a batch group takes part in the first pull from another region, and
-/// four times as many in each later one. The others pull from them. See `journal/delivery-window.md`.
+/// One in this many members of a batch group takes part in the first pull from another region, and twice
+/// as many in each later one, in turn. The others pull from them. See `journal/delivery-window.md`.
 const MEMBERS_PER_DISTANT_PULL: usize = 16;
+/// The first response from another region ends with the payload that exceeds this. Each response
+/// causes the next request, with twice the limit, so a full link slows the pull.
+const FIRST_DISTANT_RESPONSE_BYTES: u32 = 32 << 10;
 /// A payload's digest does not cover an embedded finality proof, so its size has its own limit.
 const MAX_PAYLOAD_OVERHEAD_BYTES: usize = 256 << 10;
 
@@ -49,6 +54,10 @@ struct Fetch {
     distant_attempt_count: u32,
     next_distant_attempt_at: Option<MonotonicTime>,
     missing_payload_count: usize,
+    /// The recipient of the last request to another region, and whether it has answered.
+    distant_peer: Option<(NodeKey, bool)>,
+    /// Of the responses from `distant_peer`.
+    distant_response_count: u32,
 }
 
 impl Fetch {
@@ -81,18 +90,27 @@ impl Fetch {
         let (missing_count, earliest_at) =
             (pooled.list_missing_payloads().len(), context.now.add_us(delay_us));
         let deadline = self.next_distant_attempt_at.get_or_insert(earliest_at);
+        let answered_peer = self.distant_peer.take_if(|(_, has_answered)| *has_answered);
         if std::mem::replace(&mut self.missing_payload_count, missing_count) > missing_count {
             *deadline = earliest_at.max(*deadline);
+            if let Some((peer, _)) = answered_peer {
+                *deadline = context.now.add_us(DISTANT_INTERVAL_US).max(*deadline);
+                context.schedule_poll(*deadline);
+                self.distant_response_count += 1;
+                return Some(peer);
+            }
         }
         let attempt_index = self.distant_attempt_count;
         if !context.take_interval(deadline, DISTANT_INTERVAL_US << attempt_index.min(2)) {
             return None;
         }
         self.distant_attempt_count += 1;
-        let pullers = list_distant_pullers(voter.list_regional_group(), pooled, attempt_index);
+        let view = pooled.block.get_header().view;
+        let pullers = list_distant_pullers(voter.list_regional_group(), view, attempt_index);
         if !pullers.contains(&context.environment.node_key) {
             return None;
         }
+        self.distant_response_count = 0;
         let likely_holder = find_likely_holder(context, voter, pooled);
         let likely_holder = likely_holder.filter(|it| voter.is_distant(it));
         if attempt_index == 0 || (attempt_index.is_multiple_of(2) && likely_holder.is_some()) {
@@ -104,15 +122,11 @@ impl Fetch {
     }
 }
 
-/// Returns the members of `group` that pull the payloads of `pooled` from another region.
-fn list_distant_pullers<P>(
-    group: &[NodeKey],
-    pooled: &PooledBlock<P>,
-    attempt_index: u32,
-) -> Vec<NodeKey> {
-    let puller_count =
-        (group.len() << (2 * attempt_index.min(2))).div_ceil(MEMBERS_PER_DISTANT_PULL);
-    let first_index = pooled.block.get_header().view.0 as usize % group.len();
+/// Returns the members of `group` that pull the payloads of a block of `view` from another region.
+fn list_distant_pullers(group: &[NodeKey], view: View, attempt_index: u32) -> Vec<NodeKey> {
+    let share_count = if attempt_index == 0 { 1 } else { 2 };
+    let puller_count = (share_count * group.len()).div_ceil(MEMBERS_PER_DISTANT_PULL);
+    let first_index = (view.0 as usize + attempt_index as usize * puller_count) % group.len();
     group.iter().cycle().skip(first_index).take(puller_count).copied().collect()
 }
 
@@ -154,6 +168,11 @@ impl Fetcher {
 
     /// Makes the pull of whatever `sender` lacked due.
     pub fn record_response(&mut self, sender: NodeKey) {
+        for (peer, has_answered) in
+            self.fetches.values_mut().filter_map(|it| it.distant_peer.as_mut())
+        {
+            *has_answered |= *peer == sender;
+        }
         for fetch in self.fetches.values_mut().filter(|fetch| fetch.attempt_count == 1) {
             if fetch.awaited_peer.take_if(|peer| *peer == sender).is_some() {
                 fetch.next_attempt_at = Some(MonotonicTime(0));
@@ -195,6 +214,10 @@ impl Fetcher {
                 && let Some(peer) =
                     fetch.take_distant_attempt(context, voter, pooled, base_delay_us)
             {
+                fetch.distant_peer = Some((peer, false));
+                let limit_bytes =
+                    FIRST_DISTANT_RESPONSE_BYTES << fetch.distant_response_count.min(5);
+                A::send_message(context, [peer], ChainMessage::LimitResponse { limit_bytes });
                 context.increment_counter("distant_payload_pulls_total", 1);
                 request_payloads(context, application, pooled, [peer]);
             }
@@ -220,7 +243,8 @@ impl Fetcher {
                 A::send_message(context, peers.into_iter().flatten(), request);
                 continue;
             };
-            let proposer = pooled.block.get_header().proposer;
+            let (proposer, view) =
+                (pooled.block.get_header().proposer, pooled.block.get_header().view);
             let likely_holder = find_likely_holder(context, voter, pooled);
             let mut peers = if attempt_index < prompt_count && pooled.holder.is_none() {
                 select_grid_peers(context, state, voter, likely_holder, attempt_index)
@@ -230,7 +254,7 @@ impl Fetcher {
             if peers.extract_if(.., |it| voter.is_distant(it)).count() > 0 {
                 let distant_index = fetch.distant_attempt_count.saturating_sub(1);
                 let mut pullers =
-                    list_distant_pullers(voter.list_regional_group(), pooled, distant_index);
+                    list_distant_pullers(voter.list_regional_group(), view, distant_index);
                 pullers.retain(|it| *it != context.environment.node_key && !peers.contains(it));
                 let uses_holders = pullers.is_empty() || attempt_index % 3 == 1;
                 peers.extend(context.environment.choose_peer(if uses_holders {
