@@ -212,6 +212,12 @@ impl Certifier {
         self.uncertified.is_empty()
     }
 
+    /// Returns the bytes of the last few uncertified batches before `batch_sequence`.
+    pub fn count_uncertified_bytes(&self, batch_sequence: u64) -> usize {
+        let sequences = self.uncertified.range(..batch_sequence).rev().take(2 * MAX_JOB_COUNT);
+        sequences.filter_map(|it| self.slots[it].batch.as_ref()).map(Payload::count_bytes).sum()
+    }
+
     pub fn find_certified(&self, batch_sequence: u64) -> Option<CertifiedBatch> {
         self.slots.get(&batch_sequence)?.get_certified()
     }

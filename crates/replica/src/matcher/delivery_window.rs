@@ -122,15 +122,15 @@ impl DeliveryWindow {
         self.transmissions.iter().filter(|it| is_counted(it)).map(|it| it.byte_count).sum()
     }
 
-    /// Only earlier batches count, because no later one settles without this one. A batch above the
-    /// limit goes alone.
+    /// Only earlier batches count, because no later one settles without this one. `unsent_bytes` are
+    /// those that are about to be sent. A batch above the limit goes alone.
     pub fn reserve_capacity(
         &mut self,
         now: MonotonicTime,
         batch_sequence: u64,
-        byte_count: usize,
+        (unsent_bytes, byte_count): (usize, usize),
     ) -> bool {
-        let flight_bytes = self.count_bytes(|it| it.batch_sequence < batch_sequence);
+        let flight_bytes = unsent_bytes + self.count_bytes(|it| it.batch_sequence < batch_sequence);
         self.is_limiting = flight_bytes > 0 && flight_bytes + byte_count > self.limit_bytes;
         if self.is_limiting && self.sent_bytes > self.last_probe.0 {
             self.probe_at.get_or_insert(now.add_us(PROBE_DELAY_US));
@@ -251,7 +251,7 @@ mod tests {
         /// Returns the bytes that the window admitted.
         fn fill_window(&mut self) -> usize {
             let first_sequence = self.next_sequence;
-            while self.window.reserve_capacity(self.now, self.next_sequence, BATCH_BYTES) {
+            while self.window.reserve_capacity(self.now, self.next_sequence, (0, BATCH_BYTES)) {
                 self.window.record_send(self.now, self.next_sequence, BATCH_BYTES);
                 self.next_sequence += 1;
             }
@@ -309,6 +309,7 @@ mod tests {
         sender.window.record_send(sender.now, 4, BATCH_BYTES);
         sender.window.record_send(sender.now, 4, BATCH_BYTES);
         assert_eq!(sender.fill_window(), INITIAL_WINDOW_BYTES - 2 * BATCH_BYTES);
-        assert!(sender.window.reserve_capacity(sender.now, 3, 2 * MAX_WINDOW_BYTES));
+        assert!(sender.window.reserve_capacity(sender.now, 3, (0, 2 * MAX_WINDOW_BYTES)));
+        assert!(!sender.window.reserve_capacity(sender.now, 3, (INITIAL_WINDOW_BYTES, 1)));
     }
 }

@@ -150,11 +150,10 @@ impl Disseminator {
                 && self.routes.is_wide_area()
                 && !entry.get().is_requested
             {
-                if !self.window.reserve_capacity(
-                    context.now,
-                    sequence,
-                    certified.batch.count_bytes(),
-                ) {
+                // Certificates form in any order.
+                let unsent_bytes = certifier.count_uncertified_bytes(sequence);
+                let byte_counts = (unsent_bytes, certified.batch.count_bytes());
+                if !self.window.reserve_capacity(context.now, sequence, byte_counts) {
                     break;
                 }
                 released_sequence = Some(sequence).filter(|_| is_limited);
