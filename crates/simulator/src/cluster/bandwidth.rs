@@ -1,7 +1,8 @@
 //! Bandwidth limits on a node's uplink and between regions.
 //!
 //! The connections that have queued frames share a limit equally, as TCP's congestion control makes
-//! them do. Each connection is FIFO, so its bytes delay its later frames.
+//! them do. Each connection is FIFO, so its bytes delay its later frames. A bottleneck can instead
+//! have one FIFO queue for all connections, as a router does.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -39,8 +40,10 @@ pub(crate) struct SharedQueue {
     /// The service that a connection has received if it has always had a frame, as of `updated_at_us`.
     service: u64,
     updated_at_us: u64,
-    /// No queue is empty.
-    frames: BTreeMap<Connection, VecDeque<Bytes>>,
+    /// Whether frames pass in the order of their arrival, whatever their connection.
+    pub is_fifo: bool,
+    /// Each with the `service` at which it has passed. No queue is empty.
+    frames: BTreeMap<Connection, VecDeque<(u64, Bytes)>>,
     /// The `service` at which each connection's first frame has passed.
     completions: BTreeSet<(u64, Connection)>,
     /// The time of the earliest pending `Event::DrainBottleneck`.
@@ -54,13 +57,12 @@ impl SharedQueue {
     fn advance_service(&mut self, now_us: u64) {
         let elapsed_us = now_us - std::mem::replace(&mut self.updated_at_us, now_us);
         if !self.frames.is_empty() {
-            self.service += elapsed_us * self.bytes_per_second / self.frames.len() as u64;
+            self.service += elapsed_us * self.bytes_per_second / self.count_shares();
         }
     }
 
-    fn start_frame(&mut self, connection: Connection, start_service: u64, byte_count: usize) {
-        let cost = (byte_count as u64 + FRAME_OVERHEAD_BYTES) * SECOND_US;
-        self.completions.insert((start_service + cost, connection));
+    fn count_shares(&self) -> u64 {
+        if self.is_fifo { 1 } else { self.frames.len() as u64 }
     }
 
     fn push_frame(&mut self, connection: Connection, frame: Bytes) {
@@ -69,19 +71,27 @@ impl SharedQueue {
         if self.frames.is_empty() {
             self.service = 0;
         }
-        if !self.frames.contains_key(&connection) {
-            self.start_frame(connection, self.service, frame.len());
+        let get_end = |frames: &VecDeque<(u64, Bytes)>| frames.back().map(|it| it.0);
+        let previous_end = match self.is_fifo {
+            true => self.frames.values().filter_map(get_end).max(),
+            false => self.frames.get(&connection).and_then(get_end),
+        };
+        let cost = (frame.len() as u64 + FRAME_OVERHEAD_BYTES) * SECOND_US;
+        let completion = previous_end.unwrap_or(self.service) + cost;
+        let frames = self.frames.entry(connection).or_default();
+        if frames.is_empty() {
+            self.completions.insert((completion, connection));
         }
-        self.frames.entry(connection).or_default().push_back(frame);
+        frames.push_back((completion, frame));
     }
 
     fn pop_passed_frame(&mut self) -> Option<(Connection, Bytes)> {
         self.completions.first().filter(|(service, _)| *service <= self.service)?;
-        let (service, connection) = self.completions.pop_first()?;
+        let (_, connection) = self.completions.pop_first()?;
         let frames = self.frames.get_mut(&connection)?;
-        let frame = frames.pop_front()?;
-        match frames.front().map(Bytes::len) {
-            Some(byte_count) => self.start_frame(connection, service, byte_count),
+        let (_, frame) = frames.pop_front()?;
+        match frames.front() {
+            Some((completion, _)) => _ = self.completions.insert((*completion, connection)),
             None => _ = self.frames.remove(&connection),
         }
         self.queued_bytes -= frame.len() as u64;
@@ -90,14 +100,14 @@ impl SharedQueue {
 
     fn find_next_completion_us(&self) -> Option<u64> {
         let remaining = self.completions.first()?.0.saturating_sub(self.service);
-        let duration_us = (remaining * self.frames.len() as u64).div_ceil(self.bytes_per_second);
+        let duration_us = (remaining * self.count_shares()).div_ceil(self.bytes_per_second);
         Some(self.updated_at_us + duration_us)
     }
 
     fn drop_connections(&mut self, is_dropped: impl Fn(&Connection) -> bool) {
         self.completions.retain(|(_, connection)| !is_dropped(connection));
         let dropped = self.frames.extract_if(.., |connection, _| is_dropped(connection));
-        self.queued_bytes -= dropped.flat_map(|it| it.1).map(|it| it.len() as u64).sum::<u64>();
+        self.queued_bytes -= dropped.flat_map(|it| it.1).map(|it| it.1.len() as u64).sum::<u64>();
     }
 }
 
