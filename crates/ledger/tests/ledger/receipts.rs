@@ -1,7 +1,11 @@
 //! Receipt outcomes, amounts and fees.
 
-use bexley_ledger::fixtures::{
-    TestChain, TestConfig, assemble_batch, create_fill, create_fills_receipt, create_unlock_receipt,
+use bexley_ledger::{
+    Ledger,
+    fixtures::{
+        TestChain, TestConfig, assemble_batch, create_fill, create_fills_receipt,
+        create_unlock_receipt,
+    },
 };
 use bexley_types::{
     AccountId, AssetId, FeeRates, Fill, LedgerTime, MAX_FILLS_PER_RECEIPT, MarketId,
@@ -9,7 +13,7 @@ use bexley_types::{
     ReceiptOutcome::{Expired, Rejected, Settled},
     RejectionReason::*,
     RulesVersion, Side,
-    client_protocol::AccountView,
+    client_protocol::{AccountSelector, AccountView},
 };
 
 use crate::support::*;
@@ -211,5 +215,39 @@ fn rebate_settles_only_from_rules_version_2() {
         let fills = vec![create_fill(1, 2, 777, 3)];
         let batch = chain.create_batch(&[create_fills_receipt(MarketId(0), 0, rates, fills)]);
         assert_eq!(list_outcomes(&chain.commit_block(0, &[], &[batch]).unwrap()), [expected]);
+    }
+}
+
+/// The writes of each receipt span two chunks of the logs.
+#[test]
+fn a_block_with_long_logs_has_one_result_with_and_without_preexecution_and_reverts_whole() {
+    let mut chain = create_chain();
+    let fill = create_fill(BUYER.0, SELLER.0, 100, 1);
+    let batches = Vec::from_iter((0..8).map(|sequence| {
+        let mut fills = vec![fill; 500];
+        if sequence == 6 {
+            fills[499].quantity_lots = FUNDS;
+        }
+        let receipt = set_first_fill_sequence(create_receipt(sequence, &fills), 1 + 500 * sequence);
+        chain.create_batch(&[receipt])
+    }));
+    let (mut ledger, initial_accounts) = (chain.ledger.clone(), list_accounts(&chain));
+    let block = chain.commit_block(1, &[], &batches).unwrap();
+    assert_eq!(list_outcomes(&block)[5..], [Settled, Rejected(InsufficientLockedFunds), Settled]);
+    assert_eq!(get_atoms(&chain, SELLER, BASE).1, FUNDS - 7 * 500 * 1_000);
+
+    let list_views = |ledger: &Ledger| {
+        let selectors =
+            (0..ledger.get_account_count()).map(|id| AccountSelector::Id(AccountId(id)));
+        Vec::from_iter(selectors.filter_map(|it| ledger.get_account_view(it)))
+    };
+    for preexecuted_count in [3, 6, 7] {
+        for (index, batch) in batches[..preexecuted_count].iter().enumerate() {
+            assert_eq!(ledger.preexecute_batch(batch), index < 6);
+        }
+        ledger.execute_proposal(&block.block, &batches, &mut chain.verifier).unwrap();
+        assert_eq!(list_views(&ledger), initial_accounts);
+        ledger.revert_block();
+        assert_eq!(list_views(&ledger), initial_accounts);
     }
 }

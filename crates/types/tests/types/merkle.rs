@@ -1,6 +1,6 @@
 use std::collections::BTreeSet;
 
-use bexley_types::{Digest, merkle::*};
+use bexley_types::{Digest, HashDomain, hash_bytes, hash_parts, merkle::*};
 
 fn build_tree(leaves: impl IntoIterator<Item = u32>) -> MerkleTree {
     MerkleTree::new(leaves.into_iter().map(|leaf| hash_leaf(&leaf.to_le_bytes())).collect())
@@ -63,5 +63,21 @@ fn a_long_leaf_hashes_as_its_domain_byte_and_its_bytes() {
     let input: Vec<_> = (0..40_001_u32).map(|index| (index % 251) as u8).collect();
     for length in [2_047, 2_048, 16_382, 16_383, 16_384, 40_000] {
         assert_eq!(hash_leaf(&input[1..=length]).0, *blake3::hash(&input[..=length]).as_bytes());
+    }
+}
+
+#[test]
+fn the_hash_of_parts_is_that_of_their_concatenation() {
+    let bytes: Vec<u8> = (0..200_000_u32).map(|index| (index % 251) as u8).collect();
+    for length in [0, 1, 65_534, 65_535, 65_536, 131_071, 200_000] {
+        let expected = hash_bytes(HashDomain::StateDigest, &bytes[..length]);
+        for part_length in [1, 16_384, 65_535, 200_000] {
+            let parts = bytes[..length].chunks(part_length).chain([&[][..]]);
+            assert_eq!(
+                hash_parts(HashDomain::StateDigest, parts),
+                expected,
+                "{length} {part_length}"
+            );
+        }
     }
 }
