@@ -141,8 +141,9 @@ def test_lists_the_largest_number_of_assets(start_cluster):
 def throttle_follower(pid):
     """Stops the thread that commits blocks for 1 s in each iteration of its loop. A block needs
     several iterations, so it is late at any machine speed. The other threads still answer calls."""
+    # Later threads can exit during the search, and have this name until they have set their own.
     tasks = Path(f"/proc/{pid}/task").iterdir()
-    (thread_id,) = [task.name for task in tasks if (task / "comm").read_text() == "replica\n"]
+    thread_id = next(task.name for task in tasks if (task / "comm").read_text() == "replica\n")
     calls = "/^epoll_p?wait"
     options = f"-qq -o /dev/null -p {thread_id} -e trace={calls} -e inject={calls}:delay_exit=1s"
     with subprocess.Popen(["strace", *options.split()]) as tracer:

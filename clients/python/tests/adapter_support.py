@@ -2,6 +2,7 @@
 
 import contextlib
 import hmac
+import itertools
 import json
 import os
 import select
@@ -16,9 +17,9 @@ from urllib.parse import urlsplit
 import ccxt
 import requests
 from cluster_support import read_code_blocks
-from harness import TIMEOUT_S
+from harness import TIMEOUT_S, wait_until
 
-from bexley import SigningKey, TradingKey
+from bexley import CancelAll, SigningKey, TradingKey
 
 [EXAMPLE_SOURCE] = read_code_blocks("adapter.md", "python")
 EXAMPLE = {"__name__": "example"}
@@ -172,3 +173,37 @@ class Adapter:
             },
             timeout=TIMEOUT_S,
         )
+
+
+class StallMonitor:
+    """Measures the round trips of the adapter and the matchers while it waits. The adapter needs
+    two within its lead of 1 s to spare other symbols, and otherwise the matchers' switch fires."""
+
+    MAX_ROUND_TRIP_S = 0.25
+
+    def __init__(self, adapter):
+        self.adapter, self.times_s = adapter, [time.monotonic()]
+
+    def __repr__(self):
+        return f"StallMonitor(max_interval_s={self.get_max_interval_s()})"
+
+    def wait_until(self, condition):
+        def probe_and_check():
+            self.adapter.call_public("time")
+            # The counterparty's account is not the adapter's, so this renews nothing.
+            self.adapter.counterparty.submit_action(CancelAll(self.adapter.market))
+            self.times_s.append(time.monotonic())
+            return condition()
+
+        wait_until(probe_and_check, interval_s=0.02)
+
+    def wait_for_log_time(self, duration_s):
+        get_status = self.adapter.cluster.client.get_status
+        end_us = get_status().log_time_us + duration_s * 10**6
+        self.wait_until(lambda: get_status().log_time_us > end_us)
+
+    def get_max_interval_s(self):
+        return max((end - start for start, end in itertools.pairwise(self.times_s)), default=0)
+
+    def has_stalled(self):
+        return self.get_max_interval_s() > self.MAX_ROUND_TRIP_S

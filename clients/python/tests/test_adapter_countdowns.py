@@ -4,7 +4,7 @@ import shutil
 import time
 
 import pytest
-from adapter_support import run_proxy
+from adapter_support import StallMonitor, run_proxy
 from harness import wait_until
 
 from bexley import SigningKey, TradingKey
@@ -116,17 +116,24 @@ def test_countdown_of_a_symbol_spares_the_others_without_a_gateway(cluster, adap
     def refuse_calls(data):
         return data.replace(b"GET /v1/", b"GET /v0/") if is_refusing else data
 
-    with run_proxy(cluster.gateway_url, refuse_calls) as adapter.gateway_url:
-        adapter.extra_arguments = "--cancel-after-s 120"
+    def is_other_symbol_spared():
+        nonlocal is_refusing
+        is_refusing = False
         adapter.restart()
         for market in (adapter.market, other_market):
             place_order(adapter, market)
         set_countdown(adapter, adapter.market, 10_000)
-        is_refusing = True
-        wait_until(lambda: adapter.call_signed("GET", "openOrders").status_code == 503)
-        wait_until(lambda: adapter.market not in list_markets(adapter))
-        wait_for_log_time(cluster, 2)
-        assert list_markets(adapter) == [other_market]
+        is_refusing, monitor = True, StallMonitor(adapter)
+        monitor.wait_until(lambda: adapter.call_signed("GET", "openOrders").status_code == 503)
+        monitor.wait_until(lambda: adapter.market not in list_markets(adapter))
+        monitor.wait_for_log_time(2)
+        markets = list_markets(adapter)
+        assert markets == [other_market] or (markets == [] and monitor.has_stalled()), monitor
+        return markets
+
+    with run_proxy(cluster.gateway_url, refuse_calls) as adapter.gateway_url:
+        adapter.extra_arguments = "--cancel-after-s 120"
+        wait_until(is_other_symbol_spared, 300)
         adapter.kill()
 
 

@@ -5,7 +5,7 @@ import time
 
 import ccxt
 import pytest
-from adapter_support import Adapter
+from adapter_support import Adapter, StallMonitor
 from cluster_support import run_cluster
 from harness import wait_until
 
@@ -98,14 +98,21 @@ def test_countdown_of_a_symbol_spares_the_others_unless_the_adapter_is_down(clus
     other_market = next(cluster.unused_markets)
     other_symbol = f"COIN{other_market}/USD"
     set_countdown = adapter.exchange.fapiprivate_post_countdowncancelall
-    place_bid(adapter, 10)
-    adapter.exchange.create_order(other_symbol, "limit", "buy", 1, 10)
-    wait_until(lambda: cluster.client.get_book(other_market).bids)
-    set_countdown({"symbol": other_symbol.replace("/", ""), "countdownTime": 4000})
-    wait_until(lambda: not cluster.client.get_book(other_market).bids)
-    wait_for_log_time(cluster, 2)
-    assert list_bid_prices(adapter) == [10]
-    set_countdown({"symbol": other_symbol.replace("/", ""), "countdownTime": 4000})
+
+    def is_other_symbol_spared():
+        place_bid(adapter, 10)
+        adapter.exchange.create_order(other_symbol, "limit", "buy", 1, 10)
+        wait_until(lambda: cluster.client.get_book(other_market).bids)
+        monitor = StallMonitor(adapter)
+        set_countdown({"symbol": other_symbol.replace("/", ""), "countdownTime": 4000})
+        monitor.wait_until(lambda: not cluster.client.get_book(other_market).bids)
+        monitor.wait_for_log_time(2)
+        prices = list_bid_prices(adapter)
+        assert prices == [10] or (prices == [] and monitor.has_stalled()), monitor
+        return prices
+
+    wait_until(is_other_symbol_spared, 300)
+    set_countdown({"symbol": other_symbol.replace("/", ""), "countdownTime": 20_000})
     adapter.kill()
     wait_for_bids(adapter, [])
 
