@@ -13,7 +13,7 @@ use bexley_terminal::{
     output::Output,
 };
 use bexley_types::{
-    GovernanceOperation, GovernanceProposal, SECOND_US, Timestamp, Transaction,
+    GovernanceProposal, SECOND_US, Timestamp, Transaction,
     client_protocol::{LedgerView, MAX_BLOCK_AGE_US},
 };
 use clap::{Args, Subcommand, value_parser};
@@ -250,9 +250,7 @@ impl GovernanceCommand {
                 file.check_against_ledger(&ledger)?;
                 file.check_validator_change(&ledger, &client.get_verifier().get_validators())?;
                 let transaction = file.create_transaction(&ledger, approvals)?;
-                if let GovernanceOperation::ActivateRules(activation) = file.proposal.operation {
-                    support.check_committees(&client, &ledger, activation.version).await?;
-                }
+                support.check_proposal(&client, &ledger, &file.proposal).await?;
                 let result = client.submit_transaction(transaction).await?;
                 // A later proposal may have undone it, so a repetition is no success.
                 ensure!(

@@ -137,3 +137,47 @@ fn activates_no_rules_while_an_unconfirmed_set_is_scheduled() {
     test.assert_call_failure("admin upgrade", "0 of 4 scheduled matchers confirm");
     assert_eq!(test.call("cluster status")["rules_version"], 4);
 }
+
+#[test]
+fn schedules_only_sets_that_have_the_scheduled_rules() {
+    let test = TestCluster::start("--rules-version 4 --standby-matchers 4 --standby-validators 4");
+    test.assert_call_failure("admin upgrade --height 1000000000 --timeout-s 0", "is scheduled");
+    let sign_proposal = |name: &str, operation: &str| {
+        test.call(&format!("governance propose {operation} --output {name}"));
+        for index in 0..2 {
+            let key_option = format!("--key net/keys/governance-{index}.key");
+            test.call(&format!("governance sign {name} {key_option} --output {name}{index}"));
+        }
+        format!("governance submit {name} --approvals {name}0 {name}1")
+    };
+    let queued = sign_proposal("queued", "activate-rules --nonce 2");
+    test.assert_call_failure(&queued, "submit those first");
+    let create_records = |role_name: &str| {
+        let create_record = |index| {
+            let node = test.cluster.find_node(&format!("{role_name}-{index}")).unwrap();
+            let (name, path) = (&node.name, test.cluster.get_config_path(node));
+            test.run_json(&format!(
+                "admin create-member --config {} --epoch 1 --peer-address {} --client-address {} \
+                 --output {name}.json",
+                path.display(),
+                node.peer_address,
+                node.client_address
+            ));
+            test.call(&format!("cluster stop --node {name}"));
+            format!("{name}.json")
+        };
+        Vec::from_iter((4..8).map(create_record)).join(" ")
+    };
+    for (role_name, option, expected_text, field) in [
+        ("matcher", "--members", "0 of 4 proposed matchers confirm", "scheduled_set"),
+        ("validator", "--add", "4 of 8 proposed validators confirm", "scheduled_validators"),
+    ] {
+        let records = create_records(role_name);
+        let operation = format!("schedule-{role_name}s --epoch 1 {option} {records}");
+        let command = sign_proposal(role_name, &operation);
+        test.assert_call_failure(&command, expected_text);
+        assert!(test.call("ledger")[field].is_null());
+        (4..8).for_each(|index| test.start_nodes(Some(&format!("{role_name}-{index}"))));
+        test.call(&command);
+    }
+}

@@ -24,7 +24,7 @@ use bexley_types::{
 use clap::Parser;
 use serde::{Deserialize, Serialize};
 
-use super::{NodeKeys, POLL_INTERVAL};
+use super::{NodeKeys, POLL_INTERVAL, RulesSupportOptions};
 use crate::{
     Cluster, NodeEntry,
     hosts::is_local_host,
@@ -193,6 +193,9 @@ async fn is_trading(cluster: &Cluster, set: &MatcherSet) -> bool {
     wait_for_epoch(cluster, set.epoch, &nodes, TRADING_CHECK_TIMEOUT).await.is_ok()
 }
 
+/// The rotation commands have no `--allow-outdated-members`, so a quorum suffices.
+const RULES_SUPPORT: RulesSupportOptions = RulesSupportOptions { allow_outdated_members: true };
+
 async fn schedule_rotation(
     cluster: &Cluster,
     client: &Client,
@@ -215,7 +218,11 @@ async fn schedule_rotation(
         has_failed: true,
         recorded_at_us: get_wall_time().0,
     };
+    let regions = cluster.list_regions(&set.members);
+    let schedule = GovernanceOperation::for_matcher_set(set, regions);
     if options.force && current.status == EpochStatus::Active {
+        // A closure cannot be undone if the schedule is then refused.
+        RULES_SUPPORT.check_new_members(client, ledger, &schedule).await?;
         // A repetition needs the drain period, even if this command ends before the schedule.
         replace_json_file(pending_path, &pending)?;
         let drain_period_us = u64::from(options.drain_period_ms) * MILLISECOND_US;
@@ -228,8 +235,7 @@ async fn schedule_rotation(
     }
     pending.has_failed = false;
     replace_json_file(pending_path, &pending)?;
-    let regions = cluster.list_regions(&set.members);
-    execute_governance(cluster, client, GovernanceOperation::for_matcher_set(set, regions)).await?;
+    execute_governance(cluster, client, schedule).await?;
     Ok(pending)
 }
 
@@ -334,6 +340,7 @@ pub async fn execute_governance(
 ) -> Result<FinalTransaction> {
     let genesis = &cluster.genesis;
     let ledger = client.get_governance_ledger().await?;
+    RULES_SUPPORT.check_new_members(client, &ledger, &operation).await?;
     let proposal = GovernanceProposal::new(ledger.next_governance_nonce, operation);
     let file = ProposalFile::new(genesis, proposal)?;
     let create_approval = |index| {

@@ -1,11 +1,12 @@
-//! Checks that both committees can execute a rules version, before governance activates it.
+//! Checks that both committees can execute a rules version, before governance activates it, and
+//! that a set which is scheduled until it starts can too.
 //!
 //! A node exits at the first block whose rules it lacks, and an activation cannot be undone.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use bexley_client::{Client, ClientError};
 use bexley_types::{
-    Member, RulesVersion,
+    GovernanceOperation, GovernanceProposal, Member, RulesVersion, ValidatorSet,
     client_protocol::{CallError, LedgerView, Query, Response},
     compute_quorum_size,
 };
@@ -42,6 +43,35 @@ async fn query_support(client: &Client, member: &Member, version: RulesVersion) 
 }
 
 impl RulesSupportOptions {
+    /// Fails if `proposal` could make rules start on a committee that lacks them.
+    pub async fn check_proposal(
+        self,
+        client: &Client,
+        ledger: &LedgerView,
+        proposal: &GovernanceProposal,
+    ) -> Result<()> {
+        let (operation, next_nonce) = (&proposal.operation, ledger.next_governance_nonce);
+        let needs_check = matches!(operation, GovernanceOperation::ActivateRules(_))
+            || operation.get_matcher_set().is_some()
+            || operation.get_validator_change().is_some();
+        if !needs_check || ledger.rules_version >= RulesVersion::NEWEST {
+            return Ok(());
+        }
+        // A validator would keep it, and execute it after a proposal that no check has seen.
+        ensure!(
+            proposal.nonce <= next_nonce,
+            "nothing was submitted: its nonce is {}, and the next is {next_nonce}. The earlier \
+             proposals may change the rules or a committee, so submit those first",
+            proposal.nonce
+        );
+        match operation {
+            GovernanceOperation::ActivateRules(activation) => {
+                self.check_committees(client, ledger, activation.version).await
+            }
+            _ => self.check_new_members(client, ledger, operation).await,
+        }
+    }
+
     /// Passes for the version in force, whose activation only cancels a schedule.
     pub async fn check_committees(
         self,
@@ -67,6 +97,35 @@ impl RulesSupportOptions {
              lack rules version {version}. Complete or cancel it first"
         );
         Ok(())
+    }
+
+    /// Checks the set that `operation` schedules, if rules are scheduled too. Once those are in force,
+    /// a member without them exits before it can take over.
+    pub async fn check_new_members(
+        self,
+        client: &Client,
+        ledger: &LedgerView,
+        operation: &GovernanceOperation,
+    ) -> Result<()> {
+        let activation = ledger.scheduled_rules.filter(|it| it.version > ledger.rules_version);
+        let Some(activation) = activation else { return Ok(()) };
+        let (role_name, members) = if let Some(set) = operation.get_matcher_set() {
+            ("proposed matchers", set.members.clone())
+        } else if let Some(change) = operation.get_validator_change() {
+            let current = client.get_verifier().get_validators();
+            let mut set =
+                ValidatorSet { epoch: current.get_epoch(), members: current.get_members().into() };
+            change.apply_to(&mut set).context(
+                "nothing was submitted: while rules are scheduled, --epoch must be the next \
+                 validator epoch, so that its members can be checked",
+            )?;
+            ("proposed validators", set.members)
+        } else {
+            return Ok(());
+        };
+        let (version, height) = (activation.version, activation.height);
+        (self.check_members(client, role_name, &members, version).await)
+            .with_context(|| format!("rules version {version} starts at height {height}"))
     }
 
     async fn check_members(
