@@ -14,7 +14,7 @@ from .history import History, cache_in_history
 from .ledger_model import LedgerModel, get_payments, replay_ledger
 from .log_filter import is_refusal_marker
 from .market_model import FeatureOrder, MarketModel
-from .matching_model import MatchingModel
+from .matching_model import FIRST_RULES_VERSION_WITH_BOUND_SCHEDULES, MatchingModel
 
 FIRST_RULES_VERSION_WITH_MARKERS = 5
 PLACE_ACTIONS = ("Place", "PlaceWithOptions")
@@ -97,11 +97,11 @@ class FeatureModel(MatchingModel):
             self.states.get(self.settlement_height, {}).get("accounts", {}).items()
         ):
             if timeout_us := state["cancel_after_closure_us"]:
-                end = self.log_time + timeout_us
-                shared_key = account, None
-                self.cancel_triggers[shared_key] = min(
-                    end, self.cancel_triggers.get(shared_key, end)
-                )
+                rules_version = self.states[self.settlement_height]["rules_version"]
+                is_bound = rules_version >= FIRST_RULES_VERSION_WITH_BOUND_SCHEDULES
+                # No key signs as "closure", so only the owner key replaces that entry.
+                entry = account, b"closure" if is_bound else None
+                self.cancel_triggers[entry] = self.log_time + timeout_us
             self.suspended_keys |= {(account, key) for key in state["suspended_keys"]}
 
     def apply_changes(self, height: int) -> None:

@@ -142,7 +142,7 @@ enum OwnerAction {
     },
     /// Make the books that start after a forced closure schedule a cancel of all the account's orders
     SetCancelAfterClosure {
-        /// How long after their start those books cancel, unless the schedule is renewed
+        /// How long after their start those books cancel, unless the owner key schedules again
         #[arg(long, required_unless_present = "remove", value_parser = clap::value_parser!(u32).range(1..))]
         timeout_s: Option<u32>,
         /// Remove the setting

@@ -36,7 +36,7 @@ pub fn format_account_settings(settings: &AccountSettingsView) -> String {
         .has_automatic_lock
         .then(|| "The lock is automatic: it renews while the matchers work\n".to_owned());
     let closure = settings.cancel_after_closure_us.map(Duration::from_micros).map(|timeout| {
-        format!("Orders are cancelled {timeout:?} after a forced closure, unless the schedule is renewed\n")
+        format!("Orders are cancelled {timeout:?} after a forced closure, unless the owner key schedules again\n")
     });
     let parent = settings.parent.map(|parent| format!("Parent account {parent}\n"));
     let subaccounts = (settings.subaccounts.iter())

@@ -11,6 +11,10 @@ use super::{
     sessions::replace_value,
 };
 
+/// Identifies the entry of a `SetCancelAfterClosure` timeout. It has small order, so it is no
+/// trading key, and only the owner key replaces that entry.
+const CLOSURE_TIMEOUT_KEY: Ed25519PublicKey = Ed25519PublicKey([0; 32]);
+
 impl PreTradeRisk {
     fn has_key_schedules(&self) -> bool {
         self.ledger.get_protocol_config().binds_schedules_to_keys
@@ -88,6 +92,7 @@ impl PreTradeRisk {
         let log_time = self.get_log_time();
         for (key, trigger_at) in Vec::from_iter(self.iter_schedules(account)) {
             if let (_, Some(public_key)) = key
+                && public_key != CLOSURE_TIMEOUT_KEY
                 && trigger_at >= log_time
             {
                 let is_listed = self.ledger.iter_account_keys(account).any(|it| it == public_key);
@@ -104,16 +109,17 @@ impl PreTradeRisk {
     }
 
     /// Starts a generation's first block. Each recorded trigger that has not passed returns to its key.
-    /// A `SetCancelAfterClosure` timeout substitutes for any key's lost schedule, so it is shared.
+    /// A `SetCancelAfterClosure` timeout substitutes for any key's lost schedule, so it has its own entry.
     pub(super) fn restore_scheduled_cancels(&mut self) {
         let log_time = self.get_log_time();
         let recorded = self.ledger.iter_recorded_triggers().filter(|it| it.1 >= log_time);
-        let requested = (self.ledger.iter_closure_cancels())
-            .map(|(account, timeout_us)| ((account, None), log_time.add_us(timeout_us)));
+        let requested = (self.ledger.iter_closure_cancels()).map(|(account, timeout_us)| {
+            ((account, Some(CLOSURE_TIMEOUT_KEY)), log_time.add_us(timeout_us))
+        });
         for (key, trigger_at) in Vec::from_iter(recorded.chain(requested)) {
             if !self.has_key_schedules() {
                 self.timers.set_trigger(key.0, Some(trigger_at));
-            } else if self.sessions.schedules.get(&key).is_none_or(|it| trigger_at < *it) {
+            } else {
                 self.store_schedule(key, Some(trigger_at));
             }
         }

@@ -149,16 +149,44 @@ fn a_trading_key_continues_a_schedule_of_rules_version_4() {
 }
 
 #[test]
-fn a_renewal_replaces_the_closure_timeout_but_not_the_owners_schedule() {
-    let mut exchange = Exchange::new();
+fn only_the_owner_key_replaces_the_closure_timeout() {
+    for is_replaced in [false, true] {
+        let mut exchange = Exchange::new();
+        let public_key = Some(add_trading_key(&mut exchange, 99));
+        let timeout_us = Some(20 * SECOND_US);
+        exchange.commit_command(ALICE, OwnerOperation::SetCancelAfterClosure { timeout_us });
+        let mut owner_trigger_at = schedule_cancel(&mut exchange, None, Some(70));
+        settle_and_close(&mut exchange);
+        let timeout_end = get_trigger(&exchange, ALICE);
+        assert!(timeout_end.unwrap() < owner_trigger_at.unwrap());
+        // A change of the account's keys removes the entries of unlisted keys.
+        add_trading_key(&mut exchange, 98);
+        for delay_s in [Some(90), None] {
+            exchange.restart_engine();
+            schedule_cancel(&mut exchange, public_key, delay_s);
+            assert_eq!(get_trigger(&exchange, ALICE), timeout_end);
+        }
+        exchange.enter_order(ALICE, create_bid(1, 1, 1));
+        if is_replaced {
+            owner_trigger_at = schedule_cancel(&mut exchange, None, Some(80));
+        }
+        exchange.execute_block(21 * SECOND_US, Vec::new());
+        let expected = if is_replaced { OrderStatus::Resting } else { OrderStatus::Cancelled };
+        assert_eq!(exchange.get_order_status(ALICE, 1), Some(expected));
+        assert_eq!(get_trigger(&exchange, ALICE), owner_trigger_at);
+    }
+}
+
+#[test]
+#[should_panic(expected = "another key removed the owner's schedule")]
+fn expected_failure_a_schedule_of_rules_version_4_stays_its_signers() {
+    let mut exchange = Exchange::with_config(|config| config.rules_version = RulesVersion::V4);
     let public_key = Some(add_trading_key(&mut exchange, 99));
-    let timeout_us = Some(20 * SECOND_US);
-    exchange.commit_command(ALICE, OwnerOperation::SetCancelAfterClosure { timeout_us });
-    let owner_trigger_at = schedule_cancel(&mut exchange, None, Some(70));
-    settle_and_close(&mut exchange);
-    assert!(get_trigger(&exchange, ALICE).unwrap() < owner_trigger_at.unwrap());
-    schedule_cancel(&mut exchange, public_key, Some(90));
-    assert_eq!(get_trigger(&exchange, ALICE), owner_trigger_at);
+    let trigger_at = schedule_cancel(&mut exchange, None, Some(20));
+    activate_version_5(&mut exchange);
+    assert_eq!(get_trigger(&exchange, ALICE), trigger_at);
+    schedule_cancel(&mut exchange, public_key, None);
+    assert!(get_trigger(&exchange, ALICE).is_some(), "another key removed the owner's schedule");
 }
 
 #[test]

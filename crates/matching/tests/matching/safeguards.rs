@@ -159,6 +159,17 @@ fn expected_failure_a_suspension_whose_receipt_is_void_holds() {
     assert!(!test.can_trade(), "the key trades again");
 }
 
+#[test]
+#[should_panic(expected = "the schedule is lost")]
+fn expected_failure_a_schedule_whose_receipt_is_void_holds() {
+    let mut exchange = Exchange::new();
+    schedule_cancel(&mut exchange, ALICE, Some(Timestamp::MAX));
+    exchange.unsubmitted_batches.clear();
+    exchange.start_second_generation();
+    exchange.execute_block(1, Vec::new());
+    assert!(get_trigger(&exchange, ALICE).is_some(), "the schedule is lost");
+}
+
 /// It compares the fastest of many blocks, so a busy machine does not affect it.
 #[test]
 fn a_suspensions_work_does_not_grow_with_the_accounts_assets() {

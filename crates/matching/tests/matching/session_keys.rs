@@ -116,3 +116,18 @@ fn the_owners_fence_removes_an_order_that_another_key_placed_before_the_activati
     let result = submit_action(&mut exchange, None, create_header(1, now), Action::FenceAccount);
     assert_eq!(result, Ok(ActionEffect::Cancelled { order_count: 1 }));
 }
+
+#[test]
+#[should_panic(expected = "another key removed the owner's switch")]
+fn expected_failure_a_switch_of_rules_version_4_stays_its_signers() {
+    let mut exchange = Exchange::with_config(|config| config.rules_version = RulesVersion::V4);
+    let (public_key, now) = (add_trading_key(&mut exchange, 99), exchange.get_log_time());
+    let schedule = create_schedule(now.add_us(5 * SECOND_US));
+    submit_action(&mut exchange, None, create_header(1, now.0), schedule).unwrap();
+    submit_action(&mut exchange, None, create_header(1, now.0 + 1), create_bid(1, 1, 1)).unwrap();
+    activate_version_5(&mut exchange);
+    let removal = Action::ScheduleSessionCancel { trigger_at: None };
+    submit_action(&mut exchange, Some(public_key), create_header(1, now.0 + 2), removal).unwrap();
+    exchange.execute_block(10 * SECOND_US, Vec::new());
+    assert!(list_session_orders(&exchange).is_empty(), "another key removed the owner's switch");
+}
