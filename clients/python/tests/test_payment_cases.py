@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 from cluster_support import run_cluster
-from harness import wait_until
+from harness import require, wait_until
 from test_transactions import FaultyClient
 
 import bexley
@@ -154,6 +154,8 @@ def test_trader_tells_a_retry_from_a_new_payment_or_refuses(cluster, case):
     for step in case["steps"]:
         if step == "lookup":
             client.find_transaction(payer.unknown_digest)
+        elif step == "lookup_by_other_client":
+            wait_until(lambda: payer.get_client("B").find_transaction(payer.unknown_digest))
         elif step == "forget_payment":
             trader.forget_payment(payer.unknown_digest)
         else:
@@ -162,3 +164,38 @@ def test_trader_tells_a_retry_from_a_new_payment_or_refuses(cluster, case):
             assert payer.find_outcome(client, step.get("fault"), pay) == step["expected"], step
             client.wait_for_next_block()
     assert payer.get_balance()["available"] == TABLE["initial_atoms"] - case["paid"]
+
+
+def start_unknown_transfer(cluster, fault):
+    """Returns the payer, and a function that makes an equal transfer and returns its outcome."""
+    payer = Payer(cluster)
+    client = payer.get_client("A")
+    trader = Trader(client, payer.account, payer.key)
+    pay = partial(trader.execute_operation, bexley.Transfer(0, 0, 5))
+    require(payer.find_outcome(client, fault, pay) == "unknown", "the transfer has an outcome")
+    if fault == "lost_reply":
+        wait_until(lambda: payer.get_balance()["available"] < TABLE["initial_atoms"])
+        client.wait_for_next_block()
+    return payer, partial(payer.find_outcome, client, None, pay)
+
+
+@pytest.mark.parametrize(
+    ("fault", "expected"), [("lost_reply", "ambiguous"), ("unsent", "success")]
+)
+def test_late_equal_call_is_a_repetition_only_before_a_success(
+    cluster, monkeypatch, fault, expected
+):
+    payer, transfer_again = start_unknown_transfer(cluster, fault)
+    monkeypatch.setattr("bexley.trader._MAX_RETRY_INTERVAL_S", 0)
+    assert transfer_again() == expected
+    payer.get_client("setup").wait_for_next_block()
+    assert payer.get_balance()["available"] == TABLE["initial_atoms"] - 5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its inputs equal those of a retry")
+def test_prompt_equal_payment_after_a_read_of_the_balance_pays_or_fails(cluster, monkeypatch):
+    monkeypatch.setattr("bexley.trader._MAX_RETRY_INTERVAL_S", float("inf"))
+    payer, transfer_again = start_unknown_transfer(cluster, "lost_reply")
+    outcome = transfer_again()
+    payer.get_client("setup").wait_for_next_block()
+    assert outcome != "success" or payer.get_balance()["available"] == TABLE["initial_atoms"] - 10

@@ -236,7 +236,7 @@ def test_repetition_after_the_expiry_pays_once(cluster, client, trader, monkeypa
     digest = execute_without_answer(client, trader, is_relayed)
     if is_relayed:
         observer = Client(cluster.gateway_url, cluster.genesis)
-        wait_until(lambda: observer.find_transaction(digest))
+        wait_until(lambda: observer.peek_transaction(digest))
     monkeypatch.setattr(bexley.transactions.OwnerCommand, "has_expired", lambda *_: True)
     assert (trader.execute_operation(WITHDRAWAL).digest == digest) == is_relayed
     assert get_available(client, trader) == 900
@@ -541,7 +541,7 @@ def test_explicit_nonce_leaves_an_equal_payment_pending(cluster, client, trader,
     assert trader.execute_operation(WITHDRAWAL, nonce=0) == first
     if is_relayed:
         observer = Client(cluster.gateway_url, cluster.genesis)
-        wait_until(lambda: observer.find_transaction(digest))
+        wait_until(lambda: observer.peek_transaction(digest))
         trader.execute_operation(WITHDRAWAL, nonce=2)
     assert trader.execute_operation(WITHDRAWAL).digest == digest
     assert get_available(client, trader) == (700 if is_relayed else 800)

@@ -22,7 +22,6 @@ pub struct Client {
     pub(crate) directory: Arc<Directory>,
     pub(crate) submissions: SubmissionQueue,
     pub(crate) session: Arc<SessionSigner>,
-    pub(crate) pending_digests: Arc<crate::transactions::PendingDigests>,
 }
 
 impl Client {
@@ -62,7 +61,7 @@ impl Client {
         let submissions = SubmissionQueue::start(directory.clone(), session_support, None);
         let ClientOptions { session_id, shares_session, .. } = directory.options;
         let session = Arc::new(SessionSigner::new(session_id, shares_session));
-        Ok(Self { submissions, session, directory, pending_digests: Arc::default() })
+        Ok(Self { submissions, session, directory })
     }
 
     /// Returns a client with its own session, request queue and connection to each matcher. It
@@ -72,7 +71,7 @@ impl Client {
         let session_support = self.submissions.session_support.clone();
         let submissions = SubmissionQueue::start(directory.clone(), session_support, parent);
         let session = Arc::new(SessionSigner::new(None, false));
-        Self { submissions, session, directory, pending_digests: self.pending_digests.clone() }
+        Self { submissions, session, directory }
     }
 
     /// Returns the session in which this client's traders sign, once `has_sessions`.

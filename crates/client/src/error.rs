@@ -73,7 +73,7 @@ pub enum ClientError {
     IncomparableWithdrawal { digest: Digest, height: BlockHeight },
     /// The call sent nothing.
     #[error(
-        "a lookup has returned the success of the equal payment {}, so this call may repeat it or be a new one; it paid nothing. For a new payment, call forget_payment with that digest first, or use an idempotency key",
+        "the equal payment {} has succeeded, and this call may repeat it or be a new one; it paid nothing. For a new payment, call forget_payment with that digest first, or use an idempotency key",
         payment.digest
     )]
     AmbiguousPayment { payment: FinalPayment },

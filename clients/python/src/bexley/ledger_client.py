@@ -2,9 +2,11 @@
 
 import contextlib
 import secrets
+import threading
 import time
 from collections.abc import Callable, Collection, Sequence
 from dataclasses import replace
+from typing import ClassVar
 from urllib.parse import urlencode
 
 from . import views
@@ -73,6 +75,11 @@ def _select_asset(page: object, asset: int) -> views.Asset | None:
 
 
 class LedgerClient(BaseClient):
+    # By digest, the pending transactions of this process's traders, each with the success that a
+    # lookup has returned. That lookup can use any client.
+    pending_digests: ClassVar[dict[bytes, VerifiedTransaction | None]] = {}
+    _pending_lock = threading.Lock()
+
     def __init__(self) -> None:
         self._next_sequences: dict[int, int] = {}
         self._next_nonces: dict[int, int] = {}
@@ -82,9 +89,6 @@ class LedgerClient(BaseClient):
         self._revocation_times: dict[bytes, float] = {}
         # By digest, the newest withdrawals that were signed with a chosen nonce.
         self._signed_withdrawals: dict[bytes, SignedOwnerCommand] = {}
-        # By digest, the pending transactions of this client's traders, each with the success that a
-        # lookup has returned.
-        self.pending_digests: dict[bytes, VerifiedTransaction | None] = {}
         # The height at the first call of `submit_deposit`, and its drawn key, for recent deposits.
         self._deposit_calls: dict[Deposit, tuple[int, bytes | None]] = {}
         # By digest, the unfinished searches for expired commands.
@@ -132,14 +136,14 @@ class LedgerClient(BaseClient):
         """`verified` is returned to the caller, as the outcome of the transaction `digest`."""
         if verified.transaction:
             self.record_final_transaction(verified.transaction)
-        with self._counter_lock:
+        with self._pending_lock:
             for known in filter(self.pending_digests.__contains__, (digest, verified.digest)):
                 self.pending_digests[known] = None if verified.failure_reason else verified
 
     def set_pending(self, transaction: Transaction, is_pending: bool) -> None:
         """For a `Trader`. Either value forgets the success that a lookup has returned."""
         digest = compute_transaction_digest(transaction)
-        with self._counter_lock:
+        with self._pending_lock:
             self.pending_digests[digest] = None
             if not is_pending:
                 del self.pending_digests[digest]

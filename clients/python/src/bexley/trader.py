@@ -3,6 +3,7 @@
 import contextlib
 import secrets
 import threading
+import time
 import warnings
 from dataclasses import dataclass, replace
 from functools import partial
@@ -78,6 +79,9 @@ _LOCK_DEADLINE_TOLERANCE_US = 10_000_000
 _KEY_LIFETIME_TOLERANCE = 0.01
 # A random part of the expiry keeps two payments apart that have an equal operation and nonce.
 _EXPIRY_JITTER_US = 1_000_000
+# After this time without an equal call, another process may have looked a pending payment up, so
+# the next one is a repetition only if the payment has not succeeded yet.
+_MAX_RETRY_INTERVAL_S = 300
 # How a block reports the revocation of an absent key, under rules version 1 and later ones.
 _UNKNOWN_TRADING_KEY_REASONS = ("invalid_argument", "rejected")
 _VERSION_4_OPERATIONS = (SetCancelAfterClosure, EnableAutomaticLock, CreateSubaccount)
@@ -106,6 +110,8 @@ class Trader:
         client.refresh_log_clock(client.get_status())
         client.detect_sessions()
         self._pending_commands: dict[OwnerOperation, list[SignedOwnerCommand]] = {}
+        # The monotonic time of each pending operation's last submission.
+        self._submission_times: dict[OwnerOperation, float] = {}
         # The nonces that were passed for a pending operation, and were signed without an expiry.
         self._other_nonces: dict[OwnerOperation, set[int]] = {}
         # The success of each revocation whose second execution has no outcome yet.
@@ -241,7 +247,8 @@ class Trader:
         """Needs the owner key. `nonce` defaults to the account's next.
 
         After an unknown outcome, the same operation without `nonce` resends the same transaction.
-        If a lookup has returned that payment's success, it raises `AmbiguousPaymentError`.
+        It raises `AmbiguousPaymentError` if a lookup in this process has returned that payment's
+        success, or if the payment has succeeded and the last equal call was over 5 minutes ago.
         One that sets state then executes again, if a later command may have overwritten it.
         A payment with an `idempotency_key` executes once in 24 hours, whichever process repeats it.
         Under an automatic lock, a payment without `nonce` unlocks the funds that it lacks.
@@ -307,7 +314,7 @@ class Trader:
                 return self._repeat_state_change(operation, attempts[0].command.nonce)
             self._first_revocations.pop(operation, None)
             if nonce is None:
-                self._check_unreported(attempts)
+                self._check_unreported(remove_deadline(operation), attempts)
                 if attempts and self._is_nonce_taken(attempts):
                     self._remove_attempts(remove_deadline(operation))
             verified = self._execute_locked_operation(operation, nonce, prepare_attempt)
@@ -335,9 +342,16 @@ class Trader:
                 if digest in map(compute_transaction_digest, attempts):
                     self._remove_attempts(key)
 
-    def _check_unreported(self, attempts: list[SignedOwnerCommand]) -> None:
+    def _check_unreported(self, key: OwnerOperation, attempts: list[SignedOwnerCommand]) -> None:
         """One success must not be reported as two payments, and a repetition must not pay again."""
+        now = time.monotonic()
+        is_late = now - self._submission_times.get(key, now) > _MAX_RETRY_INTERVAL_S
         for digest in map(compute_transaction_digest, attempts):
+            if is_late and isinstance(key, (Transfer, Withdraw, Lock)):
+                try:
+                    self._client.find_transaction(digest)
+                except BexleyError as error:
+                    raise TransactionOutcomeUnknownError(digest, error) from error
             if success := self._client.pending_digests.get(digest):
                 remedy = (
                     f"For a new payment, first call forget_payment with digest {digest.hex()}, or"
@@ -501,13 +515,14 @@ class Trader:
             client.submit_transaction(self._sign_command(nonce, extension))
         except BexleyError as error:
             self._pending_commands[remove_deadline(lock)] = attempts
-            self._mark_pending(attempts)
+            self._mark_pending(remove_deadline(lock), attempts)
             if isinstance(error, LockDeadlineError):
                 raise
             cause = BexleyError(f"its lock_deadline is not raised yet: {error}")
             raise TransactionOutcomeUnknownError(verified.digest, cause) from error
 
-    def _mark_pending(self, attempts: list[SignedOwnerCommand]) -> None:
+    def _mark_pending(self, key: OwnerOperation, attempts: list[SignedOwnerCommand]) -> None:
+        self._submission_times[key] = time.monotonic()
         for signed in attempts:
             self._client.set_pending(signed, True)
 
@@ -547,7 +562,7 @@ class Trader:
             attempts = self._pending_commands[key] = [signed]
             self._other_nonces[key] = other_nonces
         command = self._select_command(operation, attempts)
-        self._mark_pending(attempts)
+        self._mark_pending(key, attempts)
         try:
             verified = self._client.submit_transaction(
                 command, ignore_lock_deadline=not is_new_payment
@@ -586,6 +601,7 @@ class Trader:
 
     def _remove_attempts(self, key: OwnerOperation) -> None:
         self._other_nonces.pop(key, None)
+        self._submission_times.pop(key, None)
         for signed in self._pending_commands.pop(key, []):
             self._client.set_pending(signed, False)
 

@@ -32,7 +32,7 @@ impl Client {
         };
         let record = self.find_matching_transaction(from_height, is_match).await?;
         if let Some(Ok(success)) = record.as_ref().map(TransactionRecord::to_payment) {
-            self.pending_digests.record_success(success);
+            super::PENDING_DIGESTS.record_success(success);
         }
         Ok(record)
     }

@@ -23,7 +23,8 @@ use bexley_types::{
 };
 pub(crate) use outcome::Decision;
 pub use outcome::{TransactionRecord, has_consumed_sequence, has_same_sequence};
-pub(crate) use pending_commands::{PendingCommands, PendingDigests};
+use pending_commands::PENDING_DIGESTS;
+pub(crate) use pending_commands::PendingCommands;
 pub(crate) use recent_blocks::RecentBlocks;
 use submission::{Answer, SubmissionReport};
 pub(crate) use window::TransactionWindow;
@@ -78,7 +79,7 @@ impl Client {
     ) -> Result<FinalTransaction, ClientError> {
         let success = self.decide_transaction(transaction, from_height).await?.to_result()?;
         let digest = transaction.compute_digest();
-        self.pending_digests.record_success(FinalPayment { transaction: success, digest });
+        PENDING_DIGESTS.record_success(FinalPayment { transaction: success, digest });
         Ok(success)
     }
 

@@ -11,7 +11,7 @@ use bexley_types::{
 
 use super::{
     has_same_sequence,
-    pending_commands::{CommandStore, PendingCommand, PendingCommands},
+    pending_commands::{CommandStore, PENDING_DIGESTS, PendingCommand, PendingCommands},
     refuse_transaction,
     revocation::{is_redundant_revocation, run_alongside},
 };
@@ -174,7 +174,8 @@ impl Trader {
 
     /// Signs `operation` with the account's next nonce, and waits until it is final. If an earlier
     /// call with the same operation ended without an outcome, it resends that transaction instead.
-    /// If a lookup has returned that payment's success, it fails with `AmbiguousPayment`.
+    /// It fails with `AmbiguousPayment` if a lookup in this process has returned that payment's
+    /// success, or if the payment has succeeded and the last equal call was over 5 minutes ago.
     /// One that sets state then executes again, if a later command may have overwritten it.
     /// A revocation returns once its key cannot trade.
     pub async fn execute_operation(
@@ -193,7 +194,7 @@ impl Trader {
     pub async fn forget_payment(&self, digest: Digest) {
         let PendingCommands(commands) = &mut *self.pending_commands.lock().await;
         commands.retain(|command| command.pending.transaction.compute_digest() != digest);
-        self.client.pending_digests.remove_digest(digest);
+        PENDING_DIGESTS.remove_digest(digest);
     }
 
     /// With `awaits_matchers`, the operation stays pending until the matchers have seen it.
@@ -204,13 +205,11 @@ impl Trader {
     ) -> Result<FinalTransaction, ClientError> {
         let (key, PendingCommands(commands)) =
             (remove_times(&operation), &mut *self.pending_commands.lock().await);
-        let pending_digests = &*self.client.pending_digests;
-        let mut store =
-            CommandStore { commands, pending_digests, operation: key, earlier_success: None };
+        let mut store = CommandStore { commands, operation: key, earlier_success: None };
         let payment = self.create_payment(operation.clone(), SequenceChoice::Next);
         let result = if !payment.is_supported() {
             self.execute_state_change(&operation, &mut store).await
-        } else if let Some(payment) = store.find_reported_success() {
+        } else if let Some(payment) = store.find_reported_success(&self.client).await? {
             return Err(ClientError::AmbiguousPayment { payment });
         } else {
             let result = self.create_call(&payment).execute_once(&mut store).await;

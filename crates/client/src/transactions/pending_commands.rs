@@ -1,22 +1,29 @@
 //! A trader's ledger operations that may have executed.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use bexley_types::{Digest, OwnerOperation};
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
-use crate::{ClientError, FinalPayment, FinalTransaction, PaymentStore, PendingPayment};
+use crate::{Client, ClientError, FinalPayment, FinalTransaction, PaymentStore, PendingPayment};
 
-/// The pending transactions of a client's traders, each with the success that a lookup has returned.
-#[derive(Default)]
-pub(crate) struct PendingDigests(Mutex<BTreeMap<Digest, Option<FinalPayment>>>);
+/// After this time without an equal call, another process may have looked the payment up, so the
+/// next one is a repetition only if the payment has not succeeded yet.
+const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(300);
+
+/// The pending transactions of this process's traders, each with the success that a lookup has
+/// returned. It is global, because that lookup can use any `Client`.
+pub(super) static PENDING_DIGESTS: PendingDigests = PendingDigests(Mutex::new(BTreeMap::new()));
+
+pub(super) struct PendingDigests(Mutex<BTreeMap<Digest, Option<FinalPayment>>>);
 
 impl PendingDigests {
-    pub(super) fn record_success(&self, success: FinalPayment) {
+    pub fn record_success(&self, success: FinalPayment) {
         self.0.lock().entry(success.digest).and_modify(|it| *it = Some(success));
     }
 
-    pub(super) fn remove_digest(&self, digest: Digest) {
+    pub fn remove_digest(&self, digest: Digest) {
         self.0.lock().remove(&digest);
     }
 }
@@ -31,21 +38,36 @@ pub(super) struct PendingCommand {
     pub pending: PendingPayment,
     /// Of an earlier execution of the operation. No call has returned it.
     pub earlier_success: Option<FinalTransaction>,
+    last_call_at: Instant,
 }
 
 /// Stores the transaction of one operation in its trader's list.
 pub(super) struct CommandStore<'a> {
     pub commands: &'a mut Vec<PendingCommand>,
-    pub pending_digests: &'a PendingDigests,
     pub operation: OwnerOperation,
     pub earlier_success: Option<FinalTransaction>,
 }
 
 impl CommandStore<'_> {
-    /// Returns the success of the stored transaction, if a lookup has returned it.
-    pub fn find_reported_success(&self) -> Option<FinalPayment> {
-        let digest = self.find_command()?.pending.transaction.compute_digest();
-        *self.pending_digests.0.lock().get(&digest)?
+    /// Starts a call. Returns the success of the stored transaction, if its caller may know of it.
+    pub async fn find_reported_success(
+        &mut self,
+        client: &Client,
+    ) -> Result<Option<FinalPayment>, ClientError> {
+        let Some(command) = self.commands.iter_mut().find(|it| it.operation == self.operation)
+        else {
+            return Ok(None);
+        };
+        let (digest, from_height) =
+            (command.pending.transaction.compute_digest(), command.pending.from_height);
+        let get_success = || PENDING_DIGESTS.0.lock().get(&digest).copied().flatten();
+        if get_success().is_none() && command.last_call_at.elapsed() > MAX_RETRY_INTERVAL {
+            client.find_transaction(digest, Some(from_height)).await.map_err(|_| {
+                ClientError::TransactionOutcomeUnknown { digest, from_height, refusal: None }
+            })?;
+        }
+        command.last_call_at = Instant::now();
+        Ok(get_success())
     }
 
     pub fn find_command(&self) -> Option<&PendingCommand> {
@@ -63,13 +85,18 @@ impl PaymentStore for CommandStore<'_> {
     fn save_pending(&mut self, pending: Option<&PendingPayment>) -> Result<(), ClientError> {
         for old in self.commands.extract_if(.., |command| command.operation == self.operation) {
             let digest = old.pending.transaction.compute_digest();
-            self.pending_digests.remove_digest(digest);
+            PENDING_DIGESTS.remove_digest(digest);
         }
         if let Some(pending) = pending.cloned() {
             let digest = pending.transaction.compute_digest();
-            self.pending_digests.0.lock().insert(digest, None);
+            PENDING_DIGESTS.0.lock().insert(digest, None);
             let (operation, earlier_success) = (self.operation.clone(), self.earlier_success);
-            self.commands.push(PendingCommand { operation, pending, earlier_success });
+            self.commands.push(PendingCommand {
+                operation,
+                pending,
+                earlier_success,
+                last_call_at: Instant::now(),
+            });
         }
         Ok(())
     }

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use bexley_client::{
-    ClientError, ClientOptions, FinalPayment, Payment, PaymentMismatch, PendingPayment,
-    SequenceChoice, derive_idempotency_key, sign_deposit, sign_keyed_command,
+    ClientError, ClientOptions, FinalPayment, FinalTransaction, Payment, PaymentMismatch,
+    PendingPayment, SequenceChoice, derive_idempotency_key, sign_deposit, sign_keyed_command,
 };
 use bexley_crypto::{CryptoProvider, NativeCrypto};
 use bexley_ledger::fixtures::derive_fixture_seed;
@@ -100,6 +100,10 @@ async fn a_trader_tells_a_retry_from_a_new_payment_or_refuses() {
                 let (digest, from_height) = unknown.unwrap();
                 match step.as_str().unwrap() {
                     "lookup" => drop(client.find_transaction(digest, Some(from_height)).await),
+                    "lookup_by_other_client" => {
+                        let client = cluster.connect().await;
+                        client.find_transaction(digest, Some(from_height)).await.unwrap().unwrap();
+                    }
                     _ => trader.forget_payment(digest).await,
                 }
                 continue;
@@ -127,6 +131,36 @@ async fn a_trader_tells_a_retry_from_a_new_payment_or_refuses() {
     let cases = table["keyless_cases"].as_array().unwrap().iter();
     let runs = cases.flat_map(|case| VERSIONS.map(|version| run_case(version, case)));
     futures_util::future::join_all(runs).await;
+}
+
+/// Makes a transfer whose outcome is unknown, and returns the result of an equal one after `delay`.
+async fn repeat_transfer_after(
+    cluster: &MockCluster,
+    fault: Fault,
+    delay: Duration,
+) -> Result<FinalTransaction, ClientError> {
+    let trader = create_trader(cluster, cluster.connect().await);
+    cluster.set_fault(VALIDATORS, fault);
+    let result = trader.execute_operation(create_transfer(5)).await;
+    assert!(matches!(result, Err(ClientError::TransactionOutcomeUnknown { .. })), "{result:?}");
+    cluster.set_fault(VALIDATORS, Fault::None);
+    // The mock makes no idle block, and a lookup waits for the first one after the submission.
+    cluster.update(|state| state.commit_empty_blocks(2));
+    tokio::time::pause();
+    tokio::time::advance(delay).await;
+    tokio::time::resume();
+    trader.execute_operation(create_transfer(5)).await
+}
+
+#[tokio::test]
+async fn a_late_equal_call_is_a_repetition_only_if_the_payment_has_not_succeeded() {
+    let delay = Duration::from_secs(301);
+    let cluster = MockCluster::start_with_rules(RulesVersion::V4).await;
+    let result = repeat_transfer_after(&cluster, Fault::InventsRefusal, delay).await;
+    assert!(matches!(result, Err(ClientError::AmbiguousPayment { .. })), "{result:?}");
+    assert_eq!(get_received_atoms(&cluster), 5);
+    repeat_transfer_after(&cluster, Fault::RefusesTransactions, delay).await.unwrap();
+    assert_eq!(get_received_atoms(&cluster), 10);
 }
 
 #[tokio::test]
