@@ -20,7 +20,8 @@ Only the last was built, so none has figures.
 ## Design
 
 - A key replaces its own entry. The owner key also removes all others. A trigger that fires leaves the later ones.
-- Two triggers have no signer: one from before the activation, and the timeout of `SetCancelAfterClosure`. Any key's schedule replaces this *shared* entry. Otherwise a running bot with a trading key,
+- The timeout of `SetCancelAfterClosure` has [its own entry](bugs/closure-timeout-replaced-by-any-key.md), which only the owner key replaces.
+- A trigger from before the activation has no signer. Any key's schedule replaces this *shared* entry. Otherwise a running bot with a trading key,
   or an adapter with orders from before sessions, would lose its orders once although it renews.
 - A revocation or a new owner key removes the entry. Firing it, as a session's switch does, would cancel every other key's orders, and so break a move to a new key. A key that expires or is suspended keeps its entry.
 - The [ledger's copy](safeguards-on-the-ledger.md) has the same entries. It accepts one only for a key that it lists, and removes it at the revocation, so a compromised set can store at most 18 for an account.
@@ -29,7 +30,10 @@ Only the last was built, so none has figures.
 
 ## What remains
 
-- Any key can replace the shared entry. So if a key's own receipt is void in a forced closure, another key can remove the timeout that substitutes for it.
+- Any key can replace the shared entry, or be the first to continue a session whose switch is from before the activation. Version 4 stores no signer, and its state cannot change. So a history in which key A armed the trigger
+  and one in which key B did reach the same state, and B's next request is a theft in the first and a renewal in the second. A rule must treat both alike. Refusing both fires every running bot's switch once at the activation,
+  which a rolling upgrade must not do. Accepting both keeps the fault of version 4 until the program's next renewal, which for the adapter is at most 7.5 s later.
+  `expected_failure_a_schedule_of_rules_version_4_stays_its_signers` and `expected_failure_a_switch_of_rules_version_4_stays_its_signers` show it.
 - A bot that moves to a new key must revoke the old one, or remove its schedule, before that fires. The engine cannot tell this bot from a key that postpones another's trigger.
 - A revoked key's resting orders lose its schedule. The owner must cancel them.
 

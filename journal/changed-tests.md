@@ -306,3 +306,10 @@ the lead of 1 s has no option. So CI now runs the Python tests at the system tes
 
 `test_revoked_key_blocks_no_cancel_at_a_stale_gateway` once got no ack for a cancel within its 10 s, with one matcher paused. It passed in 3 runs on one contended core, and in 14 with repeated pauses of up to 6 s of matchers, validators or the gateway.
 In the failed CI run, another cluster's order log made 26 blocks in 25 s with all its matchers, so a stall is likely, but not shown.
+
+## A lead that is shorter than a stall
+
+The two tests in which a symbol's countdown spares the other symbols now measure round trips to the adapter and the matchers while they wait. A trial in which the matchers' switch fired is repeated only if
+one of those took over 250 ms, a quarter of the lead. Otherwise it fails at once, and some trial must spare the other symbol, so an adapter that never does still fails. The countdown before the adapter's kill lasts 20 s instead of 4 s, so that the kill precedes its lead.
+
+A model that wrote none of the changes from [a throttle with a floor](#a-throttle-with-a-floor) to here reviewed them. The throttle's search for its thread could fail on a later thread that had just started or ended, and now stops at the first match.

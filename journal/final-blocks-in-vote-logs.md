@@ -45,7 +45,8 @@ Only the chosen one was built, so the others have no measurements.
 
 If the epoch is closed after a power loss, the certificate of the last final block was on no disk, and a signer's disk is lost too, that block returns only if a quorum of the other members had voted to finalize it.
 The survivors cannot tell it from a block that was never final. They keep it in their vote logs. `a_forced_closure_keeps_the_last_block_without_one_of_its_signers` is the expected failure.
-The third and the fourth option would each close this.
+The fourth option would close this. I first counted the third too, but it protects only fills, whose batch needs a quorum's shares. An ack comes from one matcher, and that one's disk may be the lost one,
+so an ack would have to wait for f + 1 durable certificates: one more sync and one more message delay for every order. Neither was built.
 
 ## Why the simulator missed all of it
 

@@ -44,8 +44,21 @@ and only Python and TypeScript change their clock in a test; each case names wha
 | **Refuse once this client has returned that success** | Chosen. |
 
 The argument is a count. Without a lookup, each success is returned once. If a second task takes the first's pending payment, the first's retry pays anew, and two successes are two payments.
-Only a lookup can return a success a second time. So a lookup never changes what is paid; it only turns a doubtful success into an error. A lookup by *another* client is invisible, and after it the equal call is still the repetition, as the manual says.
+Only a lookup can return a success a second time. So a lookup never changes what is paid; it only turns a doubtful success into an error. A lookup by *another* process is invisible, and after it the equal call is still the repetition, as the manual says.
 A read leaves no trace, so the `Trader` has the same inputs in a retry and in that new payment. Only the fourth option refuses it, and that fails every retry loop too.
+
+## A lookup elsewhere
+
+So no rule can both answer every retry with its success and refuse every such new payment. What remains is a choice of the interval within which an equal call counts as a retry. Only the chosen one was built, and none was measured.
+
+| Interval | Verdict |
+|---|---|
+| Unlimited | "Unknown, a check by an operator, and an equal payment next week" pays nothing. |
+| Zero | The only complete fix. But the manual of every release says "repeat the call", and each such loop would get an error for a payment that succeeded, after one lost reply. A program that takes that error for a failure pays again by other means. |
+| **5 minutes from the previous equal call** | Chosen. It is above a usual backoff, and a loop that runs through a long outage restarts it with each call. |
+
+The interval only turns a success into an error, so it never pays twice. A late call whose payment has not executed is still the repetition, because nobody can have seen a success.
+Setting `MAX_RETRY_INTERVAL` and `_MAX_RETRY_INTERVAL_S` to zero gives the second option. Within one process no interval is needed, so all of its clients share one record of lookups.
 
 ## Equal deposits with one sequence
 

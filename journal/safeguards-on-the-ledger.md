@@ -43,7 +43,8 @@ earlier of the two applies. Its limit of 65,536 is gone instead of becoming a qu
 ## What remains
 
 - **A safeguard whose receipt is void is lost,** as a fill is. If the matchers ack, and then all lose their disks before a batch leaves them, the ledger is the same as in a run
-  without that action, so no rule can tell the two apart. `expected_failure_a_suspension_whose_receipt_is_void_holds` shows it.
+  without that action, so no rule can tell the two apart. `expected_failure_a_suspension_whose_receipt_is_void_holds` and `expected_failure_a_schedule_whose_receipt_is_void_holds` show it.
+  Only a rule that acts in both runs covers it: `SetCancelAfterClosure`, which no trading key can undo, or suspending every key at each closure.
 - A restored suspension ends at any later addition of its key, even one that was signed before it.
 - A session's switch is not copied. With `requires_switch`, which cancel-on-disconnect sets, its orders fail after a closure instead.
 
