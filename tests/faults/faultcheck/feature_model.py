@@ -97,7 +97,7 @@ class FeatureModel(MatchingModel):
             self.states.get(self.settlement_height, {}).get("accounts", {}).items()
         ):
             if timeout_us := state["cancel_after_closure_us"]:
-                rules_version = self.states[self.settlement_height]["rules_version"]
+                rules_version = self.get_ledger_state()["rules_version"]
                 is_bound = rules_version >= FIRST_RULES_VERSION_WITH_BOUND_SCHEDULES
                 # No key signs as "closure", so only the owner key replaces that entry.
                 entry = account, b"closure" if is_bound else None
