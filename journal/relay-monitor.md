@@ -45,6 +45,16 @@ The leader is a member of a row, and is usually near the matchers. So it is an e
 
 The first row precedes the delivery window. I first let a validator record copies only while it led. The two slow seeds then each had a few late blocks; in the one that I traced, they were at changes of leader.
 
+On real processes, `bad-receipts --size full` ran once in each setting, with 4 matchers on a shared 32-core machine at a load average of 50 to 100. The windows' p99 varied by more than the ratios differ from 1.
+
+| Setting | Ratio of the p99 in stage 1; in stage 2 |
+|---|--:|
+| 19 validators on loopback, 3,000 fills/s, before | 1.54; [no fills](bugs/compromised-quorum-scenario-loses-its-lease.md) |
+| The same, after | 1.09; 1.07 |
+| 36 validators in five emulated regions, 10,000 fills/s, after | 1.05; 1.04 |
+
+Across regions the flooding client waits for its slowest validator, so it sent 1,100 forgeries instead of 20,000.
+
 ## Limits
 
 - A matcher that serves the leader's row and no other still causes pulls. A leader sees only its own row, and a Byzantine relay in it can hide a gap too.
