@@ -278,8 +278,7 @@ impl AccountRow {
             }
             (Self::Spilled { table, counts, .. }, Err(_), _) if table.fits_amount(amount) => {
                 if !table.fits_count(count_all(counts) + 1) {
-                    // The next size class would last for only a few insertions.
-                    *table = table.grow_to_count(count_all(counts) * 3 / 2 + 1);
+                    *table = table.grow_to_count(count_all(counts) + 1);
                 }
                 table.insert_entry((key, amount));
                 counts[kind] += 1;

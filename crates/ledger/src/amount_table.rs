@@ -82,7 +82,7 @@ impl AmountTable {
             count => (count * 5).div_ceil(4),
         };
         let min_length = if is_wide { 2 * slot_count + 1 } else { slot_count };
-        // An allocator has four size classes for each doubling.
+        // An allocator has four size classes for each doubling, which also amortizes the growth.
         let length = min_length.next_multiple_of((min_length.next_power_of_two() / 8).max(2));
         Self(vec![EMPTY_WORD; length - usize::from(is_wide)].into())
     }
