@@ -39,10 +39,10 @@ No part is above three times its floor. The one large avoidable cost was in neit
 | The same, prefetching into L2 | 357, 410, 354 | No |
 | The same, with loads instead of prefetches | 367, 356, 358 | No |
 | Another series: dropping a chunk's old entries at its reuse | 348, 303, 310 against 340, 297, 308; the block's end gains as much | No |
-| **With it, "Grow a full amount table by half"** | **328, 291, 298** | The growth |
+| With it, "Grow a full amount table by half" | 328, 291, 298 | No |
 | A third series: no lock check and no supply total, as a bound | 256, 246, 290 against 288, 280, 326 | |
 
-The other rows were local edits. Larger steps of growth leave up to a third of a grown table empty. The replay's peak memory did not rise (414 against 417 MiB for two ledgers); I did not measure 10 million accounts.
+The other rows were local edits. The larger step of growth saves 18 ms in a crash's 1.5 million fills. But the replay then took 6,950 page faults instead of 6,470, which cancels about half of that, and memory is tight with 10 million accounts.
 
 **Wrong guess: the prefetches are too far apart to overlap their page walks.** A test program supported it: 21 ns each in a dense loop, and 100 with 120 instructions between them. But it never read the lines. When it did, a dense loop of L1 prefetches
 was slower than plain loads (34 against 17 ns), so I infer that the processor drops them. And the old code overlaps its misses with decoding, which the dense loop gives up.
