@@ -16,9 +16,9 @@ after 79 ms, and its verdict after 196.
 | 475 | 414 | 22 | 70 / 178 |
 | 476 | 120 | 23 | 184 / 331 |
 
-A full block is about 35 ms of CPU time, yet the leader took 270 to 480 ms to build views 471, 473 and 474. I found three causes.
+A full block is about 35 ms of CPU time, yet the leader proposed views 471, 473 and 474 only 270 to 480 ms after consensus had asked for them. The block interval explains at most 150 of that. I found three causes.
 
-1. **Page faults.** On three sampled machines, 35% to 39% of the execution threads' time was in the kernel, over half of it in clearing new pages. The host must map each one, and all its guests ask at once. In the emulation, a validator's execution thread took 6,000 faults,
+1. **Page faults.** On three sampled machines, 34% to 38% of the execution threads' time was in the kernel, over half of it in clearing new pages. The host must map each one, and all its guests ask at once. In the emulation, a validator's execution thread took 6,000 faults,
    5,400 of them in the first three seconds. They were all in the logs of speculative writes, which take 128 bytes for a fill of 15. 3,700 were in `memmove`, which I attribute to their doubling.
 2. **One pre-execution at a time.** The next one waited for the replica's thread, which the leader's trace shows pausing for up to 110 ms. So a backlog stayed unexecuted until its block.
 3. **A batch beyond the ledger's limit used up its only attempt.** After a full block, the next one then had no pre-executed batch. I found that by reading; the alternating times in the table fit it.
