@@ -158,8 +158,8 @@ pub enum ChainMessage<P> {
         nonce: Digest,
         view: View,
     },
-    /// The response to the sender's next `GetHistory`, `GetChunks` or `GetAncestors` ends with the
-    /// item that takes it past `limit_bytes`. It is a message of its own, so that a peer that does
+    /// The response to the sender's next `GetHistory`, `GetChunks`, `GetAncestors` or `GetPayloads`
+    /// ends with the item that takes it past `limit_bytes`. It is a message of its own, so that a peer that does
     /// not know it still answers the request.
     LimitResponse {
         limit_bytes: u32,
@@ -237,6 +237,7 @@ pub enum MatcherMessage {
         share: BlsShare,
     },
     /// From the settlement leader. Answered with a `ReceiptBatch` for each certified one.
+    /// From a matcher: its delivery window has admitted the batches up to the last one.
     GetBatches {
         batch_sequences: Vec<u64>,
     },

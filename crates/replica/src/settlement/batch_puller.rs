@@ -74,3 +74,30 @@ impl BatchPuller {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Output, tests::Fixture};
+
+    #[test]
+    fn a_leader_repeats_a_request_with_backoff_and_not_while_its_answers_arrive() {
+        for (name, is_distant, answer_interval_ms, expected_ms) in [
+            ("near, unanswered", false, 1_000, &[5, 15, 25, 35, 45, 65, 105, 185, 345, 595][..]),
+            ("distant, unanswered", true, 1_000, &[50, 300, 550]),
+            ("distant, one batch at a time", true, 100, &[50, 350]),
+        ] {
+            let (mut fixture, mut puller) = (Fixture::new(), BatchPuller::default());
+            let mut request_times_ms = Vec::new();
+            for time_ms in 0..600 {
+                let missing = (Vec::from_iter(time_ms / answer_interval_ms..10), None);
+                puller.poll(&mut fixture.create_context(), missing, (&[NodeKey::ZERO], is_distant));
+                if fixture.outputs.drain(..).any(|it| matches!(it, Output::SendFrame { .. })) {
+                    request_times_ms.push(time_ms);
+                }
+                fixture.now = fixture.now.add_us(MILLISECOND_US);
+            }
+            assert_eq!(request_times_ms, expected_ms, "{name}");
+        }
+    }
+}

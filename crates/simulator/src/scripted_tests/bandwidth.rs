@@ -108,3 +108,11 @@ fn voters_do_not_multiply_the_batches_that_wait_in_a_fair_queue() {
     let outcome = run_limited_burst(12_000_000, false, 1);
     assert!(outcome.offered_bytes < 15_000_000, "{outcome:?}");
 }
+
+/// An expected failure: see `docs/known-issues.md`.
+#[test]
+#[should_panic(expected = "the gap is too long")]
+fn fills_keep_settling_during_a_burst_in_a_fair_queue() {
+    let outcome = run_limited_burst(2_000_000, false, 1);
+    assert!(outcome.max_gap_ms <= 700, "the gap is too long: {outcome:?}");
+}
