@@ -595,7 +595,8 @@ impl Simplex {
                 let stored = self.proposals.find_proposal(&parent.digest);
                 let received_at = stored.map_or(context.now, |stored| stored.received_at);
                 let notarized_at = received_at.add_us(self.timeouts.get_fast_round_us());
-                notarized_at.get_us_since(context.now) + self.timeouts.get_proposal_wait_us(pace)
+                notarized_at.get_us_since(context.now)
+                    + self.timeouts.get_min_proposal_wait_us(pace)
             }
         };
         context.outputs.push(Output::BuildBlock { view, parent, consensus_data, max_wait_us });

@@ -196,12 +196,22 @@ impl Timeouts {
     /// The longest time that a leader waits before it builds a block. The rounds leave it room to
     /// slow the chain when the machines are short of CPU.
     pub fn get_proposal_wait_us(&self, pace: Pace) -> u64 {
-        let wait_us = match pace {
-            Pace::Immediate => return 0,
+        match pace {
+            Pace::Immediate => 0,
+            _ => {
+                self.get_min_proposal_wait_us(pace).max(self.rounds_per_wait * self.median_round_us)
+            }
+        }
+    }
+
+    /// The part of that wait on which all members agree. A distant voter measures much shorter rounds than
+    /// the leader.
+    pub fn get_min_proposal_wait_us(&self, pace: Pace) -> u64 {
+        match pace {
+            Pace::Immediate => 0,
             Pace::Busy => self.min_block_interval_us.max(self.block_interval_us / 2),
             Pace::Idle => self.block_interval_us,
-        };
-        wait_us.max(self.rounds_per_wait * self.median_round_us)
+        }
     }
 
     /// The time from entering a view until this node abandons it for lack of a proposal.

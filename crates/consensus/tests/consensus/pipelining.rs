@@ -1,7 +1,7 @@
 //! Several blocks in flight in five regions, and what a failed leader then costs.
 
 use bexley_consensus::{Broadcast, Input, Message};
-use bexley_types::{MILLISECOND_US, MemberIndex, SECOND_US, View};
+use bexley_types::{Block, BlockHeader, MILLISECOND_US, MemberIndex, SECOND_US, View};
 
 use crate::{harness::Cluster, near_leaders::create_wide_area_cluster};
 
@@ -140,4 +140,39 @@ fn members_that_lose_their_disks_vote_again() {
     }
     cluster.wait_for_voters();
     cluster.wait_for_blocks(20);
+}
+
+/// After a block with a payload, the voters wait least. The leader's rounds reach the most distant member,
+/// whose own seem much shorter.
+#[test]
+fn an_idle_leaders_wait_loses_no_view_with_exactly_a_quorum() {
+    let count_lost_views = |seed| {
+        let mut cluster = create_wide_area_cluster([25, 7, 36][seed as usize % 3], seed);
+        let (member_count, leader) = (cluster.nodes.len(), cluster.find_leader());
+        let mut members = cluster.select_members(member_count);
+        members.retain(|index| *index != leader);
+        members[..(member_count - 1) / 3].iter().for_each(|index| cluster.kill_node(*index));
+        cluster.run_for_us(3 * SECOND_US);
+        cluster.wait_for_blocks(1);
+        let height = cluster.get_height();
+        for step_index in 0..40 {
+            cluster.is_idle = step_index % 2 == 0;
+            cluster.run_for_us(if cluster.is_idle { 700 } else { 30 } * MILLISECOND_US);
+        }
+        // A killed leader or a new leader's dead relays cost views too.
+        let chain = &cluster.checker.chain[height..];
+        let loses_idle_block = |pair: &[(BlockHeader, u64)]| {
+            let (parent, child) = (&pair[0].0, &pair[1].0);
+            let mut headers = cluster.checker.blocks.values().map(Block::get_header);
+            !parent.payload_digests.is_empty()
+                && child.view > parent.view.next()
+                && headers.any(|it| {
+                    it.view == parent.view.next()
+                        && it.timestamp.get_us_since(parent.timestamp) > 100 * MILLISECOND_US
+                })
+        };
+        chain.windows(2).filter(|pair| loses_idle_block(pair)).count()
+    };
+    let lost_counts = Vec::from_iter((0..12).map(count_lost_views));
+    assert!(lost_counts.iter().all(|count| *count == 0), "lost_counts is {lost_counts:?}");
 }
