@@ -24,10 +24,10 @@ fn slow_syncs_at_every_member_cost_no_view() {
     }
 }
 
-/// A round takes about ten times as long.
+/// A round takes about 18 times as long. With the backoff alone, the four gaps total 60 s.
 #[test]
 fn the_vote_timer_follows_a_sudden_latency() {
     let gaps_ms =
-        [0, 1, 2, 3].map(|seed| measure_slowdown(seed, |it| it.latency_us = 200_000..250_000).0);
-    assert!(gaps_ms.iter().all(|gap_ms| *gap_ms < 4_000), "gaps_ms is {gaps_ms:?}");
+        [0, 1, 2, 3].map(|seed| measure_slowdown(seed, |it| it.latency_us = 400_000..450_000).0);
+    assert!(gaps_ms.iter().sum::<u64>() < 40_000, "gaps_ms is {gaps_ms:?}");
 }
