@@ -239,6 +239,13 @@ impl Scenario {
         if options.seed % 5 == 2 {
             scenario.faults.push(Fault::StaggeredPowerLoss);
         }
+        if options.seed % 13 < 3 {
+            scenario.faults.push(Fault::SlowUplink);
+        }
+        if options.seed % 13 == 1 {
+            scenario.faults.extend([Fault::FillBurst; 2]);
+            scenario.genesis_amount = Amount(100_000_000);
+        }
         scenario.ends_with_validator_outage = options.seed % 5 == 3;
         scenario
     }

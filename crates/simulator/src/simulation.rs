@@ -41,6 +41,10 @@ pub(crate) enum Event {
     /// Closes broken links and redials persistent ones: those of one node, or of all.
     RefreshLinks(Option<NodeId>),
     DrainBottleneck(Bottleneck),
+    RemoveBandwidthLimit(Bottleneck),
+    SendFillBurst {
+        fill_count: u64,
+    },
     InjectFault,
     CrashNodes(Vec<NodeId>),
     PauseNodes {
@@ -180,6 +184,9 @@ impl Simulation {
             Event::RefreshLinks(Some(node)) => self.refresh_links(node),
             Event::RefreshLinks(None) => (0..self.nodes.len()).for_each(|n| self.refresh_links(n)),
             Event::DrainBottleneck(bottleneck) => self.drain_bottleneck(bottleneck),
+            Event::RemoveBandwidthLimit(bottleneck) => self.set_bandwidth(bottleneck, None),
+            Event::SendFillBurst { .. } if self.is_healed() => {}
+            Event::SendFillBurst { fill_count } => self.send_fill_burst(fill_count),
             Event::InjectFault => self.inject_fault(),
             Event::CrashNodes(nodes) => self.crash_nodes(&nodes),
             Event::PauseNodes { nodes, until_us } => self.pause_nodes(&nodes, until_us),

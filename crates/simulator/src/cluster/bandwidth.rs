@@ -18,7 +18,6 @@ use crate::{
 /// The TLS, TCP and IP headers of a frame.
 const FRAME_OVERHEAD_BYTES: u64 = 80;
 /// The rate of a bottleneck whose limit has been removed.
-#[cfg(test)]
 const UNLIMITED_BYTES_PER_SECOND: u64 = 1 << 40;
 
 /// A frame passes the bottlenecks in the order of these variants.
@@ -113,7 +112,6 @@ impl SharedQueue {
 
 impl Simulation {
     /// `None` removes the limit, and the queued frames then leave at once.
-    #[cfg(test)]
     pub fn set_bandwidth(&mut self, bottleneck: Bottleneck, bytes_per_second: Option<u64>) {
         self.bottlenecks.entry(bottleneck).or_default();
         self.update_queue(bottleneck, |queue| {

@@ -11,12 +11,13 @@ use std::collections::BTreeSet;
 
 use bexley_consensus::Topology;
 use bexley_replica::{ChainMessage, MatcherMessage, PeerMessage, Role};
-use bexley_types::{NodeKey, Tier, Transaction};
+use bexley_types::{MAX_ACTIONS_PER_REQUEST, NodeKey, Tier, Transaction};
 
 use crate::{
     byzantine::find_proposal,
-    cluster::NodeId,
+    cluster::{Bottleneck, NodeId},
     random::Random,
+    regions::Region,
     simulation::{Event, Simulation},
 };
 
@@ -57,6 +58,10 @@ pub(crate) enum Fault {
     SlowOrderLogSyncs,
     /// A committee loses power member by member, and only a bare quorum returns before the last goal.
     StaggeredPowerLoss,
+    /// A bandwidth limit on what some nodes send, or on what leaves the matchers' region.
+    SlowUplink,
+    /// Up to 8,192 fills at once.
+    FillBurst,
 }
 
 impl Fault {
@@ -214,6 +219,8 @@ impl Simulation {
             Fault::FastFollowerClock => return self.advance_follower_clock(until_us),
             Fault::SlowOrderLogSyncs => return Some(self.delay_order_log_syncs(until_us)),
             Fault::SlowLink => return Some(self.limit_bandwidth(until_us)),
+            Fault::SlowUplink => return Some(self.limit_uplinks(until_us)),
+            Fault::FillBurst => return Some(self.start_fill_burst()),
             Fault::ReadErrors => return Some(self.inject_read_errors(until_us)),
             Fault::HistoryStoreOutage => return Some(self.stop_history_stores(until_us)),
             Fault::ArchiveOutage => return Some(self.stop_archives()),
@@ -265,6 +272,28 @@ impl Simulation {
             self.nodes[node].downlink.temporary_limit = Condition { severity, until_us };
         }
         "fault.slow_link"
+    }
+
+    fn limit_uplinks(&mut self, until_us: u64) -> &'static str {
+        let bottlenecks = match self.scenario.has_regions() && self.random.draw_bool(50) {
+            true => vec![Bottleneck::RegionUplink(Region::default())],
+            false => self.choose_target_nodes().into_iter().map(Bottleneck::NodeUplink).collect(),
+        };
+        let bytes_per_second = 1 << self.random.draw_integer(14..21);
+        for bottleneck in bottlenecks {
+            self.set_bandwidth(bottleneck, Some(bytes_per_second));
+            self.events.schedule_at(until_us, Event::RemoveBandwidthLimit(bottleneck));
+        }
+        "fault.slow_uplink"
+    }
+
+    fn start_fill_burst(&mut self) -> &'static str {
+        let request_count = self.random.draw_integer(4..33);
+        (0..request_count).for_each(|_| self.send_burst_sales());
+        let fill_count = request_count * MAX_ACTIONS_PER_REQUEST as u64;
+        let delay_us = self.random.draw_duration(0..1_000);
+        self.events.schedule_after(delay_us, Event::SendFillBurst { fill_count });
+        "fault.fill_burst"
     }
 
     pub fn pause_nodes(&mut self, nodes: &[NodeId], until_us: u64) {

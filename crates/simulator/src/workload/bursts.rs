@@ -13,6 +13,7 @@ const MARKET: MarketId = MarketId(1);
 const FILLS_PER_PURCHASE: u64 = 256;
 
 impl Simulation {
+    #[cfg(test)]
     pub fn count_final_burst_fills(&self) -> u64 {
         self.checkers.receipts.count_fills(MARKET)
     }

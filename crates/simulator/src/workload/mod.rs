@@ -1,7 +1,6 @@
 //! The clients and the operator. They read nonces and epochs from the final chains, and send each
 //! call to a random honest node, whatever its state.
 
-#[cfg(test)]
 mod bursts;
 mod clients;
 mod families;
