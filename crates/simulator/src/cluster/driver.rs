@@ -41,6 +41,7 @@ pub(crate) struct Process {
     pub log_heights: LogHeights,
     /// The last value of the gauge `pruning_blocked`.
     pub is_pruning_blocked: bool,
+    pub spare_matcher_count: u64,
     is_log_voter: bool,
     started_at_us: u64,
     poll_at_us: u64,
@@ -112,6 +113,7 @@ impl Simulation {
             replica,
             log_heights: LogHeights::default(),
             is_pruning_blocked: false,
+            spare_matcher_count: 0,
             is_log_voter: false,
             started_at_us: now_us,
             poll_at_us: u64::MAX,

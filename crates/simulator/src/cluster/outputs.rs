@@ -86,6 +86,9 @@ impl Simulation {
             Output::RecordMetric(Metric::Gauge { name: "pruning_blocked", value }) => {
                 self.get_process(node).is_pruning_blocked = value > 0;
             }
+            Output::RecordMetric(Metric::Gauge { name: "spare_matchers", value }) => {
+                self.get_process(node).spare_matcher_count = value;
+            }
             Output::RecordMetric(_) => {}
             Output::Stop { reason } => {
                 return Err(create_violation!(NoInternalError, "node {node} stops: {reason}"));

@@ -11,6 +11,7 @@ mod outages;
 mod power_loss;
 mod regions;
 mod rotation;
+mod spare_matchers;
 mod stale_ledger;
 mod timing;
 mod transaction_load;

@@ -240,3 +240,35 @@ impl Backpressure {
         voters.count().saturating_sub(committee.get_quorum_size())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_matcher_that_reports_a_long_lag_gets_no_batches() {
+        for (block_interval_us, lag_block_count, report_age_us, expected) in [
+            (25_000, 300, 0, false),
+            (25_000, 450, 0, true),
+            (5_000, 600, 0, true),
+            // It may have been restarted with a release that sends no report.
+            (25_000, 450, 2 * SECOND_US, false),
+        ] {
+            let (mut backpressure, mut now) = (Backpressure::default(), MonotonicTime(0));
+            for height in 1..=1_000 {
+                now = now.add_us(block_interval_us);
+                backpressure.record_block(now, BlockHeight(height), 100);
+            }
+            backpressure.record_report(
+                now,
+                NodeKey::ZERO,
+                BlockHeight(1_000 - lag_block_count),
+                true,
+            );
+            assert_eq!(
+                backpressure.is_far_behind(now.add_us(report_age_us), &NodeKey::ZERO),
+                expected
+            );
+        }
+    }
+}

@@ -1,0 +1,79 @@
+# One rate limit for a slow matcher and for slow settlement
+
+## Problem
+
+The order log runs at the speed of its fastest quorum, and had no brake for its two other consumers. A slower matcher [fell behind for good](stall-with-nine-matchers.md), and three more faults then stopped final fills for 52 s.
+A slower settlement chain met only the lease, which does nothing for 10 s and then refuses every order.
+
+## Method
+
+- **The model** is [`ack_model`](order-path-model.md) with 12 matchers and `peak`. One has `--slowdown 2`, and three others are killed in the peak. An action takes 2.3 µs to execute, so the slow one's limit is 217,000 of the peak's 300,000 a second.
+  A run at that size takes 8 to 15 minutes here, so most runs have a quarter or a tenth of the rate and four or ten times the costs. Each figure is one run.
+- **Real processes:** 4 matchers and 4 validators with `peak` at 300,000/s, on a 32-core machine with a load average of 50 to 130, which served about 160,000/s. One matcher was stopped for a part of every 10 ms, and another was killed after 20 s.
+  `scripts/restart-benchmark --slow-matcher-speed` does the same.
+
+## What a lagging matcher spends
+
+I expected signature checks. But a matcher with a full executor already skips them, sends its clients away and does not speculate. In a profile of the throttled process, execution and its sequencer took 30% of the samples, the replica thread 20% and decoding 19%.
+Once the log had stalled, its execution thread ran for 0.22 to 0.28 of the 0.3 s that it was given each second. **So one thread is the limit, and its backlog is the gap:** a batch needs nine signatures of matchers that have executed it.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Vote on the order log ahead of execution | Not built. Acks and cancels would continue, but no fill is certified until the ninth matcher has executed, so the gap stays. |
+| Also sign a batch that eight others have signed | Not built. It would end the gap at no cost in throughput, but eight keys could then forge a fill, where it takes nine. |
+| A snapshot for the slow one | It is 20 to 80 s old. |
+| Shrink the admission window | Not built. The least windows carry 300,000 actions/s at a latency of 20 ms, and a limited link can need a hundredth of that. |
+| Slow the blocks | Not built. It would delay cancels as much as orders. |
+| **Limit the rate of orders** | Chosen. |
+
+## The limit
+
+A consumer has a backlog of `W` units and a measured rate `C`, so it needs `D = W / C` to catch up. The limit is `C × (T / D)²`, with `T` = 2 s for a matcher and 40% of the lease for settlement. Each matcher scales its own recent share of the log by it.
+
+- **`D`, and not the backlog's age.** The age reacts to a lower rate only once the consumer gets there, which is a dead time of several seconds. By calculation, a limit on the age overshoots into the lease when settlement has a quarter of the needed capacity.
+- **`C` is too low when a burst begins,** so a backlog younger than `T / 2` causes no limit, and an older one permits its own mean rate times `(T / 2 age)²`.
+- **A matcher's limit is at least 85% of `C`.** One that catches up after a pause is faster than the load, and so limits nothing.
+- **It is also at least the rate at which this node's executor is 40% busy.** That needs no figure for the capacity, keeps a matcher of half the speed, and bounds a Byzantine one. A matcher that no such rate would help is ignored.
+- **Matchers report their executed height** ten times a second. Batch shares would not do: a lagging matcher signs no batch that has already settled.
+
+## Each change
+
+| Longest gap between final fills, s | Model, full size | Model, a quarter | Real processes |
+|---|--:|--:|--:|
+| Before | BASEFULL | 13.3, after 29 s of peak | Over 18, when the run ended |
+| The limit with `T` = 3 s ("Slow the orders while a matcher or settlement falls behind", without its block interval) | | | 5.2, at 30% speed |
+| And 25 ms between blocks (that commit) | 10.9 | 12.0 | 3.4, at 40% speed |
+| And `T` = 2 s, and "Resend at most 128 KiB of request batches at a time" | **3.4** | 8.3 | REALNOW |
+
+- **The limit alone did little in the model,** although the lag stayed at 3 s. During the stall, each origin resent its whole window to the leader every 250 ms. A slow leader then refused a proposal as 2 s late. A fast matcher received 478 to 755 MiB, and 335 to 343 with the cap.
+  The last row has two changes, of which `T` explains at most one of the 7.5 s. That resend may be the 7 s that the first stall left unexplained, which I did not show.
+- **The scaled model overstates the recovery,** because a full block of 32,768 actions takes four times as long in it.
+- **A lower rate made the slow matcher slower.** Views became shorter, and their fixed cost grew. Matcher 0 then received 7 to 9 MB/s of batches from its peers, and 11 to 13 with blocks 25 ms apart. The slow one's speed differed between these two runs, so they do not isolate that.
+  In the model at a tenth, the throughput fell to 13,000 of the slow one's 21,700 a second without the interval; at a quarter with it, the least second had 40,000 of 54,000.
+- **Duplicate downloads.** Beyond 512 blocks, a matcher fetches histories beside the live batches: 42 to 62 MB/s against 35. The origins now omit it. With the limit, it stayed within 130 blocks, and received each batch once.
+
+## The cost
+
+A matcher that cannot execute the load now limits everyone. These are the model at a tenth, with three matchers that lose time to their hosts, and no kill:
+
+| Time lost; µs per action at full size | Refused before | After | Their lag before; after |
+|---|--:|--:|---|
+| 30%; 2.3 | 0 | 0 | Under 0.5 s in both |
+| 45%; 1.7 | 0 | 0 | Under 0.3 s in both |
+| 50%; 1.6 | Not run | 0 | Under 0.6 s after |
+| 50%; 2.3 | 0 | **20%** | 8.8 s and growing, with no spare voter; 2.3 s at most |
+
+So a short gap and a peak without refusals exclude each other on such hosts, until execution is faster. A limit for only the eleventh-fastest matcher would not avoid that row, and would leave the gap behind a single slow one. The default keeps the fault tolerance,
+and `ignored_slow_matcher_count` chooses otherwise. A Byzantine matcher can cause the same limit, down to 40% of the execution capacity, and the block interval with it.
+
+## What failed
+
+- A report from a stalled matcher reset its estimate, so it never counted as stalled, and a pause of 6 s refused 7,496 orders in the queue model.
+- An order that waited for the limit could reach the log after the lease's end. My first fix refused the queue whenever the lease was about to end, which refused bursts during slow syncs in 3 of 8 seeds. It now does so only under a limit.
+  I had blamed the limit for those refusals, and added a least backlog of 16,384 units. That was not the cause, but it stays: at a low load, a gap would hold the next burst to the earlier rate.
+
+## What remains
+
+The gap is `T` and about 1.4 s, against a goal of 1 s. A matcher catches up at its execution capacity, which is under twice the peak. A lagging matcher still stores local snapshots.
