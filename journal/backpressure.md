@@ -42,13 +42,17 @@ A consumer has a backlog of `W` units and a measured rate `C`, so it needs `D = 
 
 | Longest gap between final fills, s | Model, full size | Model, a quarter | Real processes |
 |---|--:|--:|--:|
-| Before | BASEFULL | 13.3, after 29 s of peak | Over 18, when the run ended |
+| Before; the lag grows by 0.3 s in each second of the model's peak | 3.7, after only 8 s of peak | 13.3, after 29 s | At 30% speed, no block for the 18 s until the run ended |
 | The limit with `T` = 3 s ("Slow the orders while a matcher or settlement falls behind", without its block interval) | | | 5.2, at 30% speed |
 | And 25 ms between blocks (that commit) | 10.9 | 12.0 | 3.4, at 40% speed |
-| And `T` = 2 s, and "Resend at most 128 KiB of request batches at a time" | **3.4** | 8.3 | REALNOW |
+| And `T` = 2 s, and "Resend at most 128 KiB of request batches at a time" | **3.4** | 8.3, after 18 s | See below |
 
+- **The full-size runs are too short to show the gain.** They show that the bounded lag costs 3.4 s. Without the limit, a minute of the peak would leave a lag of about 18 s.
+- **Real processes, alternately:** with `scripts/restart-benchmark --profile peak --rate 160000 --accounts 200000 --seconds 26 --slow-matcher-speed 0.3 --faults 15:pause:matcher-2 --outage-seconds 11`, the gaps were 12.2 and 7.5 s before (`8aa070b9`, a release build),
+  and **8.9** and 2.9 s after. Refusals rose from 0.9 and 1.2 million to 2.5 and 1.9. The load average was 70 to 110, and 30% is near the speed below which a matcher is ignored; I did not show that this explains the 8.9 s.
+  No quiet machine was free. One other run, at 40% speed, passed its audit, but the busy machine kept the others as slow, so it met no limit.
 - **The limit alone did little in the model,** although the lag stayed at 3 s. During the stall, each origin resent its whole window to the leader every 250 ms. A slow leader then refused a proposal as 2 s late. A fast matcher received 478 to 755 MiB, and 335 to 343 with the cap.
-  The last row has two changes, of which `T` explains at most one of the 7.5 s. That resend may be the 7 s that the first stall left unexplained, which I did not show.
+  The last row has two changes and each cell one run, and the run before any change had a milder form of this. That resend may be the 7 s that the first stall left unexplained, which I did not show.
 - **The scaled model overstates the recovery,** because a full block of 32,768 actions takes four times as long in it.
 - **A lower rate made the slow matcher slower.** Views became shorter, and their fixed cost grew. Matcher 0 then received 7 to 9 MB/s of batches from its peers, and 11 to 13 with blocks 25 ms apart. The slow one's speed differed between these two runs, so they do not isolate that.
   In the model at a tenth, the throughput fell to 13,000 of the slow one's 21,700 a second without the interval; at a quarter with it, the least second had 40,000 of 54,000.
