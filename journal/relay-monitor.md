@@ -29,7 +29,7 @@ Only the last was built.
 The leader is a member of a row, and is usually near the matchers. So it is an early sample of what the rows get, and a batch mostly waits for a block for longer than the repair takes.
 
 - It asks 10 ms after its own copy, and 1 ms later for each 2 KB, and only if a later or a different batch has been relayed. Slow relays alone thus cause no repetition.
-- Two matchers that agree on a relayed copy end the matter, so a flood of forgeries at the leader causes no request.
+- Two matchers that agree on a relayed copy end the matter, so a third's forgeries at the leader cause no request.
 - It asks at most three matchers, and prefers those that have sent no copy.
 - Matchers obey only the leader and its successor, for 1 MiB/s in total, and charge the window. That bounds what a Byzantine leader or a false alarm can cost.
 - The request is a `GetBatches` that names one sequence twice. Release 0.4.0 answers it as a pull.
@@ -45,13 +45,19 @@ The leader is a member of a row, and is usually near the matchers. So it is an e
 
 The first row precedes the delivery window. I first let a validator record copies only while it led. The two slow seeds then each had a few late blocks; in the one that I traced, they were at changes of leader.
 
-On real processes, `bad-receipts --size full` ran once in each setting, with 4 matchers on a shared 32-core machine at a load average of 50 to 100. The windows' p99 varied by more than the ratios differ from 1.
+On real processes, `bad-receipts --size full` ran with 4 matchers on a shared 32-core machine at a load average of 50 to 100. Every run is listed.
 
 | Setting | Ratio of the p99 in stage 1; in stage 2 |
 |---|--:|
 | 19 validators on loopback, 3,000 fills/s, before | 1.54; [no fills](bugs/compromised-quorum-scenario-loses-its-lease.md) |
 | The same, after | 1.09; 1.07 |
 | 36 validators in five emulated regions, 10,000 fills/s, after | 1.05; 1.04 |
+| The same on a later commit, "Document the relay monitor and the scenarios at full size" | **1.42**; 1.11 |
+| Stage 1 of that build again, to find the cause: twice; with `--no-floods` | **1.35**, 1.13; 1.17 |
+
+**So across regions the scenario still fails in some runs.** The faulty windows' p99 is about 40 to 100 ms higher, and I did not find why. In the run of 1.13 the leaders made 1,337 requests, which is far more than the flooder's quarter of the
+batches: its forged direct copy also looks unrelayed when it is the second sender. Validators still pulled 2,174 times, 53 of them across regions. Not tried: ignoring the copies of a matcher whose certificate has failed, and leaving a batch out
+of a proposal while its request is under way.
 
 Across regions the flooding client waits for its slowest validator, so it sent 1,100 forgeries instead of 20,000.
 
