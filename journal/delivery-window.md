@@ -67,6 +67,9 @@ The window and the slower pulls came in one commit, so these runs do not separat
 ## Costs and limits
 
 - On an unlimited link, a step from a light load to 135,000 fills a second is final after a mean of 225 ms in the simulator, against 206 with an open window. The window keeps its size for later bursts.
+- With 1,000 validators on real machines and a window that began at 64 KiB, a validator received 6, 14 and 18 batches in the first three quarter seconds of a crash, against about 12 in each without the window.
+  So it held them for about 150 ms. That second's median fill took 1,475 ms against 930, one run each, with other changes and other machines. The window now starts at 1 KiB for each validator, if that is more.
+  That is an assumption about large committees' links, and it is not measured: on a slow link, their first burst puts up to 1 MB for each group into the queue before the window shrinks.
 - When one batch takes longer on the link than the target, batches go singly, and the link idles for a round trip between them. 50,000 fills at once took 3.8 s at 2 MB/s, against 2.9, before the last commit.
 - **Probes pass a queue that serves connections in turn,** until a matcher's own connections have a backlog. Votes pass it too, but proposals overtake their batches. At 2 MB/s, the simulator's gap for a burst at once is 1,850 ms, and it recovers. A test expects that failure.
   Limiting the pulls' answers cut the bytes there from 31 to 15 MB, before the last commit. I expect the same of a router with a very short queue.

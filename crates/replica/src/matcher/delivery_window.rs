@@ -16,6 +16,9 @@ use bexley_types::{MILLISECOND_US, MonotonicTime, NodeKey, SECOND_US};
 const MIN_WINDOW_BYTES: usize = 32 << 10;
 /// About 4,000 fills.
 const INITIAL_WINDOW_BYTES: usize = 64 << 10;
+/// A large committee starts with more, because it needs fast links for its steady load. With 1,000
+/// validators, this holds a round trip of a market crash several times over.
+const INITIAL_WINDOW_BYTES_PER_VALIDATOR: usize = 1 << 10;
 /// A quarter of a validator's pool.
 const MAX_WINDOW_BYTES: usize = 8 << 20;
 /// A burst overshoots it about fivefold. With 100 ms, it overflowed a router's queue of 260 ms.
@@ -95,9 +98,10 @@ pub(super) struct DeliveryWindow {
 }
 
 impl DeliveryWindow {
-    pub fn new() -> Self {
+    pub fn new(validator_count: usize) -> Self {
         Self {
-            limit_bytes: INITIAL_WINDOW_BYTES,
+            limit_bytes: (validator_count * INITIAL_WINDOW_BYTES_PER_VALIDATOR)
+                .clamp(INITIAL_WINDOW_BYTES, MAX_WINDOW_BYTES),
             transmissions: VecDeque::new(),
             sent_bytes: 0,
             last_probe: Default::default(),
@@ -245,7 +249,7 @@ mod tests {
 
     impl Sender {
         fn new() -> Self {
-            Self { window: DeliveryWindow::new(), now: MonotonicTime(0), next_sequence: 0 }
+            Self { window: DeliveryWindow::new(30), now: MonotonicTime(0), next_sequence: 0 }
         }
 
         /// Returns the bytes that the window admitted.
@@ -291,6 +295,13 @@ mod tests {
             let actual_kib = [(); 3].map(|()| sender.run_round(&[(0, near_ms), (1, distant_ms)]));
             assert_eq!(actual_kib, expected_kib, "{name}");
         }
+    }
+
+    #[test]
+    fn a_large_committees_window_starts_large_and_shrinks_on_a_queue() {
+        let mut sender = Sender { window: DeliveryWindow::new(1_024), ..Sender::new() };
+        sender.window.base_round_trips.record_sample(sender.now, 1, 90 * MILLISECOND_US);
+        assert_eq!([(); 3].map(|()| sender.run_round(&[(0, 1), (1, 400)])), [1_024, 512, 256]);
     }
 
     #[test]

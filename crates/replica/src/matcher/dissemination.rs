@@ -109,7 +109,7 @@ impl Disseminator {
             notified_sequences: BTreeMap::new(),
             hedges: VecDeque::new(),
             queue: BTreeMap::new(),
-            window: DeliveryWindow::new(),
+            window: DeliveryWindow::new(validators.get_members().len()),
             last_relay_offset: 0,
         }
     }
