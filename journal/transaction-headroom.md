@@ -23,7 +23,7 @@ A block's fixed cost is [about 5 ms](validator-cost-per-block.md), and 1,024 tra
 | Each validator skips a fixed third of the signatures | Not built. Every quorum would still hold one honest checker, and it saves 10% of a validator's time. But the 334th faulty member could then forge a payment. |
 | Drop known digests before the admission group | Not built. A copy already skips the signature step. |
 | **Cap the interval by the transactions' rate** | Chosen: at the rate of the last eight final blocks, an interval collects 640. After a full block it is at most 64 ms. Transactions never push it below that, so a flood gets 16,000 a second. |
-| **A pool and a queue of 16,384** | Chosen. `forwarded_transactions_dropped_total` counts what is still dropped. |
+| A pool and a queue of 16,384 | [Removed again](#with-1000-validators-it-collapsed). `forwarded_transactions_dropped_total` counts what is dropped. |
 | **The SDK's window doubles in a round trip, up to 16,384** | Chosen, until its first refusal, and while outcomes take less than `attempt_timeout`. The limit of 4 s stays: it fails only what was never sent. |
 
 ## The first version made an overload worse
@@ -43,6 +43,24 @@ The third row clears the pacer. The small limits had been the overload's only br
 And validators repeat their pools. "Bound what a backlog of transactions costs an overloaded committee" lets bundles lead their blocks by two, halves the pool, and stops the window's doubling behind a backlog. I did not time these three singly.
 
 A validator that is behind executes final blocks without signature checks, but still checked their bundles afterwards. It now skips a bundle whose first and last transactions have executed.
+
+## The second version in the emulation
+
+The same method with 100,000 transfers, against `80d325c9`, three clusters at once. One run of the old build on three CPUs timed out. The others passed their audits.
+
+| | Before | Second version |
+|---|---|---|
+| Six CPUs: fills' final p50 / p99, ms; no transfer failed | 471 / miss; 399 / 573; 449 / 705 | 362 / 537; 406 / 537; 414 / 606 |
+| Eight CPUs, 40% of the validators paused for 2 s: failed transfers | 981; 1,434; 312 | 1,827; 3,537; 922 |
+| Three CPUs: failed transfers, thousands | 22; 26 | 15; 22; 27 |
+
+So the overload was no worse than before, but **a stall still failed transfers, and more of them**, mostly in the SDK's window. Each pause stopped finality for 2.7 to 4 s. I did not find which clients stay slow afterwards.
+
+## With 1,000 validators, it collapsed
+
+One run of the second version, with other changes to consensus and execution and on other machines, **failed 64% of the transfers instead of 5%**. Fills took 1,073 / 8,225 ms, at 4.6 blocks a second, on machines that were 28% idle.
+Validators pulled 16,463 proposals instead of 62, leaders sent 667 bundles instead of 1,148, and 3.9 million forwarded copies were dropped. I suspect the limit on bundles: a term's last ones leave in a burst, the successor's
+proposals overtake them, and inherited transactions travel inline. That is not confirmed. "Restore the pool of 8,192 and unlimited bundles" removes that limit and the larger pool, which needs it. The pacer's changes stay, and have not run there without them.
 
 ## The interval without transactions
 

@@ -12,7 +12,7 @@ use tokio::{
 const MIN_WINDOW_SIZE: usize = 256;
 /// One full block.
 const INITIAL_WINDOW_SIZE: usize = 1_024;
-/// A validator's default `max_pending_queries_per_connection`, and the size of a leader's pool.
+/// A validator's default `max_pending_queries_per_connection`.
 const MAX_WINDOW_SIZE: usize = 16_384;
 /// After a refusal, or while outcomes are slow. Otherwise the size doubles with each round trip.
 const OUTCOMES_PER_INCREASE: usize = 8;

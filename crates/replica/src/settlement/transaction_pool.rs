@@ -13,10 +13,8 @@ use bexley_types::{
 use super::transaction_meter::TransactionMeter;
 use crate::Caller;
 
-/// An entry stays until its block is final and executed, so this over that time bounds the throughput. At
-/// 5,000 a second, it covers 1 s of that and a stall of 2 s. Each block scans the entries, so more would slow
-/// an overloaded leader down. See `journal/transaction-headroom.md`.
-const MAX_ENTRY_COUNT: usize = 16_384;
+/// It also bounds what a backlog costs the committee. See `journal/transaction-headroom.md`.
+const MAX_ENTRY_COUNT: usize = 8_192;
 const MAX_POOL_BYTES: usize = 16 << 20;
 const MAX_CALLERS_PER_ENTRY: usize = 16;
 /// Limits what one account or issuer can occupy with sequences that are ahead.

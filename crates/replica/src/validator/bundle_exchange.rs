@@ -23,9 +23,6 @@ const TRANSACTIONS_PER_SECOND: u64 = 32_768;
 /// Each final transaction pays for this many early signature checks, which bounds their waste.
 const CHECKS_PER_FINAL_TRANSACTION: usize = 2;
 const MAX_CHECK_CREDIT: usize = 4 * MAX_TRANSACTIONS_PER_BLOCK;
-/// Bundles lead the blocks by this many transactions at most. Those of a longer backlog would expire before
-/// their block, and every member would receive them twice.
-const MAX_SENT_AHEAD_COUNT: usize = 2 * MAX_TRANSACTIONS_PER_BLOCK;
 /// Above a round trip to any leader.
 const PENDING_TIMEOUT_US: u64 = 400 * MILLISECOND_US;
 const MAX_PENDING_COUNT: usize = 32;
@@ -46,33 +43,9 @@ struct PendingProposal {
     expires_at: MonotonicTime,
 }
 
-/// The leader's verified transactions that no block has taken, oldest first.
-#[derive(Default)]
-struct BundleOutbox {
-    /// Those in bundles, which precede `unsent`.
-    sent_count: usize,
-    unsent: VecDeque<Transaction>,
-}
-
-impl BundleOutbox {
-    fn take_bundle(&mut self, min_length: usize) -> Option<Arc<[Transaction]>> {
-        let length = self.unsent.len().min(MAX_BUNDLE_LENGTH);
-        (length >= min_length && self.sent_count < MAX_SENT_AHEAD_COUNT).then(|| {
-            self.sent_count += length;
-            self.unsent.drain(..length).collect()
-        })
-    }
-
-    /// A block takes all waiting transactions, up to its limit.
-    fn record_block(&mut self) {
-        let inline_count = MAX_TRANSACTIONS_PER_BLOCK.saturating_sub(self.sent_count);
-        self.sent_count = self.sent_count.saturating_sub(MAX_TRANSACTIONS_PER_BLOCK);
-        self.unsent.drain(..inline_count.min(self.unsent.len()));
-    }
-}
-
 pub(super) struct BundleExchange {
-    outbox: BundleOutbox,
+    /// As the leader: the verified transactions since the last bundle or block.
+    unsent: Vec<Transaction>,
     /// The current leader and the previous one, whose last bundles can trail its term.
     leaders: [Option<NodeKey>; 2],
     term_started_at: MonotonicTime,
@@ -85,7 +58,7 @@ pub(super) struct BundleExchange {
 impl BundleExchange {
     pub fn new() -> Self {
         Self {
-            outbox: BundleOutbox::default(),
+            unsent: Vec::new(),
             leaders: [None; 2],
             term_started_at: MonotonicTime(0),
             received_transactions: Budget::new(TRANSACTIONS_PER_SECOND),
@@ -105,15 +78,13 @@ impl BundleExchange {
         if !chain.is_leader() || !chain.is_wide_area() {
             return;
         }
-        self.outbox.unsent.extend(transactions.filter(|it| can_bundle(it)).cloned());
-        self.send_bundles(context, chain);
-    }
-
-    fn send_bundles(&mut self, context: &mut Context<'_>, chain: &SettlementChain) {
+        self.unsent.extend(transactions.filter(|it| can_bundle(it)).cloned());
         // Large blocks mean a busy committee. Long bundles save it frames, and time for each signature.
         let min_length = (chain.get_committed().get_transactions().len() / 2)
             .clamp(MIN_BUNDLE_LENGTH, MAX_BUNDLE_LENGTH);
-        while let Some(transactions) = self.outbox.take_bundle(min_length) {
+        while self.unsent.len() >= min_length {
+            let length = self.unsent.len().min(MAX_BUNDLE_LENGTH);
+            let transactions: Arc<[_]> = self.unsent.drain(..length).collect();
             let (relays, own_key) = (chain.list_vote_relays(), context.environment.node_key);
             if context.environment.bundles.insert_bundle(context.now, own_key, &transactions) {
                 if relays.contains(&own_key) {
@@ -126,9 +97,9 @@ impl BundleExchange {
         }
     }
 
-    /// This node's block has taken the oldest transactions.
+    /// This node's block has taken the transactions that wait for a bundle.
     pub fn discard_unsent(&mut self) {
-        self.outbox.record_block();
+        self.unsent.clear();
     }
 
     fn admit_transactions(&mut self, now: MonotonicTime, sender: NodeKey, count: usize) -> bool {
@@ -267,9 +238,8 @@ impl BundleExchange {
         let (leader, committed) = (chain.get_leader(), chain.get_committed());
         if self.leaders[0] != leader {
             (self.leaders, self.term_started_at) = ([leader, self.leaders[0]], context.now);
-            self.outbox = BundleOutbox::default();
+            self.unsent.clear();
         }
-        self.send_bundles(context, chain);
         if std::mem::replace(&mut self.credited_digest, committed.get_digest())
             != committed.get_digest()
         {
@@ -329,18 +299,6 @@ mod tests {
             fixture.genesis.sign_command(OwnerCommand::new(AccountId(1), nonce, operation))
         };
         (0..count).map(sign_command).collect()
-    }
-
-    #[test]
-    fn the_bundles_of_a_backlog_lead_their_blocks_by_two() {
-        let transactions = sign_commands(&Fixture::new(), 4_200);
-        let mut outbox = BundleOutbox { sent_count: 0, unsent: transactions.clone().into() };
-        for expected_range in [0..2_048, 2_048..3_072, 3_072..4_096, 0..0, 0..0] {
-            let bundles = Vec::from_iter(std::iter::from_fn(|| outbox.take_bundle(128)));
-            assert!(bundles.concat() == transactions[expected_range]);
-            outbox.record_block();
-        }
-        assert_eq!((outbox.sent_count, outbox.unsent.len()), (0, 0));
     }
 
     #[test]

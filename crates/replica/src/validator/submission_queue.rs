@@ -9,7 +9,7 @@ use crate::{
 
 /// A new leader gets every waiting transaction at once, from its predecessor and from its first validator.
 /// The node limits the pending calls of clients.
-const MAX_PEER_TRANSACTION_COUNT: usize = 16 * MAX_TRANSACTIONS_PER_BLOCK;
+const MAX_PEER_TRANSACTION_COUNT: usize = 8 * MAX_TRANSACTIONS_PER_BLOCK;
 
 type Source = (Submitter, Option<AccountId>);
 
@@ -72,7 +72,7 @@ mod tests {
             fixture.genesis.sign_command(OwnerCommand::new(account, 0, operation))
         });
         let submitter = Submitter::Peer(Ed25519PublicKey([1; 32]));
-        for (transaction, message_length) in [(&busy, 1_024); 32].into_iter().chain([(&quiet, 1)]) {
+        for (transaction, message_length) in [(&busy, 1_024); 24].into_iter().chain([(&quiet, 1)]) {
             for _ in 0..queue.get_peer_capacity().min(message_length) {
                 let transaction = transaction.clone();
                 queue.push_back(Submission {
