@@ -34,7 +34,7 @@ A consumer has a backlog of `W` units and a measured rate `C`, so it needs `D = 
 
 - **`D`, and not the backlog's age.** The age reacts to a lower rate only once the consumer gets there, which is a dead time of several seconds. By calculation, a limit on the age overshoots into the lease when settlement has a quarter of the needed capacity.
 - **`C` is too low when a burst begins,** so a backlog younger than `T / 2` causes no limit, and an older one permits its own mean rate times `(T / 2 age)²`.
-- **A matcher's limit is at least 85% of `C`.** One that catches up after a pause is faster than the load, and so limits nothing.
+- **A matcher's limit is at least 70% of `C`.** One that catches up after a pause is faster than the load, and so limits little.
 - **It is also at least the rate at which this node's executor is 40% busy.** That needs no figure for the capacity, keeps a matcher of half the speed, and bounds a Byzantine one. A matcher that no such rate would help is ignored.
 - **Matchers report their executed height** ten times a second. Batch shares would not do: a lagging matcher signs no batch that has already settled.
 
@@ -71,6 +71,15 @@ A matcher that cannot execute the load now limits everyone. These are the model 
 
 So a short gap and a peak without refusals exclude each other on such hosts, until execution is faster. A limit for only the eleventh-fastest matcher would not avoid that row, and would leave the gap behind a single slow one. The default keeps the fault tolerance,
 and `ignored_slow_matcher_count` chooses otherwise. A Byzantine matcher can cause the same limit, down to 40% of the execution capacity, and the block interval with it.
+
+## A burst must not meet the limit
+
+With 1,000 validators and 4-core matchers whose hosts took 15% on average, `crash` had **120,726 refusals**, and none before this change. One matcher was 1 s behind about 2 s into the 10 s burst, and the acks slowed in the next second.
+The median fill then took 1.0 to 1.5 s, which is too little for settlement's limit. The run has no samples of `orders_throttled`, so the cause is inferred from those times. I had modelled only a lasting peak, and taken such hosts for rare.
+
+**A matcher now limits nothing until it has lagged for 10 s** ("Let a burst pass a slow matcher"). The limit may then fall to 70% of its rate instead of 85%, to remove the larger backlog. All figures above precede this.
+By calculation, a matcher with 72% of the needed speed is 5 s behind after 13 s of the peak, and 3 s after 20. So **a fault in about seconds 9 to 18 of a peak misses the 5 s,** by up to 1.5 s. One with under about 55% of the needed speed passes 10 s of lag, and is given up.
+A target of 4 s throughout would bound the gap at about 5.4 s, but whether a burst is refused would still depend on the slowest host.
 
 ## What failed
 

@@ -21,19 +21,24 @@ use crate::{MatcherMessage, PeerMessage, context::Context};
 
 /// Between two updates of the limit, and two of this matcher's reports.
 pub(super) const UPDATE_INTERVAL_US: u64 = 100 * MILLISECOND_US;
-/// The time that a slow matcher may need to catch up. A shorter one would turn bursts into refusals.
+/// A matcher limits nothing until it has lagged for this long. A market crash is over by then, and refusing
+/// its orders would cost more than the few seconds of lag.
+const MIN_LAG_DURATION_US: u64 = 10 * SECOND_US;
+/// The time that a slow matcher may need to catch up after that.
 const MATCHER_TARGET_US: u64 = 2 * SECOND_US;
 /// A matcher that is further behind is faulty. It limits nothing, and gets its batches from histories.
 const MAX_MATCHER_LAG_US: u64 = 10 * SECOND_US;
 /// A matcher keeps the proposals of this many uncommitted blocks, by the chain's `MAX_PROOF_DISTANCE`.
 const MAX_KEPT_BLOCK_COUNT: usize = 512;
-/// The limit stays above this part of a matcher's own rate, so one that is catching up causes none.
-const MIN_MATCHER_RATE_FRACTION: f64 = 0.85;
+/// The limit stays above this part of a matcher's own rate, so one that catches up quickly causes none.
+const MIN_MATCHER_RATE_FRACTION: f64 = 0.7;
 /// Another matcher causes no limit at which this node's executor would be less busy than this. So one
 /// with half of this node's speed keeps up, and a Byzantine one leaves this part of the capacity.
 const MIN_UTILIZATION: f64 = 0.4;
 /// At a lower rate, views would become shorter, and their fixed cost would slow that matcher further.
 const SLOW_BLOCK_INTERVAL_US: u64 = 25 * MILLISECOND_US;
+/// A matcher below this part of that rate could not keep up at any permitted limit, so it causes none.
+const MIN_HELPED_RATE_FRACTION: f64 = 0.85;
 /// A matcher that is further behind does not count as a voter.
 const MAX_VOTER_LAG_US: u64 = SECOND_US;
 const LOG_INTERVAL_US: u64 = 10 * SECOND_US;
@@ -51,6 +56,8 @@ pub(super) struct RateLimit {
 
 struct Peer {
     execution: Consumer,
+    /// From a lag of `MAX_VOTER_LAG_US`, until one of half of that.
+    lagging_since: Option<MonotonicTime>,
     /// These three are of its last report.
     executed_height: BlockHeight,
     is_voting: bool,
@@ -114,7 +121,9 @@ impl Backpressure {
         executed_height: BlockHeight,
         is_voting: bool,
     ) {
-        let execution = match self.peers.remove(&sender) {
+        let previous = self.peers.remove(&sender);
+        let lagging_since = previous.as_ref().and_then(|peer| peer.lagging_since);
+        let execution = match previous {
             Some(peer)
                 if !peer.execution.is_stalled(now) || executed_height <= peer.executed_height =>
             {
@@ -125,7 +134,10 @@ impl Backpressure {
                 Consumer::new(now, backlog, self.log_rate)
             }
         };
-        self.peers.insert(sender, Peer { execution, executed_height, is_voting, reported_at: now });
+        self.peers.insert(
+            sender,
+            Peer { execution, lagging_since, executed_height, is_voting, reported_at: now },
+        );
     }
 
     /// Returns whether `peer` will need a history for the next block, which would bring its batches again.
@@ -151,6 +163,9 @@ impl Backpressure {
         for peer in self.peers.values_mut() {
             let backlog = self.log.measure_execution_backlog(now, peer.executed_height);
             peer.execution.update_backlog(now, backlog);
+            peer.lagging_since = (peer.lagging_since)
+                .filter(|_| 2 * backlog.age_us > MAX_VOTER_LAG_US)
+                .or((backlog.age_us > MAX_VOTER_LAG_US).then_some(now));
         }
         let backlog = self.log.measure_settlement_backlog(now, resolved_end);
         let settlement = self.settlement.get_or_insert(Consumer::new(now, backlog, self.log_rate));
@@ -174,10 +189,13 @@ impl Backpressure {
     fn compute_matcher_limit(&self, now: MonotonicTime) -> Option<f64> {
         let utilization = self.busy_rate.0.max(1.0) / SECOND_US as f64;
         let min_rate = self.log_rate.0 * MIN_UTILIZATION / utilization;
-        let mut limits: Vec<_> = (self.peers.values().map(|peer| &peer.execution))
+        let mut limits: Vec<_> = (self.peers.values())
+            .filter(|peer| {
+                peer.lagging_since.is_some_and(|at| now.get_us_since(at) >= MIN_LAG_DURATION_US)
+            })
+            .map(|peer| &peer.execution)
             .filter(|it| !it.is_stalled(now) && it.backlog.age_us <= MAX_MATCHER_LAG_US)
-            // No permitted limit would let a slower one keep up.
-            .filter(|it| it.rate.0 >= MIN_MATCHER_RATE_FRACTION * min_rate)
+            .filter(|it| it.rate.0 >= MIN_HELPED_RATE_FRACTION * min_rate)
             .filter_map(|it| {
                 let limit = it.compute_rate_limit(MATCHER_TARGET_US)?;
                 Some(limit.max(MIN_MATCHER_RATE_FRACTION * it.rate.0))

@@ -21,7 +21,8 @@ struct ConsumerModel {
     limiters: Vec<Backpressure>,
     /// Each unprocessed block's height, remaining actions and execution time.
     backlog: VecDeque<(BlockHeight, u64, MonotonicTime)>,
-    max_backlog_work: u64,
+    /// After each step.
+    backlog_works: Vec<u64>,
     max_age_us: u64,
 }
 
@@ -34,7 +35,7 @@ impl ConsumerModel {
             limiters: (0..scenario.matcher_count).map(|_| Backpressure::default()).collect(),
             model: Model::new(scenario),
             backlog: VecDeque::new(),
-            max_backlog_work: 0,
+            backlog_works: Vec::new(),
             max_age_us: 0,
         }
     }
@@ -49,8 +50,7 @@ impl ConsumerModel {
             (budget, *work) = (budget - processed_work, *work - processed_work);
             self.backlog.pop_front_if(|(_, work, _)| *work == 0);
         }
-        let backlog_work = self.backlog.iter().map(|(_, work, _)| work).sum();
-        self.max_backlog_work = self.max_backlog_work.max(backlog_work);
+        self.backlog_works.push(self.backlog.iter().map(|(_, work, _)| work).sum());
     }
 
     fn run_step(&mut self, rate: u64) {
@@ -100,16 +100,26 @@ impl ConsumerModel {
 }
 
 #[test]
-fn a_matcher_with_half_the_speed_can_catch_up_within_three_seconds() {
-    let scenario = create_scenario(20_000, &[(25_000, 16_000)]);
+fn under_a_lasting_load_a_matcher_with_half_the_speed_can_catch_up_within_three_seconds() {
+    let scenario = create_scenario(20_000, &[(45_000, 15_000)]);
     let mut model = ConsumerModel::new(ConsumerKind::Matcher, 10_000, scenario);
     let outcomes = model.simulate();
-    assert!(model.max_backlog_work <= 3 * 10_000, "a backlog of {}", model.max_backlog_work);
-    let goodput = outcomes.compute_goodput(15..25);
+    let max_work = model.backlog_works[30_000..].iter().max().unwrap();
+    assert!(*max_work <= 3 * 10_000, "a backlog of {max_work}");
+    let goodput = outcomes.compute_goodput(35..45);
     assert!(goodput >= 9_500, "goodput {goodput}");
     assert_eq!(outcomes.count_outcomes(|it| it.is_cancel && !it.is_acked), 0);
     let cancel_ms = outcomes.compute_p99_ms(|it| it.is_cancel);
     assert!(cancel_ms <= 200, "cancel p99 {cancel_ms} ms");
+}
+
+#[test]
+fn a_slow_matcher_delays_no_order_of_a_ten_second_burst() {
+    let scenario = create_scenario(20_000, &[(2_000, 6_000), (10_000, 15_000), (10_000, 6_000)]);
+    let outcomes = ConsumerModel::new(ConsumerKind::Matcher, 10_000, scenario).simulate();
+    assert_eq!(outcomes.count_outcomes(|it| !it.is_acked), 0);
+    let ack_ms = outcomes.compute_p99_ms(|_| true);
+    assert!(ack_ms <= 300, "ack p99 {ack_ms} ms");
 }
 
 #[test]
@@ -124,10 +134,10 @@ fn a_matcher_that_catches_up_after_a_pause_causes_no_refusal() {
 
 #[test]
 fn a_matcher_of_any_claimed_speed_leaves_over_a_third_of_the_capacity() {
-    for (capacity, min_goodput) in [(0, 15_000), (4_000, 12_000), (7_000, 7_000), (8_000, 7_000)] {
-        let scenario = create_scenario(20_000, &[(15_000, 16_000)]);
+    for (capacity, min_goodput) in [(0, 11_000), (4_000, 11_000), (7_000, 7_000), (8_000, 7_000)] {
+        let scenario = create_scenario(20_000, &[(25_000, 12_000)]);
         let outcomes = ConsumerModel::new(ConsumerKind::Matcher, capacity, scenario).simulate();
-        for second in 1..15 {
+        for second in 1..25 {
             let goodput = outcomes.compute_goodput(second..second + 1);
             assert!(goodput >= min_goodput, "goodput {goodput} in second {second} at {capacity}/s");
         }
@@ -136,11 +146,11 @@ fn a_matcher_of_any_claimed_speed_leaves_over_a_third_of_the_capacity() {
 
 #[test]
 fn an_ignored_slow_matcher_causes_no_refusal() {
-    let scenario = create_scenario(20_000, &[(15_000, 14_000)]);
+    let scenario = create_scenario(20_000, &[(25_000, 14_000)]);
     let mut model = ConsumerModel::new(ConsumerKind::Matcher, 10_000, scenario);
     model.limiters.fill_with(|| Backpressure::new(1));
     assert_eq!(model.simulate().count_outcomes(|it| !it.is_acked), 0);
-    assert!(model.max_backlog_work > 5 * 10_000, "a backlog of {}", model.max_backlog_work);
+    assert!(model.backlog_works.iter().any(|work| *work > 8 * 10_000));
 }
 
 #[test]
