@@ -57,12 +57,25 @@ fn is_executable(ledger: &Ledger, transaction: &Transaction) -> bool {
     ledger.check_transaction(transaction).is_ok() && ledger.check_admission(transaction).is_ok()
 }
 
-/// Yields the digests of the transactions that `block` has answered. A leader can include one too early.
-fn iter_answered(block: &Block) -> impl Iterator<Item = Digest> {
-    let transactions = block.get_transactions().iter();
-    let answered = transactions
-        .filter(|it| !matches!(it.outcome, Err(TransactionError::SequenceAhead { .. })));
-    answered.map(|it| it.transaction.compute_digest())
+/// Returns digests of transactions that `blocks` have answered, including all such `entries`. A leader can
+/// include one too early.
+///
+/// It runs for every block, so it hashes only a transaction with the sender and sequence of an entry.
+fn collect_answered_digests<'a, 'b>(
+    entries: impl Iterator<Item = &'a Entry>,
+    blocks: impl IntoIterator<Item = &'b Block>,
+) -> BTreeSet<Digest> {
+    let get_position =
+        |it: &Transaction| (it.get_signer().map(|(sender, _)| sender), it.get_sender_sequence());
+    let positions: foldhash::HashSet<_> = entries.map(|it| get_position(&it.transaction)).collect();
+    if positions.is_empty() {
+        return BTreeSet::new();
+    }
+    (blocks.into_iter().flat_map(Block::get_transactions))
+        .filter(|it| positions.contains(&get_position(&it.transaction)))
+        .filter(|it| !matches!(it.outcome, Err(TransactionError::SequenceAhead { .. })))
+        .map(|it| it.transaction.compute_digest())
+        .collect()
 }
 
 /// Returns whether `transaction` has succeeded, if it is in one of `blocks`.
@@ -101,10 +114,8 @@ fn list_waiting<'a, 'b>(
     speculative: impl Iterator<Item = &'b Block>,
 ) -> Vec<&'a Entry> {
     let mut entries: Vec<_> = entries.filter(|it| is_executable(ledger, &it.transaction)).collect();
-    if !entries.is_empty() {
-        let answered: BTreeSet<_> = speculative.flat_map(iter_answered).collect();
-        entries.retain(|entry| !answered.contains(&entry.digest));
-    }
+    let answered = collect_answered_digests(entries.iter().copied(), speculative);
+    entries.retain(|entry| !answered.contains(&entry.digest));
     entries.sort_by_key(|entry| entry.reported_at);
     entries
 }
@@ -192,10 +203,9 @@ impl ReportedTransactions {
 
     /// Drops those that the final `block` has answered, even with a failure that leaves them executable.
     pub fn record_block(&mut self, block: &Block) {
-        if !self.is_empty() {
-            let answered: BTreeSet<_> = iter_answered(block).collect();
-            self.retain_entries(|entry| !answered.contains(&entry.digest));
-        }
+        let entries = self.slots.values().flatten().chain(&self.evicted);
+        let answered = collect_answered_digests(entries, [block]);
+        self.retain_entries(|entry| !answered.contains(&entry.digest));
     }
 
     pub fn expire_entries(&mut self, now: MonotonicTime) {
