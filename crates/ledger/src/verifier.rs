@@ -182,7 +182,8 @@ impl SignatureVerifier {
                 ledger.check_approvals(approvals).map_err(|error| (index, error))?;
             }
         }
-        let uncached: Vec<(usize, Digest)> = (transactions.iter().map(Transaction::compute_digest))
+        let uncached: Vec<(usize, Digest)> = Transaction::compute_digests(transactions)
+            .into_iter()
             .enumerate()
             .filter(|(_, digest)| !self.transactions.contains(digest))
             .collect();

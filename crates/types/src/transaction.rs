@@ -10,7 +10,9 @@ use crate::{
     Ed25519PublicKey, Ed25519Signature, EncryptedDestination, EpochSeal, ErrorCode,
     GovernanceProposal, HandoverProof, HashDomain, IssuerCommand, KeyedCommand, KeyedOperation,
     LedgerTime, MarketId, PauseCommand, ReadinessReport, RulesVersion, SECOND_US, Sender,
-    SigningDomain, SigningMessage, Timestamp, TradingKey, check_subaccount_name,
+    SigningDomain, SigningMessage, Timestamp, TradingKey,
+    batch_hash::hash_messages,
+    check_subaccount_name,
     expiry::{deserialize_expiring, serialize_expiring},
     framing::framed_enum,
     hash_value, wire_types,
@@ -168,6 +170,26 @@ wire_types! {
 impl Transaction {
     pub fn compute_digest(&self) -> Digest {
         hash_value(HashDomain::Transaction, self)
+    }
+
+    /// Returns `compute_digest` of each of `transactions`, hashed in parallel SIMD lanes.
+    pub fn compute_digests(transactions: &[Self]) -> Vec<Digest> {
+        /// The encodings of a group of transfers stay in the L1 cache.
+        const GROUP_LENGTH: usize = 64;
+        let (mut digests, mut bytes) = (Vec::with_capacity(transactions.len()), Vec::new());
+        for group in transactions.chunks(GROUP_LENGTH) {
+            bytes.clear();
+            let append_encoding = |transaction: &Self| {
+                let start = bytes.len();
+                BorshSerialize::serialize(transaction, &mut bytes)
+                    .expect("writing to a Vec cannot fail");
+                start..bytes.len()
+            };
+            let ranges: Vec<_> = group.iter().map(append_encoding).collect();
+            let encodings: Vec<_> = ranges.into_iter().map(|range| &bytes[range]).collect();
+            digests.extend(hash_messages(HashDomain::Transaction, &encodings));
+        }
+        digests
     }
 
     /// Returns the sender of an owner's, issuer's or guardian's transaction, and the key that signed it.
