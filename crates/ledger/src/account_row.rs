@@ -304,6 +304,13 @@ impl AccountRow {
     }
 
     #[inline]
+    pub fn prefetch_available_amount(&self, asset: AssetId) {
+        if let Self::Spilled { table, .. } = self {
+            table.prefetch_key(AmountKey::new(BalanceKind::Available, asset));
+        }
+    }
+
+    #[inline]
     pub fn prefetch_table(&self) {
         if let Self::Spilled { table, .. } = self {
             table.prefetch_start();

@@ -25,6 +25,9 @@ use crate::{
     write_set::{WriteLog, WriteSet},
 };
 
+/// The cache lines of this many transfers fit in the L1 cache.
+const PREFETCH_GROUP_LENGTH: usize = 32;
+
 impl Ledger {
     /// Checks authorization and sequence, or that a seal can apply, against the newest state. It
     /// checks no signature.
@@ -162,6 +165,10 @@ impl Ledger {
         }
         let mut outcomes = Vec::with_capacity(transactions.len());
         for (index, transaction) in transactions.iter().enumerate() {
+            if index.is_multiple_of(PREFETCH_GROUP_LENGTH) {
+                let end = transactions.len().min(index + PREFETCH_GROUP_LENGTH);
+                self.prefetch_accounts(&transactions[index..end]);
+            }
             self.check_required_rules(transaction)
                 .map_err(|error| to_block_error((index, error)))?;
             let admission = self.check_transaction(transaction);
@@ -189,6 +196,29 @@ impl Ledger {
             }));
         }
         Ok(outcomes)
+    }
+
+    /// Overlaps the cache misses of `transactions`, of which a transfer has about six. It accepts any ID.
+    fn prefetch_accounts(&self, transactions: &[Transaction]) {
+        let operations = transactions.iter().filter_map(Transaction::get_owner_operation);
+        let transfers = operations.clone().filter_map(|(sender, operation)| match *operation {
+            OwnerOperation::Transfer { recipient, asset, .. } => Some(([sender, recipient], asset)),
+            _ => None,
+        });
+        let amounts = transfers.flat_map(|(accounts, asset)| accounts.map(|it| (it, asset)));
+        for (sender, operation) in operations {
+            self.accounts.get_keys().prefetch_account(sender);
+            self.accounts.prefetch_row(sender);
+            if let OwnerOperation::Transfer { recipient, .. } = *operation {
+                self.accounts.prefetch_row(recipient);
+            }
+        }
+        amounts.clone().for_each(|(account, _)| self.accounts.prefetch_overlay_row(account));
+        for (account, asset) in amounts {
+            if let Some(row) = self.accounts.get_row(account) {
+                row.prefetch_available_amount(asset);
+            }
+        }
     }
 }
 
