@@ -343,4 +343,24 @@ mod tests {
             assert_eq!(reported.is_empty(), is_answered);
         }
     }
+
+    #[test]
+    fn only_a_transaction_with_a_reported_sender_and_sequence_is_hashed() {
+        let (chain, mut reported, deposit) = report_deposit();
+        let owner_key = chain.genesis.create_owner(AccountId(2)).get_public_key();
+        let [rival, successor] = [0, 1].map(|deposit_sequence| {
+            let (asset, amount) = (AssetId(0), Amount(2));
+            chain.genesis.sign_deposit(Deposit { asset, deposit_sequence, owner_key, amount })
+        });
+        let expected = BTreeSet::from([rival.compute_digest()]);
+        let executed = [rival, successor].map(|transaction| ExecutedTransaction {
+            transaction,
+            outcome: Err(TransactionError::Unauthorized),
+        });
+        let block = Block::new(chain.header.clone(), executed.into());
+        assert_eq!(collect_answered_digests(reported.slots.values().flatten(), [&block]), expected);
+        reported.record_block(&block);
+        let omitted = reported.find_oldest(&chain.ledger, [&block].into_iter());
+        assert_eq!(omitted, Some((&deposit, MonotonicTime(0))));
+    }
 }

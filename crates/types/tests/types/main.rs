@@ -7,4 +7,5 @@ mod protocol_config;
 mod receipts;
 mod samples;
 mod sessions;
+mod transaction_digests;
 mod wire_fixtures;
