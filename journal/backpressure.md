@@ -78,7 +78,8 @@ With 1,000 validators and 4-core matchers whose hosts took 15% on average, `cras
 The median fill then took 1.0 to 1.5 s, which is too little for settlement's limit. The run has no samples of `orders_throttled`, so the cause is inferred from those times. I had modelled only a lasting peak, and taken such hosts for rare.
 
 **A matcher now limits nothing until it has lagged for 10 s** ("Let a burst pass a slow matcher"). The limit may then fall to 70% of its rate instead of 85%, to remove the larger backlog. All figures above precede this.
-By calculation, a matcher with 72% of the needed speed is 5 s behind after 13 s of the peak, and 3 s after 20. So **a fault in about seconds 9 to 18 of a peak misses the 5 s,** by up to 1.5 s. One with under about 55% of the needed speed passes 10 s of lag, and is given up.
+In the model at a tenth, without a kill, the limit took effect after about 15 s of the peak, 2 s later than I calculated, which I did not explain. The lag reached 7.0 s and had fallen to 3.6 s at the end of the run.
+So **a fault in about seconds 9 to 25 of a peak misses the 5 s,** with a gap of up to about 8.5 s by that lag. By calculation, a matcher with under about 60% of the needed speed passes 10 s of lag, and is given up.
 A target of 4 s throughout would bound the gap at about 5.4 s, but whether a burst is refused would still depend on the slowest host.
 
 ## What failed
