@@ -58,6 +58,8 @@ struct Fetch {
     distant_peer: Option<(NodeKey, bool)>,
     /// Of the responses from `distant_peer`.
     distant_response_count: u32,
+    /// Whether this node's last turn went to the likely holder.
+    has_asked_holder: bool,
 }
 
 impl Fetch {
@@ -113,12 +115,19 @@ impl Fetch {
         self.distant_response_count = 0;
         let likely_holder = find_likely_holder(context, voter, pooled);
         let likely_holder = likely_holder.filter(|it| voter.is_distant(it));
-        if attempt_index == 0 || (attempt_index.is_multiple_of(2) && likely_holder.is_some()) {
+        if self.take_holder_turn(attempt_index) && (attempt_index == 0 || likely_holder.is_some()) {
             return likely_holder;
         }
         let mut peers = voter.get_neighbors()?.to_vec();
         peers.retain(|it| voter.is_distant(it));
         context.environment.choose_peer(&peers)
+    }
+
+    /// Returns whether this node's turn at `attempt_index` goes to the likely holder. That may be Byzantine,
+    /// and all turns of one member can have an even index, so it never gets two in a row.
+    fn take_holder_turn(&mut self, attempt_index: u32) -> bool {
+        self.has_asked_holder = attempt_index.is_multiple_of(2) && !self.has_asked_holder;
+        self.has_asked_holder
     }
 }
 
@@ -364,4 +373,25 @@ fn select_any_peer<A: Application>(
 pub(in crate::chain) fn has_bounded_overhead(payload: &impl Payload) -> bool {
     let max_byte_count = payload.count_bytes().saturating_add(MAX_PAYLOAD_OVERHEAD_BYTES);
     borsh::object_length(payload).is_ok_and(|byte_count| byte_count <= max_byte_count)
+}
+
+#[cfg(test)]
+mod tests {
+    use bexley_types::Ed25519PublicKey;
+
+    use super::*;
+
+    #[test]
+    fn each_member_of_a_group_pulls_from_another_peer_than_the_likely_holder() {
+        for member_count in 1..=40 {
+            let group = Vec::from_iter((0..member_count).map(|it| Ed25519PublicKey([it; 32])));
+            for (member_index, member) in group.iter().enumerate() {
+                let mut fetch = Fetch::default();
+                let asks_other_peer = (0..20)
+                    .filter(|index| list_distant_pullers(&group, View(0), *index).contains(member))
+                    .any(|attempt_index| !fetch.take_holder_turn(attempt_index));
+                assert!(asks_other_peer, "member {member_index} of {member_count}");
+            }
+        }
+    }
 }
