@@ -13,7 +13,9 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bexley_types::{MILLISECOND_US, MonotonicTime, NodeKey, SECOND_US};
 
-const MIN_WINDOW_BYTES: usize = 32 << 10;
+/// The window stays above this fraction of its initial size. Each matcher probes the same few relays, which
+/// may all be Byzantine or short of CPU time, and answer late without a queue.
+const MIN_WINDOW_DIVISOR: usize = 2;
 /// About 4,000 fills.
 const INITIAL_WINDOW_BYTES: usize = 64 << 10;
 /// A large committee starts with more, because it needs fast links for its steady load. With 1,000
@@ -83,6 +85,7 @@ impl BaseRoundTrips {
 
 pub(super) struct DeliveryWindow {
     limit_bytes: usize,
+    min_limit_bytes: usize,
     /// The unacknowledged ones, oldest first.
     transmissions: VecDeque<Transmission>,
     sent_bytes: u64,
@@ -99,9 +102,11 @@ pub(super) struct DeliveryWindow {
 
 impl DeliveryWindow {
     pub fn new(validator_count: usize) -> Self {
+        let limit_bytes = (validator_count * INITIAL_WINDOW_BYTES_PER_VALIDATOR)
+            .clamp(INITIAL_WINDOW_BYTES, MAX_WINDOW_BYTES);
         Self {
-            limit_bytes: (validator_count * INITIAL_WINDOW_BYTES_PER_VALIDATOR)
-                .clamp(INITIAL_WINDOW_BYTES, MAX_WINDOW_BYTES),
+            limit_bytes,
+            min_limit_bytes: limit_bytes / MIN_WINDOW_DIVISOR,
             transmissions: VecDeque::new(),
             sent_bytes: 0,
             last_probe: Default::default(),
@@ -219,7 +224,7 @@ impl DeliveryWindow {
             self.grow_limit(step_bytes);
         } else {
             self.limit_bytes =
-                self.limit_bytes.saturating_sub(step_bytes / 2).max(MIN_WINDOW_BYTES);
+                self.limit_bytes.saturating_sub(step_bytes / 2).max(self.min_limit_bytes);
         }
         if delay_us >= TARGET_DELAY_US / 2 {
             self.congested_until = now.add_us(CONGESTION_DURATION_US);
@@ -298,10 +303,10 @@ mod tests {
     }
 
     #[test]
-    fn a_large_committees_window_starts_large_and_shrinks_on_a_queue() {
+    fn a_large_committees_window_starts_large_and_late_answers_leave_half_of_it() {
         let mut sender = Sender { window: DeliveryWindow::new(1_024), ..Sender::new() };
         sender.window.base_round_trips.record_sample(sender.now, 1, 90 * MILLISECOND_US);
-        assert_eq!([(); 3].map(|()| sender.run_round(&[(0, 1), (1, 400)])), [1_024, 512, 256]);
+        assert_eq!([(); 3].map(|()| sender.run_round(&[(0, 1), (1, 400)])), [1_024, 512, 512]);
     }
 
     #[test]
