@@ -11,7 +11,7 @@ use super::{
     Application, Chain, ChainCompletion, CommitSource, Verdict,
     backlog::{BlockPool, BranchError},
     checkpoints::{
-        Checkpoints, ScanSchedule, SnapshotStride, advance_checkpoints,
+        Checkpoints, ScanSchedule, SliceResult, SnapshotStride, advance_checkpoints,
         advance_suspended_checkpoints, apply_checkpoint_suspension,
     },
     proposer::{ProposalInputs, VerificationRequest},
@@ -276,6 +276,60 @@ fn a_publication_releases_the_state_of_a_late_scan_unless_the_node_stores_it() {
             assert!(checkpoints.check_published_root(&committed));
             assert_eq!(Arc::strong_count(&accounts) > 1, expected_held);
         }
+    }
+}
+
+/// Stores a checkpoint only after the next one is published. Returns the chain's last header, and the
+/// stored checkpoint's height. `is_diverged` if its published root differs from the stored one.
+fn store_late_checkpoint(is_diverged: bool) -> (Fixture, Checkpoints, BlockHeader, BlockHeight) {
+    let mut fixture = Fixture::new();
+    let genesis = BlockHeader::from_genesis(&fixture.genesis.header);
+    let mut header = create_child(&fixture, &genesis, 60, |_| {});
+    let height = header.height;
+    let config = ChainConfig::for_settlement();
+    let mut checkpoints = Checkpoints::load(&fixture.create_context(), Tier::Settlement, &config);
+    checkpoints.queue_scan::<SettlementApplication>(
+        &mut fixture.create_context(),
+        header.clone(),
+        CapturedState { chunks: Box::new(std::iter::empty()), estimated_bytes: 0 },
+    );
+    let Some(Completion::Settlement(ChainCompletion::SliceScanned(
+        result @ SliceResult::Finished { root, .. },
+    ))) = fixture.run_jobs().pop()
+    else {
+        panic!("one slice covers an empty state");
+    };
+    for elapsed_seconds in [20, 40, 20] {
+        header = create_child(&fixture, &header, elapsed_seconds, |_| {});
+        let published = header.checkpoints.published.as_mut().unwrap();
+        if published.height == height && !is_diverged {
+            published.root = root;
+        }
+        assert!(checkpoints.check_published_root(&header));
+    }
+    assert!(header.checkpoints.published.unwrap().height > height);
+    assert!(checkpoints.handle_scanned_slice(&mut fixture.create_context(), result));
+    assert_eq!(checkpoints.get_root(height), Some(root));
+    (fixture, checkpoints, header, height)
+}
+
+#[test]
+fn a_snapshot_that_is_stored_after_the_next_publication_allows_pruning() {
+    for is_diverged in [false, true] {
+        let (mut fixture, mut checkpoints, header, height) = store_late_checkpoint(is_diverged);
+        let snapshot_height = checkpoints.delete_superseded_snapshots::<SettlementApplication>(
+            &mut fixture.create_context(),
+            &header,
+        );
+        assert_eq!(snapshot_height, (!is_diverged).then_some(height));
+    }
+}
+
+#[test]
+fn a_snapshot_that_is_stored_after_the_next_publication_is_compared_with_its_own() {
+    for is_diverged in [false, true] {
+        let (_, mut checkpoints, header, _) = store_late_checkpoint(is_diverged);
+        assert_eq!(checkpoints.check_published_root(&header), !is_diverged);
     }
 }
 

@@ -59,6 +59,11 @@ pub(super) struct Checkpoints {
     local: LocalSchedule,
     /// The roots of the snapshots in the store.
     roots: BTreeMap<BlockHeight, Digest>,
+    /// The published roots, from that of the newest stored checkpoint on. A scan can end after later
+    /// checkpoints are published, and a header names only the last.
+    published_roots: BTreeMap<BlockHeight, Digest>,
+    /// That of a finished scan, until `check_published_root` runs.
+    scanned_height: Option<BlockHeight>,
     leases: SnapshotLeases,
     reports: ScanReports,
     /// When `poll_reload` last ended. `None` while its job runs.
@@ -95,6 +100,8 @@ impl Checkpoints {
             stride: SnapshotStride::new(config, None),
             local: LocalSchedule::new(tier, &context.environment.config),
             roots: roots.collect(),
+            published_roots: BTreeMap::new(),
+            scanned_height: None,
             leases: SnapshotLeases::default(),
             reports: ScanReports::default(),
             reloaded_at: Some(context.now),
@@ -278,6 +285,7 @@ impl Checkpoints {
             }
             SliceResult::Finished { root, is_stored } => {
                 let (tier, height) = (self.tier, active.height);
+                self.scanned_height = (!active.is_cancelled).then_some(height);
                 if is_stored {
                     tracing::debug!(?tier, %height, "stored a snapshot");
                     self.roots.insert(height, root);
@@ -294,7 +302,8 @@ impl Checkpoints {
         }
     }
 
-    /// Returns `false` if this node's root differs from the one that `committed` publishes.
+    /// Returns `false` if this node's root differs from the one that `committed` publishes, or if the
+    /// scan that has just finished contradicts an earlier publication.
     ///
     /// It ends an unfinished scan that would only hash that checkpoint: the node is short of CPU time, no
     /// vote needs the root any more, and the captured state duplicates each account that changes. The
@@ -307,7 +316,11 @@ impl Checkpoints {
         if self.active.as_ref().is_some_and(|it| it.height == published.height && !it.is_stored) {
             self.cancel_active_scan();
         }
-        self.get_root(published.height).is_none_or(|own| own == published.root)
+        self.published_roots.insert(published.height, published.root);
+        self.scanned_height.take().into_iter().chain([published.height]).all(|height| {
+            let roots = self.get_root(height).zip(self.published_roots.get(&height));
+            roots.is_none_or(|(own, published)| own == *published)
+        })
     }
 
     pub fn record_divergence(&mut self) {
@@ -335,10 +348,11 @@ impl Checkpoints {
         // Later snapshots come from the diverged state.
         self.delete_snapshots::<A>(context, |height| height > checkpoint.height);
         self.roots.insert(checkpoint.height, checkpoint.root);
+        self.published_roots = BTreeMap::from([(checkpoint.height, checkpoint.root)]);
     }
 
-    /// Deletes the local snapshots that a later one replaces. If the snapshot that `committed`
-    /// publishes is stored, also deletes the older ones that no peer reads, and returns its height.
+    /// Deletes the local snapshots that a later one replaces. Returns the height of the newest
+    /// published snapshot that is stored, and also deletes the older ones that no peer reads.
     pub fn delete_superseded_snapshots<A: Application>(
         &mut self,
         context: &mut Context<'_>,
@@ -346,13 +360,19 @@ impl Checkpoints {
     ) -> Option<BlockHeight> {
         let published = committed.checkpoints.published?;
         let (&newest_height, _) = self.roots.range(..=committed.height).next_back()?;
-        let is_stored = self.roots.get(&published.height) == Some(&published.root);
-        let leased_heights = self.leases.list_leased_heights(context.now, published.height);
+        self.published_roots.insert(published.height, published.root);
+        let stored_height = (self.published_roots.range(..=published.height))
+            .rfind(|(height, root)| self.roots.get(height) == Some(root))
+            .map(|(height, _)| *height);
+        let superseded_end = stored_height.unwrap_or_default();
+        self.published_roots.retain(|height, _| *height >= superseded_end);
+        let leased_heights =
+            self.leases.list_leased_heights(context.now, stored_height.unwrap_or(published.height));
         self.delete_snapshots::<A>(context, |height| {
             (height > published.height && height < newest_height)
-                || (is_stored && height < published.height && !leased_heights.contains(&height))
+                || (height < superseded_end && !leased_heights.contains(&height))
         });
-        is_stored.then_some(published.height)
+        stored_height
     }
 
     fn delete_snapshots<A: Application>(
