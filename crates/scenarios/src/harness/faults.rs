@@ -126,12 +126,11 @@ impl Harness {
     pub async fn connect_validators(&self) -> Result<Vec<NodeConnection>> {
         let (validators, min_height) = (self.sample_validators(), self.lock_history().get_height());
         let connect_node = async |node: &&NodeEntry| {
-            let connection = self.open_connection(node);
-            let query_ledger =
-                async || connection.query(Query::GetLedger { min_height }).await.ok();
-            self.wait_for(&format!("{} to reach block {min_height}", node.name), query_ledger)
-                .await?;
-            Ok(connection)
+            let query_ledger = async |connection: &NodeConnection| {
+                Ok(connection.query(Query::GetLedger { min_height }).await?)
+            };
+            let condition = format!("reach block {min_height}");
+            Ok(self.wait_for_node(node, &condition, query_ledger).await?.1)
         };
         try_join_all(validators.iter().map(connect_node)).await
     }

@@ -16,7 +16,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use bexley_audit::{AuditOptions, AuditReport, audit_cluster};
 use bexley_client::{Client, ClientOptions, NodeConnection, get_wall_time};
 use bexley_cluster::{Cluster, NodeEntry, read_log_tail};
@@ -136,6 +136,29 @@ impl Harness {
             }
         }
         bail!("timed out after {WAIT_TIMEOUT:?} waiting for {condition}")
+    }
+
+    /// Polls `find_value` on a connection to `node`, which it replaces if it closes. Returns the value
+    /// and the connection. A failure names the error of the last poll that ended.
+    pub async fn wait_for_node<T>(
+        &self,
+        node: &NodeEntry,
+        condition: &str,
+        find_value: impl AsyncFn(&NodeConnection) -> Result<T>,
+    ) -> Result<(T, NodeConnection)> {
+        let (mut connection, mut last_error) = (self.open_connection(node), None);
+        let poll_node = async || {
+            if connection.is_closed() {
+                connection = self.open_connection(node);
+            }
+            let result = find_value(&connection).await;
+            result.map_err(|error| last_error = Some((Instant::now(), error))).ok()
+        };
+        let result = self.wait_for(&format!("{} to {condition}", node.name), poll_node).await;
+        result.map(|value| (value, connection)).map_err(|error| match last_error {
+            Some((time, last)) => anyhow!("{error:#}; {:.1?} earlier: {last:#}", time.elapsed()),
+            None => error,
+        })
     }
 
     pub async fn wait_for_history(

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
-use bexley_client::{ClientError, get_wall_time};
+use anyhow::{Context, Result, bail};
+use bexley_client::{ClientError, NodeConnection, get_wall_time};
 use bexley_cluster::{InitOptions, NodeEntry};
 use bexley_node::NodeRole;
 use bexley_types::{
-    BlockHeight, CertifiedBatch,
-    client_protocol::{CallError, Subscription},
+    BlockHeight, CertifiedBatch, Tier,
+    client_protocol::{CallError, Query, Response, Subscription},
 };
 use futures_util::{StreamExt, TryStreamExt, stream};
 
@@ -20,7 +20,6 @@ use crate::{
 
 const CONCURRENT_SUBMISSION_COUNT: usize = 32;
 const CONCURRENT_NODE_COUNT: usize = 64;
-/// Each poll makes a validator read its first blocks.
 const PRUNING_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 pub fn configure_cluster(options: &mut InitOptions, size: Size) {
@@ -71,18 +70,24 @@ async fn restart_all_nodes(harness: &Harness) -> Result<()> {
 
 /// Returns the height at which the node's history starts, once that is above 1.
 async fn wait_for_missing_history(harness: &Harness, node: &NodeEntry) -> Result<BlockHeight> {
-    let connection = harness.open_connection(node);
-    let find_first_height = async || {
+    let find_first_height = async |connection: &NodeConnection| {
+        // A subscription to stored blocks would stream them at each poll.
+        let query = Query::GetStoredHeights { tier: Tier::Settlement };
+        let Response::StoredHeights { runs, .. } = connection.query(query).await? else {
+            bail!("GetStoredHeights got another response");
+        };
+        if runs.first().is_none_or(|(first_height, _)| *first_height <= BlockHeight(1)) {
+            tokio::time::sleep(PRUNING_POLL_INTERVAL).await;
+            bail!("it stores the heights {runs:?}");
+        }
         let subscription = Subscription::Blocks { from_height: BlockHeight(1) };
-        match connection.subscribe(subscription).await.ok()?.recv().await {
-            Err(ClientError::Call(CallError::Pruned { first_height })) => Some(first_height),
-            _ => {
-                tokio::time::sleep(PRUNING_POLL_INTERVAL).await;
-                None
-            }
+        match connection.subscribe(subscription).await?.recv().await {
+            Err(ClientError::Call(CallError::Pruned { first_height })) => Ok(first_height),
+            Err(error) => Err(error.into()),
+            Ok(_) => bail!("it serves block 1, which it does not list"),
         }
     };
-    harness.wait_for(&format!("{} to drop block 1", node.name), find_first_height).await
+    Ok(harness.wait_for_node(node, "drop block 1", find_first_height).await?.0)
 }
 
 async fn restore_from_peers(harness: &Harness, node: &NodeEntry) -> Result<BlockHeight> {
