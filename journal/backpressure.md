@@ -82,6 +82,12 @@ In the model at a tenth, without a kill, the limit took effect after about 15 s 
 So **a fault in about seconds 9 to 25 of a peak misses the 5 s,** with a gap of up to about 8.5 s by that lag. By calculation, a matcher with under about 60% of the needed speed passes 10 s of lag, and is given up.
 A target of 4 s throughout would bound the gap at about 5.4 s, but whether a burst is refused would still depend on the slowest host.
 
+## Nor must a stall of settlement
+
+`rotation --default-lease` with 1,000 validators holds the batches for most of the lease. It had **353,288 refusals** as `Overloaded`, and no ack for 4 s, while its 286,269 receipts settled within 6 s of their release.
+The backlog was several times the target, so the limit was near its minimum, although settlement was catching up. That is inferred from the error and the formula.
+**A stalled settlement chain now causes no limit, and a running one none below 85% of its rate** ("Limit no order for a stall of settlement"). So only the lease acts on a complete stall, as before. The scenario was not repeated.
+
 ## What failed
 
 - A report from a stalled matcher reset its estimate, so it never counted as stalled, and a pause of 6 s refused 7,496 orders in the queue model.

@@ -44,6 +44,8 @@ const MAX_VOTER_LAG_US: u64 = SECOND_US;
 const LOG_INTERVAL_US: u64 = 10 * SECOND_US;
 /// The time that the settlement chain may need to catch up is this part of the lease.
 const SETTLEMENT_TARGET_PERCENT: u64 = 40;
+/// The limit stays above this part of its rate, so the backlog of a stall drains without a refusal.
+const MIN_SETTLEMENT_RATE_FRACTION: f64 = 0.85;
 /// Half of it exceeds a burst's latency, or a gap after a failed leader.
 const MIN_SETTLEMENT_TARGET_US: u64 = 4 * SECOND_US;
 
@@ -169,11 +171,19 @@ impl Backpressure {
         }
         let backlog = self.log.measure_settlement_backlog(now, resolved_end);
         let settlement = self.settlement.get_or_insert(Consumer::new(now, backlog, self.log_rate));
+        let was_stalled = settlement.is_stalled(now);
         settlement.update_backlog(now, backlog);
-        let settlement_limit = lease_us.and_then(|lease_us| {
-            let target_us = lease_us / 100 * SETTLEMENT_TARGET_PERCENT;
-            settlement.compute_rate_limit(target_us.max(MIN_SETTLEMENT_TARGET_US))
-        });
+        if was_stalled {
+            settlement.rate = self.log_rate;
+        }
+        // A stall says nothing about the capacity, and the lease ends a long one.
+        let settlement_limit =
+            lease_us.filter(|_| !settlement.is_stalled(now)).and_then(|lease_us| {
+                let target_us = lease_us / 100 * SETTLEMENT_TARGET_PERCENT;
+                let limit =
+                    settlement.compute_rate_limit(target_us.max(MIN_SETTLEMENT_TARGET_US))?;
+                Some(limit.max(MIN_SETTLEMENT_RATE_FRACTION * settlement.rate.0))
+            });
         let matcher_limit = self.compute_matcher_limit(now);
         self.has_slow_matcher = matcher_limit.is_some_and(|limit| limit < 2.0 * self.log_rate.0);
         let limits = settlement_limit.into_iter().chain(matcher_limit);

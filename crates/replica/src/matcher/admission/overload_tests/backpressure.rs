@@ -175,6 +175,8 @@ fn a_burst_or_a_gap_in_settlement_causes_no_refusal() {
         (&crash[..], 3_000..4_500, 100),
         (&sweep[..], 0..0, 100),
         (&[(12_000, 4_000)][..], 3_000..8_000, 1_500),
+        // A rotation that holds the batches for most of the lease.
+        (&[(30_000, 6_500)][..], 3_000..11_000, 300),
     ] {
         let model =
             ConsumerModel::new(ConsumerKind::Settlement, 9_000, create_scenario(80_000, phases));
@@ -188,7 +190,7 @@ fn a_burst_or_a_gap_in_settlement_causes_no_refusal() {
 #[test]
 fn no_throttled_order_enters_the_log_once_settlement_is_backlogged() {
     let scenario = create_scenario(20_000, &[]);
-    let mut model = ConsumerModel::new(ConsumerKind::Settlement, 0, scenario);
+    let mut model = ConsumerModel::new(ConsumerKind::Settlement, 2_000, scenario);
     (0..9 * SECOND_US / STEP_US).for_each(|_| model.run_step(8_000));
     let now = model.model.now;
     for (admission, _) in &mut model.model.matchers {
