@@ -4,9 +4,11 @@ import contextlib
 import itertools
 import json
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 from cluster_support import run_cluster
@@ -199,3 +201,16 @@ def test_prompt_equal_payment_after_a_read_of_the_balance_pays_or_fails(cluster,
     outcome = transfer_again()
     payer.get_client("setup").wait_for_next_block()
     assert outcome != "success" or payer.get_balance()["available"] == TABLE["initial_atoms"] - 10
+
+
+def test_retry_that_fails_before_its_resend_restarts_the_retry_interval(cluster, monkeypatch):
+    payer, transfer_again = start_unknown_transfer(cluster, "lost_reply")
+    start_s = time.monotonic()
+    # An expired attempt needs a lookup before its resend.
+    monkeypatch.setattr(bexley.transactions.OwnerCommand, "has_expired", lambda *_: True)
+    monkeypatch.setattr("bexley.trader.time", SimpleNamespace(monotonic=lambda: start_s + 160))
+    client, _, pay = transfer_again.args
+    assert payer.find_outcome(client, "unsent", pay) != "success"
+    monkeypatch.setattr("bexley.trader.time", SimpleNamespace(monotonic=lambda: start_s + 320))
+    assert transfer_again() == "success"
+    assert payer.get_balance()["available"] == TABLE["initial_atoms"] - 5

@@ -110,7 +110,7 @@ class Trader:
         client.refresh_log_clock(client.get_status())
         client.detect_sessions()
         self._pending_commands: dict[OwnerOperation, list[SignedOwnerCommand]] = {}
-        # The monotonic time of each pending operation's last submission.
+        # The monotonic time of each pending operation's last submission or equal call.
         self._submission_times: dict[OwnerOperation, float] = {}
         # The nonces that were passed for a pending operation, and were signed without an expiry.
         self._other_nonces: dict[OwnerOperation, set[int]] = {}
@@ -358,6 +358,9 @@ class Trader:
                     " use an idempotency_key"
                 )
                 raise AmbiguousPaymentError(digest, success.height, remedy)
+        if attempts:
+            # This call can fail before its resend, as in an outage.
+            self._submission_times[key] = now
 
     def _is_nonce_taken(self, attempts: list[SignedOwnerCommand]) -> bool:
         """Returns whether a verified block shows that another transaction has used their nonce.
