@@ -99,6 +99,9 @@ impl<'a> Submissions<'a> {
         // An expired copy only looks an ack up, and must leave the budget to the resends after it.
         let is_expired = (received.as_ref().ok().zip(self.backend.get_status().log_position))
             .is_some_and(|(it, position)| it.signed.request.expires_at < position.log_time);
+        if is_expired && !self.limits.get_scheduler().admit_expired_request() {
+            return Some(encode_overload_answer(id));
+        }
         let budget = if is_expired { &self.limits.reads } else { &self.limits.submissions };
         let admission = self.admit_request(budget, get_submission_weight(bytes.borsh.len())).await;
         let received = match received {
@@ -201,15 +204,20 @@ impl<'a> Submissions<'a> {
 
     /// Relays the queued requests meanwhile. Returns every answer that is ready, with the reservations
     /// to hold until they are written, or `None` if no request is pending. It is cancel-safe.
+    /// It also returns, with no answer, once `has_capacity` has become true.
     pub async fn receive_answers(&mut self) -> Option<(Vec<Message>, Vec<Memory>)> {
+        let had_capacity = self.has_capacity();
         let poll_answer = |context: &mut Context<'_>| {
             let queue_poll = self.poll_queue(context);
+            if !had_capacity && self.has_capacity() {
+                return Poll::Ready(Some(Vec::new()));
+            }
             match ready!(self.answers.poll_next_unpin(context)) {
                 None => queue_poll.map(|()| None),
-                answer => Poll::Ready(answer),
+                Some(answer) => Poll::Ready(Some(vec![answer])),
             }
         };
-        let mut answers = vec![poll_fn(poll_answer).await?];
+        let mut answers = poll_fn(poll_answer).await?;
         answers.extend(std::iter::from_fn(|| self.answers.next().now_or_never().flatten()));
         self.unreserved_bytes -=
             answers.iter().filter_map(|(_, it)| it.as_ref().err()).sum::<usize>();

@@ -30,8 +30,8 @@ use super::RateLimit;
 const PERMITS_PER_WORKER: usize = 512;
 /// What a connection gets before the next one is served.
 const MAX_GRANT_COUNT: usize = 16;
-/// An order is refused once it has waited this long, and more than `MAX_PASSING_COUNT` submissions of
-/// other connections were served meanwhile. So neither its own burst nor a pause is an overload.
+/// An order without a permit is refused once it has waited this long, and more than `MAX_PASSING_COUNT`
+/// submissions of other connections were served meanwhile. So neither its own burst nor a pause is an overload.
 const MAX_ORDER_DELAY: Duration = Duration::from_millis(500);
 const MAX_PASSING_COUNT: u64 = 1_024;
 /// Multiplies both limits, so a cancel outlasts the orders before it on its connection.
@@ -95,6 +95,8 @@ impl Scheduler {
     pub async fn issue_permits(self: Arc<Self>) {
         loop {
             self.needs_permits.notified().await;
+            // Tokio defers a connection that has used up its budget, outside the run queue.
+            tokio::task::yield_now().await;
             wait_for_ready_tasks().await;
             let mut queues = self.queues.lock();
             queues.free_count = self.permits_per_pass;
@@ -127,17 +129,23 @@ impl Scheduler {
     ) -> ApiResult<()> {
         let index = priority as usize;
         loop {
-            self.check_delay(arrival, priority)?;
             if client.permit_counts[index] > 0 {
                 client.permit_counts[index] -= 1;
                 self.served_count.fetch_add(1, Relaxed);
                 return Ok(());
             }
             if let Some(grant) = &mut client.grants[index] {
-                if let Ok(count) = timeout(DELAY_CHECK_INTERVAL, grant).await {
-                    (client.permit_counts[index], client.grants[index]) =
-                        (count.unwrap_or(0), None);
-                }
+                // Only a lack of permits is an overload. A blocked write delays a submission too.
+                let count = match grant.try_recv() {
+                    Ok(count) => count,
+                    Err(_) => {
+                        self.check_delay(arrival, priority)?;
+                        let wait = timeout(DELAY_CHECK_INTERVAL, grant).await;
+                        let Ok(count) = wait else { continue };
+                        count.unwrap_or(0)
+                    }
+                };
+                (client.permit_counts[index], client.grants[index]) = (count, None);
                 continue;
             }
             let (mut queues, count) = (self.queues.lock(), queued_count.min(MAX_GRANT_COUNT));
@@ -164,6 +172,12 @@ impl Scheduler {
 
     pub fn has_lookup_capacity(&self) -> bool {
         self.lookups.get_delay().is_zero()
+    }
+
+    /// Returns whether the gateway has time to relay an expired request, which only looks an ack up.
+    /// Otherwise a backlog in the sockets would take the permits, and drain slowly.
+    pub fn admit_expired_request(&self) -> bool {
+        self.lookups.try_take_weight(OVERLOAD_LOOKUP_WEIGHT)
     }
 
     /// Returns whether the gateway has time to look up a request that it refuses with `error`.
@@ -244,12 +258,25 @@ mod tests {
                 );
             }
             advance(Duration::from_millis(delay_ms)).await;
-            let results = [
-                is_served(&scheduler, (arrival, Priority::Order)).await,
-                is_served(&scheduler, (arrival, Priority::Cancel)).await,
-            ];
+            let mut results = Vec::new();
+            for priority in [Priority::Order, Priority::Cancel] {
+                scheduler.queues.lock().free_count = 0;
+                results.push(is_served(&scheduler, (arrival, priority)).await);
+            }
             assert_eq!(results, expected, "after {delay_ms} ms and {served_count} submissions");
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_stalled_connection_is_served_at_an_ordinary_load() {
+        let scheduler = start_scheduler();
+        let arrival = scheduler.record_arrival(0);
+        for _ in 0..3_000 {
+            assert!(is_served(&scheduler, (scheduler.record_arrival(0), Priority::Order)).await);
+            advance(Duration::from_millis(1)).await;
+        }
+        assert!(is_served(&scheduler, (arrival, Priority::Order)).await);
+        assert!(is_served(&scheduler, (arrival, Priority::Cancel)).await);
     }
 
     #[test]

@@ -8,6 +8,7 @@ use std::{
 
 use bexley_types::*;
 use serde_json::{Value, json};
+use tokio_tungstenite::tungstenite::Message;
 
 use crate::harness::*;
 
@@ -193,4 +194,22 @@ fn cancels_that_were_read_are_relayed_after_their_connection_closes() {
     while socket.0.read().is_ok() {}
     gateway.cluster.lock().is_connected.send_replace(true);
     wait_until("each is relayed", || gateway.cluster.lock().unanswered_count == Some(3));
+}
+
+#[test]
+fn a_connection_with_the_most_unanswered_requests_still_answers_a_ping() {
+    let gateway = TestGateway::start_with(|_, settings| {
+        settings.max_weight_per_second = NonZeroU32::MAX;
+    });
+    let mut cluster = gateway.cluster.lock();
+    let mut signed = cluster.create_request(SELLER, vec![Action::CancelAll { market: None }]);
+    (signed.request.request_id, signed.request.expires_at) = (u64::MAX, Timestamp::MAX);
+    (cluster.unanswered_count, cluster.replayed_request_id) = (Some(0), Some(u64::MAX));
+    drop(cluster);
+    let (borsh, mut socket) = (hex::encode(encode_value(&signed)), gateway.try_connect().unwrap());
+    for id in 0..4_096 {
+        socket.send_message(&json!({ "op": "submit", "id": id, "borsh": borsh }));
+    }
+    socket.0.send(Message::Ping(Default::default())).unwrap();
+    assert_eq!(socket.0.read().unwrap(), Message::Pong(Default::default()));
 }
