@@ -8,7 +8,7 @@ The backlog was in the sockets, where a request has no age, and a refusal cost a
 ## The design
 
 A connection reads its requests at once, and queues them. A signature check needs a permit, and each pass over the run queue has 512 for each
-worker. Cancels get up to seven eighths of them first, and connections take turns of 16. An order is refused once it has waited 0.5 s *and* 1,024
+worker. Cancels get up to seven eighths of them first, and connections take turns of 16. An order without a permit is refused once it has waited 0.5 s *and* 1,024
 requests of other connections have passed it; a cancel has twice both limits. The second condition keeps a pause or one client's burst from
 counting as an overload. No capacity is estimated.
 
@@ -41,7 +41,12 @@ On an otherwise idle machine with 32 cores, three runs each. The last row did no
 | Refuse excess orders with a prepared answer | 7,321, 4,386, 3,840 | 7.3, 1.0, 1.0 s | 30%, 90%, 89% acked | 11.2, 10.7, 10.1 ms; 13.8, 14.1, 15.2 ms |
 
 The first run of the last row relayed more, but did not drain its sockets. My guess is that permits were issued several times while Tokio had
-deferred the reading tasks. A `yield_now` in `issue_permits` should prevent that, and is untried.
+deferred the reading tasks. A `yield_now` in `issue_permits` should prevent that.
+
+A model reviewer tried it in "Refuse a submission only while it lacks a permit, and bound expired ones", together with a limit of 2,000 expired requests a second
+for each worker, so that a backlog from the sockets takes few permits. The next commit removed both, because no run could show a gain. At a load average of 50 to 95, the
+earlier code acked 2,432 a second in the last 15 s of a 30 s overload, and recovered after 10 s. The variant acked about as many, but its core could not serve even
+4,000 a second before the overload. On a second machine, neither commit acked 90% of that rate in its first 3 s, in three runs each.
 
 ## What remains
 

@@ -99,9 +99,6 @@ impl<'a> Submissions<'a> {
         // An expired copy only looks an ack up, and must leave the budget to the resends after it.
         let is_expired = (received.as_ref().ok().zip(self.backend.get_status().log_position))
             .is_some_and(|(it, position)| it.signed.request.expires_at < position.log_time);
-        if is_expired && !self.limits.get_scheduler().admit_expired_request() {
-            return Some(encode_overload_answer(id));
-        }
         let budget = if is_expired { &self.limits.reads } else { &self.limits.submissions };
         let admission = self.admit_request(budget, get_submission_weight(bytes.borsh.len())).await;
         let received = match received {

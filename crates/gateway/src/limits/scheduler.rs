@@ -95,8 +95,6 @@ impl Scheduler {
     pub async fn issue_permits(self: Arc<Self>) {
         loop {
             self.needs_permits.notified().await;
-            // Tokio defers a connection that has used up its budget, outside the run queue.
-            tokio::task::yield_now().await;
             wait_for_ready_tasks().await;
             let mut queues = self.queues.lock();
             queues.free_count = self.permits_per_pass;
@@ -172,12 +170,6 @@ impl Scheduler {
 
     pub fn has_lookup_capacity(&self) -> bool {
         self.lookups.get_delay().is_zero()
-    }
-
-    /// Returns whether the gateway has time to relay an expired request, which only looks an ack up.
-    /// Otherwise a backlog in the sockets would take the permits, and drain slowly.
-    pub fn admit_expired_request(&self) -> bool {
-        self.lookups.try_take_weight(OVERLOAD_LOOKUP_WEIGHT)
     }
 
     /// Returns whether the gateway has time to look up a request that it refuses with `error`.
