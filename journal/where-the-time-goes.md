@@ -367,3 +367,8 @@ These are two runs on quieter machines, without a refusal, and both audits passe
 | Its p99 | 470 | 424 | **409** | 420 | 469 | 457 |
 
 The optimum is flat, and worth about 25 ms against the pacer, which chose 140 ms in the second run, for 354 / 606 over the whole run.
+
+## With the flow control
+
+**Question for the cluster.** The delivery window, the pacer's new limits and the cheaper undo log have only run with at most 100 real validators. What do they gain or cost with 1,000: calm, in a `crash`, and with 5,000
+transactions a second? And do the brief's three scenarios pass there at 60,000 fills a second? Its validators alone need 90 cores for that rate. The rotation needs twelve more machines.
