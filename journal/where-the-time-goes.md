@@ -372,3 +372,6 @@ The optimum is flat, and worth about 25 ms against the pacer, which chose 140 ms
 
 **Question for the cluster.** The delivery window, the pacer's new limits and the cheaper undo log have only run with at most 100 real validators. What do they gain or cost with 1,000: calm, in a `crash`, and with 5,000
 transactions a second? And do the brief's three scenarios pass there at 60,000 fills a second? Its validators alone need 90 cores for that rate. The rotation needs twelve more machines.
+
+**Question for the cluster.** Those runs were worse than the earlier build's, but on slower machines, and four changes followed them. On one set of machines, does the final code beat the earlier build with transactions, calm and in a `crash`? Does it
+still survive the lost region, and does `replay` pass?
