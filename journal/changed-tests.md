@@ -313,3 +313,16 @@ The two tests in which a symbol's countdown spares the other symbols now measure
 one of those took over 250 ms, a quarter of the lead. Otherwise it fails at once, and some trial must spare the other symbol, so an adapter that never does still fails. The countdown before the adapter's kill lasts 20 s instead of 4 s, so that the kill precedes its lead.
 
 A model that wrote none of the changes from [a throttle with a floor](#a-throttle-with-a-floor) to here reviewed them. The throttle's search for its thread could fail on a later thread that had just started or ended, and now stops at the first match.
+
+## Changes for the flow control
+
+A model that wrote none of these read each beside its product change.
+
+| Change | Verdict |
+|---|---|
+| [`replay` reconnects while it waits](bugs/replay-scenario-closed-connection.md) | As strict. The timeout is the same, and it needs both the stored heights and `Pruned`. No test closes the connection. |
+| `a_submission_is_refused_only_after_both_a_delay_and_other_submissions` first removes the free permits | As strict: its five cases are unchanged. With a free permit, a late submission is now served, which a new test requires. |
+| A large committee's delivery window stays at 512 KiB instead of falling to 256 | Exact values for [a deliberate floor](bugs/late-probe-answers-throttle-settlement.md). |
+| Three pacer tests, and the one for transactions, expect a limit of 55% instead of 75% | The values scale with the limit, and no range is wider. The heaviest of three modelled loads now sits at the limit, so only the middle one tests the controller between its limits. |
+| The executor's test lost its case of an awaited background task | That call is gone. The other case is unchanged, and two new tests cover the queued pre-executions. |
+| `stale-preexecution.patch` followed the new conflict search | **Looser.** It also kept batches through a change of rules, or a transaction whose accesses are unknown, so the simulator could have caught it without finding a conflict of accounts. It now disables only that search, as before. The simulator was not rerun with it. |
