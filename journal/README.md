@@ -24,6 +24,8 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [dissemination](dissemination.md) | Whole batches against chunks and erasure coding |
 | [payload-under-stress](payload-under-stress.md) | How batches get around dead relays, and what a crash and a backlog cost |
 | [hedged-dissemination](hedged-dissemination.md) | A second matcher sends a batch whose first sender is late |
+| [relay-monitor](relay-monitor.md) | A third matcher relays a batch that reached the leader and missed the rows |
+| [delivery-window](delivery-window.md) | One window for the batches that cross regions |
 | [pacing](pacing.md) | How validators choose the block interval |
 | [ledger-idempotency-keys](ledger-idempotency-keys.md) | How the ledger executes an idempotency key once |
 | [open-withdrawals](open-withdrawals.md) | Why the ledger stores unresolved withdrawals |
@@ -52,6 +54,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [adaptive-delay-target](adaptive-delay-target.md) | Why a slow order log refused orders with idle cores, and a window that follows it |
 | [lagging-matchers](lagging-matchers.md) | Why a matcher that fell behind downloaded every batch twice |
 | [stall-with-nine-matchers](stall-with-nine-matchers.md) | Why the order log stalled for 45 s with a quorum alive |
+| [backpressure](backpressure.md) | One rate limit for a slow matcher and for slow settlement |
 | [slow-block-sources](slow-block-sources.md) | How a client leaves a node that sends final blocks late |
 | [late-voters](late-voters.md) | Slow leaders set the ack's tail, and are now skipped |
 | [order-path-model](order-path-model.md) | Twelve matchers and the SDK on simulated time, and the packet variants |
@@ -75,6 +78,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [dead-leaders-and-relays](dead-leaders-and-relays.md) | How a round gets around failed leaders and relays |
 | [pairings-per-view](pairings-per-view.md) | Why a validator still checks two certificates per view |
 | [timeout-memory](timeout-memory.md) | How timeouts return to normal after a slow period |
+| [sudden-slowdowns](sudden-slowdowns.md) | View timeouts in a sudden slowdown |
 | [clock-errors](clock-errors.md) | What happens when system clocks jump |
 | [rollback-evidence](rollback-evidence.md) | When a lost vote should stop a node; partly replaced by the next entry |
 | [partial-rollback](partial-rollback.md) | A lost vote that is shown after the node has voted again |
@@ -91,6 +95,8 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [near-leaders](near-leaders.md) | Leaders from the matchers' region, and how voters end an omission |
 | [wide-area-failover](wide-area-failover.md) | What a failed leader costs across regions |
 | [pipelined-blocks](pipelined-blocks.md) | Votes ahead of the notarization, their model checks, and the leaderless alternative |
+| [finality-lag](finality-lag.md) | A limit on notarized blocks that are not final |
+| [recovery-model-at-production-lookahead](recovery-model-at-production-lookahead.md) | How the recovery model became small enough for CI |
 | [saturated-leaders](saturated-leaders.md) | Why validators on saturated cores refused honest leaders |
 | [delay-based-pacing](delay-based-pacing.md) | The block interval across regions follows the committee's queueing delay |
 | [packets-per-validator](packets-per-validator.md) | What a packet costs on shared machines, and idle links' keepalives |
@@ -164,11 +170,15 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [transactions-at-the-peak](transactions-at-the-peak.md) | Batched admission, conflicts with pre-executed batches, and the limits across regions |
 | [transaction-bundles](transaction-bundles.md) | 5,000 transactions a second across regions, without slowing the proposals |
 | [transactions-on-busy-cores](transactions-on-busy-cores.md) | Why transactions failed on saturated validators: starved admission, empty first blocks and repeated copies |
+| [transaction-headroom](transaction-headroom.md) | The pacer, the pool and the SDK's window at 5,000 transactions a second |
+| [cost-per-transaction](cost-per-transaction.md) | What a transaction costs each validator |
 | [checkpoint-pacing](checkpoint-pacing.md) | How checkpoints are kept from delaying trading |
 | [checkpoint-publication](checkpoint-publication.md) | Why late scans cost views, and the reports that a leader now waits for |
 | [owner-keys-on-disk](owner-keys-on-disk.md) | A validator's owner keys in a file, with fingerprints in memory |
 | [settlement-ahead-of-the-proposal](settlement-ahead-of-the-proposal.md) | Executing batches before their block, and what did not shorten a view or a checkpoint |
 | [validator-cost-per-block](validator-cost-per-block.md) | What a block costs a validator, and what was taken off it |
+| [cost-per-fill](cost-per-fill.md) | What a fill costs a validator, and the attempts to reduce it |
+| [memory-for-a-burst](memory-for-a-burst.md) | Page faults and pre-execution at the start of a burst |
 | [slow-validators](slow-validators.md) | Why slow validators do not lead, and how they keep up |
 | [matcher-restart](matcher-restart.md) | Where a restart spends its time, and why a rotation left orders without an ack |
 | [history-pipelining](history-pipelining.md) | Why a matcher that was a second behind stayed behind |
@@ -216,6 +226,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [relays](relays.md) | Relays for 100,000 subscribers |
 | [height-cursors](height-cursors.md) | A fill topic's first cursor |
 | [gateway-lag](gateway-lag.md) | How an overloaded gateway reports it |
+| [gateway-overload](gateway-overload.md) | How a gateway reads ahead, and refuses what it has no time for |
 | [python-sessions-and-payments](python-sessions-and-payments.md) | Sessions and payments in the Python client |
 | [adapter-session-switch](adapter-session-switch.md) | Why the adapter's switch belongs to its session |
 | [countdowns-and-stops](countdowns-and-stops.md) | How the adapter's countdown cancels its stops |
@@ -239,6 +250,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [manual-by-reader](manual-by-reader.md) | Rewriting the manual, and why it is still long |
 | [examples-and-deployment](examples-and-deployment.md) | Running the documented commands in tests |
 | [cluster-tooling](cluster-tooling.md) | 1,000 node processes on one machine |
+| [scenarios-at-full-size](scenarios-at-full-size.md) | The three scenarios on several hosts, at 60,000 fills a second |
 
 ## Findings and reviews
 

@@ -15,6 +15,7 @@
 | [adapter-known-issues](adapter-known-issues.md) | Three known limits of the adapter |
 | [adapter-loses-orders-at-reconnection](adapter-loses-orders-at-reconnection.md) | The adapter omitted orders that closed while it reconnected |
 | [adapter-never-recovers-from-full-disk](adapter-never-recovers-from-full-disk.md) | After a full disk, the adapter neither exited nor recovered |
+| [adapter-overload-refuses-cancels](adapter-overload-refuses-cancels.md) | An overloaded adapter refused cancels, and its clients' reads had no bound |
 | [adapter-rate-limits-itself](adapter-rate-limits-itself.md) | The adapter exceeded its gateway's read limit, and then refused orders |
 | [adapter-refuses-pruned-gateway](adapter-refuses-pruned-gateway.md) | The adapter refused every gateway that had deleted a fill |
 | [adapter-refuses-self-signed-certificate](adapter-refuses-self-signed-certificate.md) | The adapter refused a trusted self-signed certificate |
@@ -76,9 +77,11 @@
 | [closure-ends-key-suspension](closure-ends-key-suspension.md) | A forced closure ended a key's suspension |
 | [closure-erases-settled-lots](closure-erases-settled-lots.md) | A forced closure rewrote a settled order as unfilled |
 | [closure-runbook-passes-early](closure-runbook-passes-early.md) | The runbook of a forced closure released a matcher that held unarchived blocks |
+| [closure-timeout-replaced-by-any-key](closure-timeout-replaced-by-any-key.md) | Any trading key removed the timeout of `SetCancelAfterClosure` |
 | [command-order-gets-past-order-id](command-order-gets-past-order-id.md) | Another client's new order could get an `orderId` in the past |
 | [commands-trust-one-ledger](commands-trust-one-ledger.md) | One node could mislead `market` and `admin` commands |
 | [compact-batch-is-not-canonical](compact-batch-is-not-canonical.md) | A compact request batch had several encodings |
+| [compromised-quorum-scenario-loses-its-lease](compromised-quorum-scenario-loses-its-lease.md) | `bad-receipts` cannot pass at full size under the lease |
 | [concurrent-payments-fail-under-automatic-lock](concurrent-payments-fail-under-automatic-lock.md) | Small payments made a funded large one fail under an automatic lock |
 | [concurrent-quote-buys-expire](concurrent-quote-buys-expire.md) | Concurrent buys by `quoteOrderQty` expired |
 | [countdown-calls-starve-adapter-switch](countdown-calls-starve-adapter-switch.md) | Overlapping countdown calls let the adapter's own switch fire |
@@ -102,6 +105,7 @@
 | [deposit-sequence-repeat-fails-after-owner-key-change](deposit-sequence-repeat-fails-after-owner-key-change.md) | A repeated deposit counted as another after an owner key change |
 | [directory-ignores-set-archives](directory-ignores-set-archives.md) | `--directory` read only the retired archives |
 | [distant-finalization-halts-chain](distant-finalization-halts-chain.md) | A chain halted after every member had started over 512 blocks behind |
+| [distant-pulls-ask-one-peer](distant-pulls-ask-one-peer.md) | Half of a batch group pulls only from one distant peer |
 | [down-joiners-starve-name-lookups](down-joiners-starve-name-lookups.md) | Names that did not resolve delayed the dials of every other peer |
 | [dropped-finalization](dropped-finalization.md) | A validator dropped a finalization while it checked another |
 | [duplicate-json-field-accepted](duplicate-json-field-accepted.md) | A signed file could hold one field twice |
@@ -109,7 +113,7 @@
 | [edited-files-get-unclear-errors](edited-files-get-unclear-errors.md) | Three edited files got no error, or an unclear one |
 | [edited-member-address-accepted](edited-member-address-accepted.md) | Genesis and proposals accepted an invalid member address |
 | [empty-batches-bypass-share](empty-batches-bypass-share.md) | Empty request batches did not count toward a matcher's share |
-| [empty-first-batch-delays-orders](empty-first-batch-delays-orders.md) | The empty first batch of a late set counts as a backlog (open) |
+| [empty-first-batch-delays-orders](empty-first-batch-delays-orders.md) | The empty first batch of a late set counts as a backlog |
 | [empty-frames-delay-other-clients](empty-frames-delay-other-clients.md) | Empty frames on many connections delayed other clients |
 | [empty-gateway-dials-genesis-addresses](empty-gateway-dials-genesis-addresses.md) | A gateway with an empty data directory dialed only the addresses of genesis |
 | [empty-history-objects](empty-history-objects.md) | Empty history objects stayed unnoticed, and hid their replacements |
@@ -135,10 +139,11 @@
 | [failed-sync-damages-gateway-index](failed-sync-damages-gateway-index.md) | A gateway refused its index after a failed sync |
 | [failed-write-at-start-exits-1](failed-write-at-start-exits-1.md) | A failed write at startup exited with status 1 |
 | [failure-counters-absent](failure-counters-absent.md) | Three counters of failures were absent until their first event |
-| [false-publisher-delays-follower](false-publisher-delays-follower.md) | A follower keeps a publisher whose announcements are all invalid |
-| [fast-clock-gateway-refuses-reads](fast-clock-gateway-refuses-reads.md) | A gateway whose clock is fast refuses books and orders (open) |
+| [false-publisher-delays-follower](false-publisher-delays-follower.md) | A follower kept a publisher whose announcements were all invalid |
+| [fast-clock-gateway-refuses-reads](fast-clock-gateway-refuses-reads.md) | A gateway whose clock was fast refused books and orders |
 | [fast-gateway-clock-reorders-cancel](fast-gateway-clock-reorders-cancel.md) | A fast local clock let a cancel pass its order |
 | [fatal-storage-message-is-split](fatal-storage-message-is-split.md) | Another thread's output split the message of a fatal storage error |
+| [fill-burst-collapses-settlement](fill-burst-collapses-settlement.md) | A burst of fills on a limited link collapsed settlement across regions |
 | [fill-commands-hang-without-stores](fill-commands-hang-without-stores.md) | Fill commands hung while every history store was down |
 | [fill-dated-after-matcher-stall](fill-dated-after-matcher-stall.md) | A fill before a matcher stall got the time of the stall's end |
 | [fill-proof-needs-old-blocks](fill-proof-needs-old-blocks.md) | The proof of a new fill needed the history store |
@@ -152,8 +157,11 @@
 | [foreign-key-order-blocks-owner-cancel](foreign-key-order-blocks-owner-cancel.md) | An order with a foreign key made the owner's cancel expire |
 | [forged-blocks-of-sealed-epochs](forged-blocks-of-sealed-epochs.md) | Nodes stored blocks that a sealed epoch's keys had forged |
 | [forged-proposed-block-outlives-catch-up](forged-proposed-block-outlives-catch-up.md) | A matcher kept a forged settlement block after it had the true one |
+| [forged-row-copy-delays-blocks](forged-row-copy-delays-blocks.md) | One forging matcher delays every block |
+| [full-block-ends-preexecution](full-block-ends-preexecution.md) | The block after a full one was not pre-executed |
 | [full-disk-leaves-empty-key-file](full-disk-leaves-empty-key-file.md) | A full disk left empty files that blocked a repetition |
 | [full-disk-makes-later-deposits-pay-nothing](full-disk-makes-later-deposits-pay-nothing.md) | On a full disk, later daily deposits succeeded and paid nothing |
+| [full-websocket-stops-reading](full-websocket-stops-reading.md) | A WebSocket with 4,096 unanswered requests stopped reading |
 | [funded-payment-refused-after-64-failures](funded-payment-refused-after-64-failures.md) | A funded payment was refused after 64 failures of its key |
 | [future-batch-time-freezes-candles](future-batch-time-freezes-candles.md) | A batch with a future time stopped the candles |
 | [future-generation-timeout-reorders-requests](future-generation-timeout-reorders-requests.md) | A request of a future generation could execute after later ones |
@@ -162,8 +170,9 @@
 | [gateway-full-index-disk-exits-1](gateway-full-index-disk-exits-1.md) | A full disk was reported as a damaged index |
 | [gateway-health-ok-while-syncing](gateway-health-ok-while-syncing.md) | A rebuilding gateway reported itself healthy |
 | [gateway-memory-grows-for-hours](gateway-memory-grows-for-hours.md) | A gateway's memory kept growing under a light load |
+| [gateway-reads-unweighted-frames](gateway-reads-unweighted-frames.md) | A gateway read some WebSocket frames without any limit |
 | [gateway-rollback-skips-reindexing](gateway-rollback-skips-reindexing.md) | A gateway skipped the reindexing after a rollback |
-| [gateway-stays-on-slow-publisher](gateway-stays-on-slow-publisher.md) | A gateway stays subscribed to one slow matcher |
+| [gateway-stays-on-slow-publisher](gateway-stays-on-slow-publisher.md) | A gateway stayed subscribed to one slow matcher |
 | [gateway-tests-stall](gateway-tests-stall.md) | A fill stream lost `certified` messages, which hung a test |
 | [genesis-snapshot-hides-governors](genesis-snapshot-hides-governors.md) | The assembler of a genesis could hide governors in its snapshot |
 | [halt-and-reopen-in-one-block](halt-and-reopen-in-one-block.md) | A short halt cancelled no order, or all of them in one block |
@@ -178,6 +187,7 @@
 | [idempotency-key-issuer-rotation](idempotency-key-issuer-rotation.md) | A repeated deposit credited twice after a key change |
 | [idempotency-key-with-carriage-return-pays-twice](idempotency-key-with-carriage-return-pays-twice.md) | An idempotency key with a carriage return paid twice |
 | [idle-generation-pauses-pruning](idle-generation-pauses-pruning.md) | Pruning paused after a forced closure until the first fill |
+| [idle-leader-misses-distant-timeout](idle-leader-misses-distant-timeout.md) | An idle leader's proposal missed a distant voter's timeout |
 | [impossible-validator-change-uses-nonce](impossible-validator-change-uses-nonce.md) | An impossible change of the validators used its nonce |
 | [invalid-key-request-executes-late](invalid-key-request-executes-late.md) | A request with a key that was not valid yet could execute after a later one |
 | [invisible-reference-stays-outcome-unknown](invisible-reference-stays-outcome-unknown.md) | A reference with an invisible character left a payment unknown for good |
@@ -187,6 +197,7 @@
 | [json-output-rounds-order-ids](json-output-rounds-order-ids.md) | jq and JavaScript rounded the order IDs of `--json` |
 | [key-stays-unknown-after-last-minute-retry](key-stays-unknown-after-last-minute-retry.md) | A repetition in a failure's last minute left its key unknown for a day |
 | [keyless-payment-after-lookup-pays-nothing](keyless-payment-after-lookup-pays-nothing.md) | An equal keyless payment after a lookup succeeded and paid nothing |
+| [keyless-payment-after-other-clients-lookup](keyless-payment-after-other-clients-lookup.md) | An equal keyless payment paid nothing after another client's lookup (partly open) |
 | [keyless-retry-pays-twice-after-lookup](keyless-retry-pays-twice-after-lookup.md) | A keyless retry paid twice after a lookup |
 | [kill-at-first-start-blocks-restart](kill-at-first-start-blocks-restart.md) | A kill during the creation of a database blocked every start |
 | [klines-reset-after-gateway-restart](klines-reset-after-gateway-restart.md) | A restart reopened every candle |
@@ -196,11 +207,17 @@
 | [large-auction-clears-at-two-prices](large-auction-clears-at-two-prices.md) | A large auction cleared at two prices |
 | [large-auction-skips-stops](large-auction-skips-stops.md) | An uncross that spanned blocks did not fire the stops that its fills reached |
 | [large-halt-loses-order-history](large-halt-loses-order-history.md) | A large halt removed other markets' orders from the order history |
+| [large-snapshot-loops-relay-link](large-snapshot-loops-relay-link.md) | A large snapshot made a relay reconnect in a loop |
 | [large-stops-hide-small-ones](large-stops-hide-small-ones.md) | Sixteen large stops kept a small one from firing |
 | [last-ack-blocks-withdrawal-without-matchers](last-ack-blocks-withdrawal-without-matchers.md) | Python's last ack blocked a withdrawal |
 | [late-cancel-all-cancels-newer-orders](late-cancel-all-cancels-newer-orders.md) | A late cancel-all cancelled newer orders beyond its search limit |
 | [late-order-update-loses-native-fills](late-order-update-loses-native-fills.md) | A late order update lost another client's fill |
+| [late-probe-answers-throttle-settlement](late-probe-answers-throttle-settlement.md) | Relays that answer probes late throttle settlement |
 | [late-response-raises-timeouts](late-response-raises-timeouts.md) | One late response raised the timeouts of a catch-up |
+| [late-retry-hides-refusal](late-retry-hides-refusal.md) | A retry just before the deadline turned a refusal into an unknown outcome |
+| [late-scan-holds-captured-state](late-scan-holds-captured-state.md) | A starved checkpoint scan kept its captured state |
+| [late-snapshot-never-prunes](late-snapshot-never-prunes.md) | A validator with slow scans never pruned its blocks |
+| [lease-is-the-only-brake](lease-is-the-only-brake.md) | Only the lease slowed orders for a slow settlement chain |
 | [list-cancel-is-refused-at-start-without-gateway](list-cancel-is-refused-at-start-without-gateway.md) | A restarted adapter without a gateway refused `DELETE orderList` |
 | [lock-nonce-repeat-locks-twice](lock-nonce-repeat-locks-twice.md) | A lock that was repeated by its nonce locked twice |
 | [lock-renewal-lowers-owners-deadline](lock-renewal-lowers-owners-deadline.md) | The adapter's renewal lowered the owner's new lock deadline |
@@ -227,6 +244,7 @@
 | [lying-validator-denies-filled-order](lying-validator-denies-filled-order.md) | One validator could deny a filled order after a forced closure |
 | [lying-validator-hides-final-transaction](lying-validator-hides-final-transaction.md) | One validator could hide a final transaction |
 | [malformed-request-exhausts-open-copy-budget](malformed-request-exhausts-open-copy-budget.md) | An invalid request used up the limit on marked orders |
+| [many-asset-account-stalls-gateway-reads](many-asset-account-stalls-gateway-reads.md) | Reading an account took time quadratic in its assets |
 | [many-market-streams-close-adapter-socket](many-market-streams-close-adapter-socket.md) | The adapter closed a socket that subscribed to many markets |
 | [market-runs-after-rollback](market-runs-after-rollback.md) | After a gateway's rollback, its adapter omitted settled trades |
 | [market-sell-refused-above-min-notional](market-sell-refused-above-min-notional.md) | `MARKET` orders were valued at their slippage cap |
@@ -240,6 +258,7 @@
 | [my-trades-fails-for-busy-account](my-trades-fails-for-busy-account.md) | `myTrades` failed after 200,000 fills in other markets |
 | [new-key-order-executes-after-its-cancel](new-key-order-executes-after-its-cancel.md) | An order with a new key executed after its cancel |
 | [no-resend-while-validator-clocks-lag](no-resend-while-validator-clocks-lag.md) | Matchers resent nothing while the validators' clocks were behind |
+| [notarized-blocks-without-a-bound](notarized-blocks-without-a-bound.md) | Notarized blocks that were not final had no bound |
 | [old-binary-deletes-snapshots](old-binary-deletes-snapshots.md) | An older binary deleted the snapshots of newer rules |
 | [old-gateway-places-resent-order-after-cancel-all](old-gateway-places-resent-order-after-cancel-all.md) | An old gateway placed a resent order after the cancel-all that followed it |
 | [old-payment-never-resolves](old-payment-never-resolves.md) | Searches of old blocks could not finish |
@@ -250,6 +269,7 @@
 | [open-connections-evade-signature-limit](open-connections-evade-signature-limit.md) | Many connections of one address evaded its limit on invalid signatures |
 | [open-copy-blocks-cancels](open-copy-blocks-cancels.md) | A refused order that a hung matcher held blocked its account's cancels |
 | [order-after-countdown-has-no-switch](order-after-countdown-has-no-switch.md) | An order just after a countdown had no switch |
+| [order-fails-when-lease-ends-on-its-way](order-fails-when-lease-ends-on-its-way.md) | An admitted order fails for good if the lease ends on its way |
 | [order-history-omits-resting-orders](order-history-omits-resting-orders.md) | The order history omitted resting orders that were placed in a gap |
 | [order-log-archive-never-syncs](order-log-archive-never-syncs.md) | A wiped order log archive never synchronized after a forced closure |
 | [order-log-deadlocks-without-settlement-archive](order-log-deadlocks-without-settlement-archive.md) | The order log deadlocked without a settlement archive |
@@ -278,6 +298,7 @@
 | [pause-succeeds-while-market-matches](pause-succeeds-while-market-matches.md) | `governance pause` succeeded while the market still matched |
 | [payment-store-accepts-another-payment](payment-store-accepts-another-payment.md) | A reused Rust store reported an unpaid invoice as paid |
 | [phantom-open-orders-after-forced-rotation](phantom-open-orders-after-forced-rotation.md) | Orders of a closed generation stayed `NEW` in the adapter |
+| [pipelined-calls-outlast-their-deadline](pipelined-calls-outlast-their-deadline.md) | Pipelined requests were answered 22 s after their expiry |
 | [pipelined-cancel-refused-for-allowance](pipelined-cancel-refused-for-allowance.md) | In a burst past the allowance, an order executed and its cancel was refused |
 | [power-loss-blocks-cancels-without-validators](power-loss-blocks-cancels-without-validators.md) | After a power loss, no command could cancel until the validators returned |
 | [power-loss-changes-order-id](power-loss-changes-order-id.md) | A power loss changed the `orderId` of another client's order |
@@ -318,6 +339,7 @@
 | [python-repeated-revocation-reports-failure](python-repeated-revocation-reports-failure.md) | An executed revocation was reported as failed after two unknown outcomes |
 | [python-resend-reports-executed-order-as-refused](python-resend-reports-executed-order-as-refused.md) | Python failed the resend of an order whose ack it had found |
 | [python-resends-exceed-rate-limit](python-resends-exceed-rate-limit.md) | Python's resends exceeded the gateway's rate limit |
+| [python-retry-interval-ignores-failed-calls](python-retry-interval-ignores-failed-calls.md) | A Python retry loop through a long outage ended as ambiguous |
 | [python-signs-part-of-an-iterator](python-signs-part-of-an-iterator.md) | Python signed part of an iterator, and shared a key's list of limits |
 | [python-single-gateway-no-resend](python-single-gateway-no-resend.md) | Python did not resend to its only gateway |
 | [python-stays-on-stale-gateway](python-stays-on-stale-gateway.md) | Python stayed on a stale gateway |
@@ -354,8 +376,10 @@
 | [repeated-revocation-leaves-key-valid](repeated-revocation-leaves-key-valid.md) | A repeated revocation left the key valid |
 | [repeated-rotate-validators-changes-again](repeated-rotate-validators-changes-again.md) | A repeated `rotate-validators` made a second change |
 | [repeated-set-governors-reports-refusal](repeated-set-governors-reports-refusal.md) | A repeated proposal reported a refusal after the governors had changed |
+| [replay-scenario-closed-connection](replay-scenario-closed-connection.md) | The replay scenario timed out on a validator that had pruned |
 | [replayed-request-blocks-owner-key](replayed-request-blocks-owner-key.md) | A replayed request made a gateway refuse the owner's key |
 | [replays-stall-gateway](replays-stall-gateway.md) | Replays of many accounts' requests made other users' cancels through a gateway expire |
+| [report-lost-after-speculative-failure](report-lost-after-speculative-failure.md) | Voters refused an honest leader that had dropped a report |
 | [reported-repetition-executes-after-freeze](reported-repetition-executes-after-freeze.md) | A command that was reported as a repetition executed later |
 | [reposted-request-refused-after-executing](reposted-request-refused-after-executing.md) | A gateway refused a request that had executed |
 | [reposted-transactions-time-out](reposted-transactions-time-out.md) | A burst of executed transactions got `outcome_unknown` |
@@ -371,7 +395,7 @@
 | [restart-in-a-retired-epoch](restart-in-a-retired-epoch.md) | The restart option also applied to retired epochs |
 | [restart-with-pending-change-halts-again](restart-with-pending-change-halts-again.md) | A restart with a pending validator change halted again |
 | [restarted-follower-needs-matchers](restarted-follower-needs-matchers.md) | A follower that restarted without matchers served no settlement block |
-| [restarted-gateway-is-briefly-ready](restarted-gateway-is-briefly-ready.md) | A gateway that restarted without validators was briefly ready (open) |
+| [restarted-gateway-is-briefly-ready](restarted-gateway-is-briefly-ready.md) | A gateway that restarted without validators was briefly ready |
 | [restarted-gateway-needs-matchers](restarted-gateway-needs-matchers.md) | A gateway that restarted without a matcher quorum served no account |
 | [restored-archive-replays-whole-store](restored-archive-replays-whole-store.md) | After a lost disk, an archive replayed its whole history store |
 | [restored-key-trusts-recreated-log](restored-key-trusts-recreated-log.md) | A restored key trusted the vote log of a recreated key |
@@ -395,6 +419,7 @@
 | [rolling-restart-loop-gets-401](rolling-restart-loop-gets-401.md) | The rolling restart's wait never ended on a metrics address other than loopback |
 | [rotate-reports-replaced-change](rotate-reports-replaced-change.md) | A rotation command reported a change that governance had replaced |
 | [runbook-deletes-irreplaceable-directories](runbook-deletes-irreplaceable-directories.md) | The runbook deleted directories that cannot be rebuilt |
+| [saturated-gateway-relays-nothing](saturated-gateway-relays-nothing.md) | A gateway with saturated cores acked nothing, and recovered late |
 | [scheduled-cancel-outlasts-revocation](scheduled-cancel-outlasts-revocation.md) | A trading key's scheduled cancel outlasts its revocation |
 | [scheduled-outdated-matchers-exit](scheduled-outdated-matchers-exit.md) | The check before `activate-rules` ignored a scheduled set |
 | [sdk-get-order-none-for-filled-order](sdk-get-order-none-for-filled-order.md) | `get_order` returned `None` for an order that had filled |
@@ -409,6 +434,7 @@
 | [session-switch-stalls-gateway](session-switch-stalls-gateway.md) | A session's switch took quadratic time, and made the gateway stale |
 | [set-governors-keeps-signed-proposals](set-governors-keeps-signed-proposals.md) | A proposal that was signed before `set-governors` still executed |
 | [set-owner-key-repeat-says-failed](set-owner-key-repeat-says-failed.md) | A repeated `set-owner-key` reported a failure |
+| [set-scheduled-after-activation-lacks-rules](set-scheduled-after-activation-lacks-rules.md) | A set that was scheduled after an activation was not checked for the rules |
 | [settled-fill-announced-void](settled-fill-announced-void.md) | A restarted gateway could announce a settled fill as void |
 | [settled-fill-replayed-in-new-receipt](settled-fill-replayed-in-new-receipt.md) | A matcher quorum could settle one fill ID twice |
 | [silent-archive-blocks-gateway-history](silent-archive-blocks-gateway-history.md) | A gateway waited for the same silent archives on every old block |
@@ -418,7 +444,9 @@
 | [simultaneous-python-deposits-both-succeed](simultaneous-python-deposits-both-succeed.md) | Two simultaneous Python deposits both succeeded, and credited once |
 | [skipped-snapshots-halt-chain](skipped-snapshots-halt-chain.md) | Snapshots that every member skipped at its start halted a chain |
 | [slow-history-store-delays-current-reads](slow-history-store-delays-current-reads.md) | A slow history store delayed every read of its archive |
+| [slow-matcher-uses-up-a-fault](slow-matcher-uses-up-a-fault.md) | A slow matcher silently used up a tolerated fault |
 | [slow-syncs-refuse-orders](slow-syncs-refuse-orders.md) | Orders got `Overloaded` for as long as syncs were slow |
+| [slow-syncs-stall-finality](slow-syncs-stall-finality.md) | A sudden slowdown stalled finality although a quorum was connected |
 | [split-vote-after-clock-correction](split-vote-after-clock-correction.md) | Trading resumed a view timeout after the matchers' clocks were corrected |
 | [stale-confirmation-allows-pruning](stale-confirmation-allows-pruning.md) | Nodes pruned on confirmations of any age |
 | [stale-gateway-fails-executed-transaction](stale-gateway-fails-executed-transaction.md) | A lagging gateway failed an executed transaction |
@@ -427,6 +455,7 @@
 | [stale-ledger-looks-like-overload](stale-ledger-looks-like-overload.md) | After a stall, the SDK dropped orders as in an overload |
 | [stale-matcher-reports-end-the-log](stale-matcher-reports-end-the-log.md) | The old matchers ended their log for a set that had stopped |
 | [stale-readiness-halts-chain](stale-readiness-halts-chain.md) | Obsolete readiness reports handed the chain to a set that was gone |
+| [stalled-connection-refused-as-overload](stalled-connection-refused-as-overload.md) | A gateway at an ordinary load could refuse a stalled connection's cancel as `overloaded` |
 | [stalled-download-blocks-replay](stalled-download-blocks-replay.md) | A stalled snapshot download kept a node from replaying blocks |
 | [stalled-index-served-as-current](stalled-index-served-as-current.md) | A stalled index was served as current |
 | [state-sync-livelocks-on-busy-chain](state-sync-livelocks-on-busy-chain.md) | A node did not catch up with a busy chain on a very slow link |
@@ -463,6 +492,7 @@
 | [trading-key-orders-survive-owner-cancels](trading-key-orders-survive-owner-cancels.md) | A revoked key's order survived the owner's cancel, cancel-all and fence |
 | [trading-key-removes-scheduled-cancel](trading-key-removes-scheduled-cancel.md) | A trading key removes another key's scheduled cancel |
 | [trading-key-takes-payment-unlock-id](trading-key-takes-payment-unlock-id.md) | A trading key took the `request_id` of a payment's unlock |
+| [transactions-fail-at-the-peak](transactions-fail-at-the-peak.md) | 5,000 transactions a second failed without a fault |
 | [transient-eio-deletes-blocks](transient-eio-deletes-blocks.md) | One failed read let pruning delete an intact block |
 | [truncated-fill-log-served-as-ready](truncated-fill-log-served-as-ready.md) | A gateway was ready with a truncated fill log |
 | [truncated-object-hangs-mover](truncated-object-hangs-mover.md) | An object that was truncated during a read stopped the mover |
@@ -480,6 +510,7 @@
 | [unlisted-diverged-snapshot-stays](unlisted-diverged-snapshot-stays.md) | A state sync left an unlisted snapshot of the diverged state |
 | [unlock-claims-other-receipt](unlock-claims-other-receipt.md) | An unlock reported another unlock's receipt |
 | [unread-answers-grow-gateway](unread-answers-grow-gateway.md) | WebSocket requests and their unread answers had no bound on their memory |
+| [unread-pongs-grow-adapter](unread-pongs-grow-adapter.md) | Unread pongs grew the adapter's memory without a limit |
 | [unresolved-receipts-metric-stays-high](unresolved-receipts-metric-stays-high.md) | `bexley_unresolved_receipts` stayed high after everything had settled |
 | [upgraded-adapter-moves-old-trade](upgraded-adapter-moves-old-trade.md) | On a database of 0.1.0, the adapter moved an old trade to a later order |
 | [used-sequence-advice-pays-twice](used-sequence-advice-pays-twice.md) | The advice after `sequence_used` paid twice |
