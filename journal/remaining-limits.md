@@ -62,7 +62,12 @@ A fix is possible for these. A row links to its fix if one has been built since.
 | A Byzantine matcher can reorder one account's requests. | Each request would sign its predecessor, which changes a signed format. [Fixed in rules version 4](signed-sessions.md). |
 | Under rules version 1, equal concurrent payments of two clients [merge](bugs/equal-payments-merge-under-rules-1.md). | Randomized signatures, which the libraries in use lack. The released format has no other free field, and with equal bytes no client can know that it is the second. |
 | An account has one scheduled cancel, which its clients share. | A schedule for each key, and an owning key for each order. A dead adapter can cancel nothing itself, and the account's cancel is the only timer that covers many orders. An expiry on each order cannot be renewed without losing its queue position. Cancels that are signed in advance would need a third party that outlives the adapter, and they expire within 60 s. Since rules version 4, each session has [its own switch](adapter-session-switch.md), which version 5 [binds to its key](session-identity-and-clocks.md). Version 5 also gives [each key its own schedule](a-schedule-for-each-key.md). |
-| A Byzantine matcher that forges batches [delays final fills](bad-receipt-isolation.md) by a pull, measured as 8 to 16% of p99. A relay that drops a batch, or forwards a false certificate, costs one retry. | Redundant relays for each batch and vote, which multiply every validator's traffic. |
+| A Byzantine matcher that forges batches [delays final fills](bad-receipt-isolation.md): across regions, by 5 to 42% of p99 with a small committee, although the leader [has a missed batch relayed again](relay-monitor.md). A relay that drops a batch, or forwards a false certificate, costs one retry. | Redundant relays for each batch and vote, which multiply every validator's traffic. |
+| One slow or Byzantine matcher can [limit all orders](backpressure.md#the-cost), and a fault early in a peak still stops final fills for seconds. | Faster execution. A batch needs nine matchers that have executed it, so either the log waits for a slow one or that one uses up a tolerated fault. A false report of lag looks like a true one. |
+| The [delivery window](delivery-window.md#costs-and-limits) misses the backlog of a fair queue, and [late answers](bugs/late-probe-answers-throttle-settlement.md) shrink it. | Probes that share the batches' queue, and connections to more distant members. |
+| A gateway that cannot even refuse at the arrival rate [acks almost nothing](gateway-overload.md#what-remains). | Dropping traffic before it is read, where a cancel looks like an order. |
+| Transactions fail after a stall, or on validators that lack CPU time. | [A larger pool and skipped signatures](transaction-headroom.md) were rejected: the run with the first collapsed, and the second lets fewer members forge a payment. A transaction costs [about twice its floor](cost-per-transaction.md). |
+| A restart of all nodes takes about 30 s with 1,000 validators. | [Storing every checkpoint](scenarios-at-full-size.md#the-time-of-a-restart), whose writes delay votes, or a faster replay. |
 | One address can read 50 MB/s from a node, and 100 colluding accounts [slow acks](flood-latency.md). | Fees, or identities that cost something. Any fixed limit is either below an honest bulk reader's need or above a small link's capacity. |
 | The ledger accepts [a validator record with another's node key](bugs/member-record-claims-another-node-key.md), if a threshold of governors signs it. | A second signature in the released proposal format. Those governors can remove that validator anyway. |
 | A restart forgets the debts of [allowances](../docs/limits.md#allowances). | Debts in the replicated state, which is a change of execution. |

@@ -44,3 +44,15 @@ is therefore my guess for those too. I did not reproduce them otherwise, and cha
 After a power loss of 1,000 validators, final fills took 32 s to return. One validator with 2 million accounts, restarted alone on two cores, loaded its state in 0.6 s and replayed 45 s of blocks in 0.9 s, with 2.2 s of CPU time in all. A matcher took 8 s.
 In a large committee a validator stores one checkpoint in four, so it replays 20 to 260 s of blocks. With four validators on each core, that predicts about 20 s for the average one. This is an estimate; no log of that run was read.
 A restart in 10 s needs every checkpoint stored, [whose writes delay votes](snapshot-disk-load.md), or a replay that is three times as fast. Neither was tried.
+
+## With 1,000 validators
+
+Each ran once in five regions, with 12 matchers, 2 million accounts and 60,000 fills/s.
+
+| Scenario | Result |
+|---|---|
+| `bad-receipts` | Passed. The final p99 was 1.08 and 1.02 times the baseline in its two stages, and no view was lost. |
+| `rotation --default-lease` | **Failed,** because 353,288 orders [were refused](backpressure.md#nor-must-a-stall-of-settlement). Its 286,269 receipts settled within 6.0 s, trading paused for 739 ms, and the audit passed. |
+| `replay` | After a kill of all nodes, a new fill was final 27.9 s after the first start. It then **timed out** [waiting for a validator to prune](bugs/replay-scenario-closed-connection.md). |
+
+Both failures precede their fixes.
