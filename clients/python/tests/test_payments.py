@@ -4,6 +4,7 @@ import json
 import warnings
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
+from types import SimpleNamespace
 
 import pytest
 from cluster_support import run_cluster
@@ -244,6 +245,21 @@ def test_withdrawal_without_a_commitment_is_not_reported_as_another_payment(
         trader.execute_operation(WITHDRAWAL, idempotency_key="a")
     with pytest.raises(TransactionOutcomeUnknownError, match="perhaps this destination"):
         restart_trader(cluster, trader).execute_operation(WITHDRAWAL, idempotency_key="a")
+
+
+def test_call_recognizes_its_own_withdrawal_without_a_commitment(client, trader, monkeypatch):
+    def lose_outcome(transaction, **options):
+        digest = submit_transaction(transaction, **options).digest
+        # The loss must not use up the call's timeout, whatever the time of the submission.
+        monkeypatch.setattr("bexley.keyed_payments.time", SimpleNamespace(monotonic=lambda: 0))
+        digests.append(digest)
+        raise TransactionOutcomeUnknownError(digest, GatewayError("internal", "no proof was read"))
+
+    submit_transaction, digests = client.submit_transaction, []
+    monkeypatch.setattr("bexley.destinations.compute_commitment", lambda *_: bytes(16))
+    monkeypatch.setattr(client, "submit_transaction", lose_outcome)
+    result = trader.execute_operation(WITHDRAWAL, idempotency_key="a")
+    assert digests == [result.digest]
 
 
 @pytest.mark.parametrize("is_relayed", [False, True])

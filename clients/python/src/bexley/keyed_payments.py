@@ -82,7 +82,7 @@ def execute_keyed_payment(
     deadline, failure_count, prepared_key = time.monotonic() + client.timeout_s, 0, None
     # The error of this call's last submission. It is raised only if no later key has succeeded.
     own_error: GatewayError | None = None
-    sent_digest = b""
+    sent_digests: list[bytes] = []
     success_index: int | None = None
     # A failed key can be used again after its retention, so no later command may outlive that.
     retention_ends: list[UnixTime] = []
@@ -98,7 +98,7 @@ def execute_keyed_payment(
                 raise own_error from None
             if own_error:
                 cause = BexleyError(f"it failed, but a later attempt may have succeeded: {error}")
-                raise TransactionOutcomeUnknownError(sent_digest, cause) from own_error
+                raise TransactionOutcomeUnknownError(sent_digests[-1], cause) from own_error
             raise
         now = min(client.get_settlement_time(), ledger_time + _MAX_CLOCK_LEAD_US)
         expires_at = min([now + _COMMAND_LIFETIME_US, *retention_ends])
@@ -106,8 +106,10 @@ def execute_keyed_payment(
             client.chain_id, signer, key, terms, sequence, now + _KEY_RETENTION_US, expires_at
         )
         if first and isinstance(first.transaction, SignedKeyedCommand):
-            is_equal = _is_same_deposit(terms, first, key) or client.compare_terms(
-                signed, first.transaction, ignore_deadline=True
+            is_equal = (
+                first.digest in sent_digests
+                or _is_same_deposit(terms, first, key)
+                or client.compare_terms(signed, first.transaction, ignore_deadline=True)
             )
             if is_equal and not first.failure_reason:
                 client.record_final_transaction(first.transaction)
@@ -160,7 +162,7 @@ def execute_keyed_payment(
             if prepare_attempt and prepare_attempt(Attempt(key, failure_count, can_execute)):
                 deadline = time.monotonic() + client.timeout_s
                 continue
-        sent_digest = compute_transaction_digest(signed)
+        sent_digests.append(compute_transaction_digest(signed))
         try:
             return client.submit_transaction(signed, ignore_lock_deadline=True)
         except TransactionOutcomeUnknownError as error:
