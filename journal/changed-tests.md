@@ -326,3 +326,9 @@ A model that wrote none of these read each beside its product change.
 | Three pacer tests, and the one for transactions, expect a limit of 55% instead of 75% | The values scale with the limit, and no range is wider. The heaviest of three modelled loads now sits at the limit, so only the middle one tests the controller between its limits. |
 | The executor's test lost its case of an awaited background task | That call is gone. The other case is unchanged, and two new tests cover the queued pre-executions. |
 | `stale-preexecution.patch` followed the new conflict search | **Looser.** It also kept batches through a change of rules, or a transaction whose accesses are unknown, so the simulator could have caught it without finding a conflict of accounts. It now disables only that search, as before. The simulator was not rerun with it. |
+
+## A switch that fires before the fault
+
+`test_quotes_are_cancelled_after_a_failure` failed once under load, before its fault. The adapter's store shows that the bid was accepted, rested for 3.9 s, and was cancelled at the switch's first deadline, with no renewal. The store's last sync ended 7 s after the placement, so the stall was probably the disk's. The switch worked as specified, but the test never saw the bid.
+
+That test and `test_switch_counts_from_the_last_answer_of_the_gateway` now replace a bid that is cancelled before the fault. Their timeouts, faults and assertions are unchanged. With the adapter paused for 6 s after the placement, the first bid was cancelled, and the test passed with a second. No second model has reviewed this change.

@@ -31,6 +31,22 @@ def get_cancel_time(adapter):
     return next(filter(None, triggers_us), None)
 
 
+def place_bid_and_wait(adapter, condition):
+    """Waits for `condition`, which needs a resting bid. A stall longer than `--cancel-after-s`
+    cancels the bid, as specified, so a cancelled bid is replaced. A refusal raises."""
+
+    def place_bid():
+        return adapter.exchange.create_order(adapter.symbol, "limit", "buy", 1, 10)
+
+    def check_condition():
+        if adapter.fetch_order(bids[-1])["status"] == "canceled":
+            bids.append(place_bid())
+        return condition()
+
+    bids = [place_bid()]
+    wait_until(check_condition)
+
+
 def test_switch_is_set_only_while_quotes_rest(adapter):
     exchange, symbol = adapter.exchange, adapter.symbol
     assert get_cancel_time(adapter) is None
@@ -84,8 +100,7 @@ def test_switch_counts_from_the_last_answer_of_the_gateway(cluster, tmp_path):
     adapter = Adapter(cluster, tmp_path, next(cluster.unused_markets))
     adapter.gateway_url, adapter.extra_arguments = cluster.gateway_urls[1], "--cancel-after-s 8"
     with adapter:
-        adapter.exchange.create_order(adapter.symbol, "limit", "buy", 1, 10)
-        wait_until(lambda: get_cancel_time(adapter))
+        place_bid_and_wait(adapter, lambda: get_cancel_time(adapter))
         with cluster.pause_nodes("gateway-1"):
             # Renewals until the call timeout would reach 14 s at least.
             limit_us = time.time_ns() // 1000 + 12_000_000
@@ -100,8 +115,7 @@ def test_quotes_are_cancelled_after_a_failure(cluster, tmp_path, victim):
     adapter.gateway_url = cluster.gateway_urls[1]
     adapter.extra_arguments = f"--cancel-after-s {0 if victim == 'command' else 4}"
     with adapter:
-        adapter.exchange.create_order(adapter.symbol, "limit", "buy", 1, 10)
-        wait_until(lambda: cluster.client.list_orders(adapter.market))
+        place_bid_and_wait(adapter, lambda: cluster.client.list_orders(adapter.market))
         if victim == "adapter":
             adapter.kill()
         elif victim == "command":
