@@ -371,7 +371,57 @@ The optimum is flat, and worth about 25 ms against the pacer, which chose 140 ms
 ## With the flow control
 
 **Question for the cluster.** The delivery window, the pacer's new limits and the cheaper undo log have only run with at most 100 real validators. What do they gain or cost with 1,000: calm, in a `crash`, and with 5,000
-transactions a second? And do the brief's three scenarios pass there at 60,000 fills a second? Its validators alone need 90 cores for that rate. The rotation needs twelve more machines.
+transactions a second? And do `rotation`, `bad-receipts` and `replay` pass there at 60,000 fills a second? The validators alone need 90 cores for that rate. The rotation needs twelve more machines.
+
+These are single runs with IFMA, and every audit passed. The matchers' signature threads needed 1.45 times as long as on the first machines for the same load, so these processors were slower.
+
+| ms | `crash`, `65c8bb8c` | 5,000 transactions/s, `65c8bb8c` | The same, `cea98f48` |
+|---|--:|--:|--:|
+| Order to final, p50 / p99 | 1,475 / miss | 1,073 / 8,225 | 856 / 2,195 |
+| Refused orders; failed transactions | **120,726** | 0; **64%** | 0; 46% |
+| Skipped views; longest gap | 1; 886 | 8; 6,533 | 1; 1,636 |
+
+One matcher fell a second behind in the crash, and the [new rate limit](backpressure.md) probably refused the orders. The second build restores the [smaller pool](transaction-headroom.md), and ran with 992 validators, because a copy to one machine failed.
+That also kept the earlier build from starting, so I had no comparison, and took the failures for a regression. [The scenarios](scenarios-at-full-size.md#with-1000-validators) have their own entry.
 
 **Question for the cluster.** Those runs were worse than the earlier build's, but on slower machines, and four changes followed them. On one set of machines, does the final code beat the earlier build with transactions, calm and in a `crash`? Does it
 still survive the lost region, and does `replay` pass?
+
+I gave back one cluster unused, because its machines could not all be reached. These are single runs on the next, with IFMA, in this order, and with trace logs. The three `fill-heavy` columns share one trace. The hosts took 2% to 4% of the validators'
+time and 5% to 6% of the matchers' in the two profiled runs. No order was refused, and every audit passed.
+
+| ms | 5,000 transactions/s, `a8a5586b` | The same, `5fc1e3de` | `crash` | Frankfurt cut off, 3 matchers killed | Calm |
+|---|--:|--:|--:|--:|--:|
+| **Order to final, p50 / p99** | 819 / 2,851 | 991 / 5,177 | **729 / 1,163** | **420 / 725** | **352 / 561** |
+| Ack, p50 / p99 | 28 / 57 | 28 / 57 | 31 / 147 | 35 / 80 | 24 / 46 |
+| Longest gap between final fills | 2,687 | 4,760 | 659 | **286** | 350 |
+| Failed transactions | **52%** | **58%** | | | |
+| Blocks a second; skipped views | 3.8; 1 | 5.2; 7 | 9.0; 0 | 8.7; 0 | 8.8; 0 |
+| Means: wait for a proposal; finalize | 262; 615 | 525; 759 | 64; 256 | 58; 301 | 56; 251 |
+| A validator's cores | 0.12 | 0.13 | 0.08 | 0.10 | 0.11 |
+
+**The transactions' failures were no regression.** The earlier build failed 5% on the first machines and 58% on these, so a quarter of a core is at the edge of that load. By the nodes' start, a checkpoint was due for publication during the cut.
+
+| ms after the leader built the block; median / p99 block | 50% | 67% | 90% | Last |
+|---|--:|--:|--:|--:|
+| Calm: proposal received | 50 / 73 | 57 / 86 | 109 / 132 | 128 / 333 |
+| Block validated | 59 / 89 | 74 / 107 | 115 / 159 | 170 / 480 |
+| Notarization received | 148 / 243 | 156 / 253 | 175 / 290 | 205 / 465 |
+| Finalization received | 291 / 460 | 298 / 474 | 350 / 524 | 392 / 687 |
+| Committed | 299 / 505 | 312 / 524 | 357 / 596 | 508 / 2,075 |
+| `crash`: payloads fetched | 50 / 87 | 57 / 136 | 110 / **255** | 132 / 611 |
+| Block validated | 55 / **102** | 64 / 143 | 113 / 282 | 151 / 538 |
+| Finalization received | 268 / 598 | 274 / 601 | 328 / 628 | 351 / 850 |
+| Committed | 272 / **880** | 284 / 900 | 331 / 952 | 420 / 8,724 |
+
+The calm run is 2.2 times the limit of about 160 ms at p50, and 3.5 times at p99. Until 90% had committed, a validator waited for messages for 89% of the time, computed for 10%, and waited for its disk for 1%. Its machine was 39% idle.
+Singapore was 79% of the last tenth, and one machine there, which was 90% busy, was last in half of the blocks.
+
+**What stands in the way.**
+
+- **Calm:** the second round of votes takes 133 ms against the first's 93, on machines whose eight validators work at once. More blocks only move the wait there, as the sweep showed.
+- **`crash`:** a large block is now validated in 102 ms instead of 196, on slower machines, and the first second's p99 fell from 1,696 to 905 ms. But all ten seconds stay near 1,000, and the median is worse than the earlier build's 496 on faster machines.
+  The slowest blocks are committed 280 ms after their finalization arrives, and distant voters get their payloads later than before (255 against 161 ms). Neither is traced, and the two builds did not run `crash` on the same machines.
+- **Transactions:** one costs each validator [8 to 12 µs](cost-per-transaction.md), against an estimated 4.
+
+The largest layout did not run, and neither did the bursts with 2,000 transactions a second.
