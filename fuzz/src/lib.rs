@@ -22,14 +22,21 @@ const ITEM_SEPARATOR: [u8; 4] = *b"\xa5|#\x5a";
 #[macro_export]
 macro_rules! define_target {
     ($run_input:expr, $create_seeds:expr) => {
-        libfuzzer_sys::fuzz_target!(init: $crate::write_seeds($create_seeds), |input: &[u8]| {
+        libfuzzer_sys::fuzz_target!(init: $crate::initialize_target($create_seeds), |input: &[u8]| {
             $crate::memory::limit_allocation($crate::memory::MAX_RUN_BYTES, || $run_input(input));
         });
     };
 }
 
+/// Ignores `SIGPIPE`, as Rust's `main` does, so that a write to a closed socket is an error.
+pub fn initialize_target(create_seeds: impl FnOnce() -> Vec<Vec<u8>>) {
+    // SAFETY: `SIG_IGN` installs no handler.
+    unsafe { libc::signal(libc::SIGPIPE, libc::SIG_IGN) };
+    write_seeds(create_seeds);
+}
+
 /// Writes the seeds to `BEXLEY_SEED_DIRECTORY`, if it is set, so that they follow format changes.
-pub fn write_seeds(create_seeds: impl FnOnce() -> Vec<Vec<u8>>) {
+fn write_seeds(create_seeds: impl FnOnce() -> Vec<Vec<u8>>) {
     let Some(directory) = env::var_os("BEXLEY_SEED_DIRECTORY") else { return };
     for (index, seed) in create_seeds().into_iter().enumerate() {
         fs::write(Path::new(&directory).join(format!("seed-{index}")), seed).unwrap();

@@ -166,6 +166,7 @@
 | [future-batch-time-freezes-candles](future-batch-time-freezes-candles.md) | A batch with a future time stopped the candles |
 | [future-generation-timeout-reorders-requests](future-generation-timeout-reorders-requests.md) | A request of a future generation could execute after later ones |
 | [future-nonces-load-gateway](future-nonces-load-gateway.md) | A gateway relayed any number of commands with future nonces |
+| [fuzz-target-ends-silently](fuzz-target-ends-silently.md) | A fuzz target ended without a message |
 | [gateway-call-deadline](gateway-call-deadline.md) | Gateway calls ended up to 11 s after their expiry |
 | [gateway-full-index-disk-exits-1](gateway-full-index-disk-exits-1.md) | A full disk was reported as a damaged index |
 | [gateway-health-ok-while-syncing](gateway-health-ok-while-syncing.md) | A rebuilding gateway reported itself healthy |
@@ -332,6 +333,7 @@
 | [python-omits-session-while-gateway-lacks-validators](python-omits-session-while-gateway-lacks-validators.md) | Python signed without a session while its gateway lacked the validators |
 | [python-order-stream-stale-generation](python-order-stream-stale-generation.md) | Python's order stream stayed in an ended generation |
 | [python-order-survives-later-cancel](python-order-survives-later-cancel.md) | A Python order executed after a cancel-all that was called a second later |
+| [python-own-withdrawal-without-commitment](python-own-withdrawal-without-commitment.md) | A Python call did not recognize its own withdrawal without a commitment |
 | [python-proxy-json-error-hides-order](python-proxy-json-error-hides-order.md) | Python took a proxy's error for the gateway's |
 | [python-read-goes-back-after-get-order](python-read-goes-back-after-get-order.md) | Python's reads lost an order that its lookup had found |
 | [python-refuses-new-owner-key](python-refuses-new-owner-key.md) | Python refused a new owner key |
