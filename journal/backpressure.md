@@ -97,3 +97,7 @@ The backlog was several times the target, so the limit was near its minimum, alt
 ## What remains
 
 The gap is `T` and about 1.4 s, against a goal of 1 s. A matcher catches up at its execution capacity, which is under twice the peak. A lagging matcher still stores local snapshots.
+
+## On twelve machines
+
+**Question for the cluster.** With one matcher stopped for half of the time, how long do final fills stop when three others are killed 19 s into the peak? One machine lacks the cores for twelve matchers at 300,000 actions a second. It takes 15 machines.

@@ -332,3 +332,9 @@ A model that wrote none of these read each beside its product change.
 `test_quotes_are_cancelled_after_a_failure` failed once under load, before its fault. The adapter's store shows that the bid was accepted, rested for 3.9 s, and was cancelled at the switch's first deadline, with no renewal. The store's last sync ended 7 s after the placement, so the stall was probably the disk's. The switch worked as specified, but the test never saw the bid.
 
 That test and `test_switch_counts_from_the_last_answer_of_the_gateway` now replace a bid that is cancelled before the fault. Their timeouts, faults and assertions are unchanged. With the adapter paused for 6 s after the placement, the first bid was cancelled, and the test passed with a second. No second model has reviewed this change.
+
+## A CI run beside a large write
+
+Three CLI tests and two Python tests failed in one run, and had passed in the one before. The CLI tests' clusters all stalled within 20 s of the moment at which I began to write a trace of 28 million rows to the same disk. I changed none of those three:
+`a_forced_closure_restores_the_schedule_of_a_killed_renewal`, `a_matcher_killed_just_before_a_snapshot_replays_only_the_blocks_after_its_last_one` and `a_revocation_suspends_its_key_while_the_validators_are_down`.
+The last one is a lead: after the stall, `revoke-key` failed with "not a trading key of the account", perhaps because its own earlier attempt had executed.

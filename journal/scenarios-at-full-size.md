@@ -55,4 +55,11 @@ Each ran once in five regions, with 12 matchers, 2 million accounts and 60,000 f
 | `rotation --default-lease` | **Failed,** because 353,288 orders [were refused](backpressure.md#nor-must-a-stall-of-settlement). Its 286,269 receipts settled within 6.0 s, trading paused for 739 ms, and the audit passed. |
 | `replay` | After a kill of all nodes, a new fill was final 27.9 s after the first start. It then **timed out** [waiting for a validator to prune](bugs/replay-scenario-closed-connection.md). |
 
-Both failures precede their fixes.
+Those runs were of `65c8bb8c`. After the fixes, `a8a5586b` ran each once more, on other machines.
+
+| Scenario | Result |
+|---|---|
+| `rotation --default-lease` | No order was refused. Its 336,122 receipts settled within 7.5 s, and trading paused for 630 ms. |
+| `replay` | Passed, with `audit --rematch`. A new fill was final 27.0 s after the first start that followed a kill of all nodes, and 28.5 s after a power loss. Nearly all of that is loading the state. |
+
+`rotation` with its raised lease, forgeries and further rotations has not run at this size.
