@@ -101,3 +101,13 @@ The gap is `T` and about 1.4 s, against a goal of 1 s. A matcher catches up at i
 ## On twelve machines
 
 **Question for the cluster.** With one matcher stopped for half of the time, how long do final fills stop when three others are killed 19 s into the peak? One machine lacks the cores for twelve matchers at 300,000 actions a second. It takes 15 machines.
+
+**For 7.3 s, which misses the 5 s.** This is one run of `a8a5586b` with IFMA and 8 cores for each matcher: 125 s of `peak` with 10 million accounts, whose busy minute starts at second 43. The audit passed. The earlier 52 s had another layout and fault,
+and the earlier build did not run here.
+
+- The slow matcher was 1.0 s behind at second 32, 3.7 s at 42 and 5.8 s at 52. The gap is about its lag at the kill.
+- **20% of the run's actions were refused,** 5.7 million. About 1.6 million of them came before the kill, at up to 210,000 a second, when the only fault was one slow matcher. So the limit costs much more than it should, and still hardly reduced the lag.
+- The killed matchers voted 37 to 45 s after their restart. A cancel's ack p99 was 5.7 s.
+
+A run without a fault was to show whether the limit harms an ordinary peak. It never started, because no matcher accepted requests for 300 s. I had reused the chain ID and keys, so new nodes may have met the old ones; I did not fetch their logs.
+**So the default's cost in a peak without a fault is not measured.**
